@@ -14,7 +14,17 @@ an acknowledgement. Alone, this would lose the live frames of a publisher that d
 stores each incomplete segment under a second id, which a replay uses if the first has no segment.
 
 **Cost.** Three optional fields in the native protocol and one in the listing request. Incomplete segments take disk space until retention, so a
-slow uplink's recording up to twice its size. The end of a broadcast waits for the last upload and sync. A running playlist lacks a segment until its upload.
-Stores hide the second ids from a relay of 0.3.0, but a store that is rolled back lists them as another broadcast.
+slow uplink's recording up to twice its size. The end of a broadcast waits for the last upload and sync. A running playlist waits for each upload.
+Stores hide the second ids from a relay of 0.3.0, but a store that is rolled back lists them at the broadcast's end.
+One in 64 indexes, all above 3.8 billion, is reserved, and an index that overlaps the marker, as after 24 days of a broadcast, has no second id.
+
+**Regressions,** found by independent testing of this fix and never released:
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| After a rollback to 0.3.0, no broadcast was confirmed again. | The second id had bit 63 in its generation, which 0.3.0 made the generation floor. | The marker is in the index. |
+| A running playlist skipped segments. | It listed the successors of a segment that awaited its upload. | It ends before that segment. |
+| A listed incomplete segment could not be fetched. | Every holder of the extent had to answer first. | Holders that are down are skipped. `zephyr replay` refuses a segment below its listed size; HLS does not check that. |
+| A crash soon after a reconnect lost the frames since. | They belonged to no segment of the new session. | Each session starts a segment. |
 
 **Tests.** `StoredSegmentTest`, `PublisherTest.OneRegionBroadcastEndsOnceEverySegmentIsStored`, `test_lone_relay_records_dropped_frames`.

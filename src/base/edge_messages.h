@@ -210,7 +210,7 @@ struct SegmentInfo {
   bool is_generation_finished = false;
   /// Empty if no holder has reported it.
   std::optional<MediaInfo> media_info;
-  /// It has only the frames that reached the edge live, until the publisher uploads it.
+  /// It or an earlier segment of its generation lacks frames, until the publisher uploads them.
   bool is_incomplete = false;
 };
 

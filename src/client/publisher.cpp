@@ -278,6 +278,9 @@ void Publisher::handle_accepted(Session& session, const proto::native::Accepted&
                   (is_recording_ || accepted.is_recording() || session.confirms_stored_segments);
   if (!is_recording_) {
     backlog_.skip_edge_segments(session.attempt);
+  } else if (session.confirms_stored_segments) {
+    // The edge stores live frames only of the segments that start in its session.
+    backlog_.close_segment();
   }
   listener_.handle_accept(*session.epoch, accepted.is_recording(), now);
   update_state(now);

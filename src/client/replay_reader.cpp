@@ -114,6 +114,11 @@ Result<void> ReplayReader::handle_data(const NativeMessage& message, TimePoint n
     handle_edge_failure({fmt::format("received segment {} instead of {}",
                                      format_segment_id(header->id), format_segment_id(info.id))},
                         now);
+  } else if (received_.size() < info.size_bytes) {
+    // The store of the listed segment is down, and another one has its incomplete version.
+    handle_edge_failure({fmt::format("received {} of the {} bytes of segment {}", received_.size(),
+                                     info.size_bytes, format_segment_id(info.id))},
+                        now);
   } else {
     listener_.handle_segment(info, SharedBytes(std::move(received_)));
     ++next_index_;

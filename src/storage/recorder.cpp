@@ -34,11 +34,12 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
 }
 
 Segmenter::Sink Recorder::create_incomplete_sink(Session session) {
-  session.epoch.generation |= incomplete_generation_bit;
+  session.has_incomplete_segments = true;
   session.placement = std::make_shared<SessionPlacement>();
   return [this, session](uint32_t index, const SegmentBuilder& segment, TimePoint now) {
-    if (recordings_.at(session.publisher).stored_index != index) {
-      schedule_encoding(session, index, segment, now);
+    const std::optional<uint32_t> incomplete_index = find_incomplete_index(index);
+    if (incomplete_index && recordings_.at(session.publisher).stored_index != index) {
+      schedule_encoding(session, *incomplete_index, segment, now);
     }
   };
 }
@@ -120,7 +121,7 @@ void Recorder::submit_segment(const Session& session, const SegmentId& id, Share
                               TimePoint now) {
   const auto report_outcome = [this, session](uint32_t index, SegmentOutcome outcome) {
     const SegmentId reported_id = session.get_segment_id(index);
-    if (is_incomplete_id(reported_id)) {
+    if (session.has_incomplete_segments) {
       return;
     }
     const auto recording = recordings_.find(session.publisher);

@@ -38,6 +38,8 @@ class Recorder {
     Epoch epoch;
     std::shared_ptr<SessionPlacement> placement;
     bool confirms_stored_segments = false;
+    /// No outcome of such segments is reported.
+    bool has_incomplete_segments = false;
 
     [[nodiscard]] SegmentId get_segment_id(uint32_t index) const {
       return {name.get_id(), epoch.generation, epoch.start_nonce, index};

@@ -88,6 +88,7 @@ void Replayer::start_waiting_fetches(TimePoint now) {
     const FetchPtr fetch = std::move(waiting_fetches_.extract(waiting_fetches_.begin()).mapped());
     fetch->is_round_active = true;
     fetch->is_proof_of_absence = false;
+    fetch->is_absent_from_live_stores = false;
     const Locations cached =
         fetch->deadline ? nullptr : locator_.find_cached_locations(fetch->id.stream);
     fetch->deadline = fetch->deadline.value_or(now + fetch_timeout);
@@ -99,6 +100,7 @@ void Replayer::start_waiting_fetches(TimePoint now) {
         fetch->name,
         [this, fetch](const Locations& locations, TimePoint time) {
           fetch->is_proof_of_absence = true;
+          fetch->is_absent_from_live_stores = true;
           start_round(fetch, locations, time);
         },
         now);
@@ -151,6 +153,8 @@ void Replayer::try_next_holder(const FetchPtr& fetch, TimePoint now) {
         avoidance_end_times_[holder] = time + avoidance_duration;
       }
       fetch->is_proof_of_absence &= status == pb::STATUS_NOT_FOUND;
+      fetch->is_absent_from_live_stores &=
+          status == pb::STATUS_NOT_FOUND || !context_.view.find_node_status(holder);
       try_next_holder(fetch, time);
     };
     if (const SharedBytes* cached = segment_cache_.find_segment(fetch->id)) {
@@ -158,8 +162,10 @@ void Replayer::try_next_holder(const FetchPtr& fetch, TimePoint now) {
     } else {
       download_segment(context_, holder, fetch->name, fetch->id, handle_result, now);
     }
-  } else if (fetch->is_proof_of_absence && !fetch->is_expected && !is_incomplete_id(fetch->id)) {
-    fetch->id = get_incomplete_id(fetch->id);
+  } else if (const auto index = find_incomplete_index(fetch->id.index);
+             index && fetch->is_absent_from_live_stores && !fetch->is_expected &&
+             (fetch->is_proof_of_absence || !context_.has_two_regions())) {
+    fetch->id.index = *index;
     start_round(fetch, fetch->locations, now);
   } else if (fetch->is_proof_of_absence) {
     finish_round(fetch,

@@ -25,7 +25,7 @@ class Replayer {
   /// The requests for one segment share a fetch, which runs in rounds over the holders.
   struct Fetch {
     StreamName name;
-    /// Becomes the incomplete id for the rest of a round that has proved the segment's absence.
+    /// Becomes the incomplete id for the rest of a round in which no live store has the segment.
     SegmentId id;
     std::vector<RequestId> requests;
     /// Requests that join after the first round has started may be newer than the segment, so they
@@ -42,6 +42,8 @@ class Replayer {
     bool is_round_active = false;
     /// This round's holders come from a new lookup, and all that were tried said "not found".
     bool is_proof_of_absence = false;
+    /// The same, apart from holders that are down.
+    bool is_absent_from_live_stores = false;
     /// The index marks the segment as durable and unexpired.
     bool is_expected = false;
 

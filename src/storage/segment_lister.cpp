@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "wire/segment_timeline.h"
 
 namespace zephyr::storage {
@@ -175,14 +177,30 @@ bool SegmentLister::try_refuse_size(const Listing& listing, size_t segment_count
 
 void SegmentLister::merge_incomplete_segments(Listing& listing) {
   auto& segments = listing.segments;
-  while (!segments.empty() && is_incomplete_id(segments.rbegin()->first)) {
-    ListedSegment listed = segments.extract(std::prev(segments.end())).mapped();
-    listed.info.id = get_complete_id(listed.info.id);
+  std::vector<ListedSegment> unreplaced_segments;
+  for (auto entry = segments.begin(); entry != segments.end();) {
+    if (!is_incomplete_id(entry->first)) {
+      ++entry;
+      continue;
+    }
+    if (const SegmentId id = get_complete_id(entry->first); !segments.contains(id)) {
+      unreplaced_segments.emplace_back(entry->second).info.id = id;
+    }
+    entry = segments.erase(entry);
+  }
+  for (ListedSegment& listed : std::views::reverse(unreplaced_segments)) {
+    const SegmentId& id = listed.info.id;
+    for (auto next = segments.upper_bound(id);
+         next != segments.end() && next->first.generation == id.generation &&
+         !next->second.info.is_incomplete;
+         ++next) {
+      next->second.info.is_incomplete = true;
+    }
     listed.info.is_durable = false;
     listed.info.is_incomplete = true;
     // The publisher of an open session will upload the segment.
-    if (!listing.recording_generations.contains(listed.info.id.generation)) {
-      segments.try_emplace(listed.info.id, listed);
+    if (!listing.recording_generations.contains(id.generation)) {
+      segments.emplace(id, listed);
     }
   }
 }
@@ -219,7 +237,7 @@ void SegmentLister::finish_listing(Listing& listing, TimePoint now) {
   }
   for (const SegmentId& id : listing.pending_segments) {
     // A hung disk never finishes its copy of a segment that other stores have.
-    if (!listing.segments.contains(id)) {
+    if (!listing.segments.contains(get_complete_id(id))) {
       generations.insert(id.generation);
     }
   }

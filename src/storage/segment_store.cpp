@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "storage/newest_generation.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -49,7 +48,7 @@ SegmentStore::SegmentStore(StorageContext& context, SegmentDisk& disk, ChangeCal
 void SegmentStore::scan_disk(TimePoint now) {
   std::vector<std::pair<SegmentRecord, DiskLocation>> undated_records;
   const auto add_record = [&](const SegmentRecord& record, DiskLocation location) {
-    highest_generation_ = std::max(highest_generation_, get_complete_id(record.id).generation);
+    highest_generation_ = std::max(highest_generation_, record.id.generation);
     if (record.is_suspect) {
       ++corrupt_segment_count_;
       add_suspect(record, location);
@@ -319,7 +318,11 @@ void SegmentStore::set_media_info(const SegmentId& id, const MediaInfo& info) {
 }
 
 std::optional<SegmentId> SegmentStore::find_pending_segment(StreamId stream) const {
-  return find_newest_segment(pending_writes_, stream);
+  const auto next = pending_writes_.lower_bound({stream, UINT64_MAX});
+  if (next == pending_writes_.begin() || std::prev(next)->first.stream != stream) {
+    return std::nullopt;
+  }
+  return std::prev(next)->first;
 }
 
 bool SegmentStore::is_expired(Duration age, TimePoint now) const {
@@ -369,7 +372,7 @@ void SegmentStore::insert_segment(const SegmentRecord& record, DiskLocation loca
   extents_by_age_.erase({extent.newest_uptime, id});
   extent.newest_uptime = std::max(extent.newest_uptime, record.recorded_uptime);
   extents_by_age_.emplace(extent.newest_uptime, id);
-  highest_generation_ = std::max(highest_generation_, get_complete_id(record.id).generation);
+  highest_generation_ = std::max(highest_generation_, record.id.generation);
   stored_bytes_ += record.size_bytes;
   ++stored_segment_count_;
 }

@@ -216,7 +216,7 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   for (auto extent = extents.lower_bound(get_extent_id(first));
        extent != extents.end() && extent->first.first_segment.stream == first.stream; ++extent) {
     if (is_incomplete_id(extent->first.first_segment) && !request.requests_incomplete_segments()) {
-      break;
+      continue;
     }
     if (response.segments_size() >= page_segment_count) {
       to_proto(extent->first.first_segment, response.mutable_next());

@@ -20,21 +20,24 @@ inline constexpr size_t max_segment_frame_count = size_t{1} << 16;
 /// of segments), because a new edge does not know how far the previous one got.
 inline constexpr uint32_t indexes_per_attempt = uint32_t{1} << 21;
 
-/// The live frames of an incomplete segment are stored under its id with this bit in the
-/// generation, which leaves the id itself to the publisher's upload. Clients never see the bit.
-inline constexpr uint64_t incomplete_generation_bit = uint64_t{1} << 63;
+/// The live frames of an incomplete segment are stored under its id with these bits in the index,
+/// which leaves the id itself to the publisher's upload. An edge would reach such an index only
+/// after 24 days of an attempt above 1,855. Version 0.3.0 derives its floor from the generations.
+inline constexpr uint32_t incomplete_index_bits = 0xe8100000;
+inline constexpr uint32_t incomplete_index_mask = 0xf8100000;
 
 inline bool is_incomplete_id(const SegmentId& id) {
-  return id.generation >= incomplete_generation_bit;
+  return (id.index & incomplete_index_mask) == incomplete_index_bits;
 }
 
-inline SegmentId get_incomplete_id(SegmentId id) {
-  id.generation |= incomplete_generation_bit;
-  return id;
+/// Empty if `index` uses a bit of `incomplete_index_mask`.
+inline std::optional<uint32_t> find_incomplete_index(uint32_t index) {
+  return (index & incomplete_index_mask) == 0 ? std::optional(index | incomplete_index_bits)
+                                              : std::nullopt;
 }
 
 inline SegmentId get_complete_id(SegmentId id) {
-  id.generation &= ~incomplete_generation_bit;
+  id.index ^= is_incomplete_id(id) ? incomplete_index_bits : 0;
   return id;
 }
 

@@ -543,6 +543,15 @@ TEST_F(PublisherTest, OneRegionGetsEverySegmentAfterRapidSwitches) {
   EXPECT_EQ(edges["d"].segments[1], encode_expected_segment(1));
 }
 
+TEST_F(PublisherTest, OneRegionSessionStartsASegmentAtItsFirstFrame) {
+  start_one_region_publisher();
+  send_frames(5);
+  reset_connection("a");
+  accept_claim("b");
+  send_frames(1);
+  EXPECT_TRUE(edges["b"].frames.at(0).segment.value().is_first_frame);
+}
+
 TEST_F(PublisherTest, OneRegionBroadcastEndsOnceEverySegmentIsStored) {
   start_one_region_publisher();
   send_frames(frames_per_segment + 5);

@@ -306,6 +306,30 @@ TEST_F(StoredSegmentTest, EdgeCrashLosesOnlyTheOpenSegment) {
   EXPECT_EQ(get_storage(0).get_highest_generation(), 1);
 }
 
+TEST_F(StoredSegmentTest, MarksLaterSegmentsUntilAnIncompleteOneIsUploaded) {
+  const auto is_incomplete = [](bool value) {
+    return testing::Field(&SegmentInfo::is_incomplete, value);
+  };
+  send_frames({0, 1, 2, 3, 5, 6, 7, 8, 9});
+  EXPECT_THAT(cluster.list_segments(2, name).value(),
+              ElementsAre(is_incomplete(false), is_incomplete(true)));
+  ASSERT_TRUE(get_storage(0).upload_segment({{}, 1, encode_segment({3, 4, 5})}, cluster.now));
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.list_segments(2, name).value(), testing::Each(is_incomplete(false)));
+}
+
+TEST_F(StoredSegmentTest, ReplaysIncompleteSegmentWhileAnotherHolderOfItsExtentIsDown) {
+  send_frames({3, 4, 5, 6});
+  stop_session();
+  start_session(1, 2);
+  ASSERT_TRUE(get_storage(1).upload_segment({{}, 0, encode_segment({0, 1, 2})}, cluster.now));
+  cluster.run_for(1s);
+  cluster.kill_node(1);
+  cluster.run_for(5s);
+  EXPECT_EQ(get_value_or_throw(cluster.fetch_segment(2, name, {name.get_id(), 1, 7, 2})),
+            encode_segment({6}));
+}
+
 TEST_F(StoredSegmentTest, UploadsAtAnyEdgeReplaceIncompleteSegments) {
   send_frames({0, 2, 3});
   ASSERT_TRUE(get_storage(0).upload_segment({{}, 0, encode_segment({0, 1, 2})}, cluster.now));
