@@ -543,6 +543,25 @@ TEST_F(PublisherTest, OneRegionGetsEverySegmentAfterRapidSwitches) {
   EXPECT_EQ(edges["d"].segments[1], encode_expected_segment(1));
 }
 
+TEST_F(PublisherTest, OneRegionGetsTheFramesSentToSupersededSessions) {
+  start_one_region_publisher();
+  send_frames(5);
+  start_draining("a");
+  send_frames(5);
+  send_closed("a", CloseReason::superseded);
+  send_frames(frames_per_segment - 10);
+  accept_claim("b");
+  send_frames(5);
+  EXPECT_EQ(edges["b"].segments[0], encode_expected_segment(0));
+  publisher->switch_edge(make_edge_list({"c"}), HandoverMode::keep_sending, now);
+  send_frames(5);
+  send_closed("b", CloseReason::superseded);
+  send_frames(frames_per_segment - 10);
+  accept_claim("c");
+  send_frames(5);
+  EXPECT_EQ(edges["c"].segments[1], encode_expected_segment(1));
+}
+
 TEST_F(PublisherTest, OneRegionSessionStartsASegmentAtItsFirstFrame) {
   start_one_region_publisher();
   send_frames(5);
