@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+import time
 
 import pytest
 from media_tools import decode_video
@@ -79,3 +80,23 @@ def test_lone_relay_records_dropped_frames(
         return replay.wait(30) == 0 and decode_video(replay_path) == expected_frames
 
     wait_until(is_recorded_whole, timeout_s=15, description="every frame is recorded")
+
+
+def test_lone_relay_records_the_frames_of_an_outage(
+    zephyr_binary, network, start_lone_relay, wait_until, noise_clip, tmp_path
+):
+    relay = start_lone_relay(network.root, "auth.anonymous_replay=true")
+    wait_until(lambda: "has recovered" in relay.read_log(), description="the relay accepts claims")
+    edge = f"--edge={relay.get_address('native')}"
+    log_path, replay_path = tmp_path / "publisher.log", tmp_path / "replay.flv"
+    with log_path.open("w") as log:
+        publisher = network.root.start_process(
+            [zephyr_binary, "publish", "show", noise_clip, edge], stderr=log
+        )
+    wait_until(lambda: "live at" in log_path.read_text(), description="the publisher is accepted")
+    network.root.run_command(["ip", "link", "set", "lo", "down"])
+    time.sleep(4)
+    network.root.run_command(["ip", "link", "set", "lo", "up"])
+    assert publisher.wait(120) == 0, log_path.read_text()
+    network.root.run_command([zephyr_binary, "replay", "show", edge, "-o", replay_path])
+    assert decode_video(replay_path) == decode_video(noise_clip)
