@@ -8,10 +8,14 @@ if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
   target_link_libraries(zephyr_command_line PUBLIC mimalloc)
 endif()
 
+add_library(zephyr_cli STATIC flv_input.cpp rendition_input.cpp)
+target_link_libraries(zephyr_cli PUBLIC zephyr_protocols)
+zephyr_add_tests(cli)
+
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-list(FILTER sources EXCLUDE REGEX "/(allocator|command_line)\\.cpp$")
+list(FILTER sources EXCLUDE REGEX "/(allocator|command_line|flv_input|rendition_input)\\.cpp$")
 add_executable(zephyr ${sources})
-target_link_libraries(zephyr PRIVATE zephyr_command_line zephyr_relay zephyr_client)
+target_link_libraries(zephyr PRIVATE zephyr_command_line zephyr_cli zephyr_relay zephyr_client)
 
 # `zephyr` executes this program for the commands in testbed_commands/.
 file(GLOB testbed_sources CONFIGURE_DEPENDS testbed_commands/*.cpp)

@@ -62,9 +62,13 @@ void RenditionInput::handle_source_frame(Source& source, std::optional<MediaFram
     source.first_composition_offset = frame->composition_offset;
   }
   if (frame && frame->track == Track::video) {
-    MediaFrame normalized{.decode_time = frame->decode_time - *source.first_decode_time};
+    const Duration input_time = frame->decode_time - *source.first_decode_time;
+    MediaFrame normalized{.decode_time = input_time};
     source.video_timeline.normalize_frame(normalized, TimePoint());
-    source.frames.push_back({std::move(*frame), normalized.decode_time});
+    const Duration offset = normalized.decode_time - input_time;
+    const bool follows_reset =
+        offset - std::exchange(source.timeline_offset, offset) > max_picture_delay;
+    source.frames.push_back({std::move(*frame), normalized.decode_time, follows_reset});
   } else if (frame && is_main) {
     source.frames.push_back({std::move(*frame)});
   }
@@ -100,11 +104,13 @@ void RenditionInput::advance_inputs() {
     return;
   }
   MediaFrame frame = std::move(main.frames.front().media);
+  const bool follows_reset = main.frames.front().follows_reset;
   main.frames.pop_front();
   if (!lower_sources.empty()) {
     auto lower_frames = std::make_shared<std::vector<MediaFrame>>();
     for (Source& source : lower_sources) {
-      lower_frames->push_back(needs_pictures ? take_lower_frame(source, time) : MediaFrame{});
+      lower_frames->push_back(needs_pictures ? take_lower_frame(source, time, follows_reset)
+                                             : MediaFrame{});
     }
     frame.lower_renditions = std::move(lower_frames);
   }
@@ -113,8 +119,12 @@ void RenditionInput::advance_inputs() {
 
 bool RenditionInput::align_source(Source& source, Duration time) {
   while (!source.frames.empty()) {
-    const auto& [frame, elapsed_time] = source.frames.front();
-    if (elapsed_time >= time - max_picture_delay && (frame.is_keyframe || !source.needs_keyframe)) {
+    const auto& [frame, elapsed_time, follows_reset] = source.frames.front();
+    if (follows_reset && sources_.front().frames.front().follows_reset) {
+      source.time_correction = time - elapsed_time;
+    }
+    if (elapsed_time + source.time_correction >= time - max_picture_delay &&
+        (frame.is_keyframe || !source.needs_keyframe)) {
       source.is_lagging = source.needs_keyframe = false;
       return true;
     }
@@ -129,11 +139,14 @@ bool RenditionInput::align_source(Source& source, Duration time) {
   return source.has_ended || source.is_lagging;
 }
 
-MediaFrame RenditionInput::take_lower_frame(Source& source, Duration time) {
+MediaFrame RenditionInput::take_lower_frame(Source& source, Duration time, bool follows_reset) {
   if (source.frames.empty()) {
     return {};
   }
-  if (source.frames.front().elapsed_time > time + time_tolerance) {
+  const QueuedFrame& next = source.frames.front();
+  // `align_source` discards a frame whose reset does not follow in the main input.
+  const bool awaits_reset = next.follows_reset && !follows_reset;
+  if (awaits_reset || next.elapsed_time + source.time_correction > time + time_tolerance) {
     return {.is_disposable = true};
   }
   MediaFrame frame = std::move(source.frames.front().media);

@@ -28,6 +28,7 @@ class RenditionInput {
     MediaFrame media;
     /// For video: the decode time since the input's first picture, without resets.
     Duration elapsed_time{};
+    bool follows_reset = false;
   };
 
   struct Source {
@@ -36,6 +37,10 @@ class RenditionInput {
     std::deque<QueuedFrame> frames;
     /// Forward steps stay, since they are equal in all inputs.
     TimelineNormalizer video_timeline{std::chrono::years(1)};
+    /// What `video_timeline` added to the last frame's decode time.
+    Duration timeline_offset{};
+    /// Added to `elapsed_time`, since the inputs' parts between resets differ in length.
+    Duration time_correction{};
     /// Of the first video frame.
     std::optional<Duration> first_decode_time;
     Duration first_composition_offset{};
@@ -53,7 +58,7 @@ class RenditionInput {
   /// if `source` may yet yield that picture.
   bool align_source(Source& source, Duration time);
   /// Returns the frame of an aligned `source` for `time`, as `MediaFrame::lower_renditions` needs.
-  MediaFrame take_lower_frame(Source& source, Duration time);
+  MediaFrame take_lower_frame(Source& source, Duration time, bool follows_reset);
 
   boost::asio::io_context& context_;
   FlvInput::FrameCallback handle_frame_;
