@@ -365,6 +365,23 @@ TEST_F(RtpMediaTest, KeepsLengthOfPauseOfBothTracksWithoutSenderReports) {
   }
 }
 
+TEST_F(RtpMediaTest, KeepsLengthOfAudioPauseDuringWhichVideoStops) {
+  receive_packets(send_video(true));
+  Duration audio_time{};
+  receive_audio(audio_time);
+  for (int index = 0; index < 25; ++index) {
+    receive_packets(send_video(false));
+  }
+  now_ += 1500ms;
+  media_time_ += 1500ms;
+  receive_audio(audio_time += frame_interval);
+  for (int index = 0; index < 7; ++index) {
+    receive_packets(send_video(false));
+    receive_audio(audio_time += frame_interval);
+  }
+  EXPECT_EQ(get_last_time_step(), 0ms);
+}
+
 TEST_F(RtpMediaTest, KeepsAudioTimesWhileBacklogOfStallDrainsSlowly) {
   receive_packets(send_video(true));
   // A static picture: the last video frame precedes the stall by 1 s.

@@ -201,6 +201,7 @@ Duration RtpReceiver::convert_audio_timestamp(const OrderedPacket& packet) {
     // Later video overtakes a packet that waits in the reorder buffer.
     const bool is_video_time_comparable =
         last_audio_->next_video_arrival_time <= packet.arrival_time - max_burst_duration &&
+        video_arrival_time_ >= packet.arrival_time - max_burst_duration &&
         packet.arrival_time >= ingest_time_;
     if (delay >= min_audio_pause && !is_video_time_comparable) {
       // A later packet decides. Video that lagged before the interval must not lengthen the pause.
@@ -283,6 +284,7 @@ Result<void> RtpReceiver::publish_video_frame(VideoLayer& layer, MediaFrame fram
     last_audio_->next_video_arrival_time =
         std::min(last_audio_->next_video_arrival_time, ingest_time_);
   }
+  video_arrival_time_ = ingest_time_;
   if (!merger_) {
     return publish_frame(Codec::h264, std::move(frame));
   }

@@ -142,6 +142,7 @@ class RtpReceiver {
   std::optional<AudioPosition> last_audio_;
   /// The decode time of the last video frame.
   std::optional<Duration> video_time_;
+  TimePoint video_arrival_time_;
   /// Reported with the next keyframe, because viewers skip the video between a gap and a keyframe.
   uint64_t lost_audio_count_ = 0;
 
