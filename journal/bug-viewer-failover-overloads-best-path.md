@@ -17,4 +17,7 @@ was discarded because the reproduction's packet router was short of CPU time. It
 
 **Cost.** A burst of joins at one node alone takes longer paths sooner, for up to 10 s. Ingest nodes of different sites still do not count each other.
 
+**Still open.** At 2 Mbit/s per stream, three later runs peaked at 1.1 to 1.6 times the capacity, and one stalled for 1.5 s.
+`viewer_failover_overloads_best_path` is expected to fail.
+
 **Test.** `PlacementTest.SplitsStreamsThatGainADestinationAtAllNodesOfASite`.
