@@ -229,7 +229,7 @@ void LaneCoordinator::divide_capacity(NodeId node, Neighbor& neighbor) {
       is_in_site ? in_site_capacity_bps : router_.get_channel_capacity_bps(node);
   const std::optional<double> degraded_link_bps =
       is_in_site ? std::nullopt : router_.find_degraded_capacity_bps(node.site);
-  const bool needs_capacity_probe = degraded_link_bps && router_.needs_capacity_probe(node.site);
+  const bool is_link_shedding = degraded_link_bps && router_.is_link_shedding(node.site);
   for (auto& [own_index, own_lane] : neighbor.lanes) {
     CapacityShare share;
     for (const auto& [index, lane] : neighbor.lanes) {
@@ -239,8 +239,7 @@ void LaneCoordinator::divide_capacity(NodeId node, Neighbor& neighbor) {
     }
     const double lane_bps =
         neighbor.lanes.size() == 1 ? capacity_bps : share.compute_share_bps(capacity_bps);
-    const LaneCapacity capacity{
-        {node, own_index}, lane_bps, degraded_link_bps, needs_capacity_probe};
+    const LaneCapacity capacity{{node, own_index}, lane_bps, degraded_link_bps, is_link_shedding};
     if (std::exchange(own_lane.capacity, capacity) != capacity) {
       context_.outbox.post_to_lane(capacity.lane, capacity, Urgency::deferred);
     }

@@ -67,7 +67,7 @@ void LaneTable::send_packet(LanePacket&& outgoing, TimePoint now) {
 void LaneTable::set_capacity(const LaneCapacity& capacity) {
   if (Lane* const lane = find_lane(capacity.lane)) {
     lane->channel->set_capacity(capacity.capacity_bps, capacity.degraded_link_bps,
-                                capacity.needs_capacity_probe);
+                                capacity.is_link_shedding);
   }
 }
 

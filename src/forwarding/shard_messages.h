@@ -56,7 +56,7 @@ struct LaneCapacity {
   double capacity_bps = 0;
   /// See `Channel::set_capacity`.
   std::optional<double> degraded_link_bps;
-  bool needs_capacity_probe = false;
+  bool is_link_shedding = false;
 
   bool operator==(const LaneCapacity&) const = default;
 };

@@ -83,7 +83,7 @@ class Channel::Implementation {
       CapacityEstimator& estimator = session_->get_capacity_estimator();
       estimator.set_confirmed(degraded_link_bps_.has_value());
       const bool is_withholding_traffic =
-          needs_capacity_probe_ || queue_.get_queued_bytes(TrafficClass::storage) > 0;
+          is_link_shedding_ || queue_.get_queued_bytes(TrafficClass::storage) > 0;
       session_->set_probed_capacity(is_withholding_traffic ? degraded_link_bps_.value_or(0) : 0);
       is_draining_queue_ = estimator.is_draining();
       capacity_limit_bps_ = std::max(estimator.get_limit_bps(now), min_capacity_bps);
@@ -101,7 +101,7 @@ class Channel::Implementation {
   ChannelUsage usage_;
   double configured_capacity_bps_ = 0;
   std::optional<double> degraded_link_bps_;
-  bool needs_capacity_probe_ = false;
+  bool is_link_shedding_ = false;
   bool is_draining_queue_ = false;
   double capacity_limit_bps_ = HUGE_VAL;
   Ewma sent_bps_;
@@ -197,8 +197,8 @@ std::vector<OutgoingPacket> Channel::take_second_path_packets() {
 }
 
 void Channel::set_capacity(double capacity_bps, std::optional<double> degraded_link_bps,
-                           bool needs_capacity_probe) {
-  implementation_->needs_capacity_probe_ = needs_capacity_probe;
+                           bool is_link_shedding) {
+  implementation_->is_link_shedding_ = is_link_shedding;
   implementation_->degraded_link_bps_ = degraded_link_bps;
   implementation_->configured_capacity_bps_ = std::max(capacity_bps, min_capacity_bps);
 }

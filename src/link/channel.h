@@ -81,9 +81,9 @@ class Channel {
 
   /// Sets the pacing rate: this channel's share of the link. `degraded_link_bps` is the capacity
   /// of a bottleneck that the site has confirmed, and has divided in place of the configured one.
-  /// With `needs_capacity_probe`, or while storage packets wait, padding tests that capacity.
+  /// While such a link sheds streams or has storage packets waiting, padding tests that capacity.
   void set_capacity(double capacity_bps, std::optional<double> degraded_link_bps = std::nullopt,
-                    bool needs_capacity_probe = false);
+                    bool is_link_shedding = false);
 
   /// Gives a new channel the link's one-way delay without queues, so that it does not take a queue
   /// for a clock offset. Too low a value makes packets look older for up to 10 minutes.

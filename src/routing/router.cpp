@@ -169,13 +169,10 @@ std::optional<double> Router::find_degraded_capacity_bps(SiteId neighbor) const 
   return components_->advertiser.find_degraded_capacity_bps(neighbor);
 }
 
-bool Router::needs_capacity_probe(SiteId neighbor) const {
+bool Router::is_link_shedding(SiteId neighbor) const {
   const GraphEdge* const edge =
       components_->graph.find_edge(components_->local_node.site, neighbor);
-  // Placement fills a degraded link beyond this, unless no further stream fits its estimate.
-  constexpr double max_probed_utilization = 0.5;
-  return edge != nullptr &&
-         (edge->state.shed_level > 0 || edge->get_utilization() < max_probed_utilization);
+  return edge != nullptr && edge->state.shed_level > 0;
 }
 
 bool Router::has_faster_gateway(SiteId neighbor) const {

@@ -95,8 +95,7 @@ class Router final : public NetworkView {
   [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
   /// The capacity that the site advertises towards `neighbor`, if it is below the configured one.
   [[nodiscard]] std::optional<double> find_degraded_capacity_bps(SiteId neighbor) const;
-  /// The link sheds streams or is mostly idle, so its load cannot disprove such a capacity.
-  [[nodiscard]] bool needs_capacity_probe(SiteId neighbor) const;
+  [[nodiscard]] bool is_link_shedding(SiteId neighbor) const;
   /// Another node of the site reaches `neighbor` much sooner than this one.
   [[nodiscard]] bool has_faster_gateway(SiteId neighbor) const;
 
