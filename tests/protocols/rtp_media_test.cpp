@@ -382,6 +382,19 @@ TEST_F(RtpMediaTest, KeepsLengthOfAudioPauseDuringWhichVideoStops) {
   EXPECT_EQ(get_last_time_step(), 0ms);
 }
 
+TEST_F(RtpMediaTest, KnownIssueKeepsLengthOfShortPauseOfBothTracks) {
+  receive_packets(send_video(true));
+  Duration audio_time{};
+  receive_audio(audio_time);
+  now_ += 400ms;
+  media_time_ += 400ms;
+  for (int index = 0; index < 25; ++index) {
+    receive_packets(send_video(false));
+    receive_audio(audio_time += frame_interval);
+  }
+  expect_known_issue([&] { EXPECT_EQ(get_last_time_step(), 0ms); });
+}
+
 TEST_F(RtpMediaTest, KeepsAudioTimesWhileBacklogOfStallDrainsSlowly) {
   receive_packets(send_video(true));
   // A static picture: the last video frame precedes the stall by 1 s.
