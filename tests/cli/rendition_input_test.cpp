@@ -7,6 +7,7 @@
 
 #include "base/byte_codec.h"
 #include "base/file_descriptor.h"
+#include "known_issue.h"
 #include "protocols/test_media.h"
 
 namespace zephyr {
@@ -44,27 +45,33 @@ class ConcatenatedFile {
   FileDescriptor descriptor_{memfd_create("flv", MFD_CLOEXEC)};
 };
 
+int count_matched_keyframes(const ConcatenatedFile& main_file, const ConcatenatedFile& lower_file) {
+  boost::asio::io_context context;
+  int matched_keyframe_count = 0;
+  RenditionInput input(context, main_file.get_path(), std::array{lower_file.get_path()},
+                       [&](const std::optional<MediaFrame>& frame) {
+                         if (!frame) {
+                           context.stop();
+                           return;
+                         }
+                         if (frame->is_keyframe && frame->lower_renditions->at(0).is_keyframe) {
+                           ++matched_keyframe_count;
+                         }
+                         input.read_frame();
+                       });
+  input.read_frame();
+  context.run();
+  return matched_keyframe_count;
+}
+
 TEST(RenditionInputTest, MatchesFirstPicturesOfPartsWithDifferentLengths) {
-  const ConcatenatedFile main_file(25, 40);
-  for (const size_t lower_picture_count : {11, 13}) {
-    const ConcatenatedFile lower_file(lower_picture_count, 80);
-    boost::asio::io_context context;
-    int matched_keyframe_count = 0;
-    RenditionInput input(context, main_file.get_path(), std::array{lower_file.get_path()},
-                         [&](const std::optional<MediaFrame>& frame) {
-                           if (!frame) {
-                             context.stop();
-                             return;
-                           }
-                           if (frame->is_keyframe && frame->lower_renditions->at(0).is_keyframe) {
-                             ++matched_keyframe_count;
-                           }
-                           input.read_frame();
-                         });
-    input.read_frame();
-    context.run();
-    EXPECT_EQ(matched_keyframe_count, 4) << lower_picture_count;
-  }
+  EXPECT_EQ(count_matched_keyframes({25, 40}, {11, 80}), 4);
+  EXPECT_EQ(count_matched_keyframes({25, 40}, {13, 80}), 4);
+}
+
+TEST(RenditionInputTest, KnownIssueMatchesPartsIfLowerInputHasTheLastPicture) {
+  const int count = count_matched_keyframes({25, 40}, {15, 70});
+  expect_known_issue([&] { EXPECT_EQ(count, 4); });
 }
 
 }  // namespace

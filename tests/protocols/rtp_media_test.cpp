@@ -395,6 +395,18 @@ TEST_F(RtpMediaTest, KnownIssueKeepsLengthOfShortPauseOfBothTracks) {
   expect_known_issue([&] { EXPECT_EQ(get_last_time_step(), 0ms); });
 }
 
+TEST_F(RtpMediaTest, KnownIssueKeepsAudioPauseWhileVideoStaysStopped) {
+  receive_packets(send_video(true));
+  Duration audio_time{};
+  receive_audio(audio_time);
+  for (int index = 0; index < 100; ++index) {
+    receive_packets(send_video(false));
+  }
+  now_ += 300ms;
+  receive_audio(audio_time += frame_interval);
+  expect_known_issue([&] { EXPECT_GE(get_last_time_step(), 0ms); });
+}
+
 TEST_F(RtpMediaTest, KeepsAudioTimesWhileBacklogOfStallDrainsSlowly) {
   receive_packets(send_video(true));
   // A static picture: the last video frame precedes the stall by 1 s.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 // Segments that cannot get their second copy at once, or any copy.
@@ -316,6 +317,31 @@ TEST_F(StoredSegmentTest, MarksLaterSegmentsUntilAnIncompleteOneIsUploaded) {
   ASSERT_TRUE(get_storage(0).upload_segment({{}, 1, encode_segment({3, 4, 5})}, cluster.now));
   cluster.run_for(1s);
   EXPECT_THAT(cluster.list_segments(2, name).value(), testing::Each(is_incomplete(false)));
+}
+
+TEST_F(StoredSegmentTest, KnownIssueMarksLaterSegmentsUntilAnAbsentOneIsUploaded) {
+  send_frames({0, 1, 2, 6, 7, 8, 9});
+  ASSERT_TRUE(get_storage(0).upload_segment({{}, 0, encode_segment({0, 1, 2})}, cluster.now));
+  cluster.run_for(1s);
+  const auto segments = cluster.list_segments(2, name).value();
+  ASSERT_EQ(segments.size(), 2);
+  expect_known_issue([&] { EXPECT_TRUE(segments.back().is_incomplete); });
+}
+
+TEST_F(StoredSegmentTest, KnownIssueMarksNoLaterSegmentIfTheHolderOfAnUploadIsDown) {
+  send_frames({0, 1, 2, 3, 5, 6, 7, 8, 9});
+  stop_session();
+  start_session(1, 2);
+  ASSERT_TRUE(get_storage(1).upload_segment({{}, 1, encode_segment({3, 4, 5})}, cluster.now));
+  cluster.run_for(1s);
+  ASSERT_FALSE(cluster.list_segments(2, name).value().at(2).is_incomplete);
+  cluster.kill_node(1);
+  cluster.run_for(StorageConfig().replacement_delay + 10s);
+  const auto segments = cluster.request_listing(2, {.name = name}).segments.value();
+  const auto successor =
+      std::ranges::find(segments, 2, [](const SegmentInfo& info) { return info.id.index; });
+  ASSERT_NE(successor, segments.end());
+  expect_known_issue([&] { EXPECT_FALSE(successor->is_incomplete); });
 }
 
 TEST_F(StoredSegmentTest, ReplaysIncompleteSegmentWhileAnotherHolderOfItsExtentIsDown) {
