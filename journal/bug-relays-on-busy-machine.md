@@ -26,3 +26,6 @@ The run of 360 relays was not repeated. 80 sites of one node on six cores behave
 
 **Tests.** `NetworkStallTest.StallOfAllLinksAddsLittleTraffic`: a stall of 120 ms multiplied the bytes of half a second by 2.7, and now by 1.3.
 `RepairsTwoSimultaneousLinkFailures` bounds the cost. `BatchIntervalTest.GrowsOnlyWhileTheThreadWaitsForACpu`.
+
+**Still open at full size.** One run of `benchmarks/pause_recovery.py --nodes 360 --seeds 43` saturated 32 cores, with 0% of the frames on time before the pause
+and at most 1.1% after it.
