@@ -4,6 +4,7 @@
 
 #include "cli/command_registry.h"
 #include "relay/daemon.h"
+#include "relay/log_file_writer.h"
 #include "relay/non_blocking_log_sink.h"
 
 namespace zephyr {
@@ -24,6 +25,10 @@ void define_relay_command(CLI::App& command) {
   command.callback([arguments] {
     // A write beyond `RLIMIT_FSIZE` then fails like one to a full disk.
     std::signal(SIGXFSZ, SIG_IGN);
+    // The helper's start must not prolong the time in which SIGHUP ends the process.
+    block_daemon_signals();
+    // Static, so that it also writes the message of an exception that ends the relay.
+    static const LogFileWriter log_file_writer;
     spdlog::default_logger()->sinks() = {std::make_shared<NonBlockingLogSink>(stderr)};
     run_daemon(*arguments);
   });

@@ -22,15 +22,8 @@ namespace {
 
 using boost::asio::posix::stream_descriptor;
 
-/// Blocks the signals in this thread and in later ones, and returns a descriptor that delivers
-/// them. A signal that arrives while a relay starts therefore waits until the relay can handle it.
 FileDescriptor open_signal_descriptor() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
-    sigaddset(&signals, signal);
-  }
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const sigset_t signals = block_daemon_signals();
   return FileDescriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
 }
 
@@ -104,6 +97,16 @@ std::optional<SiteIdRecord> run_relay(const RelayArguments& arguments,
 }
 
 }  // namespace
+
+sigset_t block_daemon_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    sigaddset(&signals, signal);
+  }
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
 
 void run_daemon(RelayArguments arguments) {
   const std::optional<FileDescriptor> directory_lock = try_lock_directory(arguments.data_directory);

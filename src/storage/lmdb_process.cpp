@@ -1,6 +1,5 @@
 #include "storage/lmdb_process.h"
 
-#include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -10,6 +9,7 @@
 #include <csignal>
 
 #include "base/byte_codec.h"
+#include "base/helper_process.h"
 
 namespace zephyr::storage {
 namespace {
@@ -103,7 +103,6 @@ DatabaseResult<> send_entries(int socket, LmdbDatabase& database, std::string_vi
 /// The child's `argv[0]`; the directory and the mode follow.
 constexpr std::string_view child_name = "zephyr-metadata";
 constexpr std::string_view replacement_mode = "replacement";
-constexpr int child_descriptor = STDERR_FILENO + 1;
 
 [[noreturn]] void serve_requests(int socket, const std::filesystem::path& directory,
                                  bool is_replacement) {
@@ -126,34 +125,8 @@ constexpr int child_descriptor = STDERR_FILENO + 1;
 /// inherit a lock that another thread holds. glibc passes the arguments to constructors.
 [[gnu::constructor]] void run_if_child(int argument_count, char** arguments) {
   if (argument_count == 3 && arguments[0] == child_name) {
-    serve_requests(child_descriptor, arguments[1], arguments[2] == replacement_mode);
+    serve_requests(helper_descriptor, arguments[1], arguments[2] == replacement_mode);
   }
-}
-
-/// Returns an `errno` value, or 0 and sets `process_id`.
-int spawn_child(int socket, std::string directory, bool is_replacement, pid_t& process_id) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, socket, child_descriptor);
-  posix_spawn_file_actions_addclosefrom_np(&actions, child_descriptor + 1);
-  // A signal to the relay's process group must not look like a crash of LMDB.
-  sigset_t blocked_signals;
-  sigemptyset(&blocked_signals);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGXFSZ}) {
-    sigaddset(&blocked_signals, signal);
-  }
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
-  std::string name(child_name);
-  std::string mode(is_replacement ? replacement_mode : "existing");
-  const std::array<char*, 4> arguments{name.data(), directory.data(), mode.data(), nullptr};
-  const int error =
-      posix_spawn(&process_id, "/proc/self/exe", &actions, &attributes, arguments.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  return error;
 }
 
 DatabaseError describe_error(int error) {
@@ -171,7 +144,9 @@ DatabaseResult<std::unique_ptr<LmdbProcess>> LmdbProcess::start_process(
   FileDescriptor parent_socket(sockets[0]);
   FileDescriptor child_socket(sockets[1]);
   pid_t process_id = 0;
-  if (const int error = spawn_child(sockets[1], directory, is_replacement, process_id)) {
+  const std::string mode(is_replacement ? replacement_mode : "existing");
+  if (const int error = spawn_helper_process({std::string(child_name), directory, mode}, sockets[1],
+                                             process_id)) {
     return std::unexpected(describe_error(error));
   }
   child_socket = FileDescriptor();

@@ -14,6 +14,7 @@ from webhook_receiver import WebhookReceiver
 pytest_plugins = ["relay_launcher"]
 
 MAX_STOP_DURATION_S = 3 + 5 + 2 + 3
+LOG_EXIT_TIMEOUT_S = 2
 
 
 def compile_library(name, output_directory):
@@ -65,6 +66,25 @@ def test_file_size_limit_is_a_write_error(launcher, publish_stream, wait_until, 
     publish_stream(relay.create_publish_url("show"))
     wait_until(lambda: "File too large" in relay.read_log() or relay.process.poll() is not None)
     assert relay.process.poll() is None
+
+
+def test_hung_log_file_blocks_neither_reload_nor_stop(launcher, wait_until, tmp_path):
+    launcher.initialize_directory(tmp_path)
+    flag_path = tmp_path / "blocks_writes"
+    library = compile_library("blocking_log_writes", tmp_path)
+    relay = launcher.launch_relay(
+        tmp_path, prefix=["env", f"LD_PRELOAD={library}", f"BLOCKING_WRITES_FILE={flag_path}"]
+    )
+    flag_path.touch()
+    try:
+        relay.process.send_signal(signal.SIGHUP)
+        assert read_metrics(relay.get_http_url("admin"))
+        relay.process.send_signal(signal.SIGTERM)
+        assert relay.process.wait(timeout=MAX_STOP_DURATION_S + LOG_EXIT_TIMEOUT_S) == 0
+        assert "relay stopped" not in relay.read_log()
+    finally:
+        flag_path.unlink()
+    wait_until(lambda: "relay stopped" in relay.read_log())
 
 
 @pytest.mark.parametrize("is_dedicated", ["true", "false"])
