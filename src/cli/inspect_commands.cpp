@@ -58,6 +58,15 @@ void print_storage_status(const json& storage) {
   fmt::print("segments: {} lost, {} only in memory, {} only in this region\n",
              storage.at("lost_segments").dump(), unstored_count,
              storage.at("single_region_segments").dump());
+  if (const auto count = storage.value<uint64_t>("unreachable_segments", 0); count != 0) {
+    fmt::print("{} of these have NO REACHABLE COPY; start the absent nodes before removing any\n",
+               count);
+  }
+  if (const auto count = storage.value<uint64_t>("unreachable_cells", 0); count != 0) {
+    fmt::print(
+        "cells without a reachable member: {}; their segments on absent nodes are NOT COUNTED\n",
+        count);
+  }
   if (const auto count = storage.value<uint64_t>("unrepairable_segments", 0); count != 0) {
     fmt::print("{} older segments have no copy in another region, whose retention excludes them\n",
                count);

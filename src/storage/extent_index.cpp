@@ -56,8 +56,18 @@ ExtentIndex::ExtentIndex(StorageContext& context, const RepairReports& reports, 
       reports_(reports),
       cell_(std::move(cell)),
       holders_key_prefix_(format_key_prefix("extent", cell_)),
-      marks_key_prefix_(format_key_prefix("extent_marks", cell_)) {
+      marks_key_prefix_(format_key_prefix("extent_marks", cell_)),
+      unreachable_segments_(std::make_shared<UnreachableSegmentCounter>(
+          context, std::bind_front(&ExtentIndex::scan_records, this))) {
   load_entries(now);
+}
+
+void ExtentIndex::scan_records(const ExtentId& first,
+                               const UnreachableSegmentCounter::RecordVisitor& visit) const {
+  auto entry = entries_.lower_bound(first);
+  while (entry != entries_.end() && visit(entry->first, entry->second.record)) {
+    ++entry;
+  }
 }
 
 void ExtentIndex::load_entries(TimePoint now) {
@@ -84,6 +94,7 @@ void ExtentIndex::load_entries(TimePoint now) {
 void ExtentIndex::start_replica(TimePoint now) {
   schedule_recovery(now + recovery_silence);
   expire_entries({}, now);
+  handle_network_change(now);
 }
 
 void ExtentIndex::change_cell(CellSpec cell, TimePoint now) {
@@ -107,6 +118,9 @@ void ExtentIndex::handle_register(const Caller& caller, const pb::RegisterExtent
   Entry& entry = entries_[id];
   const bool was_synced = entry.synced_revision == entry.revision;
   const Change change = merge_extent(entry, request.extent(), now);
+  if (change != Change::none) {
+    unreachable_segments_->handle_record_change(id, entry.record, now);
+  }
   entry.is_confirmed = false;
   deleting_holders_.erase(id);
   pb::Response response;
@@ -184,6 +198,7 @@ void ExtentIndex::merge_page(const pb::Response& page, TimePoint now) {
     if (Entry& entry = entries_[id]; merge_extent(entry, extent, now) != Change::none) {
       writes.push_back(encode_holders(id, entry));
       writes.push_back(encode_marks(id, entry));
+      unreachable_segments_->handle_record_change(id, entry.record, now);
     }
   }
   for (const pb::Extent& extent : page.deleted_extents()) {
@@ -198,6 +213,7 @@ void ExtentIndex::merge_page(const pb::Response& page, TimePoint now) {
       deleting_holders_.erase(entry->first);
       record.merge_record({.is_expired = true, .expiry_count = record.expiry_count + 1});
       ++entry->second.revision;
+      unreachable_segments_->erase_extent(entry->first);
       writes.push_back(encode_marks(entry->first, entry->second));
     }
   }
@@ -281,6 +297,13 @@ void ExtentIndex::expire_entries(ExtentId first, TimePoint now) {
   }
   const ExtentId next = entry == entries_.end() ? ExtentId{} : entry->first;
   erase_entries(expired_ids);
+  while (is_recovered_ && checked_streams_.size() < max_checked_stream_count) {
+    const std::optional<StreamId> stream = unreachable_segments_->take_unconfirmed_stream();
+    if (!stream) {
+      break;
+    }
+    check_overdue_entries(*stream, now);
+  }
   context_.timers.schedule_timer(
       now + expiry_interval,
       guard_callback([this, next](TimePoint time) { expire_entries(next, time); }));
@@ -345,6 +368,7 @@ void ExtentIndex::erase_entries(const std::vector<ExtentId>& ids) {
   std::vector<KeyValueWrite> writes;
   for (const ExtentId& id : ids) {
     deleting_holders_.erase(id);
+    unreachable_segments_->erase_extent(id);
     const uint64_t serial_number = entries_.extract(id).mapped().serial_number;
     writes.push_back({format_extent_key(holders_key_prefix_, id), std::nullopt});
     writes.push_back({format_key(marks_key_prefix_, serial_number), std::nullopt});

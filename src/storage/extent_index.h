@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/catalog_collector.h"
+#include "storage/unreachable_segment_counter.h"
 
 namespace zephyr::storage {
 
@@ -18,6 +19,7 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   /// Adopts a new membership. A recovered member of a cell of three or more keeps voting.
   void change_cell(CellSpec cell, TimePoint now);
 
+  void handle_network_change(TimePoint now) { unreachable_segments_->handle_network_change(now); }
   void handle_register(const Caller& caller, const pb::RegisterExtent& request, TimePoint now);
   void handle_scan(const Caller& caller, const pb::ScanExtents& request,
                    std::optional<uint64_t> live_generation, TimePoint now) const;
@@ -26,6 +28,9 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   [[nodiscard]] bool is_recovered() const { return is_recovered_; }
   [[nodiscard]] size_t get_entry_count() const { return entries_.size(); }
   [[nodiscard]] uint64_t get_overflow_count() const { return overflow_count_; }
+  [[nodiscard]] uint64_t get_unreachable_count() const {
+    return unreachable_segments_->get_count();
+  }
 
  private:
   struct Entry {
@@ -52,11 +57,13 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   void expire_entries(ExtentId first, TimePoint now);
   /// No holder has registered the entry in time, and none has reported the extent's deletion.
   [[nodiscard]] bool is_overdue(const Entry& entry, TimePoint now) const;
-  /// Asks the other members about the overdue entries of `stream`, whose expiry this member may
-  /// have missed. Erases those that a quorum lacks.
+  /// Merges the other members' entries of `stream`. Erases the overdue ones that a quorum lacks,
+  /// whose expiry this member has missed.
   void check_overdue_entries(StreamId stream, TimePoint now);
   /// Erases the entries with these `ids`, also from the disk.
   void erase_entries(const std::vector<ExtentId>& ids);
+  void scan_records(const ExtentId& first,
+                    const UnreachableSegmentCounter::RecordVisitor& visit) const;
   void load_entries(TimePoint now);
   [[nodiscard]] KeyValueWrite encode_holders(const ExtentId& id, const Entry& entry) const;
   KeyValueWrite encode_marks(const ExtentId& id, Entry& entry);
@@ -88,6 +95,7 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   bool is_recovered_ = false;
   /// Set by a recovery without a quorum of recovered members, or from a member that is rebuilding.
   std::shared_ptr<CatalogCollector> collector_;
+  std::shared_ptr<UnreachableSegmentCounter> unreachable_segments_;
   /// Rises with each scheduled recovery round; answers to earlier rounds are ignored.
   uint64_t recovery_round_ = 0;
   uint64_t overflow_count_ = 0;

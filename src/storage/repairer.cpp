@@ -730,9 +730,6 @@ Duration Repairer::get_extent_age(const ExtentId& id, TimePoint now) const {
 }
 
 void Repairer::collect_metrics(MetricsSink& sink) const {
-  sink.add_gauge("storage_single_region_segments",
-                 "Local segments without a known copy at a reachable store in another region.",
-                 single_region_count_);
   sink.add_gauge("storage_unrepairable_segments",
                  "Local segments of which retention permits no copy in another region.",
                  refused_count_);

@@ -40,6 +40,16 @@ struct Storage::Components {
     }
     update_repair_evidence(changes, now);
     update_indexes(now);
+    count_unreachable_cells(now);
+  }
+
+  void count_unreachable_cells(TimePoint now) {
+    unreachable_cell_count =
+        std::ranges::count_if(context.cells.get_cells(), [&](const CellSpec& cell) {
+          return std::ranges::all_of(cell.members, [&](NodeId member) {
+            return context.peers.find_absence(member, now).has_value();
+          });
+        });
   }
 
   void update_repair_evidence(const PeerTracker::Changes& changes, TimePoint now) {
@@ -143,6 +153,8 @@ struct Storage::Components {
       case pb::Request::kGetInventory:
         repairer.handle_inventory_request(request.get_inventory(), caller.node, now);
         return service.handle_inventory(caller, request.get_inventory(), now);
+      case pb::Request::kListCopies:
+        return service.handle_inventory(caller, request.list_copies(), now);
       case pb::Request::KIND_NOT_SET:
         break;
     }
@@ -168,6 +180,7 @@ struct Storage::Components {
   Replayer replayer;
   /// By region.
   std::map<std::string, std::shared_ptr<ExtentIndex>> indexes;
+  uint64_t unreachable_cell_count = 0;
 };
 
 Storage::Storage(const StorageConfig& config, BootId boot_id, const NetworkView& view,
@@ -237,6 +250,10 @@ void Storage::handle_network_change(TimePoint now) {
   context.rpc.handle_departures(changes.departed_nodes, now);
   components_->repairer.handle_peer_changes(changes, now);
   components_->update_repair_evidence(changes, now);
+  for (const auto& [region, index] : components_->indexes) {
+    index->handle_network_change(now);
+  }
+  components_->count_unreachable_cells(now);
 }
 
 void Storage::advance_time(TimePoint now) {
@@ -267,10 +284,17 @@ bool Storage::is_recovered() const {
 }
 
 StorageStatus Storage::get_status() const {
+  uint64_t unreachable_count = 0;
+  for (const auto& [region, index] : components_->indexes) {
+    unreachable_count += index->get_unreachable_count();
+  }
   return {.is_store_writable = is_store_writable(),
           .unstored_segment_count = components_->replicator.get_unstored_count(),
           .lost_segment_count = components_->replicator.get_lost_count(),
-          .single_region_segment_count = components_->repairer.get_single_region_count(),
+          .single_region_segment_count =
+              components_->repairer.get_single_region_count() + unreachable_count,
+          .unreachable_segment_count = unreachable_count,
+          .unreachable_cell_count = components_->unreachable_cell_count,
           .unrepairable_segment_count = components_->repairer.get_refused_count()};
 }
 
@@ -288,6 +312,14 @@ void Storage::collect_metrics(MetricsSink& sink) const {
     entry_count += index->get_entry_count();
     overflow_count += index->get_overflow_count();
   }
+  const StorageStatus status = get_status();
+  sink.add_gauge("storage_single_region_segments",
+                 "Local segments without a known copy at a reachable store in another region, plus "
+                 "the unreachable segments.",
+                 status.single_region_segment_count);
+  sink.add_gauge("storage_unreachable_segments",
+                 "Segments in this node's index replicas that only absent stores can have.",
+                 status.unreachable_segment_count);
   sink.add_gauge("storage_index_entries", "Extents in this node's index replicas.", entry_count);
   sink.add_gauge("storage_index_recovered", "1 once every local index replica votes.",
                  is_recovered());

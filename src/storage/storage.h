@@ -29,9 +29,15 @@ struct StorageStatus {
   uint64_t unstored_segment_count = 0;
   /// Since this node started.
   uint64_t lost_segment_count = 0;
-  /// Local segments without a known copy at a reachable store in another region.
+  /// Local segments without a known copy at a reachable store in another region, plus
+  /// `unreachable_segment_count`.
   uint64_t single_region_segment_count = 0;
-  /// Further such segments, which the retention of every store in another region excludes.
+  /// Segments in the local index replicas that only absent stores can have.
+  uint64_t unreachable_segment_count = 0;
+  /// Cells without a reachable member, whose unreachable segments no reachable node counts.
+  uint64_t unreachable_cell_count = 0;
+  /// Further local segments with one copy, which the retention of every store in another region
+  /// excludes.
   uint64_t unrepairable_segment_count = 0;
 
   bool operator==(const StorageStatus&) const = default;

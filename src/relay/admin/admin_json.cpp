@@ -54,6 +54,8 @@ json describe_storage(const StorageStatus& status) {
           {"unstored_segments", status.unstored_segment_count},
           {"lost_segments", status.lost_segment_count},
           {"single_region_segments", status.single_region_segment_count},
+          {"unreachable_segments", status.unreachable_segment_count},
+          {"unreachable_cells", status.unreachable_cell_count},
           {"unrepairable_segments", status.unrepairable_segment_count}};
 }
 

@@ -1,0 +1,131 @@
+#include "storage/storage_cluster.h"
+
+namespace zephyr {
+namespace {
+
+/// The stream's cell is sites 6 to 8; publishing at site 0 stores at site 0 and in region r1.
+class UnreachableSegmentTest : public testing::Test {
+ protected:
+  static constexpr size_t member_site = 8;
+
+  /// Returns the site of the second copies.
+  size_t record_segments(uint32_t first_index, uint32_t count) {
+    SegmentId id;
+    for (uint32_t index = first_index; index < first_index + count; ++index) {
+      id = cluster.upload_segment(0, name, index, 100);
+    }
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
+    return cluster.find_holders(id).back();
+  }
+
+  StorageStatus get_status(size_t site) { return cluster.get_node(site).storage->get_status(); }
+  uint64_t get_member_count() { return get_status(member_site).single_region_segment_count; }
+
+  StorageCluster cluster{{.retention_age = 10min}};
+  StreamName name = make_stream_name("r2.show");
+};
+
+TEST_F(UnreachableSegmentTest, CountsFromDepartureOfBothHoldersUntilOneReturns) {
+  const size_t remote_site = record_segments(126, 3);
+  cluster.kill_node(0);
+  cluster.run_for(1s);
+  EXPECT_EQ(get_member_count(), 0);
+  cluster.kill_node(remote_site);
+  EXPECT_EQ(get_member_count(), 3);
+  cluster.run_for(100s);
+  EXPECT_EQ(get_member_count(), 3);
+  cluster.kill_node(member_site);
+  cluster.start_node(member_site);
+  EXPECT_EQ(get_member_count(), 3);
+  cluster.wipe_node(member_site);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_metric(member_site, "storage_single_region_segments"), 3);
+  cluster.start_node(0);
+  EXPECT_EQ(get_status(0).single_region_segment_count, 3);
+  cluster.run_for(1s);
+  EXPECT_EQ(get_member_count(), 0);
+}
+
+TEST_F(UnreachableSegmentTest, CountsWhatTheRemainingHolderOfTheExtentLacks) {
+  const size_t remote_site = record_segments(0, 2);
+  cluster.set_full(remote_site, true);
+  ASSERT_NE(record_segments(2, 3), remote_site);
+  cluster.kill_node(0);
+  cluster.kill_node(remote_site);
+  EXPECT_GE(get_member_count(), 2);
+  cluster.run_for(60s);
+  EXPECT_EQ(get_member_count(), 2);
+}
+
+TEST_F(UnreachableSegmentTest, CountsBesideAHolderWithAnEmptyDisk) {
+  cluster.kill_node(record_segments(0, 3));
+  cluster.run_for(1s);
+  cluster.wipe_node(0);
+  cluster.run_for(60s);
+  EXPECT_EQ(get_member_count(), 3);
+}
+
+TEST_F(UnreachableSegmentTest, CountsMoreExtentsThanOneBatch) {
+  constexpr uint32_t extent_count = 4200;
+  const size_t remote_site = record_segments(0, 1);
+  for (uint32_t extent = 1; extent < extent_count; ++extent) {
+    cluster.upload_segment(0, name, extent * 128, 100);
+    cluster.run_for(1ms);
+  }
+  cluster.run_for(1s);
+  cluster.set_isolated(0, true);
+  cluster.set_isolated(remote_site, true);
+  cluster.run_for(10ms);
+  EXPECT_EQ(get_member_count(), extent_count);
+  cluster.set_isolated(remote_site, false);
+  cluster.run_for(5s);
+  EXPECT_EQ(get_member_count(), 0);
+}
+
+TEST_F(UnreachableSegmentTest, CountsNoSegmentWhoseRepairTheMemberHasMissed) {
+  const size_t remote_site = record_segments(0, 3);
+  cluster.set_isolated(member_site, true);
+  for (const size_t site : {size_t{0}, remote_site}) {
+    cluster.kill_node(site);
+    cluster.run_for(40s);
+  }
+  cluster.set_isolated(member_site, false);
+  cluster.run_for(3s);
+  EXPECT_EQ(get_member_count(), 0);
+}
+
+TEST_F(UnreachableSegmentTest, CountsNoSegmentWhoseExpiryTheMemberHasMissed) {
+  const size_t remote_site = record_segments(0, 3);
+  cluster.run_for(9min);
+  cluster.set_isolated(member_site, true);
+  cluster.run_for(2min);
+  cluster.set_isolated(member_site, false);
+  cluster.kill_node(0);
+  cluster.kill_node(remote_site);
+  cluster.run_for(3s);
+  EXPECT_EQ(get_member_count(), 0);
+}
+
+TEST_F(UnreachableSegmentTest, CountsNoHolderThatHasLeftTheTopology) {
+  const size_t remote_site = record_segments(0, 3);
+  cluster.kill_node(0);
+  cluster.kill_node(remote_site);
+  ASSERT_EQ(get_member_count(), 3);
+  std::erase_if(cluster.topology.sites, [&](const SiteSpec& site) {
+    return site.id == SiteId{0} || site.id == static_cast<SiteId>(remote_site);
+  });
+  cluster.announce_change();
+  EXPECT_EQ(get_member_count(), 0);
+}
+
+TEST_F(UnreachableSegmentTest, ReportsCellWithoutAReachableMember) {
+  cluster.kill_node(6);
+  cluster.kill_node(7);
+  EXPECT_EQ(get_status(0).unreachable_cell_count, 0);
+  cluster.kill_node(8);
+  EXPECT_EQ(get_status(0).unreachable_cell_count, 1);
+}
+
+}  // namespace
+}  // namespace zephyr
