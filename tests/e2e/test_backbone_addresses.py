@@ -115,8 +115,11 @@ def test_peer_is_reached_at_its_second_address(deployment):
         ("[fd00::2]", ["backbone.listen=0.0.0.0:7400"], "IPv6 address, which backbone.listen"),
     ],
 )
-def test_log_and_status_explain_an_unreachable_family(deployment, fra_host, settings, reason):
+def test_log_and_status_explain_an_unreachable_family(
+    deployment, wait_until, fra_host, settings, reason
+):
     deployment.start_sites("10.0.0.1:7400", f"{fra_host}:7410", sin=settings)
+    wait_until(lambda: reason in deployment.relays["sin"].read_log())
     for text in (deployment.relays["sin"].read_log(), deployment.read_status("sin")):
         assert "the address of fra/0 is unusable" in text
         assert reason in text

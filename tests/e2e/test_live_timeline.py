@@ -324,7 +324,7 @@ def test_truncated_messages_do_not_close_publisher(relay, executor, tmp_path):
     ],
 )
 def test_unsupported_codec_is_reported_to_publisher_and_log(
-    relay, protocol, encoders, codec_name
+    relay, wait_until, protocol, encoders, codec_name
 ):
     output = ["-f", "flv", relay.create_publish_url(STREAM)]
     result = subprocess.run(
@@ -335,7 +335,7 @@ def test_unsupported_codec_is_reported_to_publisher_and_log(
         text=True,
         timeout=60,
     )
-    assert codec_name in relay.read_log()
+    wait_until(lambda: codec_name in relay.read_log())
     assert result.returncode != 0
     # SRT has no message for a reason.
     assert protocol == "srt" or codec_name in result.stderr
