@@ -8,6 +8,6 @@
 
 **Fix.** The first pictures after a reset are matched with each other. The drift is now 0 ms after ten resets.
 
-**Cost.** If a part of the lower input is over 250 ms shorter, that rendition resumes at its next keyframe and keeps the offset.
+**Cost.** If a part of the lower input is shorter by over 250 ms and one of its pictures, that rendition resumes at its next keyframe and keeps the offset.
 
 **Test.** `RenditionInputTest.MatchesFirstPicturesOfPartsWithDifferentLengths`.

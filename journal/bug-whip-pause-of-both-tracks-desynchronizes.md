@@ -7,6 +7,6 @@ Found by independent testing of the clients. After `replaceTrack(null)` on both 
 **Fix.** If the first packet after an interval cannot tell a pause from an uplink stall, the position before the interval is kept until video has
 flowed for 200 ms. By then the audio of a stall has caught up with the video.
 
-**Cost.** The first 200 ms of audio after the pause keep times from before it. A pause under 500 ms is still left to the sender reports.
+**Cost.** The first 200 ms of audio after the pause keep times from before it.
 
 **Test.** `RtpMediaTest.KeepsLengthOfPauseOfBothTracksWithoutSenderReports`; `KeepsAudioTimesWhileBacklogOfStallDrainsSlowly` guards the stall.

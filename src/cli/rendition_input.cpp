@@ -104,26 +104,50 @@ void RenditionInput::advance_inputs() {
     return;
   }
   MediaFrame frame = std::move(main.frames.front().media);
-  const bool follows_reset = main.frames.front().follows_reset;
   main.frames.pop_front();
   if (!lower_sources.empty()) {
     auto lower_frames = std::make_shared<std::vector<MediaFrame>>();
     for (Source& source : lower_sources) {
-      lower_frames->push_back(needs_pictures ? take_lower_frame(source, time, follows_reset)
-                                             : MediaFrame{});
+      lower_frames->push_back(needs_pictures ? take_lower_frame(source, time) : MediaFrame{});
     }
     frame.lower_renditions = std::move(lower_frames);
   }
   handle_frame_(std::move(frame));
 }
 
-bool RenditionInput::align_source(Source& source, Duration time) {
-  while (!source.frames.empty()) {
-    const auto& [frame, elapsed_time, follows_reset] = source.frames.front();
-    if (follows_reset && sources_.front().frames.front().follows_reset) {
-      source.time_correction = time - elapsed_time;
+bool RenditionInput::match_reset(Source& source, Duration time) {
+  const auto first = std::ranges::find_if(source.frames, [&](const QueuedFrame& frame) {
+    return frame.follows_reset ||
+           frame.elapsed_time + source.time_correction > time + max_picture_delay;
+  });
+  if (first == source.frames.end()) {
+    return source.has_ended;
+  }
+  if (std::exchange(first->follows_reset, false)) {
+    source.time_correction = time - first->elapsed_time;
+    // Earlier pictures follow the last one of the main input's part. They would delay a keyframe,
+    // but any other picture may refer to them.
+    if (first->media.is_keyframe) {
+      source.frames.erase(source.frames.begin(), first);
+    } else {
+      for (QueuedFrame& frame : std::ranges::subrange(source.frames.begin(), first)) {
+        frame.elapsed_time = first->elapsed_time;
+      }
     }
-    if (elapsed_time + source.time_correction >= time - max_picture_delay &&
+  }
+  source.matched_reset_time = time;
+  return true;
+}
+
+bool RenditionInput::align_source(Source& source, Duration time) {
+  const bool is_time_known = !sources_.front().frames.front().follows_reset ||
+                             source.matched_reset_time == time || match_reset(source, time);
+  while (is_time_known && !source.frames.empty()) {
+    const auto& [frame, elapsed_time, follows_reset] = source.frames.front();
+    // The main input's part can end up to `picture_interval` after that of `source`.
+    const Duration max_delay =
+        max_picture_delay + (follows_reset ? source.picture_interval : Duration::zero());
+    if (elapsed_time + source.time_correction >= time - max_delay &&
         (frame.is_keyframe || !source.needs_keyframe)) {
       source.is_lagging = source.needs_keyframe = false;
       return true;
@@ -139,16 +163,17 @@ bool RenditionInput::align_source(Source& source, Duration time) {
   return source.has_ended || source.is_lagging;
 }
 
-MediaFrame RenditionInput::take_lower_frame(Source& source, Duration time, bool follows_reset) {
+MediaFrame RenditionInput::take_lower_frame(Source& source, Duration time) {
   if (source.frames.empty()) {
     return {};
   }
   const QueuedFrame& next = source.frames.front();
   // `align_source` discards a frame whose reset does not follow in the main input.
-  const bool awaits_reset = next.follows_reset && !follows_reset;
-  if (awaits_reset || next.elapsed_time + source.time_correction > time + time_tolerance) {
+  if (next.follows_reset || next.elapsed_time + source.time_correction > time + time_tolerance) {
     return {.is_disposable = true};
   }
+  source.picture_interval =
+      next.elapsed_time - std::exchange(source.last_picture_time, next.elapsed_time);
   MediaFrame frame = std::move(source.frames.front().media);
   source.frames.pop_front();
   // An encoder with fewer B-frames presents each picture sooner after its decode time.

@@ -28,6 +28,7 @@ class RenditionInput {
     MediaFrame media;
     /// For video: the decode time since the input's first picture, without resets.
     Duration elapsed_time{};
+    /// In a lower input, this is cleared once the reset is matched with that of the main input.
     bool follows_reset = false;
   };
 
@@ -41,6 +42,11 @@ class RenditionInput {
     Duration timeline_offset{};
     /// Added to `elapsed_time`, since the inputs' parts between resets differ in length.
     Duration time_correction{};
+    /// The `time` for which `match_reset` last succeeded.
+    std::optional<Duration> matched_reset_time;
+    /// The `elapsed_time` of the last frame that was taken, and its step from the one before.
+    Duration last_picture_time{};
+    Duration picture_interval{};
     /// Of the first video frame.
     std::optional<Duration> first_decode_time;
     Duration first_composition_offset{};
@@ -57,8 +63,11 @@ class RenditionInput {
   /// Discards the frames of `source` that precede the main input's picture at `time`. Returns false
   /// if `source` may yet yield that picture.
   bool align_source(Source& source, Duration time);
+  /// Gives the first picture after the reset in `source` the `time` of the main input's. Returns
+  /// false if `source` may yet yield that picture.
+  static bool match_reset(Source& source, Duration time);
   /// Returns the frame of an aligned `source` for `time`, as `MediaFrame::lower_renditions` needs.
-  MediaFrame take_lower_frame(Source& source, Duration time, bool follows_reset);
+  MediaFrame take_lower_frame(Source& source, Duration time);
 
   boost::asio::io_context& context_;
   FlvInput::FrameCallback handle_frame_;

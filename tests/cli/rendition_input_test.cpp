@@ -4,19 +4,20 @@
 #include <sys/mman.h>
 
 #include <fstream>
+#include <random>
 
 #include "base/byte_codec.h"
 #include "base/file_descriptor.h"
-#include "known_issue.h"
 #include "protocols/test_media.h"
 
 namespace zephyr {
 namespace {
 
-/// An FLV file of four parts, whose timestamps each start at 0 with a keyframe.
+/// An FLV file of four parts, whose timestamps each start at 0.
 class ConcatenatedFile {
  public:
-  ConcatenatedFile(size_t part_picture_count, size_t interval_ms) {
+  ConcatenatedFile(size_t part_picture_count, size_t interval_ms,
+                   bool has_keyframe_per_part = true) {
     Bytes content = {'F', 'L', 'V', 1, 1, 0, 0, 0, 9, 0, 0, 0, 0};
     const auto append_tag = [&](size_t time_ms, const Bytes& header, ByteSpan data) {
       ByteWriter writer(content);
@@ -31,8 +32,9 @@ class ConcatenatedFile {
     append_tag(0, {0x17, 0, 0, 0, 0}, make_h264_frame(true, 10, 0).configuration->video_record);
     for (size_t index = 0; index < 4 * part_picture_count; ++index) {
       const size_t time_ms = index % part_picture_count * interval_ms;
-      append_tag(time_ms, {static_cast<uint8_t>(time_ms == 0 ? 0x17 : 0x27), 1, 0, 0, 0},
-                 make_h264_frame(time_ms == 0, 10, index).payload.get_span());
+      const bool is_keyframe = has_keyframe_per_part ? time_ms == 0 : index == 0;
+      append_tag(time_ms, {static_cast<uint8_t>(is_keyframe ? 0x17 : 0x27), 1, 0, 0, 0},
+                 make_h264_frame(is_keyframe, 10, index).payload.get_span());
     }
     std::ofstream(get_path()) << to_string_view(content);
   }
@@ -45,23 +47,29 @@ class ConcatenatedFile {
   FileDescriptor descriptor_{memfd_create("flv", MFD_CLOEXEC)};
 };
 
-int count_matched_keyframes(const ConcatenatedFile& main_file, const ConcatenatedFile& lower_file) {
+std::vector<MediaFrame> read_frames(const ConcatenatedFile& main_file,
+                                    const ConcatenatedFile& lower_file) {
   boost::asio::io_context context;
-  int matched_keyframe_count = 0;
+  std::vector<MediaFrame> frames;
   RenditionInput input(context, main_file.get_path(), std::array{lower_file.get_path()},
                        [&](const std::optional<MediaFrame>& frame) {
                          if (!frame) {
                            context.stop();
                            return;
                          }
-                         if (frame->is_keyframe && frame->lower_renditions->at(0).is_keyframe) {
-                           ++matched_keyframe_count;
-                         }
+                         frames.push_back(*frame);
                          input.read_frame();
                        });
   input.read_frame();
   context.run();
-  return matched_keyframe_count;
+  return frames;
+}
+
+int64_t count_matched_keyframes(const ConcatenatedFile& main_file,
+                                const ConcatenatedFile& lower_file) {
+  return std::ranges::count_if(read_frames(main_file, lower_file), [](const MediaFrame& frame) {
+    return frame.is_keyframe && frame.lower_renditions->at(0).is_keyframe;
+  });
 }
 
 TEST(RenditionInputTest, MatchesFirstPicturesOfPartsWithDifferentLengths) {
@@ -69,9 +77,46 @@ TEST(RenditionInputTest, MatchesFirstPicturesOfPartsWithDifferentLengths) {
   EXPECT_EQ(count_matched_keyframes({25, 40}, {13, 80}), 4);
 }
 
-TEST(RenditionInputTest, KnownIssueMatchesPartsIfLowerInputHasTheLastPicture) {
-  const int count = count_matched_keyframes({25, 40}, {15, 70});
-  expect_known_issue([&] { EXPECT_EQ(count, 4); });
+TEST(RenditionInputTest, MatchesPartsIfLowerInputHasTheLastPicture) {
+  EXPECT_EQ(count_matched_keyframes({25, 40}, {15, 70}), 4);
+}
+
+TEST(RenditionInputTest, KeepsPicturesInStepForRandomFrameRatesAndPartLengths) {
+  for (uint32_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const bool has_keyframe_per_part = seed % 3 != 0;
+    const size_t part_ms = 2000 + random() % 1000;
+    const size_t main_interval_ms = 16 + random() % 85;
+    const size_t lower_interval_ms = main_interval_ms + random() % (seed % 2 == 0 ? 40 : 900);
+    const size_t main_count = part_ms / main_interval_ms + 1;
+    const size_t lower_count = part_ms / lower_interval_ms + 1;
+    const std::vector<MediaFrame> frames =
+        read_frames({main_count, main_interval_ms, has_keyframe_per_part},
+                    {lower_count, lower_interval_ms, has_keyframe_per_part});
+
+    // A picture after the main input's last one is omitted only before a keyframe or the end.
+    const size_t covered_count = ((main_count - 1) * main_interval_ms + 2) / lower_interval_ms + 1;
+    size_t lower_index = 0;
+    for (size_t index = 0; index < frames.size(); ++index) {
+      const MediaFrame& lower = frames[index].lower_renditions->at(0);
+      if (lower.payload.empty()) {
+        continue;
+      }
+      if (has_keyframe_per_part && lower_index % lower_count == covered_count) {
+        ++lower_index;
+      }
+      ASSERT_EQ(lower.decode_time, lower_index % lower_count * lower_interval_ms * 1ms);
+      ASSERT_EQ(lower.is_keyframe, frames[index].is_keyframe);
+      if (lower_index++ / lower_count == index / main_count) {
+        ASSERT_GE(frames[index].decode_time, lower.decode_time - 2ms);
+        ASSERT_LE(frames[index].decode_time, lower.decode_time + main_interval_ms * 1ms);
+      } else {
+        ASSERT_EQ(index % main_count, 0U);
+      }
+    }
+    ASSERT_EQ(lower_index, 3 * lower_count + covered_count);
+  }
 }
 
 }  // namespace

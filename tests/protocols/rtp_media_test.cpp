@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "known_issue.h"
 #include "protocols/flv_test_tags.h"
 #include "protocols/opus_format.h"
@@ -382,7 +384,7 @@ TEST_F(RtpMediaTest, KeepsLengthOfAudioPauseDuringWhichVideoStops) {
   EXPECT_EQ(get_last_time_step(), 0ms);
 }
 
-TEST_F(RtpMediaTest, KnownIssueKeepsLengthOfShortPauseOfBothTracks) {
+TEST_F(RtpMediaTest, KeepsLengthOfShortPauseOfBothTracks) {
   receive_packets(send_video(true));
   Duration audio_time{};
   receive_audio(audio_time);
@@ -392,10 +394,10 @@ TEST_F(RtpMediaTest, KnownIssueKeepsLengthOfShortPauseOfBothTracks) {
     receive_packets(send_video(false));
     receive_audio(audio_time += frame_interval);
   }
-  expect_known_issue([&] { EXPECT_EQ(get_last_time_step(), 0ms); });
+  EXPECT_EQ(get_last_time_step(), 0ms);
 }
 
-TEST_F(RtpMediaTest, KnownIssueKeepsAudioPauseWhileVideoStaysStopped) {
+TEST_F(RtpMediaTest, KeepsAudioPauseWhileVideoStaysStopped) {
   receive_packets(send_video(true));
   Duration audio_time{};
   receive_audio(audio_time);
@@ -404,7 +406,146 @@ TEST_F(RtpMediaTest, KnownIssueKeepsAudioPauseWhileVideoStaysStopped) {
   }
   now_ += 300ms;
   receive_audio(audio_time += frame_interval);
-  expect_known_issue([&] { EXPECT_GE(get_last_time_step(), 0ms); });
+  EXPECT_GE(get_last_time_step(), 0ms);
+}
+
+/// A publisher of 12 s whose audio clock stops during a pause, as Chromium's does.
+class RtpPauseTest : public testing::Test {
+ protected:
+  struct Interval {
+    Duration start{};
+    Duration end{};
+
+    [[nodiscard]] bool contains_time(Duration time) const { return time >= start && time < end; }
+  };
+
+  struct Scenario {
+    Interval audio_pause;
+    Interval video_pause;
+    /// No audio is sent, but its clock runs.
+    Interval discontinuous_transmission;
+    std::vector<Interval> uplink_stalls;
+    Duration video_interval = frame_interval;
+    Duration video_encoding_delay{};
+    /// Limits the rate at which the backlog of a stall drains.
+    Duration packet_transmission_time{};
+  };
+
+  struct Packet {
+    Track track;
+    Duration capture_time;
+    Duration rtp_time;
+    Duration arrival_time;
+  };
+
+  /// Returns the packets in arrival order. The video of a burst precedes its audio.
+  static std::vector<Packet> create_packets(const Scenario& scenario) {
+    std::vector<Packet> packets;
+    for (Duration time{}, rtp_time{}; time < 12s; time += 20ms) {
+      if (!scenario.audio_pause.contains_time(time)) {
+        if (!scenario.discontinuous_transmission.contains_time(time)) {
+          packets.push_back({Track::audio, time, rtp_time, time});
+        }
+        rtp_time += 20ms;
+      }
+    }
+    for (Duration time{}; time < 12s; time += scenario.video_interval) {
+      if (!scenario.video_pause.contains_time(time)) {
+        packets.push_back(
+            {Track::video, time, time, time == 0s ? time : time + scenario.video_encoding_delay});
+      }
+    }
+    std::ranges::stable_sort(packets, {}, &Packet::arrival_time);
+    Duration idle_time{};
+    for (Packet& packet : packets) {
+      packet.arrival_time = std::max(packet.arrival_time, idle_time);
+      for (const Interval& stall : scenario.uplink_stalls) {
+        if (stall.contains_time(packet.arrival_time)) {
+          packet.arrival_time = stall.end;
+        }
+      }
+      idle_time = packet.arrival_time + scenario.packet_transmission_time;
+    }
+    std::ranges::stable_sort(packets, {}, [](const Packet& packet) {
+      return std::pair(packet.arrival_time, packet.track == Track::audio);
+    });
+    return packets;
+  }
+
+  /// Returns the largest difference between the decode time and the capture time of the audio that
+  /// is captured outside `excluded_interval`.
+  static Duration measure_audio_error(const Scenario& scenario, Interval excluded_interval) {
+    Duration decode_time{};
+    RtpReceiver receiver(formats, {[&](const BuiltFrame& frame, TimePoint) {
+                                     decode_time = frame.media.decode_time;
+                                     return Result<void>();
+                                   },
+                                   [](const Bytes&) {}});
+    // A keyframe with its parameter sets, in one aggregation packet.
+    const Bytes payload = parse_hex("78 0004 6742e01f 0002 68ce 0002 6588");
+    std::array<uint16_t, 2> sequences{};
+    Duration error{};
+    for (const Packet& packet : create_packets(scenario)) {
+      const uint8_t index = std::to_underlying(packet.track);
+      Bytes bytes(rtp_header_size + payload.size());
+      write_rtp_packet({true, formats.at(index)->payload_type, sequences.at(index)++,
+                        to_rtp_timestamp(packet.track, packet.rtp_time), index},
+                       {ByteSpan(payload)}, bytes);
+      EXPECT_TRUE(receiver.handle_rtp(bytes, TimePoint(1h) + packet.arrival_time));
+      if (packet.track == Track::audio && !excluded_interval.contains_time(packet.capture_time)) {
+        error = std::max(error, std::chrono::abs(decode_time - packet.capture_time));
+      }
+    }
+    return error;
+  }
+
+  Duration draw_duration(Duration min, Duration max) {
+    return min + static_cast<int64_t>(random_() % ((max - min) / 1ms + 1)) * 1ms;
+  }
+
+  Interval draw_interval(Duration earliest_start, Duration min_length, Duration max_length) {
+    const Duration start = earliest_start + draw_duration(0ms, 500ms);
+    return {start, start + draw_duration(min_length, max_length)};
+  }
+
+  static constexpr uint32_t seed_count = 300;
+  std::mt19937 random_;
+};
+
+TEST_F(RtpPauseTest, RestoresRandomAudioPauses) {
+  for (uint32_t seed = 0; seed < seed_count; ++seed) {
+    random_.seed(seed);
+    const Interval pause = draw_interval(2s, 200ms, seed % 2 == 0 ? 600ms : 4s);
+    Scenario scenario{.audio_pause = pause, .video_encoding_delay = draw_duration(0ms, 30ms)};
+    if (seed % 3 == 1) {
+      scenario.video_pause = pause;
+    } else if (seed % 3 == 2) {
+      scenario.video_pause = draw_interval(pause.start + 300ms, 100ms, 10s);
+    }
+    ASSERT_LT(measure_audio_error(scenario, {pause.end, pause.end + 500ms}), 100ms) << seed;
+  }
+}
+
+TEST_F(RtpPauseTest, KeepsAudioTimesAcrossRandomUplinkStalls) {
+  for (uint32_t seed = 0; seed < seed_count; ++seed) {
+    random_.seed(seed);
+    Scenario scenario{.video_pause = draw_interval(draw_duration(1s, 8s), 0s, 3s),
+                      .discontinuous_transmission = draw_interval(draw_duration(1s, 5s), 0s, 1s),
+                      .video_interval = draw_duration(33ms, seed % 3 == 0 ? 1s : 100ms),
+                      .video_encoding_delay = draw_duration(0ms, 300ms),
+                      .packet_transmission_time = seed % 2 == 0 ? 0ms : draw_duration(1ms, 12ms)};
+    for (Duration time = 2s; time < 8s; time = scenario.uplink_stalls.back().end) {
+      scenario.uplink_stalls.push_back(draw_interval(time, 50ms, 1500ms));
+    }
+    ASSERT_EQ(measure_audio_error(scenario, {}), 0ms) << seed;
+  }
+}
+
+TEST_F(RtpPauseTest, KnownIssueRestoresAudioPauseWithinVideoPause) {
+  const Scenario scenario{.audio_pause = {3s, 5s}, .video_pause = {2s, 9s}};
+  ASSERT_LT(measure_audio_error(scenario, {5s, 9500ms}), 100ms);
+  const Duration error = measure_audio_error(scenario, {5s, 5500ms});
+  expect_known_issue([&] { EXPECT_LT(error, 100ms); });
 }
 
 TEST_F(RtpMediaTest, KeepsAudioTimesWhileBacklogOfStallDrainsSlowly) {

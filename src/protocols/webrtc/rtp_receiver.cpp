@@ -10,7 +10,7 @@ constexpr Duration report_interval = 1s;
 /// Per video frame; small enough to keep the decode times rising.
 constexpr Duration max_alignment_step = 1ms;
 /// Exceeds the jitter between the tracks. The sender reports correct a shorter pause.
-constexpr Duration min_audio_pause = 500ms;
+constexpr Duration min_audio_pause = 100ms;
 /// Video that arrives this close to audio may be in the same burst.
 constexpr Duration max_burst_duration = 200ms;
 /// RTP's Opus is always declared as stereo (RFC 7587), which also decodes mono packets.
@@ -193,30 +193,72 @@ Result<void> RtpReceiver::release_packets(TimePoint now) {
 
 Duration RtpReceiver::convert_audio_timestamp(const OrderedPacket& packet) {
   Duration time = audio_.source->convert_timestamp(packet.header.timestamp);
-  if (last_audio_ && last_audio_->video_time && video_time_) {
-    // Chromium's audio clock stops while its sender has no track. An uplink stall also delays the
-    // packets, but the video leads the audio only within the burst that ends the stall.
-    const Duration audio_step = time - last_audio_->decode_time;
-    const Duration delay = packet.arrival_time - last_audio_->arrival_time - audio_step;
-    // Later video overtakes a packet that waits in the reorder buffer.
-    const bool is_video_time_comparable =
-        last_audio_->next_video_arrival_time <= packet.arrival_time - max_burst_duration &&
-        video_arrival_time_ >= packet.arrival_time - max_burst_duration &&
-        packet.arrival_time >= ingest_time_;
-    if (delay >= min_audio_pause && !is_video_time_comparable) {
-      // A later packet decides. Video that lagged before the interval must not lengthen the pause.
-      last_audio_->video_time = std::max(*last_audio_->video_time, last_audio_->decode_time);
+  const Duration interval =
+      packet.arrival_time - std::exchange(audio_arrival_time_, packet.arrival_time);
+  const Duration delay = last_audio_ ? packet.arrival_time - last_audio_->arrival_time -
+                                           (time - last_audio_->decode_time)
+                                     : Duration::zero();
+  if (last_audio_ && delay >= min_audio_pause) {
+    if (interval >= min_audio_pause || !last_audio_->interruption_end_time) {
+      last_audio_->interruption_end_time = time;
+    }
+    const std::optional<Duration> pause =
+        measure_audio_pause(*last_audio_, packet.arrival_time, time, delay);
+    if (!pause) {
       return time;
     }
-    if (const Duration pause =
-            std::min(delay, *video_time_ - *last_audio_->video_time - audio_step);
-        pause >= min_audio_pause) {
-      audio_.source->skip_pause(pause);
-      time += pause;
+    if (*pause >= min_audio_pause) {
+      audio_.source->skip_pause(*pause);
+      time += *pause;
+      last_audio_->resumption_time = packet.arrival_time;
+      last_audio_->remaining_delay = delay - *pause;
+      if (last_audio_->remaining_delay >= min_audio_pause) {
+        return time;
+      }
     }
   }
-  last_audio_ = {packet.arrival_time, time, video_time_};
+  last_audio_ = {packet.arrival_time, time};
+  if (!recent_video_.empty()) {
+    last_audio_->video_time = recent_video_.back().decode_time;
+  }
   return time;
+}
+
+std::optional<Duration> RtpReceiver::measure_audio_pause(AudioPosition& origin,
+                                                         TimePoint arrival_time, Duration time,
+                                                         Duration delay) const {
+  if (!origin.video_time) {
+    return Duration::zero();
+  }
+  const TimePoint burst_start_time = arrival_time - max_burst_duration;
+  const VideoPosition& video = recent_video_.back();
+  if (origin.resumption_time != never && video.arrival_time <= origin.resumption_time) {
+    // The video stopped during the pause. If a stall had caused the rest, a backlog would follow.
+    return origin.resumption_time <= burst_start_time
+               ? std::optional(std::min(delay, origin.remaining_delay))
+               : std::nullopt;
+  }
+  // Chromium's audio clock stops while its sender has no track. An uplink stall also delays the
+  // packets, but the video leads the audio only within the burst that ends the stall.
+  const auto earlier_video = std::find_if(
+      recent_video_.rbegin(), recent_video_.rend(),
+      [&](const VideoPosition& frame) { return frame.arrival_time <= burst_start_time; });
+  const Duration initial_lead = *origin.video_time - origin.decode_time;
+  // Later video overtakes a packet that waits in the reorder buffer.
+  const bool is_video_time_comparable =
+      arrival_time >= ingest_time_ && earlier_video != recent_video_.rend() &&
+      earlier_video->decode_time - origin.interruption_end_time.value_or(time) >=
+          std::max(initial_lead, Duration::zero()) + min_audio_pause;
+  const bool is_conclusive = is_video_time_comparable && video.arrival_time >= burst_start_time;
+  if (!is_conclusive) {
+    // Video that lagged before the interval must not lengthen the pause.
+    origin.video_time = std::max(*origin.video_time, origin.decode_time);
+  }
+  const Duration pause =
+      std::min(delay, video.decode_time - *origin.video_time - (time - origin.decode_time));
+  return is_conclusive || (is_video_time_comparable && pause >= min_audio_pause)
+             ? std::optional(pause)
+             : std::nullopt;
 }
 
 Result<void> RtpReceiver::append_video_packet(VideoLayer& layer, const OrderedPacket& packet) {
@@ -279,12 +321,11 @@ Result<void> RtpReceiver::publish_video_frame(VideoLayer& layer, MediaFrame fram
         "turn B-frames off in the encoder, or publish over RTMP or SRT");
   }
   frame.decode_time = layer.source->convert_timestamp(timestamp);
-  video_time_ = frame.decode_time;
-  if (last_audio_ && ingest_time_ >= last_audio_->arrival_time + max_burst_duration) {
-    last_audio_->next_video_arrival_time =
-        std::min(last_audio_->next_video_arrival_time, ingest_time_);
+  recent_video_.push_back({ingest_time_, frame.decode_time});
+  while (recent_video_.size() > 1 &&
+         recent_video_[1].arrival_time <= ingest_time_ - max_burst_duration) {
+    recent_video_.pop_front();
   }
-  video_arrival_time_ = ingest_time_;
   if (!merger_) {
     return publish_frame(Codec::h264, std::move(frame));
   }

@@ -56,10 +56,18 @@ class RtpReceiver {
   struct AudioPosition {
     TimePoint arrival_time;
     Duration decode_time;
-    /// The value of `video_time_` at the packet.
+    /// The decode time of the last video frame before the packet.
     std::optional<Duration> video_time;
-    /// The arrival of the first video frame that clearly followed the packet.
-    TimePoint next_video_arrival_time = never;
+    /// The decode time of the first packet after the last interruption since then.
+    std::optional<Duration> interruption_end_time;
+    /// The arrival of a later packet at which a pause was skipped, and the delay that remained.
+    TimePoint resumption_time = never;
+    Duration remaining_delay{};
+  };
+
+  struct VideoPosition {
+    TimePoint arrival_time;
+    Duration decode_time;
   };
 
   struct TrackState {
@@ -108,6 +116,10 @@ class RtpReceiver {
   Result<void> release_packets(TimePoint now);
   /// Returns the decode time of an audio `packet`, after restoring a pause that precedes it.
   Duration convert_audio_timestamp(const OrderedPacket& packet);
+  /// Returns the part of `delay`, since `origin`, for which the audio clock is known to have
+  /// stopped before a packet with `time`. Returns no value if only a later packet can show that.
+  std::optional<Duration> measure_audio_pause(AudioPosition& origin, TimePoint arrival_time,
+                                              Duration time, Duration delay) const;
   Result<void> append_video_packet(VideoLayer& layer, const OrderedPacket& packet);
   Result<void> complete_video_frame(VideoLayer& layer);
   Result<void> publish_video_frame(VideoLayer& layer, MediaFrame frame, uint32_t timestamp);
@@ -140,9 +152,9 @@ class RtpReceiver {
 
   /// Of the last packet, or of the one before an interval that may still prove to be a pause.
   std::optional<AudioPosition> last_audio_;
-  /// The decode time of the last video frame.
-  std::optional<Duration> video_time_;
-  TimePoint video_arrival_time_;
+  TimePoint audio_arrival_time_;
+  /// The video frames that may be in one burst with the newest, and the frame before them.
+  std::deque<VideoPosition> recent_video_;
   /// Reported with the next keyframe, because viewers skip the video between a gap and a keyframe.
   uint64_t lost_audio_count_ = 0;
 
