@@ -22,8 +22,12 @@ earlier releases refuse and do not send (`LossOfTheCellReopensNoBroadcastThatHas
 The cost: after the permanent loss of a quorum at once, the playlists of the broadcasts that were running lack their end and
 their last HLS segment until the cell is replaced. `zephyr replay` has every segment.
 
-**Still open.** The note is in memory, so a restart of its node during the partition loses it
-(`KnownIssueKeepsBroadcastRunningAfterRestartDuringPartition`). Storing it was not tried. Members that are cut off one by one count as lost.
+**Restarts.** The note was in memory, so a restart during the partition lost it. Storing it at the cut would miss a node that stops first, so each store
+keeps the broadcasts that it is storing in its metadata, until their end or 12 s without a segment. After a boot they count as interrupted until the quorum is reachable.
+That costs two commits per broadcast and store. A store that was down at a broadcast's end and starts without the quorum reopens its playlist meanwhile.
+
+**No fix is possible** for members that are cut off one by one. The remaining nodes receive the same messages as after the permanent loss of those sites,
+one after another, when the playlist must end to include its last acknowledged segment (`EndsBroadcastWhoseIngestNodeIsTheSecondLostMember`).
 
 **Tests.** In `ListingCheckTest`: `TakesNoRecentBroadcastForFinishedWithoutQuorum`, `KeepsBroadcastRunningDuringLongPartition`,
-`KeepsBroadcastRunningThatCanResumeBeyondAPartition`, `EndsBroadcastWhoseIngestNodeIsTheSecondLostMember`.
+`KeepsBroadcastRunningThatCanResumeBeyondAPartition`, `KeepsBroadcastRunningAfterRestartDuringPartition`, `EndsBroadcastWhoseIngestNodeIsTheSecondLostMember`; and `InterruptedBroadcastTest`.

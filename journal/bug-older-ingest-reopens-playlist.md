@@ -1,10 +1,15 @@
-# The loss of a cell reopens a playlist that ended at a relay of 0.3.0 (open)
+# The loss of a cell reopened a playlist that ended at a relay of 0.3.0
 
 **Found by** independent testing of the fix that keeps a broadcast running during a long partition.
 
-**Symptom.** The home region fails 3 s after the broadcast's end, and the playlist still lacks `EXT-X-ENDLIST` 130 s later.
+**Symptom.** The home region failed 3 s after the broadcast's end, and the playlist still lacked `EXT-X-ENDLIST` 130 s later.
 
-**Cause.** 0.3.0 does not tell the stores of the end, so they take the broadcast for interrupted. It needs the loss of a cell during an upgrade.
-We kept the fix, because without it every long partition ends running playlists. No further fix has been tried.
+**Cause.** 0.3.0 does not tell the stores of the end, so they took the broadcast for interrupted.
 
-**Test.** `older_ingest_reopens_ended_playlist`, expected to fail.
+**Fix.** A chunk says whether its sender reports the end. If not, the store asks the cell for the running session once per second between segments.
+Ignoring such broadcasts would have ended their playlists in every long partition.
+
+**Cost.** During an upgrade, one small request per second, member and stream. A cell that fails within about 1 s of the end still keeps the playlist
+open, like one that fails with the report of a newer ingest node in flight: the store has then seen only a running broadcast.
+
+**Tests.** In `InterruptedBroadcastTest`: `ReopensNoBroadcastThatHasEndedAtOlderIngestNode`, `KeepsBroadcastOfOlderIngestNodeRunning`.

@@ -10,8 +10,11 @@
 
 **Cost.** After the loss of such a node, the playlist gets its end and its last segment about 16 s later, as for a native publisher.
 
-**Still open.** With a cell of fewer than three members, no node reports the broadcast while they and the ingest node are all unreachable
-(`KnownIssueKeepsBroadcastRunningWhileItsSoleRegistrarIsCutOff`). The remaining store knows nothing of a broadcast's end, so keeping the playlist open
-would withhold the last segment of finished recordings after the loss of one site.
+**Cells of fewer than three members.** No node reported the broadcast while they and the ingest node were all unreachable, so a pause of 3 s ended the
+playlist. Stores now [know of a broadcast's end](bug-cut-off-edge-ends-playlist.md), so they report an interrupted one for `replacement_delay`
+(`KeepsBroadcastRunningWhileItsSoleRegistrarIsCutOff`). After the loss of that site, the playlist gets its end and its last segment that much later.
+
+**Still open.** A longer cut (`KnownIssueKeepsBroadcastRunningDuringLongCutOfItsSoleRegistrar`). The remaining site receives nothing in it, as after the loss of
+the other site. An open playlist omits its newest segment, which is acknowledged and must be replayable after that loss, so no timeout serves both.
 
 **Test.** `StorageActorTest.BroadcastWithoutTicketRunsWhileItsPausedIngestNodeCanResume`.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <variant>
+
 #include "storage/storage_context.h"
 
 /// Quorum operations on the extent index. Each callback runs once, after its function returns.
@@ -26,6 +28,7 @@ struct IndexAnswer {
 
 using Registration = IndexAnswer<ExtentRecord>;
 using ExtentLookup = IndexAnswer<absl::btree_map<ExtentId, ExtentRecord>>;
+using SessionLookup = IndexAnswer<std::monostate>;
 
 /// Merges `record` into the extent's entry at the members of the name's cell. A record with
 /// `is_expired` does not prolong the entry's life, and replaces its `retained_segments`. The
@@ -39,6 +42,10 @@ void register_extent(StorageContext& context, const StreamName& name, const Exte
 /// small to survive the loss of a disk has none.
 void look_up_extents(StorageContext& context, const StreamName& name,
                      std::function<void(const ExtentLookup&, TimePoint)> callback, TimePoint now);
+
+/// Reads only the stream's `live_generation`, for which a cell of any size has a quorum.
+void look_up_session(StorageContext& context, const StreamName& name,
+                     std::function<void(const SessionLookup&, TimePoint)> callback, TimePoint now);
 
 enum class ScanResult : uint8_t { failed, unrecovered, recovered };
 

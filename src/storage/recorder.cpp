@@ -93,9 +93,7 @@ void Recorder::send_broadcast_end(const Session& session, TimePoint now) {
   request.mutable_end_broadcast()->set_stream_name(session.name.get_text());
   request.mutable_end_broadcast()->set_generation(session.epoch.generation);
   for (const NodeId store : session.placement->stores) {
-    if (store != context_.view.get_local_node()) {
-      context_.rpc.start_call(store, request, {}, {}, [](const Reply&, TimePoint) {}, now);
-    }
+    context_.rpc.start_call(store, request, {}, {}, [](const Reply&, TimePoint) {}, now);
   }
 }
 

@@ -21,10 +21,11 @@ struct Storage::Components {
         topology(view.get_topology()),
         context(config, boot_id, view, sender, metadata,
                 std::bind_front(&Components::handle_request, this), now),
+        interrupted_broadcasts(context, now),
         selector(context),
         store(context, disk, std::bind_front(&Repairer::handle_extent_change, &repairer), now),
         scrubber(context, store, now),
-        service(context, store),
+        service(context, store, interrupted_broadcasts),
         media_info_loader(context, store),
         page_scheduler(context, store, std::bind_front(&Components::handle_list, this)),
         repairer(context, store, selector, now),
@@ -98,13 +99,12 @@ struct Storage::Components {
     const SegmentId first = from_proto(request.first());
     const auto respond = [this, caller, request, stream = first.stream](TimePoint time) {
       pb::Response response;
+      std::optional<uint64_t> generation = recorder.find_recording_generation(stream);
       if (request.requests_departed_nodes()) {
+        generation = std::max(generation, interrupted_broadcasts.find_generation(stream, time));
         reports.add_absent_stores(response);
       }
-      service.handle_list(caller, request,
-                          std::max(recorder.find_recording_generation(stream),
-                                   interrupted_broadcasts.find_generation(stream)),
-                          std::move(response), time);
+      service.handle_list(caller, request, generation, std::move(response), time);
     };
     // Only the first page waits, so that the wait does not grow with the recording.
     if (first == SegmentId{first.stream}) {
@@ -165,7 +165,7 @@ struct Storage::Components {
   /// The topology that `context.cells` was built from.
   Topology topology;
   StorageContext context;
-  InterruptedBroadcasts interrupted_broadcasts{context};
+  InterruptedBroadcasts interrupted_broadcasts;
   StoreSelector selector;
   SegmentStore store;
   Scrubber scrubber;
@@ -243,10 +243,7 @@ void Storage::handle_network_change(TimePoint now) {
     components_->reload_topology(now);
   }
   const PeerTracker::Changes changes = context.peers.update_peers(now);
-  components_->interrupted_broadcasts.handle_network_change(now);
-  if (!changes.departed_nodes.empty()) {
-    components_->service.collect_interrupted_broadcasts(components_->interrupted_broadcasts, now);
-  }
+  components_->interrupted_broadcasts.handle_network_change(changes, now);
   context.rpc.handle_departures(changes.departed_nodes, now);
   components_->repairer.handle_peer_changes(changes, now);
   components_->update_repair_evidence(changes, now);

@@ -25,8 +25,12 @@ bool has_other_name(const StoredExtent& extent, const std::string& requested_nam
 
 }  // namespace
 
-StoreService::StoreService(StorageContext& context, SegmentStore& store)
-    : context_(context), store_(store), cache_(context.timers, cache_lifetime) {}
+StoreService::StoreService(StorageContext& context, SegmentStore& store,
+                           InterruptedBroadcasts& broadcasts)
+    : context_(context),
+      store_(store),
+      broadcasts_(broadcasts),
+      cache_(context.timers, cache_lifetime) {}
 
 void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& request,
                                 const SharedBytes& chunk, TimePoint now) {
@@ -62,8 +66,10 @@ void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& requ
     respond(pb::STATUS_INVALID, now);
     return;
   }
-  if (age == 0s && caller.node != context_.view.get_local_node()) {
-    record_ingest_node(*name, id.generation, caller.node, now);
+  if (age == 0s) {
+    record_ingest_node(id.stream, caller.node, now);
+    broadcasts_.record_segment(*name, id.generation, caller.node, request.reports_broadcast_end(),
+                               now);
   }
   store_.write_segment(
       {*name, id, request.size_bytes(), segment->header.checksum, segment->header.duration,
@@ -103,16 +109,13 @@ std::expected<SharedBytes, pb::Status> StoreService::assemble_segment(const Uplo
   return bytes;
 }
 
-void StoreService::record_ingest_node(const StreamName& name, uint64_t generation, NodeId node,
-                                      TimePoint now) {
-  const StreamId stream = name.get_id();
+void StoreService::record_ingest_node(StreamId stream, NodeId node, TimePoint now) {
+  if (node == context_.view.get_local_node()) {
+    return;
+  }
   IngestNode& entry = ingest_nodes_[stream];
   context_.timers.cancel_timer(entry.expiry_timer);
   entry = {node,
-           name,
-           generation,
-           now,
-           entry.ended_generation,
            context_.timers.schedule_timer(now + ingest_node_lifetime, [this, stream](TimePoint) {
              ingest_nodes_.erase(stream);
            })};
@@ -123,23 +126,11 @@ void StoreService::handle_broadcast_end(const Caller& caller, const pb::EndBroad
   const auto name = StreamName::parse(request.stream_name());
   if (name) {
     if (!ingest_nodes_.contains(name->get_id())) {
-      record_ingest_node(*name, request.generation(), caller.node, now);
+      record_ingest_node(name->get_id(), caller.node, now);
     }
-    uint64_t& ended_generation = ingest_nodes_.at(name->get_id()).ended_generation;
-    ended_generation = std::max(ended_generation, request.generation());
+    broadcasts_.record_end(*name, request.generation(), now);
   }
   context_.rpc.send_status(caller, name ? pb::STATUS_OK : pb::STATUS_INVALID, now);
-}
-
-void StoreService::collect_interrupted_broadcasts(InterruptedBroadcasts& broadcasts,
-                                                  TimePoint now) const {
-  for (const auto& [stream, ingest] : ingest_nodes_) {
-    if (ingest.generation > ingest.ended_generation &&
-        now - ingest.segment_time < 2 * context_.config.max_segment_duration &&
-        context_.peers.find_absence(ingest.node, now)) {
-      broadcasts.add_broadcast(ingest.name, ingest.generation, now);
-    }
-  }
 }
 
 void StoreService::erase_upload(const UploadKey& key) {

@@ -10,7 +10,7 @@ namespace zephyr::storage {
 /// Answers the requests that other nodes, and this one, send to the local store.
 class StoreService {
  public:
-  StoreService(StorageContext& context, SegmentStore& store);
+  StoreService(StorageContext& context, SegmentStore& store, InterruptedBroadcasts& broadcasts);
 
   void handle_write(const Caller& caller, const pb::WriteChunk& request, const SharedBytes& chunk,
                     TimePoint now);
@@ -21,8 +21,6 @@ class StoreService {
                    std::optional<uint64_t> recording_generation, pb::Response response,
                    TimePoint now) const;
   void handle_inventory(const Caller& caller, const pb::GetInventory& request, TimePoint now) const;
-  /// Adds the broadcasts whose ingest node has become unreachable between two of their segments.
-  void collect_interrupted_broadcasts(InterruptedBroadcasts& broadcasts, TimePoint now) const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -36,10 +34,6 @@ class StoreService {
 
   struct IngestNode {
     NodeId node;
-    StreamName name;
-    uint64_t generation = 0;
-    TimePoint segment_time;
-    uint64_t ended_generation = 0;
     TimerQueue::TimerId expiry_timer;
   };
 
@@ -48,13 +42,14 @@ class StoreService {
   /// Returns the segment if `chunk` completes it, and otherwise the status to respond with.
   std::expected<SharedBytes, pb::Status> assemble_segment(const UploadKey& key, size_t offset,
                                                           ByteSpan chunk, TimePoint now);
-  void record_ingest_node(const StreamName& name, uint64_t generation, NodeId node, TimePoint now);
+  void record_ingest_node(StreamId stream, NodeId node, TimePoint now);
   void erase_upload(const UploadKey& key);
   void finish_load(const SegmentId& id, pb::Status status, const SharedBytes& bytes, TimePoint now);
   void send_chunk(const Reader& reader, const SharedBytes& bytes, TimePoint now) const;
 
   StorageContext& context_;
   SegmentStore& store_;
+  InterruptedBroadcasts& broadcasts_;
   std::map<UploadKey, Upload> uploads_;
   uint64_t upload_bytes_ = 0;
   std::map<SegmentId, std::vector<Reader>> loads_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "known_issue.h"
+#include "storage/rpc_endpoint.h"
 #include "storage/storage_cluster.h"
 #include "storage/uptime_clock.h"
 
@@ -879,14 +880,36 @@ TEST_F(ListingCheckTest, BroadcastRunsUnlessAQuorumDeniesIt) {
   EXPECT_TRUE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
 }
 
-TEST(TwoSiteListingTest, KnownIssueKeepsBroadcastRunningWhileItsSoleRegistrarIsCutOff) {
+TEST(TwoSiteListingTest, KeepsBroadcastRunningWhileItsSoleRegistrarIsCutOff) {
   StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/1);
   const StreamName name = make_stream_name("r0.show");
   cluster.upload_segment(0, name, 0, 100);
   cluster.run_for(1s);
   cluster.set_isolated(0, true);
+  EXPECT_TRUE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+  cluster.run_for(25s);
+  EXPECT_TRUE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+}
+
+TEST(TwoSiteListingTest, KnownIssueKeepsBroadcastRunningDuringLongCutOfItsSoleRegistrar) {
+  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/1);
+  const StreamName name = make_stream_name("r0.show");
+  cluster.upload_segment(0, name, 0, 100);
+  cluster.run_for(1s);
+  cluster.set_isolated(0, true);
+  cluster.run_for(31s);
   const bool is_running = cluster.list_segments(1, name).value().at(0).is_stream_recording;
   expect_known_issue([&] { EXPECT_TRUE(is_running); });
+}
+
+TEST(TwoSiteListingTest, LossOfTheSoleRegistrarReopensNoBroadcast) {
+  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/1);
+  const StreamName name = make_stream_name("r0.show");
+  cluster.upload_segment(0, name, 0, 100);
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(1s);
+  cluster.kill_node(0);
+  EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
 }
 
 TEST_F(ListingCheckTest, KeepsBroadcastRunningDuringLongPartition) {
@@ -941,16 +964,96 @@ TEST_F(ListingCheckTest, EndsBroadcastWhoseIngestNodeIsTheSecondLostMember) {
   EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
 }
 
-TEST_F(ListingCheckTest, KnownIssueKeepsBroadcastRunningAfterRestartDuringPartition) {
+TEST_F(ListingCheckTest, KeepsBroadcastRunningAfterRestartDuringPartition) {
   const size_t holder_site = cluster.find_holders(record_segment(6, 0)).front();
   for (const size_t site : member_sites) {
     cluster.set_isolated(site, true);
   }
   restart_node(holder_site);
   cluster.run_for(100s);
-  const SegmentsListed event = cluster.request_listing(1, {.name = name});
-  expect_known_issue(
-      [&] { EXPECT_TRUE(!event.segments || event.segments->at(0).is_stream_recording); });
+  EXPECT_TRUE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+}
+
+class InterruptedBroadcastTest : public ListingCheckTest {
+ protected:
+  void set_cell_isolated(bool is_isolated) {
+    for (const size_t site : member_sites) {
+      cluster.set_isolated(site, is_isolated);
+    }
+  }
+
+  void set_live_generation(std::optional<uint64_t> generation) {
+    for (const size_t site : member_sites) {
+      cluster.get_node(site).live_generation = generation;
+    }
+  }
+
+  /// Site 6 sends a segment to site 3 as release 0.3.0 does.
+  void write_segment_of_older_release() {
+    const SegmentId id{name.get_id(), 1, 7, 0};
+    const SharedBytes bytes = make_segment(id, 100);
+    storage::pb::Request request;
+    storage::pb::WriteChunk& chunk = *request.mutable_write_chunk();
+    storage::to_proto(id, chunk.mutable_id());
+    chunk.set_stream_name(name.get_text());
+    chunk.set_size_bytes(bytes.size());
+    chunk.set_checksum(read_segment_checksum(bytes.get_span()));
+    StorageCluster::Node& node = cluster.get_node(6);
+    const storage::PeerTracker peers(node, cluster.now);
+    storage::TimerQueue timers;
+    storage::RpcEndpoint rpc(BootId{1}, node, peers, node, timers, {});
+    rpc.start_call(StorageCluster::get_node_id(3), request, bytes, {}, {}, cluster.now);
+  }
+
+  bool is_broadcast_running() {
+    return cluster.list_segments(1, name).value().at(0).is_stream_recording;
+  }
+};
+
+TEST_F(InterruptedBroadcastTest, OutlastsRestartOfBothHoldersUntilTheCellReturns) {
+  const std::vector<size_t> holder_sites = cluster.find_holders(record_segment(0, 0));
+  for (const bool expected : {true, false}) {
+    set_cell_isolated(true);
+    for (const size_t site : holder_sites) {
+      restart_node(site);
+    }
+    cluster.run_for(200s);
+    EXPECT_EQ(is_broadcast_running(), expected);
+    set_cell_isolated(false);
+    cluster.run_for(1s);
+  }
+}
+
+TEST_F(InterruptedBroadcastTest, RestartWithoutQuorumReopensNoBroadcastThatHasJustEnded) {
+  const std::vector<size_t> holder_sites = cluster.find_holders(record_segment(0, 0));
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(100ms);
+  set_cell_isolated(true);
+  for (const size_t site : holder_sites) {
+    restart_node(site);
+  }
+  cluster.run_for(40s);
+  EXPECT_FALSE(is_broadcast_running());
+}
+
+TEST_F(InterruptedBroadcastTest, KeepsBroadcastOfOlderIngestNodeRunning) {
+  set_live_generation(1);
+  write_segment_of_older_release();
+  cluster.run_for(5s);
+  set_cell_isolated(true);
+  cluster.run_for(40s);
+  EXPECT_TRUE(is_broadcast_running());
+}
+
+TEST_F(InterruptedBroadcastTest, ReopensNoBroadcastThatHasEndedAtOlderIngestNode) {
+  set_live_generation(1);
+  write_segment_of_older_release();
+  cluster.run_for(1500ms);
+  set_live_generation(std::nullopt);
+  cluster.run_for(1200ms);
+  set_cell_isolated(true);
+  cluster.run_for(40s);
+  EXPECT_FALSE(is_broadcast_running());
 }
 
 TEST_F(ListingCheckTest, KeepsEntryForHolderWithLongerRetentionThanTheMembers) {
