@@ -68,6 +68,8 @@ struct SegmentPosition {
   uint32_t index = 0;
   bool is_first_frame = false;
   bool is_last_frame = false;
+  /// The publisher will upload no segment with a lower index. Needs `confirms_stored_segments`.
+  std::optional<uint32_t> first_unstored_index;
 };
 
 /// Valid after `ClaimAccepted`. The core checks the leases and stamps the stream and the epoch.
@@ -115,6 +117,8 @@ struct FetchSegment {
   RequestId request{};
   StreamName name;
   SegmentId id;
+  /// The segment's incomplete version is returned if no live store has the complete one.
+  bool accepts_incomplete = true;
 };
 
 /// Ends the work for a `ListSegments` or `FetchSegment`. Its answer may already be on its way.
@@ -210,7 +214,7 @@ struct SegmentInfo {
   bool is_generation_finished = false;
   /// Empty if no holder has reported it.
   std::optional<MediaInfo> media_info;
-  /// It or an earlier segment of its generation lacks frames, until the publisher uploads them.
+  /// It lacks frames, or its running generation awaits the upload of an earlier segment.
   bool is_incomplete = false;
 };
 

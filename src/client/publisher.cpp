@@ -444,6 +444,8 @@ void Publisher::process_frame(InputFrame input, TimePoint now) {
     MediaFrame recorded_frame = remove_lower_renditions(frame);
     position = backlog_.add_frame(recorded_frame, needs_cut);
     frame.configuration = recorded_frame.configuration;
+  } else if (was_accepted_) {
+    backlog_.observe_frame(frame);
   }
   if (position && input.is_last) {
     position->is_last_frame = true;
@@ -502,6 +504,9 @@ void Publisher::send_live_frame(Session& session, const InputFrame& input,
     complete_live_segment(session, now);
     session.live_segment = position->index;
     session.marks_every_frame = session.confirms_stored_segments;
+  }
+  if (position && session.confirms_stored_segments) {
+    position->first_unstored_index = backlog_.get_first_index();
   }
   const MessageKind kind = get_message_kind(frame);
   session.is_video_suspended = session.is_video_suspended && kind != MessageKind::keyframe;

@@ -4,9 +4,16 @@
 
 namespace zephyr {
 
-std::optional<SegmentPosition> SegmentBacklog::add_frame(MediaFrame& frame, bool cuts_at_keyframe) {
+void SegmentBacklog::observe_frame(const MediaFrame& frame) {
   has_started_ =
       has_started_ || frame.is_keyframe || (frame.track == Track::audio && frame.configuration);
+  if (has_started_ && frame.configuration) {
+    configuration_ = frame.configuration;
+  }
+}
+
+std::optional<SegmentPosition> SegmentBacklog::add_frame(MediaFrame& frame, bool cuts_at_keyframe) {
+  observe_frame(frame);
   if (!has_started_) {
     return std::nullopt;
   }
@@ -17,9 +24,6 @@ std::optional<SegmentPosition> SegmentBacklog::add_frame(MediaFrame& frame, bool
                                elapsed >= config_.min_segment_duration))) {
       close_segment();
     }
-  }
-  if (frame.configuration) {
-    configuration_ = frame.configuration;
   }
   if (open_.get_frames().empty() || !open_.try_add_frame(frame)) {
     close_segment();
@@ -39,7 +43,6 @@ void SegmentBacklog::close_segment() {
 
 void SegmentBacklog::skip_edge_segments(uint32_t attempt) {
   close_segment();
-  has_started_ = false;
   // The last range has no successor, so its upper half serves as one.
   const uint64_t next_index = std::min<uint64_t>((uint64_t{attempt} + 1) * indexes_per_attempt,
                                                  UINT32_MAX - indexes_per_attempt / 2);

@@ -34,6 +34,8 @@ class SegmentBacklog {
   /// `min_segment_duration`. Sets the configuration of a first frame, so that each segment plays
   /// without the earlier ones; the live frame must carry it too.
   std::optional<SegmentPosition> add_frame(MediaFrame& frame, bool cuts_at_keyframe);
+  /// For a frame that an edge records, so that a later segment can start at any frame.
+  void observe_frame(const MediaFrame& frame);
   void close_segment();
   /// Closes the open segment, and numbers later ones after those that an edge cuts in `attempt`.
   void skip_edge_segments(uint32_t attempt);
@@ -52,6 +54,11 @@ class SegmentBacklog {
   [[nodiscard]] std::optional<uint32_t> find_due_segment(TimePoint now) const;
   [[nodiscard]] TimePoint get_next_upload_time() const;
   [[nodiscard]] size_t get_segment_count() const { return closed_.size(); }
+
+  /// The lowest index of a closed segment, or else that of the open one.
+  [[nodiscard]] uint32_t get_first_index() const {
+    return closed_.empty() ? open_index_ : closed_.begin()->first;
+  }
 
  private:
   SegmentBacklogConfig config_;

@@ -517,9 +517,10 @@ void Worker::enqueue_listing(Listing& listing) {
 }
 
 RequestHandle Worker::fetch_segment(const StreamName& name, const SegmentId& id,
-                                    std::function<void(Result<SharedBytes>)> callback) {
+                                    std::function<void(Result<SharedBytes>)> callback,
+                                    bool accepts_incomplete) {
   const RequestId request{allocate_id()};
-  send_command(FetchSegment{request, name, id});
+  send_command(FetchSegment{request, name, id, accepts_incomplete});
   return add_request(
       request, [this, stream = name.get_id(), callback = std::move(callback)](CoreEvent& event) {
         auto& bytes = std::get<SegmentFetched>(event).bytes;

@@ -63,7 +63,8 @@ class Worker {
   /// Adapters call this from a request that `get_replay_queue` has started. `callback` runs as
   /// above.
   [[nodiscard]] RequestHandle fetch_segment(const StreamName& name, const SegmentId& id,
-                                            std::function<void(Result<SharedBytes>)> callback);
+                                            std::function<void(Result<SharedBytes>)> callback,
+                                            bool accepts_incomplete = true);
 
   /// The addresses of the edge that a refused client is sent to; each may be empty. A client that
   /// came over TLS gets only TLS addresses.

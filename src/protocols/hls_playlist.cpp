@@ -119,6 +119,21 @@ PlaylistPlan plan_playlist(std::span<const SegmentInfo> segments,
   return plan;
 }
 
+void assign_incomplete_ids(std::span<const SegmentInfo> segments,
+                           std::span<HlsPlaylistEntry> entries) {
+  if (std::ranges::none_of(segments, &SegmentInfo::is_incomplete)) {
+    return;
+  }
+  for (HlsPlaylistEntry& entry : entries) {
+    for (const SegmentId& id : entry.plan.list_segment_ids()) {
+      const auto segment = std::ranges::lower_bound(segments, id, {}, &SegmentInfo::id);
+      if (segment != segments.end() && segment->id == id && segment->is_incomplete) {
+        entry.plan.incomplete_ids.push_back(id);
+      }
+    }
+  }
+}
+
 void append_grant(bool has_query, const std::string& encoded_grant, std::string& text) {
   if (!encoded_grant.empty()) {
     text.append(has_query ? "&token=" : "?token=").append(encoded_grant);
@@ -157,8 +172,9 @@ void append_entries(std::span<const HlsPlaylistEntry> entries, bool is_transport
     absl::StrAppend(&text, "#EXTINF:", entry.duration / 1s, ".",
                     absl::Dec(entry.duration % 1s / 1ms, absl::kZeroPad3), ",\n",
                     format_segment_id(entry.plan.first_id), is_transport_stream ? ".ts" : ".m4s");
+    const size_t query_offset = text.size();
     append_plan_query(entry.plan, text);
-    append_grant(!entry.plan.start_times.empty(), encoded_grant, text);
+    append_grant(text.size() > query_offset, encoded_grant, text);
     text += '\n';
     previous = &entry;
   }
@@ -202,6 +218,7 @@ Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, b
       "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n{}{}#EXT-X-START:TIME-OFFSET=0\n",
       target_duration.count(), sequence_tags,
       is_running || pin ? "" : "#EXT-X-PLAYLIST-TYPE:VOD\n");
+  assign_incomplete_ids(segments, entries);
   append_entries(entries, plan.is_transport_stream, encode_url_component(grant), text);
   if (plan.omits_mp3 && !is_running) {
     text +=

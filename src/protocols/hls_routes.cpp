@@ -365,11 +365,12 @@ class MediaRequest final : public ReplayRequest {
   using ReplayRequest::ReplayRequest;
 
   void start_request(BackgroundResponder& responder, std::vector<SegmentId> ids,
-                     std::string content_type, Muxer mux) {
+                     std::vector<SegmentId> incomplete_ids, std::string content_type, Muxer mux) {
     responder_ = &responder;
     std::ranges::sort(ids);
     ids.erase(std::ranges::unique(ids).begin(), ids.end());
     ids_ = std::move(ids);
+    incomplete_ids_ = std::move(incomplete_ids);
     content_type_ = std::move(content_type);
     mux_ = std::move(mux);
     enqueue_request(GenerationRange{ids_.front().generation, ids_.back().generation}, ids_.size(),
@@ -384,7 +385,8 @@ class MediaRequest final : public ReplayRequest {
 
   void fetch_segment(const SegmentId& id) {
     storage_request_ =
-        worker_.fetch_segment(name_, id, std::bind_front(&MediaRequest::handle_segment, this, id));
+        worker_.fetch_segment(name_, id, std::bind_front(&MediaRequest::handle_segment, this, id),
+                              /*accepts_incomplete=*/std::ranges::count(incomplete_ids_, id) > 0);
   }
 
   bool try_hold_bytes(size_t size_bytes) {
@@ -440,6 +442,8 @@ class MediaRequest final : public ReplayRequest {
   BackgroundResponder* responder_ = nullptr;
   /// In ascending order.
   std::vector<SegmentId> ids_;
+  /// Those of `ids_` whose incomplete version is accepted.
+  std::vector<SegmentId> incomplete_ids_;
   std::string content_type_;
   Muxer mux_;
   /// The first ones of `ids_`, while another one is being fetched.
@@ -498,7 +502,9 @@ void serve_initialization(const std::shared_ptr<BackgroundResponder>& responder,
     }
     return mux_mp4_initialization(frames);
   };
-  create_request<MediaRequest>(exchange, *name).start_request(*responder, ids, "video/mp4", mux);
+  // An incomplete segment has the same codec configurations.
+  create_request<MediaRequest>(exchange, *name)
+      .start_request(*responder, ids, /*incomplete_ids=*/ids, "video/mp4", mux);
 }
 
 void serve_segment(const std::shared_ptr<BackgroundResponder>& responder, bool is_mp4,
@@ -528,8 +534,8 @@ void serve_segment(const std::shared_ptr<BackgroundResponder>& responder, bool i
                   : mux_transport_stream(interleave_for_transport_stream(*tracks));
   };
   create_request<MediaRequest>(exchange, *name)
-      .start_request(*responder, plan->list_segment_ids(), is_mp4 ? "video/mp4" : "video/mp2t",
-                     mux);
+      .start_request(*responder, plan->list_segment_ids(), plan->incomplete_ids,
+                     is_mp4 ? "video/mp4" : "video/mp2t", mux);
 }
 
 }  // namespace

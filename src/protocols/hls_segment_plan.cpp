@@ -102,6 +102,10 @@ void append_plan_query(const HlsSegmentPlan& plan, std::string& url) {
     append_text(url, std::exchange(separator, ","), reference.id.index);
     append_text(url, ",", reference.start_time.count());
   }
+  separator = plan.start_times.empty() ? "?incomplete=" : "&incomplete=";
+  for (const SegmentId& id : plan.incomplete_ids) {
+    url.append(std::exchange(separator, ",")).append(format_segment_id(id));
+  }
 }
 
 Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string_view target) {
@@ -135,6 +139,13 @@ Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string
       return make_parameter_error("references");
     }
     plan.references.push_back({id, *time});
+  }
+  for (const std::string& text : split_parameter(target, "incomplete")) {
+    const Result<SegmentId> id = parse_segment_id(first_id.stream, text);
+    if (!id) {
+      return make_parameter_error("incomplete");
+    }
+    plan.incomplete_ids.push_back(*id);
   }
   return plan;
 }

@@ -55,6 +55,8 @@ struct HlsSegmentPlan {
   bool has_aligned_end = false;
   /// No segment follows, so the audio must last until the video is presented.
   bool is_final = false;
+  /// The stored segments that were listed as incomplete. Every other one must be complete.
+  std::vector<SegmentId> incomplete_ids;
 
   /// Returns the joined segments in order, then the references and any other source.
   [[nodiscard]] std::vector<SegmentId> list_segment_ids() const;
@@ -62,7 +64,7 @@ struct HlsSegmentPlan {
   bool operator==(const HlsSegmentPlan&) const = default;
 };
 
-/// Appends the URL query of `plan`, from its `?`, to `url`. Appends nothing without `start_times`.
+/// Appends the URL query of `plan`, from its `?`, to `url`. The query can be empty.
 void append_plan_query(const HlsSegmentPlan& plan, std::string& url);
 
 /// Reads the output of `append_plan_query` from the query of `target`.

@@ -45,9 +45,31 @@ Segmenter::Sink Recorder::create_incomplete_sink(Session session) {
 }
 
 void Recorder::record_frame(const PublishFrame& frame, TimePoint now) {
-  if (const auto recording = recordings_.find(frame.publisher); recording != recordings_.end()) {
-    recording->second.segmenter->add_frame(frame, now);
+  const auto entry = recordings_.find(frame.publisher);
+  if (entry == recordings_.end()) {
+    return;
   }
+  Recording& recording = entry->second;
+  recording.segmenter->add_frame(frame, now);
+  if (!frame.segment || !frame.segment->first_unstored_index ||
+      !recording.session.confirms_stored_segments) {
+    return;
+  }
+  const SegmentId id = recording.session.get_segment_id(*frame.segment->first_unstored_index);
+  if (const auto previous_id = std::exchange(recording.first_unstored_id, id); previous_id != id) {
+    first_unstored_ids_.insert(id);
+    if (previous_id) {
+      erase_first_unstored_id(*previous_id);
+    }
+  }
+}
+
+void Recorder::erase_first_unstored_id(const SegmentId& id) {
+  first_unstored_ids_.erase(first_unstored_ids_.find(id));
+}
+
+std::optional<SegmentId> Recorder::find_first_unstored_id(StreamId stream) const {
+  return find_newest_id(first_unstored_ids_, stream);
 }
 
 Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now) {
@@ -83,6 +105,10 @@ void Recorder::stop_recording(PublisherId publisher, bool ends_stream,
                                      std::bind_front(&Recorder::send_broadcast_end, this, session));
     } else {
       broadcasts.add_broadcast(session.name, session.epoch.generation, now);
+    }
+    if (const std::optional<SegmentId>& id = recording->second.first_unstored_id) {
+      context_.timers.schedule_timer(now + context_.config.replacement_delay,
+                                     [this, id = *id](TimePoint) { erase_first_unstored_id(id); });
     }
     recordings_.erase(recording);
   }

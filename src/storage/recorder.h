@@ -29,6 +29,8 @@ class Recorder {
   }
   /// The newest generation of `stream` for which this node will still submit a segment.
   [[nodiscard]] std::optional<uint64_t> find_recording_generation(StreamId stream) const;
+  /// The first segment that the newest publisher of `stream` may still upload, to any edge.
+  [[nodiscard]] std::optional<SegmentId> find_first_unstored_id(StreamId stream) const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -51,12 +53,15 @@ class Recorder {
     std::unique_ptr<Segmenter> segmenter;
     /// The highest index that has been confirmed as stored.
     std::optional<uint32_t> stored_index;
+    /// This recording's element of `first_unstored_ids_`.
+    std::optional<SegmentId> first_unstored_id;
   };
 
   /// Stores the live frames of the segments that the publisher of `session` has yet to upload.
   Segmenter::Sink create_incomplete_sink(Session session);
   void schedule_encoding(const Session& session, uint32_t index, const SegmentBuilder& segment,
                          TimePoint now);
+  void erase_first_unstored_id(const SegmentId& id);
   void send_broadcast_end(const Session& session, TimePoint now);
   void submit_segment(const Session& session, const SegmentId& id, SharedBytes bytes,
                       TimePoint now);
@@ -67,6 +72,8 @@ class Recorder {
   absl::flat_hash_map<PublisherId, Recording> recordings_;
   /// The first id of the session of each recording, and of each segment that waits for encoding.
   absl::btree_multiset<SegmentId> open_sessions_;
+  /// Each outlasts its session by `replacement_delay`, in which the publisher can resume.
+  absl::btree_multiset<SegmentId> first_unstored_ids_;
   size_t scheduled_encoding_count_ = 0;
   uint64_t discarded_count_ = 0;
 };

@@ -51,11 +51,11 @@ void Replayer::fetch_segment(const FetchSegment& request, TimePoint now) {
   SegmentId id = get_complete_id(request.id);
   // The name decides which stream a client may read.
   id.stream = request.name.get_id();
-  const FetchKey key{id, request.name.get_text()};
+  const FetchKey key{id, request.name.get_text(), request.accepts_incomplete};
   requested_ids_.emplace(request.request, key);
   FetchPtr& fetch = fetches_[key];
   if (!fetch) {
-    fetch = std::make_shared<Fetch>(request.name, id);
+    fetch = std::make_shared<Fetch>(request.name, id, request.accepts_incomplete);
     enqueue_fetch(fetch);
   }
   (fetch->deadline ? fetch->late_requests : fetch->requests).push_back(request.request);
@@ -163,8 +163,8 @@ void Replayer::try_next_holder(const FetchPtr& fetch, TimePoint now) {
       download_segment(context_, holder, fetch->name, fetch->id, handle_result, now);
     }
   } else if (const auto index = find_incomplete_index(fetch->id.index);
-             index && fetch->is_absent_from_live_stores && !fetch->is_expected &&
-             (fetch->is_proof_of_absence || !context_.has_two_regions())) {
+             index && fetch->accepts_incomplete && fetch->is_absent_from_live_stores &&
+             !fetch->is_expected && (fetch->is_proof_of_absence || !context_.has_two_regions())) {
     fetch->id.index = *index;
     start_round(fetch, fetch->locations, now);
   } else if (fetch->is_proof_of_absence) {

@@ -19,14 +19,15 @@ class Replayer {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  /// Includes the name, because two names can have the same `StreamId`.
-  using FetchKey = std::pair<SegmentId, std::string>;
+  /// Includes the name, because two names can have the same `StreamId`, and `accepts_incomplete`.
+  using FetchKey = std::tuple<SegmentId, std::string, bool>;
 
   /// The requests for one segment share a fetch, which runs in rounds over the holders.
   struct Fetch {
     StreamName name;
     /// Becomes the incomplete id for the rest of a round in which no live store has the segment.
     SegmentId id;
+    bool accepts_incomplete = false;
     std::vector<RequestId> requests;
     /// Requests that join after the first round has started may be newer than the segment, so they
     /// do not share a failure.
@@ -47,7 +48,9 @@ class Replayer {
     /// The index marks the segment as durable and unexpired.
     bool is_expected = false;
 
-    [[nodiscard]] FetchKey get_key() const { return {get_complete_id(id), name.get_text()}; }
+    [[nodiscard]] FetchKey get_key() const {
+      return {get_complete_id(id), name.get_text(), accepts_incomplete};
+    }
     [[nodiscard]] bool has_requests() const { return !requests.empty() || !late_requests.empty(); }
   };
   using FetchPtr = std::shared_ptr<Fetch>;

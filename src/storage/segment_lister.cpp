@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-
 #include "wire/segment_timeline.h"
 
 namespace zephyr::storage {
@@ -158,6 +156,10 @@ void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Respon
   if (page.has_pending_segment()) {
     listing.pending_segments.insert(from_proto(page.pending_segment()));
   }
+  if (page.has_first_unstored_segment()) {
+    listing.first_unstored_id = std::max(listing.first_unstored_id,
+                                         std::optional(from_proto(page.first_unstored_segment())));
+  }
 }
 
 bool SegmentLister::try_refuse_size(const Listing& listing, size_t segment_count) {
@@ -188,14 +190,8 @@ void SegmentLister::merge_incomplete_segments(Listing& listing) {
     }
     entry = segments.erase(entry);
   }
-  for (ListedSegment& listed : std::views::reverse(unreplaced_segments)) {
+  for (ListedSegment& listed : unreplaced_segments) {
     const SegmentId& id = listed.info.id;
-    for (auto next = segments.upper_bound(id);
-         next != segments.end() && next->first.generation == id.generation &&
-         !next->second.info.is_incomplete;
-         ++next) {
-      next->second.info.is_incomplete = true;
-    }
     listed.info.is_durable = false;
     listed.info.is_incomplete = true;
     // The publisher of an open session will upload the segment.
@@ -205,7 +201,37 @@ void SegmentLister::merge_incomplete_segments(Listing& listing) {
   }
 }
 
+std::optional<SegmentId> SegmentLister::find_awaited_upload(const Listing& listing) {
+  const auto& segments = listing.segments;
+  if (segments.empty()) {
+    return std::nullopt;
+  }
+  SegmentId start_id = segments.rbegin()->first;
+  start_id.index = 0;
+  if (std::optional<SegmentId> id = listing.first_unstored_id; id && *id >= start_id) {
+    while (segments.contains(*id)) {
+      ++id->index;
+    }
+    return id;
+  }
+  // The publisher's edge has restarted or is down.
+  start_id.index = incomplete_index_bits;
+  for (auto entry = segments.lower_bound(start_id); entry != segments.end(); ++entry) {
+    const SegmentId id = get_complete_id(entry->first);
+    const auto extent = listing.locations->value.find(get_extent_id(id));
+    const bool has_silent_holder = extent != listing.locations->value.end() &&
+                                   std::ranges::any_of(extent->second.holders, [&](NodeId holder) {
+                                     return listing.answers.silent_stores.contains(holder);
+                                   });
+    if (!segments.contains(id) && !has_silent_holder) {
+      return id;
+    }
+  }
+  return std::nullopt;
+}
+
 void SegmentLister::finish_listing(Listing& listing, TimePoint now) {
+  const std::optional<SegmentId> awaited_id = find_awaited_upload(listing);
   merge_incomplete_segments(listing);
   // The index then describes the other name's recording, of which nothing is missing.
   if (listing.has_other_name && listing.segments.empty()) {
@@ -258,6 +284,9 @@ void SegmentLister::finish_listing(Listing& listing, TimePoint now) {
     const auto generation = generations.lower_bound(id.generation);
     info.is_stream_recording = generation != generations.end();
     info.is_generation_finished = !info.is_stream_recording || *generation != id.generation;
+    // An edge of version 0.3.0 cuts segments in a later range, and reports no unstored one.
+    info.is_incomplete |= !info.is_generation_finished && awaited_id && id > *awaited_id &&
+                          id.index / indexes_per_attempt == awaited_id->index / indexes_per_attempt;
   }
   send_result(std::move(event));
 }

@@ -43,6 +43,8 @@ class SegmentLister {
     Duration newest_age = Duration::max();
     /// The newest segment that each store is writing.
     absl::btree_set<SegmentId> pending_segments;
+    /// The highest that an edge has reported; see `Recorder::find_first_unstored_id`.
+    std::optional<SegmentId> first_unstored_id;
   };
   using ListingPtr = std::shared_ptr<Listing>;
 
@@ -66,6 +68,8 @@ class SegmentLister {
   bool try_refuse_size(const Listing& listing, size_t segment_count);
   /// Gives each incomplete segment the id of the complete one, or removes it if that is listed.
   static void merge_incomplete_segments(Listing& listing);
+  /// The first segment whose upload is awaited, if its generation is running.
+  static std::optional<SegmentId> find_awaited_upload(const Listing& listing);
   void finish_listing(Listing& listing, TimePoint now);
   [[nodiscard]] Error describe_hiding_stores(const Listing& listing, const HolderSet& stores) const;
   void send_result(SegmentsListed event);

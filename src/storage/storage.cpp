@@ -104,6 +104,11 @@ struct Storage::Components {
         generation = std::max(generation, interrupted_broadcasts.find_generation(stream, time));
         reports.add_absent_stores(response);
       }
+      // On a later page, it could have passed a segment that an earlier page lacks.
+      if (const auto id = recorder.find_first_unstored_id(stream);
+          id && from_proto(request.first()) == SegmentId{stream}) {
+        to_proto(*id, response.mutable_first_unstored_segment());
+      }
       service.handle_list(caller, request, generation, std::move(response), time);
     };
     // Only the first page waits, so that the wait does not grow with the recording.

@@ -18,6 +18,7 @@ constexpr uint64_t has_segment_flag = 1;
 constexpr uint64_t first_frame_flag = 2;
 constexpr uint64_t last_frame_flag = 4;
 constexpr uint64_t has_renditions_flag = 8;
+constexpr uint64_t has_unstored_count_flag = 16;
 
 /// Appends a message whose body `write_body` writes.
 void append_message(Bytes& output, NativeMessageType type, ChannelId channel,
@@ -184,8 +185,12 @@ void append_published_frame(Bytes& output, ChannelId channel, const PublishedFra
     if (frame.segment) {
       writer.write_uint<1>(renditions_flag | has_segment_flag |
                            (frame.segment->is_first_frame ? first_frame_flag : 0) |
-                           (frame.segment->is_last_frame ? last_frame_flag : 0));
+                           (frame.segment->is_last_frame ? last_frame_flag : 0) |
+                           (frame.segment->first_unstored_index ? has_unstored_count_flag : 0));
       writer.write_uint<4>(frame.segment->index);
+      if (frame.segment->first_unstored_index) {
+        writer.write_varint(frame.segment->index - *frame.segment->first_unstored_index);
+      }
     } else {
       writer.write_uint<1>(renditions_flag);
     }
@@ -205,6 +210,14 @@ Result<PublishedFrame> parse_published_frame(const SharedBytes& body) {
     frame.segment =
         SegmentPosition{static_cast<uint32_t>(reader.read_uint<4>()),
                         (flags & first_frame_flag) != 0, (flags & last_frame_flag) != 0};
+    if ((flags & has_unstored_count_flag) != 0) {
+      const uint64_t unstored_count = reader.read_varint();
+      if (unstored_count > frame.segment->index) {
+        return make_error("a frame of segment {} counts {} earlier unstored segments",
+                          frame.segment->index, unstored_count);
+      }
+      frame.segment->first_unstored_index = frame.segment->index - unstored_count;
+    }
   }
   Result<std::vector<MediaFrame>> lower_frames = (flags & has_renditions_flag) != 0
                                                      ? read_lower_renditions(reader, body)

@@ -22,22 +22,31 @@ inline constexpr uint32_t indexes_per_attempt = uint32_t{1} << 21;
 
 /// The live frames of an incomplete segment are stored under its id with these bits in the index,
 /// which leaves the id itself to the publisher's upload. An edge would reach such an index only
-/// after 24 days of an attempt above 1,855. Version 0.3.0 derives its floor from the generations.
-inline constexpr uint32_t incomplete_index_bits = 0xe8100000;
-inline constexpr uint32_t incomplete_index_mask = 0xf8100000;
+/// after 24 days of an attempt above 1,791. Version 0.3.0 derives its floor from the generations.
+inline constexpr uint32_t incomplete_index_bits = 0xe0100000;
+inline constexpr uint32_t incomplete_index_mask = 0xf0100000;
+/// The marker occupies bit 20, so that bit of the segment's own index moves to bit 27.
+inline constexpr uint32_t displaced_index_bit = uint32_t{1} << 20;
+inline constexpr uint32_t substitute_index_bit = uint32_t{1} << 27;
 
 inline bool is_incomplete_id(const SegmentId& id) {
   return (id.index & incomplete_index_mask) == incomplete_index_bits;
 }
 
-/// Empty if `index` uses a bit of `incomplete_index_mask`.
+/// Empty from `index` 2^27 on, which is 8 years of segments.
 inline std::optional<uint32_t> find_incomplete_index(uint32_t index) {
-  return (index & incomplete_index_mask) == 0 ? std::optional(index | incomplete_index_bits)
-                                              : std::nullopt;
+  if (index >= substitute_index_bit) {
+    return std::nullopt;
+  }
+  return index | incomplete_index_bits |
+         ((index & displaced_index_bit) != 0 ? substitute_index_bit : 0);
 }
 
 inline SegmentId get_complete_id(SegmentId id) {
-  id.index ^= is_incomplete_id(id) ? incomplete_index_bits : 0;
+  if (is_incomplete_id(id)) {
+    id.index = (id.index & ~(incomplete_index_bits | substitute_index_bit)) |
+               ((id.index & substitute_index_bit) != 0 ? displaced_index_bit : 0);
+  }
   return id;
 }
 

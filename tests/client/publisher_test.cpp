@@ -36,7 +36,9 @@ class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
     send_control(address, [&](auto& message) {
       to_proto(Epoch{1, 7, claim.attempt()}, message.mutable_accepted()->mutable_epoch());
       message.mutable_accepted()->set_is_recording(is_recording);
-      message.mutable_accepted()->set_confirms_stored_segments(confirms_stored_segments);
+      if (!is_older_edge) {
+        message.mutable_accepted()->set_confirms_stored_segments(confirms_stored_segments);
+      }
     });
   }
 
@@ -98,6 +100,8 @@ class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
   size_t acknowledgement_count = 0;
   bool is_recording = true;
   bool confirms_stored_segments = false;
+  /// Version 0.3.0 omits `confirms_stored_segments`.
+  bool is_older_edge = false;
   const std::shared_ptr<const CodecConfiguration> configuration =
       std::make_shared<const CodecConfiguration>(Codec::h264, Bytes{1}, Codec::aac, Bytes{2});
 
@@ -569,6 +573,34 @@ TEST_F(PublisherTest, OneRegionSessionStartsASegmentAtItsFirstFrame) {
   accept_claim("b");
   send_frames(1);
   EXPECT_TRUE(edges["b"].frames.at(0).segment.value().is_first_frame);
+}
+
+TEST_F(PublisherTest, OneRegionFramesNameTheFirstUnstoredSegment) {
+  start_one_region_publisher();
+  send_frames(2 * frames_per_segment + 1);
+  confirm_stored_segment("a", 1);
+  send_frames(1);
+  EXPECT_EQ(edges["a"].frames.back().segment.value().first_unstored_index, 0);
+  confirm_stored_segment("a", 0);
+  send_frames(1);
+  EXPECT_EQ(edges["a"].frames.back().segment.value().first_unstored_index, 2);
+}
+
+TEST_F(PublisherTest, OneRegionRecordsTheFirstFrameAfterAnOlderEdge) {
+  is_recording = false;
+  is_older_edge = true;
+  start_live_publisher();
+  send_configured_keyframe();
+  send_frames(5);
+  is_older_edge = false;
+  confirms_stored_segments = true;
+  reset_connection("a");
+  accept_claim("b");
+  send_frames(1);
+  const PublishedFrame& frame = edges["b"].frames.at(0);
+  ASSERT_TRUE(frame.segment);
+  EXPECT_EQ(frame.segment.value().index, 2 * indexes_per_attempt);
+  EXPECT_THAT(frame.media.configuration, testing::Pointee(*configuration));
 }
 
 TEST_F(PublisherTest, OneRegionBroadcastEndsOnceEverySegmentIsStored) {

@@ -6,6 +6,7 @@
 
 #include "edge/loopback_core.h"
 #include "protocols/client_listeners.h"
+#include "wire/segment_format.h"
 
 // How a playlist request uses a listing.
 namespace zephyr {
@@ -36,10 +37,14 @@ class HlsListingTest : public testing::Test {
   }
 
   tcp::socket request_playlist(const std::string& query = "") {
+    return request_file("index.m3u8" + query);
+  }
+
+  tcp::socket request_file(const std::string& url) {
     tcp::socket socket(io_context_);
     socket.connect({boost::asio::ip::address_v4::loopback(), port_});
-    boost::asio::write(
-        socket, boost::asio::buffer("GET /replay/show/index.m3u8" + query + " HTTP/1.0\r\n\r\n"));
+    boost::asio::write(socket,
+                       boost::asio::buffer("GET /replay/show/" + url + " HTTP/1.0\r\n\r\n"));
     return socket;
   }
 
@@ -77,6 +82,21 @@ TEST_F(HlsListingTest, FailsWhileSegmentIsUnavailableAndStatesItsLossAfterward) 
   EXPECT_THAT(read_response(request_playlist()),
               AllOf(StartsWith("HTTP/1.0 200"), HasSubstr("Zephyr-Lost-Segments: 1\r\n")));
   EXPECT_THAT(read_response(request_playlist("?generation=2")), StartsWith("HTTP/1.0 410"));
+}
+
+TEST_F(HlsListingTest, AcceptsAnIncompleteVersionOnlyOfASegmentThatWasListedAsIncomplete) {
+  std::vector<SegmentInfo> segments = make_segments(2);
+  segments[1].is_incomplete = true;
+  segments[1].is_generation_finished = true;
+  core_.set_segments(segments);
+  const std::string playlist = read_response(request_playlist());
+  for (const SegmentInfo& segment : segments) {
+    core_.set_segment_bytes(segment.id, SharedBytes(Bytes(1)));
+    const size_t offset = playlist.find(format_segment_id(segment.id) + ".m4s");
+    read_response(request_file(playlist.substr(offset, playlist.find('\n', offset) - offset)));
+    EXPECT_EQ(core_.get_commands<FetchSegment>().at(segment.id.index).accepts_incomplete,
+              segment.is_incomplete);
+  }
 }
 
 TEST_F(HlsListingTest, StatesPartialListing) {

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 // Segments that cannot get their second copy at once, or any copy.
@@ -241,7 +240,9 @@ class StoredSegmentTest : public testing::Test {
       get_storage(0).record_frame(
           {.sequence = {sequence},
            .media = create_frame(sequence),
-           .segment = SegmentPosition{.index = sequence / 3, .is_first_frame = sequence % 3 == 0}},
+           .segment = SegmentPosition{.index = sequence / 3,
+                                      .is_first_frame = sequence % 3 == 0,
+                                      .first_unstored_index = first_unstored_index}},
           cluster.now);
     }
     cluster.run_for(1s);
@@ -280,6 +281,7 @@ class StoredSegmentTest : public testing::Test {
 
   StorageCluster cluster{{}, 1, 3};
   StreamName name = make_stream_name("show");
+  uint32_t first_unstored_index = 0;
 };
 
 TEST_F(StoredSegmentTest, ConfirmsOnlyCompleteSegmentsAndAcknowledgesNone) {
@@ -319,16 +321,64 @@ TEST_F(StoredSegmentTest, MarksLaterSegmentsUntilAnIncompleteOneIsUploaded) {
   EXPECT_THAT(cluster.list_segments(2, name).value(), testing::Each(is_incomplete(false)));
 }
 
-TEST_F(StoredSegmentTest, KnownIssueMarksLaterSegmentsUntilAnAbsentOneIsUploaded) {
+TEST_F(StoredSegmentTest, MarksLaterSegmentsUntilAnAbsentOneIsUploaded) {
   send_frames({0, 1, 2, 6, 7, 8, 9});
   ASSERT_TRUE(get_storage(0).upload_segment({{}, 0, encode_segment({0, 1, 2})}, cluster.now));
   cluster.run_for(1s);
   const auto segments = cluster.list_segments(2, name).value();
   ASSERT_EQ(segments.size(), 2);
-  expect_known_issue([&] { EXPECT_TRUE(segments.back().is_incomplete); });
+  EXPECT_TRUE(segments.back().is_incomplete);
+  stop_session();
+  start_session(0, 2);
+  EXPECT_TRUE(cluster.list_segments(2, name).value().back().is_incomplete);
+  ASSERT_TRUE(get_storage(0).upload_segment({{}, 1, encode_segment({3, 4, 5})}, cluster.now));
+  cluster.run_for(1s);
+  EXPECT_FALSE(cluster.list_segments(2, name).value().back().is_incomplete);
 }
 
-TEST_F(StoredSegmentTest, KnownIssueMarksNoLaterSegmentIfTheHolderOfAnUploadIsDown) {
+TEST_F(StoredSegmentTest, MarksNoLaterSegmentOnceThePublisherHasDiscardedAnIncompleteOne) {
+  send_frames({0, 1, 2, 3, 5, 6, 7, 8});
+  first_unstored_index = 2;
+  send_frames({9});
+  const SegmentInfo last = cluster.list_segments(2, name).value().back();
+  EXPECT_EQ(last.id.index, 2);
+  EXPECT_FALSE(last.is_incomplete);
+}
+
+TEST_F(StoredSegmentTest, MarksTheSuccessorsOfAnIncompleteSegmentAfterARestart) {
+  send_frames({0, 1, 2, 3, 5, 6, 7, 8, 9});
+  cluster.kill_node(0);
+  cluster.start_node(0);
+  cluster.run_for(5s);
+  start_session(0, 2);
+  EXPECT_TRUE(cluster.list_segments(2, name).value().back().is_incomplete);
+}
+
+TEST_F(StoredSegmentTest, StoresIncompleteSegmentsAfter24Days) {
+  constexpr uint32_t sequence = 3 << 20;
+  send_frames({0, 2, sequence, sequence + 2});
+  stop_session();
+  EXPECT_THAT(replay_frames(), ElementsAre(0, 2, sequence, sequence + 2));
+}
+
+TEST_F(StoredSegmentTest, FetchOfACompleteSegmentFailsWhileOnlyItsIncompleteVersionIsReachable) {
+  send_frames({0, 2});
+  stop_session();
+  start_session(1, 2);
+  ASSERT_TRUE(get_storage(1).upload_segment({{}, 0, encode_segment({0, 1, 2})}, cluster.now));
+  cluster.run_for(1s);
+  cluster.kill_node(1);
+  cluster.run_for(5s);
+  const SegmentId id{name.get_id(), 1, 7, 0};
+  get_storage(2).fetch_segment({RequestId{1}, name, id}, cluster.now);
+  get_storage(2).fetch_segment({RequestId{2}, name, id, /*accepts_incomplete=*/false}, cluster.now);
+  cluster.run_for(15s);
+  const auto& results = cluster.get_node(2).fetched;
+  ASSERT_EQ(results.size(), 2);
+  EXPECT_NE(results[0].has_value(), results[1].has_value());
+}
+
+TEST_F(StoredSegmentTest, MarksNoLaterSegmentIfTheHolderOfAnUploadIsDown) {
   send_frames({0, 1, 2, 3, 5, 6, 7, 8, 9});
   stop_session();
   start_session(1, 2);
@@ -341,7 +391,7 @@ TEST_F(StoredSegmentTest, KnownIssueMarksNoLaterSegmentIfTheHolderOfAnUploadIsDo
   const auto successor =
       std::ranges::find(segments, 2, [](const SegmentInfo& info) { return info.id.index; });
   ASSERT_NE(successor, segments.end());
-  expect_known_issue([&] { EXPECT_FALSE(successor->is_incomplete); });
+  EXPECT_FALSE(successor->is_incomplete);
 }
 
 TEST_F(StoredSegmentTest, ReplaysIncompleteSegmentWhileAnotherHolderOfItsExtentIsDown) {
