@@ -13,8 +13,7 @@ Following the difference of the directions instead accumulated 28 ms of error in
 directions, so the error returned after 10 minutes. Hellos now carry the known asymmetry and the previous session's clock offset. The offset reveals even a queue that began
 between the sessions, unless a monotonic clock has restarted. A channel also follows the asymmetry that the node's monitored channels to that site measure later.
 
-That costs 2 to 13 bytes in a hello, sent only to a neighbor whose nonce announces support. In such a session, frames of the other direction look older by the whole queue
-for as long as it lasts; before, that fell to half after 10 minutes.
+That costs 2 to 13 bytes in a hello, sent only to a neighbor whose nonce announces support. It also prolonged [an error in the other direction](bug-stale-base-delay-blocks-link.md).
 
 **Open.** If the queue begins during a reboot and no other channel crosses it, delays of 220 and 20 ms give exactly the samples of 120 and 120 ms with a clock offset that is 100 ms higher.
 No estimator can tell them apart. Assuming the queue would make every frame on a longer route look older for good (`RecoversFromWrongKnownBaseDelay`), and stop its streams.

@@ -6,12 +6,23 @@
 
 namespace zephyr {
 
+/// The state of a `ClockOffsetEstimator` at its last sample.
+struct ClockOffsetBounds {
+  Duration min_offset{};
+  Duration max_offset{};
+  /// The base delay that both bounds assume.
+  Duration base_delay{};
+  TimePoint sample_time;
+};
+
 /// The results of earlier sessions on the link.
 struct KnownAsymmetry {
   Duration asymmetry{};
   /// Of the previous session with the same neighbor. Unless a host has rebooted, it also reveals an
   /// asymmetry that began between the sessions.
   std::optional<Duration> clock_offset;
+  /// Of the same session.
+  std::optional<ClockOffsetBounds> offset_bounds;
 };
 
 /// Of two asymmetries, the one that keeps the base delay lower, so that no frame looks younger.

@@ -38,10 +38,11 @@ void ClockOffsetEstimator::Direction::add_sample(Duration sample, TimePoint now)
 }
 
 void ClockOffsetEstimator::Direction::follow_drift(const Direction& reverse, Duration base_delay,
-                                                   double max_step_us) {
+                                                   bool is_slower, double max_step_us) {
   const Duration symmetric_offset =
       (recent_samples.get_minimum() - reverse.recent_samples.get_minimum()) / 2;
-  const bool is_reverse_slower = symmetric_offset < get_max_offset() - offset_tolerance;
+  const bool is_reverse_slower =
+      !is_slower && symmetric_offset < get_max_offset() - offset_tolerance;
   const Duration target =
       is_reverse_slower ? recent_samples.get_minimum() - base_delay : symmetric_offset;
   max_offset_us += std::clamp(to_microseconds(target) - max_offset_us, -max_step_us, max_step_us);
@@ -73,7 +74,26 @@ ClockOffsetEstimator::ClockOffsetEstimator(double max_drift_ppm, const DelaySamp
       outgoing_(first_sample.outgoing, base_delay_.get_minimum(), now),
       incoming_(first_sample.incoming, base_delay_.get_minimum(), now),
       asymmetry_(first_sample, base_delay_.get_minimum(), known_asymmetry),
-      last_sample_time_(now) {}
+      last_sample_time_(now) {
+  if (known_asymmetry.offset_bounds) {
+    inherit_bounds(*known_asymmetry.offset_bounds, now);
+  }
+}
+
+void ClockOffsetEstimator::inherit_bounds(const ClockOffsetBounds& previous, TimePoint now) {
+  const double margin_us =
+      to_seconds(std::max(now - previous.sample_time, Duration::zero())) * max_drift_ppm_ +
+      to_microseconds(std::max(previous.base_delay - base_delay_.get_minimum(), Duration::zero()));
+  const double outgoing_us =
+      std::min(outgoing_.max_offset_us, margin_us + to_microseconds(previous.max_offset));
+  const double incoming_us =
+      std::min(incoming_.max_offset_us, margin_us - to_microseconds(previous.min_offset));
+  // The sum is the width of the intersection.
+  if (outgoing_us + incoming_us >= -to_microseconds(offset_tolerance)) {
+    outgoing_.max_offset_us = outgoing_us;
+    incoming_.max_offset_us = incoming_us;
+  }
+}
 
 void ClockOffsetEstimator::add_sample(const DelaySample& sample, TimePoint now) {
   const Duration elapsed = std::max(now - std::exchange(last_sample_time_, now), Duration::zero());
@@ -87,22 +107,23 @@ void ClockOffsetEstimator::add_sample(const DelaySample& sample, TimePoint now) 
       previous_base_delay, max_step_us);
   recent_round_trips_.add_sample(sample.get_round_trip_time(), now);
   const Duration mean_delay = to_one_way_delay(recent_round_trips_.get_confirmed_minimum());
-  const Duration asymmetry =
-      std::chrono::abs(select_larger_magnitude(asymmetry_.get_asymmetry(), link_asymmetry_));
+  const Duration own_asymmetry = asymmetry_.get_asymmetry();
+  const Duration asymmetry = select_larger_magnitude(own_asymmetry, link_asymmetry_);
   // The asymmetry only keeps the base delay from rising.
   base_delay_.add_sample(
-      std::max(mean_delay - asymmetry, std::min(mean_delay, previous_base_delay)), now);
+      std::max(mean_delay - std::chrono::abs(asymmetry), std::min(mean_delay, previous_base_delay)),
+      now);
   const Duration base_delay = base_delay_.get_minimum();
   // Each bound has relied on the previous base delay.
   const Duration correction = std::max(previous_base_delay - base_delay, Duration::zero());
 
-  const auto update_bound = [&](Direction& direction, const Direction& reverse) {
+  const auto update_bound = [&](Direction& direction, const Direction& reverse, bool is_slower) {
     direction.max_offset_us += to_microseconds(correction);
-    direction.follow_drift(reverse, base_delay, max_step_us);
+    direction.follow_drift(reverse, base_delay, is_slower, max_step_us);
     direction.apply_base_delay(reverse, base_delay);
   };
-  update_bound(outgoing_, incoming_);
-  update_bound(incoming_, outgoing_);
+  update_bound(outgoing_, incoming_, std::min(own_asymmetry, asymmetry) > offset_tolerance);
+  update_bound(incoming_, outgoing_, std::max(own_asymmetry, asymmetry) < -offset_tolerance);
 
   const Duration common_delay =
       std::min(sample.outgoing - get_max_offset(), sample.incoming + get_min_offset());

@@ -33,7 +33,9 @@ class ClockOffsetEstimator {
   [[nodiscard]] Duration get_known_base_delay() const { return common_delay_.get_minimum(); }
   /// The `known_asymmetry` for a new session; see `AsymmetryEstimator`.
   [[nodiscard]] KnownAsymmetry get_known_asymmetry() const {
-    return {asymmetry_.get_asymmetry(), asymmetry_.get_clock_offset()};
+    return {asymmetry_.get_asymmetry(), asymmetry_.get_clock_offset(),
+            ClockOffsetBounds{get_min_offset(), get_max_offset(), base_delay_.get_minimum(),
+                              last_sample_time_}};
   }
   /// The asymmetry that other channels of the link measure also keeps the base delay from rising.
   void set_link_asymmetry(Duration asymmetry) { link_asymmetry_ = asymmetry; }
@@ -44,7 +46,9 @@ class ClockOffsetEstimator {
     Direction(Duration first_sample, Duration base_delay, TimePoint now);
 
     void add_sample(Duration sample, TimePoint now);
-    void follow_drift(const Direction& reverse, Duration base_delay, double max_step_us);
+    /// With `is_slower`, this direction has been measured to have the longer delay.
+    void follow_drift(const Direction& reverse, Duration base_delay, bool is_slower,
+                      double max_step_us);
     void apply_base_delay(const Direction& reverse, Duration base_delay);
     [[nodiscard]] Duration get_max_offset() const {
       return Duration(static_cast<int64_t>(max_offset_us));
@@ -54,6 +58,9 @@ class ClockOffsetEstimator {
     WindowedMinimum recent_samples;
     double max_offset_us;
   };
+
+  /// Narrows the bounds to those of the previous session, unless a monotonic clock has restarted.
+  void inherit_bounds(const ClockOffsetBounds& previous, TimePoint now);
 
   double max_drift_ppm_;
   WindowedMinimum recent_round_trips_;

@@ -37,18 +37,31 @@ bool accepts_asymmetry(uint64_t nonce) {
 }
 
 /// Negates the values, which converts them to those of the receiving end.
-void write_asymmetry(ByteWriter& writer, const KnownAsymmetry& known) {
+void write_asymmetry(ByteWriter& writer, const KnownAsymmetry& known, TimePoint now) {
   writer.write_signed_varint(-known.asymmetry.count());
   writer.write_uint<1>(known.clock_offset ? 1 : 0);
   if (known.clock_offset) {
     writer.write_signed_varint(-known.clock_offset->count());
   }
+  writer.write_uint<1>(known.offset_bounds ? 1 : 0);
+  if (const auto& bounds = known.offset_bounds) {
+    writer.write_signed_varint(-bounds->max_offset.count());
+    writer.write_signed_varint(-bounds->min_offset.count());
+    writer.write_uint<4>(encode_base_delay(bounds->base_delay));
+    writer.write_uint<6>(std::max(now - bounds->sample_time, Duration::zero()).count());
+  }
 }
 
-KnownAsymmetry read_asymmetry(ByteReader& reader) {
+KnownAsymmetry read_asymmetry(ByteReader& reader, TimePoint arrival_time) {
   KnownAsymmetry known{.asymmetry = Duration(reader.read_signed_varint())};
   if (reader.read_uint<1>() != 0) {
     known.clock_offset = Duration(reader.read_signed_varint());
+  }
+  if (reader.read_uint<1>() != 0) {
+    known.offset_bounds = {.min_offset = Duration(reader.read_signed_varint()),
+                           .max_offset = Duration(reader.read_signed_varint()),
+                           .base_delay = Duration(reader.read_uint<4>()),
+                           .sample_time = arrival_time - Duration(reader.read_uint<6>())};
   }
   return known;
 }
@@ -106,7 +119,8 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
                     .echoed_arrival_time = read_time(reader)};
   const bool has_asymmetry =
       accepts_asymmetry(hello.nonce) && accepts_asymmetry(hello.echoed_nonce);
-  const KnownAsymmetry received = has_asymmetry ? read_asymmetry(reader) : KnownAsymmetry{};
+  const KnownAsymmetry received =
+      has_asymmetry ? read_asymmetry(reader, arrival_time) : KnownAsymmetry{};
   const ByteSpan tag = reader.get_remaining();
   const Digest expected_tag =
       compute_tag(datagram.first(datagram.size() - tag.size()), identity_.local_node);
@@ -140,7 +154,9 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
         .known_base_delay = select_base_delay(known_base_delay_, datagram),
         .known_asymmetry = {
             select_larger_magnitude(known_asymmetry_.asymmetry, received.asymmetry),
-            known_asymmetry_.clock_offset ? known_asymmetry_.clock_offset : received.clock_offset}};
+            known_asymmetry_.clock_offset ? known_asymmetry_.clock_offset : received.clock_offset,
+            known_asymmetry_.offset_bounds ? known_asymmetry_.offset_bounds
+                                           : received.offset_bounds}};
   }
   // A restarted neighbor answers the session's hello with another nonce. If it holds an outdated
   // session itself, it requests no reply.
@@ -167,7 +183,7 @@ void Handshake::send_hello(Hello hello, TimePoint now) {
   write_time(writer, hello.echoed_send_time);
   write_time(writer, hello.echoed_arrival_time);
   if (accepts_asymmetry(hello.echoed_nonce)) {
-    write_asymmetry(writer, known_asymmetry_);
+    write_asymmetry(writer, known_asymmetry_, now);
   }
   const Digest tag = compute_tag(content, identity_.neighbor);
   writer.write_bytes(ByteSpan(tag).first(aead_tag_bytes));

@@ -70,9 +70,10 @@ TEST_F(DeadlineTranslationTest, IsExactIfEitherEndRestartsDuringForwardQueue) {
   }
 }
 
-TEST_F(DeadlineTranslationTest, ErrsTowardOlderUntilReverseQueueAtRestartHasDrained) {
+TEST_F(DeadlineTranslationTest, ErrsTowardOlderUntilReverseQueueAtRebootHasDrained) {
   start_link({.delay_ms = 20});
   set_delays(20, 220);
+  link->ends[1].clock_offset += 100s;
   link->restart_end(1);
   link->run_for(3s);
   EXPECT_NEAR(measure_error_ms(), -200, 3);
@@ -223,6 +224,81 @@ TEST_F(DeadlineTranslationTest, IsExactTenMinutesAfterRestartDuringForwardQueue)
   link->restart_end(1);
   link->run_for(700s);
   EXPECT_NEAR(measure_error_ms(), 0, 4);
+}
+
+TEST_F(DeadlineTranslationTest, IsExactAfterRestartsDuringOneWayQueueAndLaterSymmetricDelay) {
+  for (const size_t end : {0, 1}) {
+    for (const auto& [forward_ms, reverse_ms] : {std::pair{600, 20}, {20, 600}}) {
+      SCOPED_TRACE(testing::Message() << "end " << end << ", forward_ms " << forward_ms);
+      start_link({.delay_ms = 20});
+      set_delays(forward_ms, reverse_ms);
+      link->run_for(5s);
+      link->restart_end(end);
+      link->run_for(4s);
+      EXPECT_NEAR(measure_error_ms(700ms), 0, 6);
+      set_delays(300, 300);
+      link->run_for(36s);
+      link->restart_end(end);
+      link->run_for(4s);
+      // The bound allows for 18 ms of drift in these 45 s.
+      EXPECT_NEAR(measure_error_ms(), -9, 10);
+    }
+  }
+}
+
+TEST_F(DeadlineTranslationTest, AllowsForDriftBetweenSessions) {
+  for (const double drift_ppm : {-310, 470}) {
+    start_link({.delay_ms = 20});
+    link->ends[1].drift_ppm = drift_ppm;
+    for (auto& end : link->ends) {
+      end.outgoing_model.set_failed(true);
+    }
+    link->run_for(100s);
+    for (auto& end : link->ends) {
+      end.outgoing_model.set_failed(false);
+    }
+    set_delays(220, 220);
+    link->restart_end(1);
+    link->run_for(3s);
+    EXPECT_THAT(measure_error_ms(), testing::AllOf(testing::Gt(-90), testing::Lt(2)))
+        << drift_ppm << " ppm";
+  }
+}
+
+TEST_F(DeadlineTranslationTest, WidensInheritedOffsetBoundsForALowerBaseDelay) {
+  start_link({.delay_ms = 20});
+  set_delays(220, 20);
+  link->restart_end(0);
+  link->restart_end(1);
+  link->run_for(3s);
+  ASSERT_NEAR(measure_error_ms(), 100, 3);
+  link->restart_end(1);
+  get_receiver().set_known_base_delay(20ms);
+  link->run_for(3s);
+  EXPECT_NEAR(measure_error_ms(), 0, 3);
+}
+
+class RebootDuringReverseQueueTest : public DeadlineTranslationTest {
+ protected:
+  void SetUp() override {
+    start_link({.delay_ms = 20});
+    set_delays(20, 600);
+    link->run_for(5s);
+    link->ends[1].clock_offset += 100s;
+    link->ends[1].drift_ppm = link->ends[0].drift_ppm;
+    link->restart_end(1);
+    link->run_for(4s);
+  }
+};
+
+TEST_F(RebootDuringReverseQueueTest, ErrorFallsToHalfOfTheQueue) {
+  link->run_for(750s);
+  EXPECT_NEAR(measure_error_ms(), -290, 4);
+}
+
+TEST_F(RebootDuringReverseQueueTest, KnownIssueTimelyFrameDoesNotLookExpired) {
+  const double apparent_age_ms = 20 - measure_error_ms();
+  expect_known_issue([&] { EXPECT_LT(apparent_age_ms, to_milliseconds(relay_frame_deadline)); });
 }
 
 TEST_F(DeadlineTranslationTest, KnownIssueIsExactTenMinutesAfterQueueBeginsDuringReboot) {
