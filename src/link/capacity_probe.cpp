@@ -20,20 +20,34 @@ CapacityProbe::CapacityProbe(double train_phase, TimePoint now)
     : train_(train_phase, now), pacer_(now), next_start_time_(now + probe_pause) {}
 
 void CapacityProbe::add_sample(const DeliverySample& sample, uint64_t end_sequence,
-                               Duration queue_delay, TimePoint now) {
+                               Duration queue_delay) {
   if (train_.add_sample(sample, end_sequence, queue_delay)) {
-    next_start_time_ = now;
+    has_fast_train_ = true;
   }
 }
 
 void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint now) {
   if (conditions.has_standing_queue) {
     next_start_time_ = now + probe_pause;
+    has_measured_queue_ = true;
+    are_trains_unreliable_ |= has_fast_train_;
+    has_fast_train_ = false;
   }
-  const bool sends_trains =
-      conditions.is_needed && !conditions.has_standing_queue && now < next_start_time_;
-  train_.update_rates(sends_trains ? conditions.channel_bps : 0, conditions.link_bps, now);
-  if (!conditions.is_needed || now < next_start_time_) {
+  min_link_bps_ = std::min(min_link_bps_, conditions.link_bps);
+  if (conditions.link_bps == 0) {
+    min_link_bps_ = HUGE_VAL;
+    has_fast_train_ = false;
+    are_trains_unreliable_ = false;
+  }
+  const bool is_enabled =
+      conditions.is_needed &&
+      (conditions.is_withholding_traffic || (has_measured_queue_ && !are_trains_unreliable_));
+  const bool has_evidence =
+      has_fast_train_ || (conditions.is_withholding_traffic && now >= next_start_time_);
+  const bool sends_trains = is_enabled && !conditions.has_standing_queue && !has_evidence;
+  train_.update_rates(sends_trains ? conditions.channel_bps : 0, conditions.link_bps,
+                      conditions.is_withholding_traffic ? conditions.link_bps : min_link_bps_, now);
+  if (!is_enabled || !has_evidence) {
     start_time_.reset();
     delivered_bps_ = 0;
     return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <optional>
 
 #include "link/pacer.h"
@@ -11,12 +12,14 @@ namespace zephyr {
 /// keep the traffic below. Padding rises until a queue appears on the link. All channels of a link
 /// see that queue, so their padding ends together. On a long link it has overflowed by then, so
 /// padding starts only with evidence against the estimate: a `PacketTrain`, or a long time without
-/// a queue.
+/// a queue while the estimate withholds traffic.
 class CapacityProbe {
  public:
   struct Conditions {
-    /// The estimate withholds traffic, and neither host is overloaded.
+    /// The link is degraded, and neither host is overloaded.
     bool is_needed = false;
+    /// The link sheds streams, or storage packets wait.
+    bool is_withholding_traffic = false;
     /// See `CapacityEstimator::has_standing_queue`.
     bool has_standing_queue = false;
     /// See `CapacityEstimator::get_queue_free_send_time`.
@@ -34,8 +37,7 @@ class CapacityProbe {
 
   void update_conditions(const Conditions& conditions, TimePoint now);
   /// See `PacketTrain::add_sample`.
-  void add_sample(const DeliverySample& sample, uint64_t end_sequence, Duration queue_delay,
-                  TimePoint now);
+  void add_sample(const DeliverySample& sample, uint64_t end_sequence, Duration queue_delay);
 
   [[nodiscard]] PacketTrain& get_train() { return train_; }
 
@@ -53,6 +55,15 @@ class CapacityProbe {
   Pacer pacer_;
   std::optional<TimePoint> start_time_;
   TimePoint next_start_time_;
+  /// A train has been fast since the last standing queue.
+  bool has_fast_train_ = false;
+  /// The lowest `link_bps` since the link became degraded. Unlike that estimate, it does not grow
+  /// without evidence.
+  double min_link_bps_ = HUGE_VAL;
+  /// Without it, the session may have started after the estimate had grown.
+  bool has_measured_queue_ = false;
+  /// The padding after a fast train has met a queue, as behind a shaper that lets bursts pass.
+  bool are_trains_unreliable_ = false;
   double base_bps_ = 0;
   double delivered_bps_ = 0;
 };

@@ -84,7 +84,7 @@ class Channel::Implementation {
       estimator.set_confirmed(degraded_link_bps_.has_value());
       const bool is_withholding_traffic =
           is_link_shedding_ || queue_.get_queued_bytes(TrafficClass::storage) > 0;
-      session_->set_probed_capacity(is_withholding_traffic ? degraded_link_bps_.value_or(0) : 0);
+      session_->set_probed_capacity(degraded_link_bps_.value_or(0), is_withholding_traffic);
       is_draining_queue_ = estimator.is_draining();
       capacity_limit_bps_ = std::max(estimator.get_limit_bps(now), min_capacity_bps);
     }

@@ -81,7 +81,7 @@ class Channel {
 
   /// Sets the pacing rate: this channel's share of the link. `degraded_link_bps` is the capacity
   /// of a bottleneck that the site has confirmed, and has divided in place of the configured one.
-  /// While such a link sheds streams or has storage packets waiting, padding tests that capacity.
+  /// A `CapacityProbe` tests that capacity.
   void set_capacity(double capacity_bps, std::optional<double> degraded_link_bps = std::nullopt,
                     bool is_link_shedding = false);
 

@@ -130,7 +130,7 @@ void LinkSession::handle_report(const Report& report, TimePoint arrival_time, Ti
                      .delayed_send_time = arrival_time - delays.get_round_trip_time()};
     counters_.capacity_reductions +=
         capacity_.add_sample(*sample, get_scheduling_margin(), now) ? 1 : 0;
-    capacity_probe_.add_sample(*sample, report.end_sequence, capacity_.get_queue_delay(), now);
+    capacity_probe_.add_sample(*sample, report.end_sequence, capacity_.get_queue_delay());
   }
 }
 
@@ -299,6 +299,7 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   sender_.send_symbols(measurements, {retransmission_delay, is_overloaded}, now);
   capacity_probe_.update_conditions(
       {.is_needed = probed_capacity_bps_ > 0 && get_state() == ChannelState::up && !is_host_late,
+       .is_withholding_traffic = is_withholding_traffic_,
        .has_standing_queue = capacity_.has_standing_queue(),
        .queue_free_send_time = capacity_.get_queue_free_send_time(),
        .link_bps = probed_capacity_bps_,

@@ -58,7 +58,10 @@ class LinkSession {
   }
   [[nodiscard]] CapacityEstimator& get_capacity_estimator() { return capacity_; }
   /// Makes the `CapacityProbe` test the site's estimate `link_bps`; 0 disables it.
-  void set_probed_capacity(double link_bps) { probed_capacity_bps_ = link_bps; }
+  void set_probed_capacity(double link_bps, bool is_withholding_traffic) {
+    probed_capacity_bps_ = link_bps;
+    is_withholding_traffic_ = is_withholding_traffic;
+  }
   [[nodiscard]] double get_padding_bps() const { return capacity_probe_.get_delivered_bps(); }
   [[nodiscard]] bool is_unused_at_both_ends() const {
     return sent_flags_.is_unused && received_flags_.is_unused;
@@ -86,6 +89,7 @@ class LinkSession {
   CapacityEstimator capacity_;
   CapacityProbe capacity_probe_;
   double probed_capacity_bps_ = 0;
+  bool is_withholding_traffic_ = false;
   SessionSender sender_;
   FailureDetector failure_detector_;
   ReportWriter report_writer_;

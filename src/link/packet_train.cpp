@@ -17,9 +17,11 @@ constexpr double disproof_factor = 1.5;
 
 PacketTrain::PacketTrain(double phase, TimePoint now) : phase_(phase), update_time_(now) {}
 
-void PacketTrain::update_rates(double channel_bps, double link_bps, TimePoint now) {
+void PacketTrain::update_rates(double channel_bps, double link_bps, double train_bps,
+                               TimePoint now) {
   const Duration elapsed = now - std::exchange(update_time_, now);
   link_bps_ = link_bps;
+  train_bps_ = train_bps;
   is_enabled_ = channel_bps > 0 && link_bps > 0;
   if (is_enabled_) {
     phase_ += train_load_ratio * channel_bps * to_seconds(elapsed) /
@@ -29,7 +31,7 @@ void PacketTrain::update_rates(double channel_bps, double link_bps, TimePoint no
 
 size_t PacketTrain::get_due_bytes() const {
   return is_enabled_ && phase_ >= 1 && !unacknowledged_train_
-             ? static_cast<size_t>(std::ceil(link_bps_ * to_seconds(duration) / 8))
+             ? static_cast<size_t>(std::ceil(train_bps_ * to_seconds(duration) / 8))
              : 0;
 }
 

@@ -16,8 +16,9 @@ class PacketTrain {
   /// `phase`, in [0, 1), separates the trains of the channels that share a link.
   PacketTrain(double phase, TimePoint now);
 
-  /// `channel_bps` is this channel's part of the estimate `link_bps`; 0 sends no trains.
-  void update_rates(double channel_bps, double link_bps, TimePoint now);
+  /// `channel_bps` is this channel's part of the estimate `link_bps`; 0 sends no trains. A train
+  /// takes `duration` at `train_bps`.
+  void update_rates(double channel_bps, double link_bps, double train_bps, TimePoint now);
 
   /// The wire bytes of the train that is due, or 0.
   [[nodiscard]] size_t get_due_bytes() const;
@@ -36,6 +37,7 @@ class PacketTrain {
   };
 
   double link_bps_ = 0;
+  double train_bps_ = 0;
   /// The part of the interval between two trains that has elapsed.
   double phase_;
   bool is_enabled_ = false;

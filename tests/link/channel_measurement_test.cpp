@@ -165,6 +165,50 @@ TEST_F(SheddingChannelTest, DisprovesTheEstimateAlthoughJitterHidesTheRateOfPack
   EXPECT_FALSE(get_sender().get_measurements().bottleneck_bps);
 }
 
+class LightlyLoadedChannelTest : public SheddingChannelTest {
+ protected:
+  /// Offers 30% of the reduced capacity, and sheds nothing.
+  void run_light_traffic(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 50ms) {
+      const std::optional<double> estimate_bps = get_sender().get_measurements().bottleneck_bps;
+      get_sender().set_capacity(estimate_bps.value_or(200e6), estimate_bps);
+      run_traffic(6, 50ms);
+    }
+  }
+
+  void set_link_capacity(double capacity_mbps) {
+    change_conditions(
+        [&](LinkConditions& conditions) { conditions.capacity_mbps = capacity_mbps; });
+  }
+};
+
+TEST_F(LightlyLoadedChannelTest, OverflowsNoQueueUntilTheRecoveryDisprovesTheEstimate) {
+  confirm_bottleneck(0);
+  const LinkCounters& counters = link->ends[0].outgoing_model.get_counters();
+  const uint64_t initial_drop_count = counters.queue_drop_count;
+  // The estimate grows until 10 ms at its rate exceed the link's queue.
+  run_light_traffic(42s);
+  EXPECT_EQ(counters.queue_drop_count, initial_drop_count);
+  ASSERT_TRUE(get_sender().get_measurements().bottleneck_bps);
+  set_link_capacity(1000);
+  run_light_traffic(3s);
+  EXPECT_FALSE(get_sender().get_measurements().bottleneck_bps);
+}
+
+TEST_F(LightlyLoadedChannelTest, StopsProbingAfterThePaddingOfAFastTrainMeetsAQueue) {
+  confirm_bottleneck(0);
+  set_link_capacity(200);
+  for (int step = 0; get_sender().get_measurements().padding_bps == 0; ++step) {
+    ASSERT_LT(step, 40);
+    run_light_traffic(50ms);
+  }
+  set_link_capacity(20);
+  run_light_traffic(3s);
+  const uint64_t initial_padding_bytes = get_sender().get_counters().padding_bytes;
+  run_light_traffic(15s);
+  EXPECT_EQ(get_sender().get_counters().padding_bytes, initial_padding_bytes);
+}
+
 TEST_F(ChannelTest, EndsAnUnconfirmedCapacityLimitWithItsQueue) {
   start_link({.delay_ms = 40, .capacity_mbps = 200});
   run_traffic(40, 1s);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -51,7 +50,7 @@ TEST(TransitFailureTest, LosesNoFrameBesideAnIdlePath) {
   EXPECT_EQ(count_frames_missed_at_transit_failure(5), 0);
 }
 
-TEST(TransitFailureTest, KnownIssueDegradedLinkThatFitsNoStreamNoticesItsRecovery) {
+TEST(TransitFailureTest, DegradedLinkThatFitsNoStreamNoticesItsRecovery) {
   Scenario scenario = create_transit_scenario(1000);
   scenario.publishers[0].count = 2;
   scenario.publishers[0].min_bitrate_kbps = scenario.publishers[0].max_bitrate_kbps = 4000;
@@ -72,7 +71,7 @@ TEST(TransitFailureTest, KnownIssueDegradedLinkThatFitsNoStreamNoticesItsRecover
   ASSERT_NE(router.find_degraded_capacity_bps(hub), std::nullopt);
   set_capacity(1000);
   workload.run_until(24s);
-  expect_known_issue([&] { EXPECT_EQ(router.find_degraded_capacity_bps(hub), std::nullopt); });
+  EXPECT_EQ(router.find_degraded_capacity_bps(hub), std::nullopt);
 }
 
 }  // namespace
