@@ -4,7 +4,6 @@ Each has an expected failure and a row in the README's known issues.
 
 | Test | What is known |
 | --- | --- |
-| `KnownIssueMovesOneOfFewStreamsBeforeTheirLinkSheds` | Found by varying the simulator's seeds. Streams leave an overloaded link at random, and of few streams too few may do so in the second before it sheds. The simulated `gray-failures`, with 12 streams, still stalls for 1.3 to 2 s with about one seed in 32, and in about 7 of 64 without the withdrawn [probes of idle links](bug-idle-degraded-link-keeps-its-estimate.md). Moving two more streams on average took the runs with such a stall from 17 to 11 of 64 on tighter links, but shed as many frames and missed 12% more. |
 | `KnownIssueLosesNoFrameIfTheDetoursAreBusy` | See [local repair](local-repair.md). With 12 simulated streams, none of 160 kills of the hub of `transit-failure` lost a frame on links of 400 Mbit/s, and 121 did on links of 20. Replaying the retained packets without spare capacity made that 129, with a third more frames lost. |
 | `replay_damages_live_on_degraded_link` | Found by independent testing. Live frames are lost in the first 2 s: storage starts at the configured rate, and the queue overflows within one round trip. A slow start for storage, by 15% of the capacity per two round trips with a backoff at a standing queue, cut the drops of a simulated 50 ms buffer by four fifths, but still overflowed it every second. On real relays, one run each, it lost 2.8% of the live frames against 0.5%, and with the smaller buffer none, but six fetches failed. |
 | `KnownIssueLosesOnlyShedFramesWhenTheCapacityDrops` | See [overload control](overload-control.md). Shedding at the first excess, without the second that rerouting gets, lost 3,500 to 9,800 other viewer-frames instead of 14,600 to 21,900; the limit is under 200. |

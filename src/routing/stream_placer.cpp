@@ -95,9 +95,13 @@ bool StreamPlacer::place_frame(Placement& placement, const StreamDemand& demand,
     return false;
   }
   refresh_caches(now);
-  const Review review{state,           demand.stream,
-                      demand.audience, demand.destinations & graph_.get_reachable_sites(),
-                      is_rebalance,    now};
+  const Review review{state,
+                      demand.stream,
+                      demand.audience,
+                      demand.destinations & graph_.get_reachable_sites(),
+                      is_rebalance,
+                      now,
+                      !placement.shed_destinations.empty()};
   if (is_new || is_rebalance) {
     // The random first interval keeps streams that start together from deciding together.
     const double scale = is_new ? 1 + draw_number(review, phase_draw) : 1;
@@ -192,8 +196,12 @@ bool StreamPlacer::must_leave_link(const Review& review, SiteId parent, size_t i
   if (edge == nullptr || !edge->is_usable) {
     return true;
   }
+  const bool is_below_shed_level =
+      edge->state.shed_level > 0 &&
+      compute_shed_priority(review.stream, review.audience) < edge->state.shed_level;
+  // A stream that this review would shed cannot wait for its next rebalance.
   const bool is_overloaded =
-      review.is_rebalance &&
+      (review.is_rebalance || (is_below_shed_level && !review.is_shed)) &&
       (edge->get_utilization() > config_.overload_utilization || edge->state.shed_level > 0);
   if (!edge->is_avoided() && !is_overloaded) {
     return false;
@@ -219,8 +227,10 @@ bool StreamPlacer::must_leave_link(const Review& review, SiteId parent, size_t i
     probability = excess_bps / load_bps *
                   std::min(1.0, alternates.total_spare_bps /
                                     std::max({graph_.get_excess_load_bps(), excess_bps, 1.0}));
-    if (compute_shed_priority(review.stream, review.audience) < edge->state.shed_level) {
-      probability = shed_move_ratio * alternates.total_spare_bps / edge->state.capacity_bps;
+    if (is_below_shed_level) {
+      probability = alternates.total_spare_bps /
+                    (review.is_shed ? edge->state.capacity_bps / shed_move_ratio
+                                    : std::max(load_bps, graph_.get_excess_load_bps()));
     }
   }
   return draw_number(review, leave_draw) < probability;

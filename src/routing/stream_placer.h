@@ -44,6 +44,8 @@ class StreamPlacer {
     /// A rebalance interval has passed, so a load-driven move is allowed.
     bool is_rebalance = false;
     TimePoint now;
+    /// The links' loads lack this stream.
+    bool is_shed = false;
   };
 
   /// What a pass over the current tree found.

@@ -3,7 +3,6 @@
 
 #include <random>
 
-#include "known_issue.h"
 #include "routing/router_network.h"
 #include "routing/tree_builder.h"
 
@@ -85,7 +84,7 @@ TEST(PlacementTest, SplitsStreamsThatGainADestinationAtAllNodesOfASite) {
   EXPECT_LT(network.take_peak_utilization(), 1);
 }
 
-TEST(PlacementTest, KnownIssueMovesOneOfFewStreamsBeforeTheirLinkSheds) {
+TEST(PlacementTest, MovesOneOfFewStreamsBeforeTheirLinkSheds) {
   int shed_run_count = 0;
   for (int run = 0; run < 100; ++run) {
     RouterNetwork network = make_triangle(20);
@@ -103,7 +102,7 @@ TEST(PlacementTest, KnownIssueMovesOneOfFewStreamsBeforeTheirLinkSheds) {
     }
     shed_run_count += is_shed ? 1 : 0;
   }
-  expect_known_issue([&] { EXPECT_EQ(shed_run_count, 0); });
+  EXPECT_EQ(shed_run_count, 0);
 }
 
 TEST(PlacementTest, LeavesAFailedLinkAtOnceAndReturnsGradually) {
