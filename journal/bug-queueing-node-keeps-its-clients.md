@@ -9,7 +9,11 @@ was rejected, since its registrar and its store still work. A real relay answere
 
 **Cost.** A takeover for each publisher of the node, even if its viewers are local.
 
-**Open.** The node waits 2 s, because a stall of all links looks the same until the neighbors' delayed advertisements have arrived, and would
-move every client of the network. `QueueingNodeMovesItsPublisherWithinOneSecond` is the expected failure.
+**One-way queues.** A stall of all links delays both directions, so a queue in one direction towards several sites is the node's own, and needs only 250 ms of confirmation.
+With a growing send queue, a real relay answered 503 within 0.7 s of the last frame instead of 2.3 s. Shorter queues now move clients too.
 
-**Tests.** `QueueingNodeDeliversOrMovesItsPublisher`, `QueueingNodeTest`, `PartialFailureTest.QueueOnEveryLinkMakesNoNodeUnhealthy`.
+**Open.** Otherwise the node waits 2 s, because a stall of all links looks the same until the neighbors' delayed advertisements have arrived, and would
+move every client of the network. We tried 400 ms for every queue: a growing queue on all links then made all ten nodes unhealthy,
+and a node with a two-way queue still took 2.1 s. A receive queue takes about 2 s too. `KnownIssueTwoWayQueueMovesThePublisherWithinOneSecond` is the expected failure.
+
+**Tests.** `QueueingNodeMovesItsPublisherWithinOneSecond`, `GrowingQueueOnEveryLinkMakesNoNodeUnhealthy`, `QueueingNodeDeliversOrMovesItsPublisher`, `QueueingNodeTest`, `PartialFailureTest.QueueOnEveryLinkMakesNoNodeUnhealthy`.

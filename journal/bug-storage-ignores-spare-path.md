@@ -13,7 +13,10 @@ With 210 Mbit/s of recordings and a best path of 120 Mbit/s, the acknowledgement
 Independent testing then found that bursts of 24 Mbit/s on average left a healthy link of 100 Mbit/s, and damaged live video on a silently degraded one. A backlog now
 counts only once it lasts longer than the interval between segments (`StorageKeepsTheBestPathForBurstsThatFitItOnAverage`), which makes that p99 1.4 s.
 
-**Cost.** Such recordings cross more or longer links. **Limit:** storage load is not advertised, so a sender does not see that of other nodes.
-Expected failure: `KnownIssueStorageLeavesALinkThatSeveralSendersExceedTogether`.
+**Cost.** Such recordings cross more or longer links.
 
-**Tests.** `MessageTest.StorageLeavesTheBestPathOnlyIfItHasLittleSpareCapacity` and `StorageLeavesTheBestPathIfItsDemandExceedsTheCapacity`.
+**Several senders.** A sender did not see the storage load of other nodes. A link's advertisement now has a flag for a storage backlog, derived from the demand that
+node reports already had. With twice 28 Mbit/s on a link of 42, real relays acknowledged 305 and 308 of 312 segments instead of 147 and 148, with a p99 of 2 s instead of over 16 s.
+That costs two advertisements about every 3 s for such a link. Releases before 0.3.1 ignore the flag and do not pass it on.
+
+**Tests.** `StorageLeavesALinkThatSeveralSendersExceedTogether`, `MessageTest.StorageLeavesTheBestPathOnlyIfItHasLittleSpareCapacity` and `StorageLeavesTheBestPathIfItsDemandExceedsTheCapacity`.

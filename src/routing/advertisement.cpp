@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/site_set.h"
 #include "site/node_report.h"
 
 namespace zephyr {
@@ -23,6 +24,7 @@ constexpr Duration significant_delay_change = 10ms;
 bool has_similar_load(const AdvertisedLink& first, const AdvertisedLink& second) {
   const double spare_bps = first.capacity_bps - std::max(first.load_bps, second.load_bps);
   return first.shed_level == second.shed_level && first.capacity_bps == second.capacity_bps &&
+         first.has_storage_backlog == second.has_storage_backlog &&
          std::abs(first.load_bps - second.load_bps) <=
              significant_load_change * std::max(spare_bps, 0.0);
 }
@@ -105,6 +107,21 @@ bool has_link_state_difference(const Advertisement& first, const Advertisement& 
                             });
 }
 
+bool is_single_link_flap(const Advertisement& previous, const Advertisement& next) {
+  const auto collect_unused_links = [](const Advertisement& advertisement) {
+    SiteSet neighbors;
+    for (const auto& [neighbor, link] : advertisement.links) {
+      if (!link.is_up || link.is_lossy || link.is_withheld) {
+        neighbors.insert(neighbor);
+      }
+    }
+    return neighbors;
+  };
+  const SiteSet neighbors = collect_unused_links(next);
+  return next.links.size() > 1 && neighbors.size() == 1 &&
+         neighbors == collect_unused_links(previous);
+}
+
 bool is_urgent_change(const Advertisement& previous, const Advertisement& next) {
   return has_membership_difference(previous, next) || has_link_state_difference(previous, next);
 }
@@ -158,6 +175,7 @@ void to_proto(const Advertisement& advertisement, proto::link_state::Advertiseme
     link->set_load_bps(state.load_bps);
     link->set_capacity_bps(state.capacity_bps);
     link->set_shed_level(state.shed_level);
+    link->set_has_storage_backlog(state.has_storage_backlog);
   }
 }
 
@@ -198,7 +216,8 @@ std::optional<Advertisement> from_proto(const proto::link_state::Advertisement& 
         .burst_loss_ratio = link.burst_loss_ratio(),
         .load_bps = link.load_bps(),
         .capacity_bps = link.capacity_bps(),
-        .shed_level = link.shed_level()};
+        .shed_level = link.shed_level(),
+        .has_storage_backlog = link.has_storage_backlog()};
   }
   return result;
 }

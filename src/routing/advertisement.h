@@ -29,6 +29,8 @@ struct AdvertisedLink {
   float capacity_bps = 0;
   /// Streams of lower `compute_shed_priority` may not use the link.
   float shed_level = 0;
+  /// Storage packets, which `load_bps` omits, have recently filled the spare capacity.
+  bool has_storage_backlog = false;
 
   bool operator==(const AdvertisedLink&) const = default;
 };
@@ -92,12 +94,16 @@ bool has_structural_difference(const Advertisement& first, const Advertisement& 
 /// True if a link's up/down or lossy state differs.
 bool has_link_state_difference(const Advertisement& first, const Advertisement& second);
 
+/// True if the only such difference is that of one link which stays down, lossy or withheld, while
+/// the site's other links are in service.
+bool is_single_link_flap(const Advertisement& previous, const Advertisement& next);
+
 /// True if `next` must be flooded without delay: it changes the membership or a link's state.
 bool is_urgent_change(const Advertisement& previous, const Advertisement& next);
 
 /// True if the difference is likely to change a placement or the choice of an edge; smaller ones
 /// are measurement noise or slow drift. The cost covers delays, loss and the withheld state; the
-/// load includes capacities and shed levels.
+/// load includes capacities, shed levels and storage backlogs.
 bool is_significant_cost_change(const Advertisement& previous, const Advertisement& next);
 bool is_significant_load_change(const Advertisement& previous, const Advertisement& next);
 

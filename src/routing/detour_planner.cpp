@@ -28,12 +28,15 @@ Duration estimate_transfer_time(const PathTotals& totals, double spare_bps) {
   return totals.cost + compute_sending_time(segment_bytes, spare_bps);
 }
 
-Duration get_longest_backlog(RouteSpan path, const StorageBacklogs& backlogs, TimePoint now) {
+Duration get_longest_backlog(const NetworkGraph& graph, RouteSpan path,
+                             const StorageBacklogs& backlogs, TimePoint now) {
   TimePoint end_time = now;
   visit_tree_edges(path, [&](SiteId parent, size_t index) {
-    if (const auto backlog = backlogs.find({parent, path[index].site});
-        backlog != backlogs.end() &&
-        backlog->second.end_time - backlog->second.start_time > max_storage_burst_duration) {
+    if (graph.find_edge(parent, path[index].site)->state.has_storage_backlog) {
+      end_time = now + max_storage_backlog;
+    } else if (const auto backlog = backlogs.find({parent, path[index].site});
+               backlog != backlogs.end() &&
+               backlog->second.end_time - backlog->second.start_time > max_storage_burst_duration) {
       end_time = std::max(end_time, backlog->second.end_time);
     }
     return true;
@@ -127,11 +130,11 @@ RouteSpan DetourPlanner::find_storage_path(SiteId destination, size_t size_bytes
     return true;
   });
   Duration min_time =
-      estimate_transfer_time(totals, spare_bps) + get_longest_backlog(path, backlogs, now);
+      estimate_transfer_time(totals, spare_bps) + get_longest_backlog(graph_, path, backlogs, now);
   if (min_time > totals.cost + min_transfer_time_gain) {
     for (const StoragePath& alternate : get_storage_alternates(destination)) {
       if (const Duration time =
-              alternate.transfer_time + get_longest_backlog(alternate.tree, backlogs, now);
+              alternate.transfer_time + get_longest_backlog(graph_, alternate.tree, backlogs, now);
           time < min_time) {
         min_time = time;
         path = alternate.tree;

@@ -15,6 +15,11 @@ constexpr Duration load_time_constant = 100ms;
 /// disproves it.
 constexpr Duration bottleneck_detection_time = 700ms;
 
+/// Storage packets that fill a link for a shorter time are a burst.
+constexpr Duration min_storage_saturation = 1s;
+/// The usual interval between segments, so that every sender has one to redirect.
+constexpr Duration storage_backlog_hold_time = 2s;
+
 template <typename T>
 void update_beyond_threshold(T& advertised, T measured, T threshold) {
   if (measured > advertised + threshold || measured < advertised - threshold) {
@@ -59,6 +64,7 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
                                     .target_ratio = config_.target_utilization},
                                    histogram_, now);
     link_.shed_level = static_cast<float>(shed_controller_.get_level());
+    update_storage_backlog(sample.demand_ratio * configured_capacity_bps, now);
   }
   return link_;
 }
@@ -68,6 +74,16 @@ double LinkMonitor::estimate_demand_ratio(Duration elapsed) {
   backlog_s_ = std::clamp(backlog_s_ + (load_ratio - 1) * to_seconds(elapsed), 0.0,
                           to_seconds(relay_frame_deadline));
   return load_ratio + backlog_s_ / to_seconds(overload::drain_time);
+}
+
+void LinkMonitor::update_storage_backlog(double demand_bps, TimePoint now) {
+  const bool is_saturated = demand_bps > config_.target_utilization * link_.capacity_bps &&
+                            load_bps_.get_mean() < config_.return_utilization * link_.capacity_bps;
+  storage_saturation_start_ = is_saturated ? std::min(storage_saturation_start_, now) : never;
+  if (storage_saturation_start_ <= now - min_storage_saturation) {
+    storage_backlog_end_ = now + storage_backlog_hold_time;
+  }
+  link_.has_storage_backlog = now < storage_backlog_end_;
 }
 
 void LinkMonitor::update_capacity(const LinkSample& sample, double configured_capacity_bps,

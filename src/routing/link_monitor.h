@@ -25,6 +25,7 @@ class LinkMonitor {
  private:
   void update_capacity(const LinkSample& sample, double configured_capacity_bps, Duration elapsed);
   double estimate_demand_ratio(Duration elapsed);
+  void update_storage_backlog(double demand_bps, TimePoint now);
   void update_measurements(const LinkSample& sample);
 
   const RouterConfig& config_;
@@ -42,6 +43,9 @@ class LinkMonitor {
   std::optional<double> degraded_capacity_bps_;
   /// How long the link has delivered more than that.
   Duration excess_duration_{};
+  /// Since then, storage packets have filled the link.
+  TimePoint storage_saturation_start_ = never;
+  TimePoint storage_backlog_end_ = TimePoint::min();
 };
 
 }  // namespace zephyr

@@ -28,6 +28,10 @@ constexpr Duration minority_confirmation_margin = 200ms;
 /// A shorter queue ends before the clients have moved. Within this time the neighbors'
 /// advertisements also show whether their other links have it too.
 constexpr Duration delay_confirmation_period = 2s;
+/// A stall of all links delays both directions, so a one-way queue needs no such advertisement.
+constexpr Duration one_way_confirmation_period = 250ms;
+/// With such a queue, one direction takes over this multiple of the other.
+constexpr int one_way_delay_factor = 3;
 
 /// Smaller changes of a node's edge load and `PriorityHistogram` are not advertised.
 constexpr double node_load_threshold = 0.15;
@@ -152,10 +156,11 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     election_.reset_timers();
     delay_confirmation_time_ = never;
   }
-  delay_confirmation_time_ =
-      is_delayed_in_site() || is_delayed_on_links()
-          ? std::min(delay_confirmation_time_, now + delay_confirmation_period)
-          : never;
+  delay_confirmation_time_ = is_delayed_in_site() || is_delayed_on_links()
+                                 ? std::min(delay_confirmation_time_,
+                                            now + (has_one_way_queue() ? one_way_confirmation_period
+                                                                       : delay_confirmation_period))
+                                 : never;
   // A node joins once it can carry traffic, since streams move to it as soon as it is live.
   NodeReport report = build_report();
   const bool is_in_grace = now < grace_end_ && !is_site_restarting(report);
@@ -295,6 +300,19 @@ bool SiteAdvertiser::is_delayed_on_links() const {
          });
 }
 
+bool SiteAdvertiser::has_one_way_queue() const {
+  SiteSet neighbors;
+  for (const auto& [peer, channel] : channels_) {
+    const auto [shorter, longer] = std::minmax({channel.delay, channel.round_trip - channel.delay});
+    if (channel.is_up && peer.site != local_node_.site && longer > config_.max_path_delay &&
+        longer > one_way_delay_factor * shorter) {
+      neighbors.insert(peer.site);
+    }
+  }
+  // The queue on a single link may be the neighbor's.
+  return neighbors.size() > 1;
+}
+
 bool SiteAdvertiser::has_outdated_advertisement(NodeId peer) const {
   const auto stamp = outdated_stamps_.find(peer);
   return stamp != outdated_stamps_.end() &&
@@ -364,7 +382,10 @@ TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
                  cost_budget_.get_ready_time(burst_count / 2 * get_cost_interval()));
   }
   if (has_link_state_difference(*previous, next)) {
-    allow_change(urgent_time, cost_budget_.get_ready_time(burst_count * get_cost_interval()));
+    // A flapping link leaves a quarter of the budget to the failures of others.
+    const int token_count =
+        is_single_link_flap(*previous, next) ? burst_count * 3 / 4 : burst_count;
+    allow_change(urgent_time, cost_budget_.get_ready_time(token_count * get_cost_interval()));
   }
   return time;
 }

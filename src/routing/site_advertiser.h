@@ -79,6 +79,8 @@ class SiteAdvertiser {
   [[nodiscard]] bool is_delayed_in_site() const;
   /// Queues make every link of the site miss the deadline, while a neighbor has one that does not.
   [[nodiscard]] bool is_delayed_on_links() const;
+  /// Channels to several sites miss the deadline in one direction, and are fast in the other.
+  [[nodiscard]] bool has_one_way_queue() const;
   /// The link to the site of `peer` is down, and its advertisement precedes a restart of `peer`.
   [[nodiscard]] bool has_outdated_advertisement(NodeId peer) const;
   /// `advertisement` may be null.

@@ -19,6 +19,8 @@ struct LagThreshold {
 };
 
 constexpr LagThreshold lag_threshold{10, 3};
+/// A slow node has no streams, so it lags less than it would as an owner.
+constexpr LagThreshold exit_threshold{4, 1.5};
 
 /// A saturated node recovers as soon as its streams have left, and a busy host lags in episodes,
 /// so a node's return is damped.
@@ -163,7 +165,7 @@ NodeSet SlowNodeSelector::select_slow_nodes(const std::map<NodeIndex, NodeReport
     if (slow_nodes[index]) {
       const bool is_lagging =
           owners.count > 0 &&
-          lag_threshold.is_reached(reports.at(index).lag_percent, owners.median_lag_percent);
+          exit_threshold.is_reached(reports.at(index).lag_percent, owners.median_lag_percent);
       node.damper.record_health(!is_lagging, now);
       node.is_slow = is_lagging || (are_owners_healthy && node.damper.is_withheld(now));
       slow_nodes[index] = node.is_slow;

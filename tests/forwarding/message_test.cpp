@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "forwarding/test_overlay.h"
-#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -108,7 +107,7 @@ TEST(MessageTest, StorageKeepsTheBestPathForBurstsThatFitItOnAverage) {
   }
 }
 
-TEST(MessageTest, KnownIssueStorageLeavesALinkThatSeveralSendersExceedTogether) {
+TEST(MessageTest, StorageLeavesALinkThatSeveralSendersExceedTogether) {
   TestOverlay overlay({1, 1, 1, 1}, {{0, 1, {.delay_ms = 20, .capacity_mbps = 1000}},
                                      {1, 2, {.delay_ms = 20, .capacity_mbps = 1000}},
                                      {0, 2, {.delay_ms = 10, .capacity_mbps = 120}},
@@ -122,7 +121,7 @@ TEST(MessageTest, KnownIssueStorageLeavesALinkThatSeveralSendersExceedTogether) 
     overlay.run_for(22ms);
   }
   overlay.run_for(500ms);
-  expect_known_issue([&] { EXPECT_EQ(overlay.get_messages(make_node(2)).size(), 200); });
+  EXPECT_EQ(overlay.get_messages(make_node(2)).size(), 200);
 }
 
 TEST(MessageTest, CountsAMessageWithoutARoute) {

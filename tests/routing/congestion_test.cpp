@@ -64,7 +64,12 @@ class CongestionTest : public testing::Test {
   RouterNetwork network{std::vector(site_count, 1), links};
 };
 
-TEST_F(CongestionTest, SharedQueueDrainsAfterOverload) {
+/// The parameter is the number of short outages of all links during the overload.
+class SharedQueueTest : public CongestionTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(OutageCounts, SharedQueueTest, testing::Values(0, 2));
+
+TEST_P(SharedQueueTest, DrainsAfterOverload) {
   // All messages pass one queue, whose delay every link measures.
   constexpr double service_bytes_per_second = 1e6;
   constexpr Duration max_queue_delay = 500ms;
@@ -82,6 +87,12 @@ TEST_F(CongestionTest, SharedQueueDrainsAfterOverload) {
     }
     return peak_delay;
   };
+  for (int index = 0; index < 2 * GetParam(); ++index) {
+    for (const TestLink& link : links) {
+      network.set_link_failed(link.first, link.second, index % 2 == 0);
+    }
+    measure_peak_queue_delay(250ms);
+  }
   measure_peak_queue_delay(8s);
   EXPECT_LT(measure_peak_queue_delay(4s), step);
   EXPECT_EQ(network.get_router(to_node(0)).find_path_delay(to_site(14)), 2 * link_delay);
@@ -111,6 +122,34 @@ TEST_F(CongestionTest, LimitsFlappingLinkWhileCongested) {
   EXPECT_LE(count_flap_advertisements(20), 16);
   network.run_for(site_count * RouterConfig{}.cost_interval_per_site);
   EXPECT_TRUE(is_link_up(1));
+}
+
+TEST_F(CongestionTest, LimitsFirstFlapsOfLinkWhileCongested) {
+  start_congestion();
+  EXPECT_LE(count_flap_advertisements(10), 8);
+  network.run_for(site_count * RouterConfig{}.cost_interval_per_site);
+  EXPECT_TRUE(is_link_up(1));
+}
+
+TEST_F(CongestionTest, FlappingLinkDoesNotDelayTheFailureOfAnotherLink) {
+  count_flap_advertisements(41);
+  network.set_link_failed(0, 7, true);
+  network.run_for(undelayed_reaction_time);
+  EXPECT_FALSE(is_link_up(7));
+}
+
+TEST_F(CongestionTest, SendsDigestAfterEveryOutage) {
+  const auto count_bytes_after_outage = [&](Duration duration) {
+    const double initial_bytes = read_metric("link_state_sent_bytes_total");
+    Router& router = network.get_router(to_node(0));
+    router.handle_channel_report(to_node(1), {.is_up = false}, network.now);
+    router.handle_channel_report(to_node(1), {.is_up = true}, network.now + duration);
+    return read_metric("link_state_sent_bytes_total") - initial_bytes;
+  };
+  EXPECT_GT(count_bytes_after_outage(0s), 0);
+  start_congestion();
+  EXPECT_GT(count_bytes_after_outage(0s), 0);
+  EXPECT_GT(count_bytes_after_outage(10s), 0);
 }
 
 TEST_F(CongestionTest, AdvertisesStatusChangesAndFailureAtOnceWhileCongested) {

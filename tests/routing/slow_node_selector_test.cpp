@@ -25,10 +25,10 @@ class SlowNodeSelectorTest : public testing::Test {
   TimePoint now;
 };
 
-TEST_F(SlowNodeSelectorTest, HoldsNodeDownAndDoublesTheHoldDown) {
+TEST_F(SlowNodeSelectorTest, HasHysteresisAndDoublesTheHoldDown) {
   EXPECT_EQ(run_with_lags({0, 8, 0}), 0);
   EXPECT_EQ(run_with_lags({0, 12, 0}), 0b010);
-  EXPECT_EQ(run_with_lags({0, 12, 0}, 60s), 0b010);
+  EXPECT_EQ(run_with_lags({0, 8, 0}, 60s), 0b010);
   EXPECT_EQ(run_with_lags({0, 0, 0}, 29s), 0b010);
   EXPECT_EQ(run_with_lags({0, 0, 0}, 2s), 0);
   EXPECT_EQ(run_with_lags({0, 12, 0}), 0b010);

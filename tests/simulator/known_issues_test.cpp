@@ -95,18 +95,30 @@ TEST_F(FailoverKnownIssueTest, QueueingNodeDeliversOrMovesItsPublisher) {
       << delivered_count_ << " of " << frame_count << " frames arrived";
 }
 
-TEST_F(FailoverKnownIssueTest, QueueingNodeMovesItsPublisherWithinOneSecond) {
-  // The queue grows gradually, since a step would take the links down for one round trip.
-  for (Duration delay = 20ms; delay <= 500ms; delay += 20ms) {
-    simulation_.set_node_delay(edge_, delay, 0ms);
-    send_frames_for(2 * frame_interval);
+class GrowingQueueTest : public FailoverKnownIssueTest {
+ protected:
+  /// Returns the time from the last delivered frame until the publisher is told to move.
+  double measure_notification_delay_ms(bool is_two_way) {
+    // The queue grows gradually, since a step would take the links down for one round trip.
+    for (Duration delay = 20ms; delay <= 500ms; delay += 20ms) {
+      simulation_.set_node_delay(edge_, delay, is_two_way ? delay : 0ms);
+      send_frames_for(2 * frame_interval);
+    }
+    while (!is_notified_ && simulation_.get_time() < 20s) {
+      send_frames_for(frame_interval);
+    }
+    EXPECT_TRUE(is_notified_);
+    return to_milliseconds(simulation_.get_time() - last_delivery_time_);
   }
-  while (!is_notified_ && simulation_.get_time() < 20s) {
-    send_frames_for(frame_interval);
-  }
-  ASSERT_TRUE(is_notified_);
-  expect_known_issue(
-      [&] { EXPECT_LT(to_milliseconds(simulation_.get_time() - last_delivery_time_), 1000); });
+};
+
+TEST_F(GrowingQueueTest, QueueingNodeMovesItsPublisherWithinOneSecond) {
+  EXPECT_LT(measure_notification_delay_ms(false), 1000);
+}
+
+TEST_F(GrowingQueueTest, KnownIssueTwoWayQueueMovesThePublisherWithinOneSecond) {
+  const double delay_ms = measure_notification_delay_ms(true);
+  expect_known_issue([&] { EXPECT_LT(delay_ms, 1000); });
 }
 
 }  // namespace

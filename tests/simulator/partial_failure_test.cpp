@@ -1,5 +1,6 @@
 // What a node tells its clients and its peers when only a part of its site or its cell works.
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "base/metrics_buffer.h"
@@ -125,6 +126,15 @@ class PartialFailureTest : public testing::Test, public SimulationListener {
   void set_pair_failed(NodeId first, NodeId second, bool is_failed) {
     simulation_.set_path_failed(first, second, is_failed);
     simulation_.set_path_failed(second, first, is_failed);
+  }
+
+  void set_all_link_delays(Duration delay) {
+    for (const NodeId source : scenario_.list_nodes()) {
+      for (const NodeId destination : scenario_.list_nodes()) {
+        simulation_.set_path_delay(source, destination,
+                                   source.site == destination.site ? 0ms : delay);
+      }
+    }
   }
 
   [[nodiscard]] double count_advertisements(NodeId node) const {
@@ -328,6 +338,66 @@ TEST_F(PartialFailureTest, SiteOfTwoNodesWithADelayedPathUsesOneOfThem) {
   EXPECT_TRUE(simulation_.find_core(make_node('c', 1))->is_healthy());
 }
 
+/// Site `c` has `node_count` nodes and a member of the cell, and is 80 ms from the other two sites.
+template <int node_count>
+class DistantSiteTest : public PartialFailureTest {
+ protected:
+  DistantSiteTest()
+      : PartialFailureTest(fmt::format(R"(
+name = "distant-site"
+duration_s = 60
+sites = [
+  {{name = "a", region = "r", latitude = 0, longitude = 0}},
+  {{name = "b", region = "r", latitude = 0, longitude = 1}},
+  {{name = "c", region = "r", latitude = 0, longitude = 2, nodes = {}}},
+]
+links = [
+  {{sites = ["a", "b"], delay_ms = 10, capacity_mbps = 1000}},
+  {{sites = ["a", "c"], delay_ms = 80, capacity_mbps = 1000}},
+  {{sites = ["b", "c"], delay_ms = 80, capacity_mbps = 1000}},
+]
+)",
+                                       node_count)) {}
+
+  void SetUp() override {
+    add_streams(12, make_node('a'), make_node('c', 0));
+    publish_frames_for(8s);
+  }
+};
+
+using DistantTwoNodeSiteTest = DistantSiteTest<2>;
+using DistantThreeNodeSiteTest = DistantSiteTest<3>;
+
+TEST_F(DistantTwoNodeSiteTest, StreamsAvoidADelayedPath) {
+  simulation_.set_path_delay(make_node('c', 1), make_node('c', 0), 600ms);
+  publish_frames_for(3s);
+  expect_complete_delivery(20s);
+}
+
+TEST_F(DistantThreeNodeSiteTest, StreamsAvoidANodeThatLosesDatagramsFromOtherSites) {
+  for (const char site : {'a', 'b'}) {
+    simulation_.set_path_loss(make_node(site), make_node('c', 1), 0.8);
+  }
+  publish_frames_for(3s);
+  expect_complete_delivery(20s);
+}
+
+TEST_F(DistantThreeNodeSiteTest, LossyAdvertiserMakesNoOtherNodeSlow) {
+  const NodeId advertiser = make_node('c', 0);
+  for (const NodeId source : scenario_.list_nodes()) {
+    simulation_.set_path_loss(source, advertiser, 0.7);
+  }
+  for (const int index : {1, 2}) {
+    add_streams(12, make_node('a'), make_node('c', index));
+  }
+  for (int step = 0; step < 60; ++step) {
+    publish_frames_for(250ms);
+    ASSERT_LE(list_slow_nodes('c').size(), 1) << step;
+  }
+  EXPECT_THAT(list_live_nodes('c'), testing::IsSupersetOf({1, 2}));
+  EXPECT_THAT(list_slow_nodes('c'), testing::IsSubsetOf({0}));
+}
+
 class QueueingNodeTest : public PartialFailureTest, public testing::WithParamInterface<NodeId> {};
 
 TEST_P(QueueingNodeTest, AloneIsUnhealthyUntilItsQueueEnds) {
@@ -389,12 +459,7 @@ TEST_F(PartialFailureTest, AdvertiserOfTwoNodesWithALongInboundDelayIsUnhealthy)
 TEST_F(PartialFailureTest, QueueOnEveryLinkMakesNoNodeUnhealthy) {
   add_streams(12, make_node('a'), make_node('d'));
   publish_frames_for(8s);
-  for (const NodeId source : scenario_.list_nodes()) {
-    for (const NodeId destination : scenario_.list_nodes()) {
-      simulation_.set_path_delay(source, destination,
-                                 source.site == destination.site ? 0ms : 600ms);
-    }
-  }
+  set_all_link_delays(600ms);
   // The delay step first takes the links down for one round trip.
   publish_frames_for(2500ms);
   isolated_nodes_.clear();
@@ -403,6 +468,17 @@ TEST_F(PartialFailureTest, QueueOnEveryLinkMakesNoNodeUnhealthy) {
   for (const NodeId node : scenario_.list_nodes()) {
     EXPECT_TRUE(simulation_.find_core(node)->is_healthy());
   }
+}
+
+TEST_F(PartialFailureTest, GrowingQueueOnEveryLinkMakesNoNodeUnhealthy) {
+  add_streams(12, make_node('a'), make_node('d'));
+  publish_frames_for(8s);
+  for (Duration delay = 10ms; delay <= 600ms; delay += 10ms) {
+    set_all_link_delays(delay);
+    publish_frames_for(50ms);
+  }
+  publish_frames_for(10s);
+  EXPECT_THAT(isolated_nodes_, IsEmpty());
 }
 
 TEST_F(PartialFailureTest, LossyNodeIsBypassed) {
