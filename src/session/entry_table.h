@@ -22,6 +22,10 @@ struct RegistrarEntry {
   TimePoint last_request_time = TimePoint::min();
   /// The last recovery has shown that no later entry of the name was deleted. Not stored.
   bool is_confirmed = false;
+  /// Not stored.
+  bool is_check_pending = false;
+  /// No recording from before this boot supersedes this generation or a higher one. Not stored.
+  uint64_t checked_generation = UINT64_MAX;
 
   [[nodiscard]] uint64_t get_generation() const {
     return std::max(reserved_generation, record.epoch.generation);

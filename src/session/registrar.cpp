@@ -142,6 +142,7 @@ void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& e
   const StreamId stream = entry.name.get_id();
   if (generation > entry.reserved_generation) {
     entry.reserved_generation = generation;
+    entry.checked_generation = std::min(entry.checked_generation, generation);
     table_.mark_changed(entry);
   }
   reservations_.emplace(stream, requester);
@@ -198,12 +199,43 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
     return;
   }
   const bool is_live = claim.phase() == session_proto::PHASE_LIVE;
+  // A later broadcast would have closed a session that is still live.
+  if (is_live && epoch == entry.record.epoch) {
+    entry.checked_generation = std::min(entry.checked_generation, epoch.generation);
+  } else if (!check_ticket(entry, epoch.generation)) {
+    // The edge asks again.
+    return;
+  }
   merge_record(entry, {epoch, is_live ? StreamState::live : StreamState::claimed, ingest_node},
                now);
   SessionHolder& holder = holders_.try_emplace(stream, SessionHolder{requester}).first->second;
   holder.phase = std::max(holder.phase, claim.phase());
   orphans_.remove_orphan(stream);
   answer_requests(stream);
+}
+
+bool Registrar::check_ticket(RegistrarEntry& entry, uint64_t generation) {
+  if (cell_.members.size() > 1 || generation >= entry.checked_generation) {
+    return true;
+  }
+  if (!entry.is_check_pending) {
+    entry.is_check_pending = context_.listener.try_start_ticket_check(entry.name, generation);
+  }
+  return !entry.is_check_pending;
+}
+
+void Registrar::finish_ticket_check(StreamId stream, uint64_t ticket_generation,
+                                    uint64_t recorded_generation, TimePoint now) {
+  RegistrarEntry* entry = table_.find_entry(stream);
+  if (entry == nullptr || !std::exchange(entry->is_check_pending, false)) {
+    return;
+  }
+  if (recorded_generation > ticket_generation) {
+    // This epoch is lower than that of any session of the recorded broadcast, which can resume.
+    merge_record(*entry, {{.generation = recorded_generation}, StreamState::ended}, now);
+  } else {
+    entry->checked_generation = std::min(entry->checked_generation, ticket_generation);
+  }
 }
 
 void Registrar::answer_requests(StreamId stream) {

@@ -44,6 +44,9 @@ class Registrar {
   /// Handles every message of the cell but renewals.
   void handle_message(NodeId source, const session_proto::Message& message, TimePoint now);
 
+  void finish_ticket_check(StreamId stream, uint64_t ticket_generation,
+                           uint64_t recorded_generation, TimePoint now);
+
   [[nodiscard]] std::optional<StreamRecord> find_record(StreamId stream) const;
   [[nodiscard]] size_t get_entry_count() const { return table_.get_entries().size(); }
   [[nodiscard]] bool is_recovered() const { return !recovery_; }
@@ -74,6 +77,9 @@ class Registrar {
   void handle_request(const EdgeId& edge, const session_proto::Request& request, TimePoint now);
   void handle_reservation(const Requester& requester, RegistrarEntry& entry,
                           const session_proto::Reservation& reservation);
+  /// The disk of a sole member may have been replaced or restored, and only the recordings then
+  /// show that a ticket is superseded. Returns false until they have been searched.
+  bool check_ticket(RegistrarEntry& entry, uint64_t generation);
   void handle_claim(const Requester& requester, RegistrarEntry& entry,
                     const session_proto::Claim& claim, TimePoint now);
   /// Sends the vote and the reservations of `stream` that no longer wait for anything.

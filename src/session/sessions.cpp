@@ -49,6 +49,12 @@ void Sessions::close_publisher(const ClosePublisher& command, TimePoint now) {
   claimant_->close_publisher(command, now);
 }
 
+void Sessions::finish_ticket_check(const StreamName& name, uint64_t ticket_generation,
+                                   uint64_t recorded_generation, TimePoint now) {
+  find_registrar(cell_map_.get_home_cell(name).region)
+      ->finish_ticket_check(name.get_id(), ticket_generation, recorded_generation, now);
+}
+
 std::optional<Epoch> Sessions::find_leased_epoch(PublisherId publisher, TimePoint now) const {
   return claimant_->find_leased_epoch(publisher, now);
 }

@@ -36,6 +36,9 @@ class Sessions {
   void claim_stream(const ClaimStream& command, TimePoint now);
   /// Ignores an unknown or closed publisher.
   void close_publisher(const ClosePublisher& command, TimePoint now);
+  /// Ends a `SessionListener::try_start_ticket_check`.
+  void finish_ticket_check(const StreamName& name, uint64_t ticket_generation,
+                           uint64_t recorded_generation, TimePoint now);
 
   /// Returns the epoch to stamp on a frame or a backfill upload, or nothing if the publisher is
   /// not accepted or its leases have lapsed; they may resume. `now` must have been read after the

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/edge_messages.h"
@@ -101,6 +102,10 @@ class Storage {
   void fetch_segment(const FetchSegment& request, TimePoint now);
   /// Ends the work for `request`, which then gets no answer, unless it has had one.
   void cancel_request(RequestId request);
+
+  /// See `GenerationFinder`.
+  void find_later_generation(const StreamName& name, uint64_t generation,
+                             std::function<void(uint64_t)> callback, TimePoint now);
 
   /// Receives `Service::storage`.
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);

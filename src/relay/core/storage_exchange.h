@@ -33,15 +33,22 @@ struct QueuePosition {
   uint64_t position = 0;
 };
 
+/// Asks whether the recordings supersede a ticket. The actor returns it with `recorded_generation`.
+struct TicketCheck {
+  std::shared_ptr<const StreamName> name;
+  uint64_t ticket_generation = 0;
+  uint64_t recorded_generation = 0;
+};
+
 struct SessionRecordChanged {
   StreamId stream{};
   StreamRecord record;
 };
 
 using StorageCommand =
-    std::variant<StartRecording, PublishFrame, UploadSegment, StopRecording, AbandonSegments,
-                 ListSegments, FetchSegment, CancelRequest, ReceivedMessage, NetworkSnapshot,
-                 MetadataCompletion, QueuePosition, SessionRecordChanged>;
+    std::variant<StartRecording, TicketCheck, PublishFrame, UploadSegment, StopRecording,
+                 AbandonSegments, ListSegments, FetchSegment, CancelRequest, ReceivedMessage,
+                 NetworkSnapshot, MetadataCompletion, QueuePosition, SessionRecordChanged>;
 
 struct SegmentOutcomeReported {
   StreamName name;
@@ -63,8 +70,8 @@ struct StorageState {
 };
 
 /// A `PublisherClosed` rejects an upload.
-using StorageEvent = std::variant<SegmentAcknowledged, SegmentOutcomeReported, SegmentsListed,
-                                  SegmentFetched, PublisherClosed, StorageState>;
+using StorageEvent = std::variant<SegmentAcknowledged, TicketCheck, SegmentOutcomeReported,
+                                  SegmentsListed, SegmentFetched, PublisherClosed, StorageState>;
 
 /// All the state that the control part and the storage actor share.
 struct StorageExchange {

@@ -1,0 +1,110 @@
+// Tickets at a cell of one member that has lost its entries.
+
+#include <gtest/gtest.h>
+
+#include "known_issue.h"
+#include "simulator/simulation.h"
+
+namespace zephyr {
+namespace {
+
+constexpr NodeId registrar{SiteId{0}, 0};
+constexpr NodeId edge{SiteId{1}, 0};
+constexpr std::string_view scenario_text = R"(
+name = "two-sites"
+seed = 1
+duration_s = 60
+sites = [{name = "sin", region = "asia", latitude = 1, longitude = 104},
+         {name = "fra", region = "europe", latitude = 50, longitude = 9}]
+links = [{sites = ["sin", "fra"], delay_ms = 40, jitter_ms = 0, loss_percent = 0, capacity_mbps = 400}]
+)";
+
+class ReplacedRegistrarDiskTest : public testing::Test, public SimulationListener {
+ protected:
+  /// The second broadcast is published at the registrar, so `edge` knows only its recording.
+  void SetUp() override {
+    simulation_.run_until(4s);
+    first_ticket_ = record_broadcast(edge);
+    backup_ = simulation_.get_metadata_store(registrar).get_snapshot();
+    second_ticket_ = record_broadcast(registrar);
+  }
+
+  Bytes record_broadcast(NodeId node) {
+    const PublisherId publisher{++publisher_count_};
+    simulation_.submit_command(node, RequestTicket{publisher, name_});
+    simulation_.run_for(1s);
+    simulation_.submit_command(node, ClaimStream{publisher, name_, last_ticket_, 1});
+    simulation_.run_for(1s);
+    simulation_.submit_command(
+        node,
+        PublishFrame{.publisher = publisher,
+                     .ingest_time = simulation_.get_node_time(node),
+                     .media = {.is_keyframe = true,
+                               .configuration = std::make_shared<CodecConfiguration>(Codec::opaque),
+                               .payload = SharedBytes(Bytes(100))}});
+    simulation_.submit_command(node, ClosePublisher{publisher});
+    simulation_.run_for(1s);
+    return last_ticket_;
+  }
+
+  bool try_resume_broadcast(const Bytes& ticket) {
+    is_accepted_ = false;
+    simulation_.submit_command(edge,
+                               ClaimStream{PublisherId{++publisher_count_}, name_, ticket, 2});
+    simulation_.run_for(3s);
+    return is_accepted_;
+  }
+
+  void expect_only_second_ticket_resumes() {
+    EXPECT_FALSE(try_resume_broadcast(first_ticket_));
+    EXPECT_EQ(close_reason_, CloseReason::superseded);
+    EXPECT_TRUE(try_resume_broadcast(second_ticket_));
+  }
+
+  void handle_core_event(NodeId /*node*/, const CoreEvent& event) override {
+    is_accepted_ |= std::holds_alternative<ClaimAccepted>(event);
+    if (const auto* issued = std::get_if<TicketIssued>(&event)) {
+      last_ticket_ = issued->ticket;
+    } else if (const auto* closed = std::get_if<PublisherClosed>(&event)) {
+      close_reason_ = closed->reason;
+    }
+  }
+
+  const StreamName name_ = *StreamName::parse("asia.show");
+  const Scenario scenario_ = parse_scenario(scenario_text, "two-sites.toml");
+  Simulation simulation_{{}, scenario_, 1, *this};
+  MemoryKeyValueStore::Entries backup_;
+  Bytes first_ticket_;
+  Bytes second_ticket_;
+  Bytes last_ticket_;
+  uint64_t publisher_count_ = 0;
+  bool is_accepted_ = false;
+  std::optional<CloseReason> close_reason_;
+};
+
+TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketWithAnEmptyDisk) {
+  simulation_.restart_node(registrar, DiskState::empty);
+  expect_only_second_ticket_resumes();
+}
+
+TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketAfterARestore) {
+  simulation_.kill_node(registrar);
+  simulation_.get_metadata_store(registrar).restore_snapshot(backup_);
+  simulation_.restart_node(registrar);
+  expect_only_second_ticket_resumes();
+}
+
+TEST_F(ReplacedRegistrarDiskTest, ResumesNewestTicketWithAnEmptyDisk) {
+  simulation_.restart_node(registrar, DiskState::empty);
+  EXPECT_TRUE(try_resume_broadcast(second_ticket_));
+}
+
+TEST_F(ReplacedRegistrarDiskTest, KnownIssueRefusesSupersededTicketWithoutTheLaterRecording) {
+  simulation_.restart_node(registrar, DiskState::empty);
+  simulation_.restart_node(edge, DiskState::empty);
+  const bool is_resumed = try_resume_broadcast(first_ticket_);
+  expect_known_issue([&] { EXPECT_FALSE(is_resumed); });
+}
+
+}  // namespace
+}  // namespace zephyr
