@@ -6,9 +6,17 @@ A known limit, reproduced by independent testing of client histories: a 4 s cut 
 survives a lapse of 5 to 20 s. RTMP, SRT and WHIP publishers cannot send frames again.
 
 **Fix.** Such a publisher's frames are held up to 256 MiB, and until the session resumes or is closed. Viewers still get
-their gap 2 s after the publisher leaves. The cost is up to 1 GiB more memory per node during a lapse. Frames of a session
-that never resumes are still dropped: without a lease, nothing shows that no newer session had been accepted
-(`KnownIssueRecordsHeldFramesOfASessionThatNeverResumes`). Not tried: the edge keeps the frames, and claims with the session's ticket and a higher
-attempt once a quorum answers. An acceptance would be that evidence, but an encoder that has reconnected elsewhere makes the claim fail.
+their gap 2 s after the publisher leaves. The cost is up to 1 GiB more memory per node during a lapse.
 
-**Test.** `LongLapseTest.AdmitsEveryHeldFrameWhenTheLeasesResume`.
+**Sessions that never resume.** Their frames were still dropped, because only a lease showed that no newer session had been accepted. The edge now keeps them and
+sends an epoch query. Each registrar answers that it knows no higher epoch, or since when it does. The quorum of any acceptance shares a member with
+the answering one, so frames before the earliest of those times are recorded, under the session's next indexes. A registrar of 0.3.0 takes the query for a claim:
+its vote or `REFUSAL_ENDED` is the same evidence, and its `REFUSAL_SUPERSEDED` drops the frames.
+It answers only after the release of the session, so the edge repeats that for as long as the query.
+The cost is two optional protocol fields, 40 bytes per name at a registrar, and heartbeats and held memory for the length of the partition.
+
+**Still open.** A registrar has the time of one change of epoch, in memory. An exact answer would need every name's history on disk, with times that
+survive a reboot, which monotonic clocks do not give. The frames themselves are only in memory.
+
+**Tests.** `LongLapseTest.AdmitsEveryHeldFrameWhenTheLeasesResume`, `TakeoverTest.RecordsHeldFramesOfASessionThatNeverResumes` and
+`RecordsOnlyTheHeldFramesThatPrecedeATakeover`, `EpochQueryTest`; `KnownIssueRecordsHeldFramesAfterTwoTakeovers`, expected to fail.

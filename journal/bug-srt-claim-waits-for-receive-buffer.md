@@ -15,8 +15,12 @@ If the ticket took 100 ms or more, the claim starts that long before the first m
 Each connection is polled every 10 ms until its claim.
 
 **Still open.** The keyframe expires if two quorum round trips and the path to the viewer exceed the latency plus the deadline
-(`srt_first_keyframe_expires`). A caller that closes before its ticket is read cannot be told from an abandoned one, and is discarded with a warning
-(`srt_early_close_discards_media`). Recording it without a claim would put a finished generation after a running broadcast, and so end that playlist.
-Not tried: withholding the handshake's reply until the ticket is read, for which the program would have to replace libsrt's `sendmsg`.
+(`srt_first_keyframe_expires`).
 
-**Tests.** `test_first_keyframe_outlasts_claim_at_distant_quorum`, `test_file_that_is_sent_at_once_is_recorded`.
+**A caller that closes before its ticket is read** could not be told from an abandoned one, and was discarded. The packet after the ticket only shows that no
+publisher with a lower generation started after the caller left. The registrars now show the same: each reports how long the name has had no request of
+another start. If that covers the connection, the edge claims and records. The cost is an optional protocol field and 8 bytes per name.
+A registrar that has just recovered, or runs 0.3.0, has no such knowledge, and the media is still discarded with a warning (`srt_early_close_discards_media`).
+Recording it without a claim would put a finished generation after a running broadcast, and so end that playlist.
+
+**Tests.** `test_first_keyframe_outlasts_claim_at_distant_quorum`, `test_file_that_is_sent_at_once_is_recorded`, `test_caller_that_closes_before_its_ticket_is_recorded`.

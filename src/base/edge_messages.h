@@ -163,6 +163,8 @@ struct TicketIssued {
   PublisherId publisher{};
   /// Opaque and signed; valid at every edge.
   Bytes ticket;
+  /// A ticket that was requested after this time has a higher generation; `never` if unknown.
+  TimePoint last_contention_time = never;
 };
 
 struct ClaimAccepted {

@@ -27,7 +27,15 @@ std::expected<std::shared_ptr<IngestSession>, PublisherClosed> IngestSession::st
 
 void IngestSession::handle_ticket(const TicketIssued& event) {
   ticket_ = event.ticket;
-  if (callbacks_.send_ping) {
+  awaits_ticket_ = false;
+  // Concurrent ticket requests can get the same generation.
+  min_send_time_ = event.last_contention_time < ticket_request_time_ ? event.last_contention_time
+                                                                     : worker_.get_time();
+  if (pending_end_ && pending_end_->progress.value().last_send_time >= min_send_time_) {
+    claim_stream();
+  } else if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
+    close_session(/*ends_stream=*/true, end->lost_frame_count);
+  } else if (callbacks_.send_ping) {
     ping_state_ = PingState::outstanding;
     callbacks_.send_ping();
   } else {
@@ -76,7 +84,7 @@ void IngestSession::check_sender_progress() {
     return;
   }
   const std::optional<SenderProgress> progress = callbacks_.read_sender_progress();
-  if (!progress || progress->last_send_time < confirmation_time_) {
+  if (!progress || progress->last_send_time < min_send_time_) {
     return;
   }
   // The first keyframe's deadline runs from its release, so a slow claim starts before that.
@@ -151,12 +159,17 @@ void IngestSession::forward_frames(std::vector<IngestedFrame> frames) {
 
 void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
   lost_frame_count += std::exchange(unreported_frame_count_, 0);
+  std::optional<SenderProgress> progress;
   if (ends_stream && !pending_frames_.empty()) {
     check_sender_progress();
+    if (awaits_ticket_ && callbacks_.read_sender_progress) {
+      progress = callbacks_.read_sender_progress();
+    }
   }
   confirmation_time_ = never;
-  if (std::exchange(is_claiming_, false) && ends_stream && !pending_frames_.empty()) {
-    pending_end_ = {shared_from_this(), lost_frame_count};
+  awaits_ticket_ = false;
+  if ((std::exchange(is_claiming_, false) || progress) && ends_stream && !pending_frames_.empty()) {
+    pending_end_ = {shared_from_this(), lost_frame_count, progress};
   } else if (!pending_end_) {
     // Without the round trip, a claim could take the stream from a newer publisher.
     discard_pending_frames("the publisher left before its claim was accepted");
@@ -176,6 +189,7 @@ void IngestSession::discard_pending_frames(std::string_view reason) {
 void IngestSession::handle_closed(const PublisherClosed& event) {
   is_claiming_ = false;
   confirmation_time_ = never;
+  awaits_ticket_ = false;
   jump_filter_ = {};
   if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
     discard_pending_frames(event.detail);

@@ -17,7 +17,8 @@ namespace zephyr {
 /// abandoned connection. The round trip is a ping where the protocol has one: the client is then
 /// told to start only once the claim is accepted, and its first keyframe cannot expire during the
 /// claim. Otherwise it is the first frame that arrives after the client was told to start, or, for
-/// a client that is never told, any packet that it sent after the ticket was read.
+/// a client that is never told, any packet that it sent after the ticket was read or after
+/// `TicketIssued::last_contention_time`.
 class IngestSession final : private PublicationListener,
                             public std::enable_shared_from_this<IngestSession> {
  public:
@@ -62,7 +63,7 @@ class IngestSession final : private PublicationListener,
   /// Viewers get `frame_count` lost frames as a gap, without waiting for the next frame.
   void skip_frames(uint64_t frame_count);
   /// See `ClosePublisher`. Only the first call has an effect, and no callback follows. If a
-  /// broadcast ends during its claim, the session outlives its owner to publish the waiting frames.
+  /// broadcast ends before its acceptance, the session outlives its owner to publish its frames.
   void close_session(bool ends_stream, uint64_t lost_frame_count = 0);
 
   [[nodiscard]] const StreamName& get_name() const { return publication_->get_name(); }
@@ -71,6 +72,8 @@ class IngestSession final : private PublicationListener,
   struct PendingEnd {
     std::shared_ptr<IngestSession> self;
     uint64_t lost_frame_count = 0;
+    /// Replaces `read_sender_progress` if the broadcast has ended before the ticket.
+    std::optional<SenderProgress> progress;
   };
 
   enum class PingState : uint8_t { unused, outstanding, answered };
@@ -99,6 +102,8 @@ class IngestSession final : private PublicationListener,
   boost::asio::steady_timer progress_timer_;
   /// The ticket's round trip to the quorum predicts that of the claim.
   TimePoint ticket_request_time_ = worker_.get_time();
+  /// The claim needs this `SenderProgress::last_send_time`; `never` until the ticket.
+  TimePoint min_send_time_ = never;
   PingState ping_state_ = PingState::unused;
   /// When the client was told to start; `never` before that, and after the claim or the close.
   TimePoint confirmation_time_ = never;
@@ -107,6 +112,8 @@ class IngestSession final : private PublicationListener,
   FrameSequence next_sequence_;
   /// Skipped frames that follow pending or held ones, and have no sequence numbers yet.
   uint64_t unreported_frame_count_ = 0;
+  /// Until the ticket or the close.
+  bool awaits_ticket_ = true;
   /// From the claim until its answer or `close_session`.
   bool is_claiming_ = false;
   std::optional<PendingEnd> pending_end_;

@@ -67,6 +67,16 @@ void Claimant::close_publisher(const ClosePublisher& command, TimePoint now) {
   }
 }
 
+void Claimant::query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
+                           TimePoint now) {
+  if (Request* request = try_add_request(publisher, name, now)) {
+    request->stage = Stage::querying;
+    request->epoch = epoch;
+    set_target_level(*request, session_proto::PHASE_CLAIMED);
+    set_deadline(*request, never);
+  }
+}
+
 std::optional<Epoch> Claimant::find_leased_epoch(PublisherId publisher, TimePoint now) const {
   const auto found = publishers_.find(publisher);
   if (found == publishers_.end() || found->second->stage != Stage::accepted) {
@@ -141,7 +151,7 @@ void Claimant::set_deadline(Request& request, TimePoint deadline) {
   deadlines_.move_timer(request.deadline, deadline, request.id);
 }
 
-void Claimant::write_request(uint64_t request_id, session_proto::Request& output) {
+void Claimant::write_request(uint64_t request_id, session_proto::Request& output, TimePoint now) {
   Request& request = requests_.at(request_id);
   request.was_sent = true;
   output.set_id(request_id);
@@ -157,6 +167,9 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
                                                request.stage == Stage::claiming);
     output.mutable_claim()->set_has_other_vote(output.claim().is_resume_only() &&
                                                std::ranges::max(request.levels) > 0);
+    if (request.stage == Stage::querying) {
+      output.mutable_claim()->set_query_time_us(now.time_since_epoch().count());
+    }
   }
 }
 
@@ -246,6 +259,15 @@ void Claimant::handle_answer(Cell& cell, size_t member_index, const session_prot
   Request& request = found->second;
   request.levels[member_index] = std::max(request.levels[member_index], answer.level());
   request.members_without_ticket.reset(member_index);
+  if (answer.has_superseded_time_us()) {
+    request.superseded_time =
+        std::min(request.superseded_time, TimePoint(Duration(answer.superseded_time_us())));
+  }
+  const Duration uncontended_duration = std::chrono::floor<Duration>(
+      Duration(answer.uncontended_us()) / context_.config.lease_wait_factor);
+  request.last_contention_time =
+      std::max(request.last_contention_time,
+               answer.has_uncontended_us() ? now - uncontended_duration : never);
   if (request.is_confirmed_by(member_index)) {
     cell.channels[member_index].remove_request(request.id);
   }
@@ -264,6 +286,12 @@ void Claimant::try_decide_request(Request& request, TimePoint now) {
   if (compute_quorum_expiry(request, 1) <= now) {
     return;
   }
+  if (request.stage == Stage::querying) {
+    // The quorum that accepts a higher epoch shares a member with this one.
+    release_request(request, false, now);
+    context_.listener.handle_epoch_confirmed(request.publisher, request.superseded_time, now);
+    return;
+  }
   if (request.stage == Stage::claiming) {
     request.stage = Stage::accepted;
     request.cached_lease_expiry = compute_quorum_expiry(request, session_proto::PHASE_CLAIMED);
@@ -278,8 +306,10 @@ void Claimant::try_decide_request(Request& request, TimePoint now) {
   const uint64_t generation =
       request.target_level != 0 ? request.target_level : std::ranges::max(request.levels);
   if (compute_quorum_expiry(request, generation) > now) {
-    TicketIssued event{request.publisher, encode_ticket({generation, request.epoch.start_nonce},
-                                                        request.name, ticket_key_)};
+    TicketIssued event{
+        request.publisher,
+        encode_ticket({generation, request.epoch.start_nonce}, request.name, ticket_key_),
+        request.last_contention_time};
     release_request(request, false, now);
     ++context_.counters.issued_tickets;
     context_.listener.handle_ticket_issued(std::move(event), now);
@@ -303,7 +333,10 @@ void Claimant::retry_abstaining_members(Request& request) {
 void Claimant::handle_refusal(Cell& cell, size_t member_index,
                               const session_proto::Refusal& refusal, TimePoint now) {
   const auto found = requests_.find(refusal.request_id());
-  if (found != requests_.end() && found->second.stage != Stage::releasing) {
+  // `REFUSAL_ENDED` confirms a query: the registrar knows no higher epoch.
+  if (found != requests_.end() && found->second.stage != Stage::releasing &&
+      (found->second.stage != Stage::querying ||
+       refusal.reason() != session_proto::REFUSAL_ENDED)) {
     if (refusal.reason() == session_proto::REFUSAL_UNKNOWN_BROADCAST) {
       found->second.abstaining_members.set(member_index);
       retry_abstaining_members(found->second);
@@ -338,7 +371,12 @@ void Claimant::handle_refusal(Cell& cell, size_t member_index,
 
 void Claimant::handle_deadline(Request& request, TimePoint now) {
   if (request.stage == Stage::releasing) {
-    erase_request(request);
+    // The heartbeats of the publisher's epoch query keep a registrar from forgetting its vote.
+    if (publishers_.contains(request.publisher)) {
+      set_deadline(request, now + context_.config.release_timeout);
+    } else {
+      erase_request(request);
+    }
     return;
   }
   if (request.stage == Stage::accepted) {
@@ -394,7 +432,10 @@ void Claimant::flush_heartbeats(Cell& cell, bool is_heartbeat_due, TimePoint now
   for (RegistrarChannel& channel : cell.channels) {
     channel.flush_heartbeats(
         cell.spec, is_heartbeat_due,
-        [this](uint64_t id, session_proto::Request& output) { write_request(id, output); }, now);
+        [this, now](uint64_t id, session_proto::Request& output) {
+          write_request(id, output, now);
+        },
+        now);
   }
 }
 

@@ -21,6 +21,8 @@ class Claimant {
   void request_ticket(const RequestTicket& command, TimePoint now);
   void claim_stream(const ClaimStream& command, TimePoint now);
   void close_publisher(const ClosePublisher& command, TimePoint now);
+  void query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
+                   TimePoint now);
   [[nodiscard]] std::optional<Epoch> find_leased_epoch(PublisherId publisher, TimePoint now) const;
   void prefetch_publisher(PublisherId publisher) const;
 
@@ -47,7 +49,7 @@ class Claimant {
     bool needs_flush = false;
   };
 
-  enum class Stage : uint8_t { reserving, claiming, accepted, releasing };
+  enum class Stage : uint8_t { reserving, claiming, accepted, querying, releasing };
 
   struct Request {
     Stage stage = Stage::reserving;
@@ -65,6 +67,10 @@ class Claimant {
     /// What each member has confirmed under its current grant; 0 for nothing.
     std::array<uint64_t, max_cell_size> levels{};
     TimePoint deadline;
+    /// While reserving, the latest that a member has reported; see `TicketIssued`.
+    TimePoint last_contention_time = TimePoint::min();
+    /// While querying, the earliest that a member has reported.
+    TimePoint superseded_time = never;
     /// Set at the release of an accepted claim.
     FrameSequence end_sequence;
     /// Until it is set, no registrar knows the request, and closing it needs no release.
@@ -86,7 +92,7 @@ class Claimant {
   void erase_request(Request& request);
   void set_target_level(Request& request, uint64_t level);
   void set_deadline(Request& request, TimePoint deadline);
-  void write_request(uint64_t request_id, session_proto::Request& output);
+  void write_request(uint64_t request_id, session_proto::Request& output, TimePoint now);
   void flush_heartbeats(Cell& cell, bool is_heartbeat_due, TimePoint now);
 
   /// When the leases of the last quorum that confirmed `level` expire.

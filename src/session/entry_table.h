@@ -20,6 +20,11 @@ struct RegistrarEntry {
   uint64_t last_start_nonce = 0;
   /// Not stored.
   TimePoint last_request_time = TimePoint::min();
+  /// The `last_request_time` before the last start's ticket request. Not stored.
+  TimePoint contention_time = TimePoint::min();
+  /// The epoch of `record` until `epoch_change_time`. Not stored.
+  Epoch previous_epoch;
+  TimePoint epoch_change_time = TimePoint::min();
   /// The last recovery has shown that no later entry of the name was deleted. Not stored.
   bool is_confirmed = false;
   /// Not stored.

@@ -58,10 +58,12 @@ LeaseTable::Lease& LeaseTable::get_changed_lease(const EdgeId& edge) {
   return leases_.at(edge);
 }
 
-void LeaseTable::add_answer(const EdgeId& edge, uint64_t request_id, uint64_t level) {
+session_proto::Answer& LeaseTable::add_answer(const EdgeId& edge, uint64_t request_id,
+                                              uint64_t level) {
   session_proto::Answer& answer = get_changed_lease(edge).answers.emplace_back();
   answer.set_request_id(request_id);
   answer.set_level(level);
+  return answer;
 }
 
 void LeaseTable::add_refusal(const EdgeId& edge, uint64_t request_id,

@@ -37,7 +37,7 @@ class LeaseTable {
   bool renew_lease(const EdgeId& edge, const session_proto::Heartbeat& heartbeat, TimePoint now);
 
   /// In these three functions, `edge` is in the table.
-  void add_answer(const EdgeId& edge, uint64_t request_id, uint64_t level);
+  session_proto::Answer& add_answer(const EdgeId& edge, uint64_t request_id, uint64_t level);
   void add_refusal(const EdgeId& edge, uint64_t request_id, session_proto::RefusalReason reason);
   /// Blocks `stream` until the edge acknowledges or the lease that it holds now expires.
   void revoke_vote(const EdgeId& edge, uint64_t request_id, StreamId stream,

@@ -114,9 +114,15 @@ void Registrar::handle_request(const EdgeId& edge, const session_proto::Request&
     leases_.add_refusal(edge, request.id(), entry.error());
     return;
   }
+  if (request.has_reservation() &&
+      request.reservation().start_nonce() != (*entry)->last_start_nonce) {
+    (*entry)->contention_time = (*entry)->last_request_time;
+  }
   (*entry)->last_request_time = now;
   if (request.has_reservation()) {
     handle_reservation({edge, request.id()}, **entry, request.reservation());
+  } else if (request.claim().has_query_time_us()) {
+    handle_epoch_query({edge, request.id()}, **entry, request.claim(), now);
   } else {
     handle_claim({edge, request.id()}, **entry, request.claim(), now);
   }
@@ -147,6 +153,27 @@ void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& e
   }
   reservations_.emplace(stream, requester);
   answer_requests(stream);
+}
+
+void Registrar::handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
+                                   const session_proto::Claim& query, TimePoint now) {
+  const Epoch epoch = from_proto(query.epoch());
+  if (epoch.generation > entry.get_generation() && floor_.is_receiving_entries()) {
+    return;
+  }
+  if (epoch >= entry.record.epoch && !may_be_deleted(entry, epoch)) {
+    if (check_ticket(entry, epoch.generation)) {
+      leases_.add_answer(requester.edge, requester.request_id, query.phase());
+    }
+  } else if (epoch == entry.previous_epoch && entry.epoch_change_time > recovery_end_) {
+    // The time of a change during the recovery could be later than a vote of an earlier boot.
+    const Duration age = std::chrono::ceil<Duration>((now - entry.epoch_change_time) *
+                                                     context_.config.lease_wait_factor);
+    leases_.add_answer(requester.edge, requester.request_id, query.phase())
+        .set_superseded_time_us(query.query_time_us() - age.count());
+  } else {
+    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_SUPERSEDED);
+  }
 }
 
 void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
@@ -233,6 +260,7 @@ void Registrar::finish_ticket_check(StreamId stream, uint64_t ticket_generation,
   if (recorded_generation > ticket_generation) {
     // This epoch is lower than that of any session of the recorded broadcast, which can resume.
     merge_record(*entry, {{.generation = recorded_generation}, StreamState::ended}, now);
+    entry->epoch_change_time = TimePoint::min();
   } else {
     entry->checked_generation = std::min(entry->checked_generation, ticket_generation);
   }
@@ -244,8 +272,15 @@ void Registrar::answer_requests(StreamId stream) {
   }
   auto reservation = reservations_.lower_bound(std::pair{stream, Requester{}});
   while (reservation != reservations_.end() && reservation->first == stream) {
-    leases_.add_answer(reservation->second.edge, reservation->second.request_id,
-                       table_.find_entry(stream)->reserved_generation);
+    const RegistrarEntry& entry = *table_.find_entry(stream);
+    // Earlier requests are forgotten at a boot, and with the entry of an unused name.
+    const Duration uncontended_duration =
+        std::min(entry.last_request_time - std::max(entry.contention_time, recovery_end_),
+                 context_.config.unused_name_timeout);
+    leases_
+        .add_answer(reservation->second.edge, reservation->second.request_id,
+                    entry.reserved_generation)
+        .set_uncontended_us(uncontended_duration.count());
     reservation = reservations_.erase(reservation);
   }
   const auto found = holders_.find(stream);
@@ -267,6 +302,10 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   }
   const StreamId stream = entry.name.get_id();
   const bool is_new_epoch = record.epoch != entry.record.epoch;
+  if (is_new_epoch) {
+    entry.previous_epoch = entry.record.epoch;
+    entry.epoch_change_time = now;
+  }
   entry.record = record;
   // The step from CLAIMED to LIVE is not stored: the holder repeats it after a reboot.
   if (is_new_epoch || record.state == StreamState::ended) {

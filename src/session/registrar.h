@@ -82,6 +82,8 @@ class Registrar {
   bool check_ticket(RegistrarEntry& entry, uint64_t generation);
   void handle_claim(const Requester& requester, RegistrarEntry& entry,
                     const session_proto::Claim& claim, TimePoint now);
+  void handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
+                          const session_proto::Claim& query, TimePoint now);
   /// Sends the vote and the reservations of `stream` that no longer wait for anything.
   void answer_requests(StreamId stream);
   /// Revokes the holder if `record` supersedes or ends its epoch.

@@ -15,6 +15,10 @@ class SessionListener {
   /// A quorum has voted, so no lower epoch can admit another frame.
   virtual void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint now) = 0;
 
+  /// No higher epoch was accepted before both `end_time` and the call of `Sessions::query_epoch`.
+  virtual void handle_epoch_confirmed(PublisherId /*publisher*/, TimePoint /*end_time*/,
+                                      TimePoint /*now*/) {}
+
   /// The sequence number after the last frame of a publisher whose claim is being released.
   [[nodiscard]] virtual FrameSequence get_end_sequence(PublisherId publisher) const = 0;
 

@@ -55,6 +55,11 @@ void Sessions::finish_ticket_check(const StreamName& name, uint64_t ticket_gener
       ->finish_ticket_check(name.get_id(), ticket_generation, recorded_generation, now);
 }
 
+void Sessions::query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
+                           TimePoint now) {
+  claimant_->query_epoch(publisher, name, epoch, now);
+}
+
 std::optional<Epoch> Sessions::find_leased_epoch(PublisherId publisher, TimePoint now) const {
   return claimant_->find_leased_epoch(publisher, now);
 }

@@ -39,6 +39,10 @@ class Sessions {
   /// Ends a `SessionListener::try_start_ticket_check`.
   void finish_ticket_check(const StreamName& name, uint64_t ticket_generation,
                            uint64_t recorded_generation, TimePoint now);
+  /// Asks until when `epoch`, that of the closed `publisher`, was the highest accepted one.
+  /// Answered by `handle_epoch_confirmed` or `handle_publisher_closed`, without a timeout.
+  void query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
+                   TimePoint now);
 
   /// Returns the epoch to stamp on a frame or a backfill upload, or nothing if the publisher is
   /// not accepted or its leases have lapsed; they may resume. `now` must have been read after the

@@ -92,11 +92,13 @@ Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now
   return {};
 }
 
-void Recorder::stop_recording(PublisherId publisher, bool ends_stream,
+void Recorder::stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames,
                               InterruptedBroadcasts& broadcasts, TimePoint now) {
   if (const auto recording = recordings_.find(publisher); recording != recordings_.end()) {
     recording->second.segmenter->finish_session(now);
-    open_sessions_.erase(open_sessions_.find(recording->second.session.get_segment_id(0)));
+    if (!std::exchange(recording->second.is_closed, true)) {
+      open_sessions_.erase(open_sessions_.find(recording->second.session.get_segment_id(0)));
+    }
     const Session& session = recording->second.session;
     // Only a publisher that keeps its ticket counts its attempts, and can resume.
     if (ends_stream || session.epoch.attempt == 0) {
@@ -106,11 +108,13 @@ void Recorder::stop_recording(PublisherId publisher, bool ends_stream,
     } else {
       broadcasts.add_broadcast(session.name, session.epoch.generation, now);
     }
-    if (const std::optional<SegmentId>& id = recording->second.first_unstored_id) {
+    if (const auto id = std::exchange(recording->second.first_unstored_id, std::nullopt)) {
       context_.timers.schedule_timer(now + context_.config.replacement_delay,
                                      [this, id = *id](TimePoint) { erase_first_unstored_id(id); });
     }
-    recordings_.erase(recording);
+    if (!has_held_frames) {
+      recordings_.erase(recording);
+    }
   }
 }
 

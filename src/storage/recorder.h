@@ -22,8 +22,8 @@ class Recorder {
   void record_frame(const PublishFrame& frame, TimePoint now);
   Result<void> upload_segment(const UploadSegment& upload, TimePoint now);
   /// Tells the stores that the broadcast has ended, or else adds it to `broadcasts`.
-  void stop_recording(PublisherId publisher, bool ends_stream, InterruptedBroadcasts& broadcasts,
-                      TimePoint now);
+  void stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames,
+                      InterruptedBroadcasts& broadcasts, TimePoint now);
   [[nodiscard]] bool has_pending_segments() const {
     return scheduled_encoding_count_ != 0 || replicator_.has_pending_segments();
   }
@@ -55,6 +55,8 @@ class Recorder {
     std::optional<uint32_t> stored_index;
     /// This recording's element of `first_unstored_ids_`.
     std::optional<SegmentId> first_unstored_id;
+    /// The session is not in `open_sessions_`, and only its held frames can follow.
+    bool is_closed = false;
   };
 
   /// Stores the live frames of the segments that the publisher of `session` has yet to upload.

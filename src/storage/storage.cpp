@@ -211,9 +211,10 @@ Result<void> Storage::upload_segment(const UploadSegment& upload, TimePoint now)
   return components_->recorder.upload_segment(upload, now);
 }
 
-void Storage::stop_recording(PublisherId publisher, TimePoint now, bool ends_stream) {
-  components_->recorder.stop_recording(publisher, ends_stream, components_->interrupted_broadcasts,
-                                       now);
+void Storage::stop_recording(PublisherId publisher, TimePoint now, bool ends_stream,
+                             bool has_held_frames) {
+  components_->recorder.stop_recording(publisher, ends_stream, has_held_frames,
+                                       components_->interrupted_broadcasts, now);
 }
 
 bool Storage::has_pending_segments() const {

@@ -88,7 +88,9 @@ class Storage {
   Result<void> upload_segment(const UploadSegment& upload, TimePoint now);
 
   /// Call it when the publisher closes or is closed. Complete segments are still replicated.
-  void stop_recording(PublisherId publisher, TimePoint now, bool ends_stream = false);
+  /// With `has_held_frames`, frames from before the close may follow, and then another call must.
+  void stop_recording(PublisherId publisher, TimePoint now, bool ends_stream = false,
+                      bool has_held_frames = false);
 
   /// True while a complete segment is being encoded or copied, or waits in memory for a store.
   [[nodiscard]] bool has_pending_segments() const;

@@ -1,6 +1,7 @@
 #include "client/publisher.h"
 
 #include "client/scripted_edges.h"
+#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -601,6 +602,21 @@ TEST_F(PublisherTest, OneRegionRecordsTheFirstFrameAfterAnOlderEdge) {
   ASSERT_TRUE(frame.segment);
   EXPECT_EQ(frame.segment.value().index, 2 * indexes_per_attempt);
   EXPECT_THAT(frame.media.configuration, testing::Pointee(*configuration));
+}
+
+TEST_F(PublisherTest, KnownIssueOneRegionGetsTheFramesSentToASupersededOlderEdge) {
+  is_recording = false;
+  is_older_edge = true;
+  start_live_publisher();
+  send_frames(5);
+  start_draining("a");
+  send_frames(5);
+  send_closed("a", CloseReason::superseded);
+  is_older_edge = false;
+  confirms_stored_segments = true;
+  accept_claim("b");
+  send_frames(5);
+  expect_known_issue([&] { EXPECT_FALSE(edges["b"].segments.empty()); });
 }
 
 TEST_F(PublisherTest, OneRegionBroadcastEndsOnceEverySegmentIsStored) {

@@ -1,5 +1,6 @@
 """An SRT publisher loses no frames at a close, and few on a phone's uplink."""
 
+import signal
 import subprocess
 import time
 import urllib.request
@@ -15,6 +16,7 @@ from paced_publishers import (
     load_tags,
     read_tags,
 )
+from restartable_deployment import deployment, ports  # noqa: F401
 
 STREAM = "europe.show"
 # The site "far" has a round trip of 300 ms to every other one, and so to any quorum.
@@ -91,6 +93,16 @@ def test_cut_audio_packet_keeps_its_complete_frames(start_relay, wait_until, tmp
     wait_until(is_recorded_to_the_cut, timeout_s=15, description="the complete frames are recorded")
 
 
+def wait_for_recording(wait_until, binary, edge, clip, path):
+    command = [binary, "replay", "--edge", edge, STREAM, "-o", path]
+
+    def is_recorded_whole():
+        result = subprocess.run(command, timeout=30)
+        return result.returncode == 0 and count_frames(path) == count_frames(clip)
+
+    wait_until(is_recorded_whole, timeout_s=15, description="every frame is recorded")
+
+
 def test_file_that_is_sent_at_once_is_recorded(start_relay, wait_until, tmp_path):
     clip = encode_clip(tmp_path / "clip.flv", 2)
     stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
@@ -102,13 +114,29 @@ def test_file_that_is_sent_at_once_is_recorded(start_relay, wait_until, tmp_path
         # As long as ffmpeg lingers.
         time.sleep(1)
     path = tmp_path / "replay.flv"
-    command = [relay.binary, "replay", "--edge", relay.get_address("native"), STREAM, "-o", path]
+    wait_for_recording(wait_until, relay.binary, relay.get_address("native"), clip, path)
 
-    def is_recorded_whole():
-        result = subprocess.run(command, timeout=30)
-        return result.returncode == 0 and count_frames(path) == count_frames(clip)
 
-    wait_until(is_recorded_whole, timeout_s=15, description="every frame is recorded")
+def test_caller_that_closes_before_its_ticket_is_recorded(
+    deployment, wait_until, tmp_path  # noqa: F811
+):
+    clip = encode_clip(tmp_path / "clip.flv", 1)
+    stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
+    deployment.write_topology({"europe": ["a", "b", "c"]})
+    deployment.start_relays(settings=["auth.anonymous_replay=true"])
+    # The registrars report only the time since their recovery, less 5% for clock rates.
+    time.sleep(1.5)
+    stream_id = f"live/{STREAM}?token={deployment.create_token(STREAM, 'publish').decode()}"
+    for site in "bc":
+        deployment.processes[site].send_signal(signal.SIGSTOP)
+    with SrtPublisher(deployment.get_address("a", ports.RTMP_PORT), stream_id) as publisher:
+        publisher.send_stream(stream.read_bytes(), 0)
+        time.sleep(1)
+    wait_until(lambda: "closing the SRT connection" in deployment.read_log("a"))
+    for site in "bc":
+        deployment.processes[site].send_signal(signal.SIGCONT)
+    path, edge = tmp_path / "replay.flv", deployment.get_address("a", ports.NATIVE_PORT)
+    wait_for_recording(wait_until, deployment.binary, edge, clip, path)
 
 
 def test_first_keyframe_outlasts_claim_at_distant_quorum(start_cluster, tmp_path):

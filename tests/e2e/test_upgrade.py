@@ -1,9 +1,12 @@
 """A live upgrade from each earlier release, node by node."""
 
 import os
+import time
 
+import pytest
 from http_tools import fetch_status
 from media_tools import decode_video, encode_clip
+from restartable_deployment import deployment, encode_short_clip, ports  # noqa: F401
 from scenario_tools import assert_promises_held, write_small_scenario
 
 STREAM = "europe.show"
@@ -78,3 +81,47 @@ def test_released_clients_work_across_both_versions(
         reader = start_client("replay", site, "-o", replay_path, *replay_options)
         assert reader.wait(timeout=60) == 0
         assert decode_video(replay_path) == expected_frames
+
+
+@pytest.mark.parametrize("earlier_binary", ["8b53ca3/zephyr"], ids=["0.3.0"], indirect=True)
+def test_rolling_upgrade_of_one_region_keeps_recording(
+    deployment, start_process, zephyr_binary, earlier_binary, wait_until, tmp_path  # noqa: F811
+):
+    def build_command(binary, command, sites, *arguments):
+        edges = [f"--edge={deployment.get_address(site, ports.NATIVE_PORT)}" for site in sites]
+        token = deployment.create_token(STREAM, command).decode()
+        return [binary, command, STREAM, *edges, "--token", token, *arguments]
+
+    def upgrade_relay(site):
+        deployment.processes[site].terminate()
+        assert deployment.processes[site].wait(timeout=30) == 0
+        deployment.start_relays([site])
+
+    def replay_frames(binary, site):
+        path = tmp_path / "replay.flv"
+        assert start_process(build_command(binary, "replay", [site], "-o", path)).wait(60) == 0
+        return decode_video(path)
+
+    clip = encode_short_clip(tmp_path / "clip.flv", 16)
+    deployment.write_topology({"europe": ["a", "b", "c"]})
+    deployment.start_relays(binary=earlier_binary)
+    upgrade_relay("b")
+    # The publisher moves from 0.3.0 to this release, and at the restart of "b" back to 0.3.0.
+    log_path = tmp_path / "publisher.log"
+    with log_path.open("w") as log:
+        publisher = start_process(build_command(zephyr_binary, "publish", "abc", clip), stderr=log)
+    wait_until(lambda: "live at" in log_path.read_text(), description="the publisher is accepted")
+    time.sleep(2)
+    upgrade_relay("a")
+    upgrade_relay("b")
+    assert publisher.wait(timeout=60) == 0
+
+    expected_frames = decode_video(clip)
+    wait_until(lambda: replay_frames(zephyr_binary, "a")[-1] == expected_frames[-1])
+    frames = replay_frames(zephyr_binary, "a")
+    assert frames == [frame for frame in expected_frames if frame in frames]
+    # An edge of 0.3.0 confirms no frame, so leaving it can cost a group of pictures.
+    assert len(frames) >= len(expected_frames) - 30
+    assert replay_frames(earlier_binary, "c") == frames
+    upgrade_relay("c")
+    assert replay_frames(zephyr_binary, "c") == frames

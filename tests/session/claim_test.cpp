@@ -315,5 +315,82 @@ TEST_F(ExpiredTokenFailoverTest, RejectsEndedBroadcastWhileOneRegistrarIsDown) {
   EXPECT_EQ(find_close_reason(publisher), CloseReason::rejected);
 }
 
+/// A session whose edge has closed it during a partition.
+class EpochQueryTest : public SessionFixture {
+ protected:
+  void SetUp() override {
+    SessionFixture::SetUp();
+    publisher_ = establish_session(first_edge, 0);
+    cluster_.isolate_node(first_edge);
+    cluster_.run_for(12s);
+  }
+
+  std::optional<TimePoint> query_end_time() {
+    cluster_.restore_links();
+    cluster_.query_epoch(publisher_);
+    cluster_.run_for(1s);
+    return cluster_.get_history(publisher_).confirmed_end_time;
+  }
+
+  PublisherId publisher_{};
+};
+
+TEST_F(EpochQueryTest, DoesNotPostponeTheEndOfTheStream) {
+  EXPECT_EQ(query_end_time(), never);
+  cluster_.run_for(5s);
+  EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::ended);
+}
+
+using EpochQueryReleaseTest = SessionFixture;
+
+TEST_F(EpochQueryReleaseTest, ReleaseOutlastsItsTimeoutDuringTheQuery) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  cluster_.isolate_node(first_edge);
+  cluster_.close_publisher(publisher, /*ends_stream=*/false);
+  cluster_.query_epoch(publisher);
+  cluster_.run_for(3 * SessionConfig().release_timeout);
+  cluster_.restore_links();
+  cluster_.run_for(1s);
+  const StreamId id = cluster_.get_history(publisher).name.get_id();
+  EXPECT_EQ(cluster_.get_sessions(registrar_a).find_record(id).value().end_sequence,
+            SessionCluster::end_sequence);
+  EXPECT_EQ(cluster_.get_metric(first_edge, "session_requests"), 0);
+}
+
+TEST_F(EpochQueryTest, EndsBeforeTheTakeoverAtAnEdgeWithAFastClock) {
+  cluster_.set_clock_rate(first_edge, 1.04);
+  establish_session(second_edge, 1);
+  const TimePoint takeover_time = cluster_.get_node_time(first_edge);
+  cluster_.run_for(20s);
+  const TimePoint end_time = query_end_time().value();
+  EXPECT_LT(end_time, takeover_time - 50ms);
+  EXPECT_GT(end_time, takeover_time - 1s);
+}
+
+TEST_F(EpochQueryTest, IsRefusedByVotersThatHaveRestartedSinceTheTakeover) {
+  cluster_.stop_node(registrar_c);
+  establish_session(second_edge, 1);
+  for (const size_t registrar : {registrar_c, registrar_a, registrar_b}) {
+    cluster_.restart_node(registrar);
+    ASSERT_TRUE(cluster_.run_until_ready());
+  }
+  EXPECT_EQ(query_end_time(), std::nullopt);
+  EXPECT_EQ(find_close_reason(publisher_), CloseReason::superseded);
+}
+
+using TicketContentionTest = SessionFixture;
+
+TEST_F(TicketContentionTest, BoundsTheTimeOfTheLastRequestOfAnotherStart) {
+  cluster_.run_for(5s);
+  const TimePoint request_time = cluster_.get_node_time(first_edge);
+  cluster_.obtain_ticket(second_edge, stream);
+  cluster_.run_for(2s);
+  const PublisherId publisher = cluster_.request_ticket(first_edge, stream);
+  cluster_.run_for(1s);
+  const TimePoint contention_time = cluster_.get_history(publisher).last_contention_time;
+  EXPECT_GE(contention_time, request_time);
+  EXPECT_LT(contention_time, request_time + 200ms);
+}
+
 }  // namespace
 }  // namespace zephyr

@@ -62,6 +62,7 @@ class SessionCluster::Node final : public NetworkView,
   void handle_ticket_issued(TicketIssued event, TimePoint) override {
     PublisherHistory& history = cluster_.histories_[std::to_underlying(event.publisher)];
     history.ticket = event.ticket;
+    history.last_contention_time = event.last_contention_time;
     const uint64_t generation = ByteReader(ByteSpan(event.ticket).subspan(1)).read_uint<8>();
     if (generation <= history.earlier_generation) {
       cluster_.violations_.push_back(fmt::format("ticket generation {} follows generation {}",
@@ -69,6 +70,9 @@ class SessionCluster::Node final : public NetworkView,
     }
     uint64_t& highest = cluster_.highest_generations_[history.name.get_id()];
     highest = std::max(highest, generation);
+  }
+  void handle_epoch_confirmed(PublisherId publisher, TimePoint end_time, TimePoint) override {
+    cluster_.histories_[std::to_underlying(publisher)].confirmed_end_time = end_time;
   }
   void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint) override {
     PublisherHistory& history = cluster_.histories_[std::to_underlying(publisher)];
@@ -359,6 +363,17 @@ Bytes SessionCluster::obtain_ticket(size_t node, std::string_view name) {
     throw_error("node {} issued no ticket for {}", node, name);
   }
   return get_history(publisher).ticket;
+}
+
+TimePoint SessionCluster::get_node_time(size_t node) const {
+  return nodes_[node]->clock;
+}
+
+void SessionCluster::query_epoch(PublisherId publisher) {
+  PublisherHistory& history = histories_[std::to_underlying(publisher)];
+  history.is_gone = false;
+  get_sessions(history.node)
+      .query_epoch(publisher, history.name, history.epoch.value(), get_node_time(history.node));
 }
 
 void SessionCluster::close_publisher(PublisherId publisher, bool ends_stream) {

@@ -18,6 +18,9 @@ struct PublisherHistory {
   /// The highest generation issued or accepted for the stream before the ticket request.
   uint64_t earlier_generation = 0;
   Bytes ticket;
+  TimePoint last_contention_time = never;
+  /// The result of `Sessions::query_epoch`.
+  std::optional<TimePoint> confirmed_end_time;
   std::optional<Epoch> epoch;
   TimePoint accept_time;
   std::optional<PublisherClosed> closure;
@@ -48,6 +51,7 @@ class SessionCluster {
   bool run_until_ready();
   bool run_until_accepted(PublisherId publisher, Duration timeout = 10s);
   [[nodiscard]] TimePoint get_time() const { return now_; }
+  [[nodiscard]] TimePoint get_node_time(size_t node) const;
 
   void stop_node(size_t node);
   /// Starts a new boot; stops the node first if it is running.
@@ -81,6 +85,7 @@ class SessionCluster {
   /// Runs until the ticket is issued; throws if it is not.
   Bytes obtain_ticket(size_t node, std::string_view name);
   void close_publisher(PublisherId publisher, bool ends_stream);
+  void query_epoch(PublisherId publisher);
 
   [[nodiscard]] bool is_running(size_t node) const;
   /// The first cell that the running `node` uses.

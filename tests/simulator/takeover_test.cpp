@@ -5,6 +5,7 @@
 #include "known_issue.h"
 #include "metric_sum.h"
 #include "simulator/simulation.h"
+#include "wire/segment_format.h"
 
 namespace zephyr {
 namespace {
@@ -70,8 +71,28 @@ class TakeoverTest : public testing::Test, public SimulationListener {
     send_frames_for(2s);
   }
 
+  /// Of the first session of the first stream, whose segments must have consecutive indexes.
+  uint64_t count_recorded_frames() {
+    const StreamName name = get_name(PublisherId{0});
+    simulation_.submit_command(get_node("cgk"), ListSegments{RequestId{0}, name});
+    simulation_.run_for(1s);
+    uint32_t index = 0;
+    for (const SegmentInfo& segment : listed_segments_) {
+      if (segment.id.index == index) {
+        simulation_.submit_command(get_node("cgk"),
+                                   FetchSegment{RequestId{++index}, name, segment.id});
+      }
+    }
+    simulation_.run_for(1s);
+    return std::exchange(fetched_frame_count_, 0);
+  }
+
   void handle_core_event(NodeId node, const CoreEvent& event) override {
-    if (const auto* issued = std::get_if<TicketIssued>(&event)) {
+    if (const auto* listed = std::get_if<SegmentsListed>(&event)) {
+      listed_segments_ = listed->segments.value();
+    } else if (const auto* fetched = std::get_if<SegmentFetched>(&event)) {
+      fetched_frame_count_ += parse_segment(fetched->bytes.value()).value().frames.size();
+    } else if (const auto* issued = std::get_if<TicketIssued>(&event)) {
       tickets_[get_name(issued->publisher).get_id()] = issued->ticket;
       send_claim(issued->publisher);
     } else if (const auto* accepted = std::get_if<ClaimAccepted>(&event)) {
@@ -98,6 +119,8 @@ class TakeoverTest : public testing::Test, public SimulationListener {
   std::map<PublisherId, Session> sessions_;
   std::map<StreamId, Bytes> tickets_;
   MediaFrame media_{.payload = SharedBytes(Bytes(100))};
+  std::vector<SegmentInfo> listed_segments_;
+  uint64_t fetched_frame_count_ = 0;
   size_t configuration_count_ = 0;
   size_t gap_count_ = 0;
   /// Of sessions that have sent a frame.
@@ -187,7 +210,7 @@ TEST_F(TakeoverTest, ReportsTheLastFramesOfASessionThatClosesWithoutLeases) {
   EXPECT_EQ(first_session_gap_end_.value, sessions_[PublisherId{0}].next_sequence.value);
 }
 
-TEST_F(TakeoverTest, KnownIssueRecordsHeldFramesOfASessionThatNeverResumes) {
+TEST_F(TakeoverTest, RecordsHeldFramesOfASessionThatNeverResumes) {
   const NodeId edge = get_node("sin");
   start_watched_sessions("sin", "sin");
   simulation_.set_node_isolated(edge, true);
@@ -195,8 +218,43 @@ TEST_F(TakeoverTest, KnownIssueRecordsHeldFramesOfASessionThatNeverResumes) {
   simulation_.run_for(40s);
   simulation_.set_node_isolated(edge, false);
   simulation_.run_for(10s);
-  expect_known_issue(
-      [&] { EXPECT_EQ(sum_metric(*simulation_.find_core(edge), "unleased_frames_total"), 0); });
+  EXPECT_EQ(sum_metric(*simulation_.find_core(edge), "unleased_frames_total"), 0);
+  EXPECT_EQ(count_recorded_frames(), sessions_[PublisherId{0}].next_sequence.value);
+}
+
+TEST_F(TakeoverTest, RecordsOnlyTheHeldFramesThatPrecedeATakeover) {
+  const NodeId edge = get_node("sin");
+  start_watched_sessions("sin", "sin");
+  simulation_.set_node_isolated(edge, true);
+  send_frames_for(2s);
+  const uint64_t min_count = sessions_[PublisherId{0}].next_sequence.value;
+  // Exceeds the tolerance for clock rates, which is 5% of the time from the takeover to the query.
+  send_frames_for(1s);
+  start_sessions("bkk");
+  const uint64_t max_count = sessions_[PublisherId{0}].next_sequence.value;
+  send_frames_for(5s);
+  ASSERT_TRUE(sessions_[PublisherId{stream_count}].is_accepted);
+  simulation_.set_node_isolated(edge, false);
+  simulation_.run_for(10s);
+  const uint64_t count = count_recorded_frames();
+  EXPECT_GE(count, min_count);
+  EXPECT_LE(count, max_count);
+}
+
+TEST_F(TakeoverTest, KnownIssueRecordsHeldFramesAfterTwoTakeovers) {
+  const NodeId edge = get_node("sin");
+  start_watched_sessions("sin", "sin");
+  simulation_.set_node_isolated(edge, true);
+  send_frames_for(2s);
+  for (const std::string_view site : {"bkk", "cgk"}) {
+    simulation_.run_for(2s);
+    start_sessions(site);
+  }
+  simulation_.run_for(2s);
+  simulation_.set_node_isolated(edge, false);
+  simulation_.run_for(10s);
+  const uint64_t count = count_recorded_frames();
+  expect_known_issue([&] { EXPECT_EQ(count, sessions_[PublisherId{0}].next_sequence.value); });
 }
 
 /// The parameter says whether the publisher leaves during the lapse.

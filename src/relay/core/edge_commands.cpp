@@ -87,7 +87,7 @@ void NodeCore::execute_command(WorkerIndex worker, const ClaimStream& command, T
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, PublishFrame& command, TimePoint now) {
   if (!sessions_.find_leased_epoch(command.publisher, now)) {
-    hold_frame(std::move(command));
+    hold_frame(std::move(command), now);
     return;
   }
   Publisher& publisher = publishers_.at(command.publisher);
@@ -101,6 +101,7 @@ void NodeCore::admit_held_frames(Publisher& publisher, TimePoint now) {
   for (PublishFrame& frame : std::exchange(publisher.held_frames, {})) {
     admit_frame(publisher, frame, now);
   }
+  publisher.held_arrival_times = std::vector<TimePoint>();
   total_held_bytes_ -= std::exchange(publisher.held_bytes, 0);
 }
 
@@ -118,7 +119,7 @@ void NodeCore::resume_held_publishers(TimePoint now) {
   });
 }
 
-void NodeCore::hold_frame(PublishFrame&& frame) {
+void NodeCore::hold_frame(PublishFrame&& frame, TimePoint now) {
   const auto entry = publishers_.find(frame.publisher);
   if (entry != publishers_.end() && entry->second.epoch) {
     Publisher& publisher = entry->second;
@@ -131,15 +132,36 @@ void NodeCore::hold_frame(PublishFrame&& frame) {
       total_held_bytes_ += size;
       publisher.held_bytes += size;
       publisher.held_frames.push_back(std::move(frame));
+      publisher.held_arrival_times.push_back(now);
       return;
     }
   }
   ++unleased_frame_count_;
 }
 
-void NodeCore::admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint now) {
-  const StreamId stream = publisher.name.get_id();
-  const auto lower_renditions = std::move(frame.media.lower_renditions);
+void NodeCore::query_closed_epochs(TimePoint now) {
+  for (const PublisherId id : std::exchange(unqueried_publishers_, {})) {
+    const Publisher& publisher = closed_publishers_.at(id);
+    sessions_.query_epoch(id, publisher.name, *publisher.epoch, now);
+  }
+}
+
+void NodeCore::handle_epoch_confirmed(PublisherId id, TimePoint end_time, TimePoint now) {
+  Publisher publisher = std::move(closed_publishers_.extract(id).mapped());
+  total_held_bytes_ -= publisher.held_bytes;
+  for (size_t index = 0; index < publisher.held_frames.size(); ++index) {
+    PublishFrame& frame = publisher.held_frames[index];
+    frame.media.lower_renditions.reset();
+    if (publisher.held_arrival_times[index] < end_time) {
+      record_frame(publisher, frame, now);
+    } else {
+      ++unleased_frame_count_;
+    }
+  }
+  storage_.stop_recording(id, /*ends_stream=*/false);
+}
+
+void NodeCore::record_frame(Publisher& publisher, PublishFrame& frame, TimePoint now) {
   // A client's segments keep its own times, so that they equal the ones that it uploads.
   if (!publisher.options.has_client_segments) {
     publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
@@ -151,6 +173,12 @@ void NodeCore::admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint 
   if (publisher.options.has_client_segments) {
     publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
   }
+}
+
+void NodeCore::admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint now) {
+  const StreamId stream = publisher.name.get_id();
+  const auto lower_renditions = std::move(frame.media.lower_renditions);
+  record_frame(publisher, frame, now);
   publisher.configuration_repeater.update_frame(frame.media, frame.ingest_time);
   frame.media.rendition = 0;
   frame.media.rendition_count = 1;
@@ -330,6 +358,10 @@ void NodeCore::start_stream(PublisherId id, StreamId stream, TimePoint now) {
 
 void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
   const PublisherId publisher = event.publisher;
+  if (closed_publishers_.contains(publisher)) {
+    handle_epoch_confirmed(publisher, /*end_time=*/TimePoint::min(), now);
+    return;
+  }
   const PublicationEventType cause = event.reason == CloseReason::superseded
                                          ? PublicationEventType::superseded
                                          : PublicationEventType::closed;
@@ -340,15 +372,15 @@ void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
 void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, TimePoint now) {
   held_publishers_.erase(id);
   pending_closes_.erase(id);
-  const auto entry = publishers_.extract(id);
+  auto entry = publishers_.extract(id);
   if (!entry || !entry.mapped().epoch) {
     return;
   }
-  unleased_frame_count_ += entry.mapped().held_frames.size();
-  total_held_bytes_ -= entry.mapped().held_bytes;
+  const bool keeps_frames =
+      entry.mapped().needs_held_frames() && !entry.mapped().held_frames.empty();
   events_.handle_publication_event({cause, entry.mapped().name, *entry.mapped().epoch});
   if (entry.mapped().options.record) {
-    storage_.stop_recording(id, cause == PublicationEventType::ended);
+    storage_.stop_recording(id, cause == PublicationEventType::ended, keeps_frames);
   }
   const bool is_final =
       cause == PublicationEventType::ended || cause == PublicationEventType::disconnected;
@@ -359,6 +391,13 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
     if (accepted != accepted_publishers_.end() && accepted->second == id) {
       accepted_publishers_.erase(accepted);
     }
+  }
+  if (keeps_frames) {
+    closed_publishers_.emplace(id, std::move(entry.mapped()));
+    unqueried_publishers_.push_back(id);
+  } else {
+    unleased_frame_count_ += entry.mapped().held_frames.size();
+    total_held_bytes_ -= entry.mapped().held_bytes;
   }
 }
 

@@ -26,6 +26,7 @@ void NodeCore::advance_time(TimePoint now) {
   sessions_.advance_time(now);
   resume_held_publishers(now);
   complete_pending_closes(now);
+  query_closed_epochs(now);
   if (sessions_.take_cell_change()) {
     apply_topology(backbone_.get_network_view().get_topology(), now);
   }

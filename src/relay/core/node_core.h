@@ -107,6 +107,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     /// Frames that arrived while the leases had lapsed, and their memory in bytes.
     std::vector<PublishFrame> held_frames;
     size_t held_bytes = 0;
+    /// Parallel to `held_frames`. An ingest time can be an estimate.
+    std::vector<TimePoint> held_arrival_times;
     /// After the last frame, whether it was admitted, held or dropped.
     FrameSequence end_sequence;
     TimelineNormalizer timeline;
@@ -148,7 +150,10 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void execute_command(WorkerIndex worker, const CancelRequest& command, TimePoint now);
 
   void prefetch_publishers(std::span<const EdgeCommand> commands) const;
-  void hold_frame(PublishFrame&& frame);
+  void hold_frame(PublishFrame&& frame, TimePoint now);
+  /// Normalizes the times of `frame`, and passes it to the recording.
+  void record_frame(Publisher& publisher, PublishFrame& frame, TimePoint now);
+  void query_closed_epochs(TimePoint now);
   void admit_held_frames(Publisher& publisher, TimePoint now);
   /// Admits the held frames of the publishers whose leases have been renewed.
   void resume_held_publishers(TimePoint now);
@@ -201,6 +206,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     storage_.check_ticket(name, generation);
     return true;
   }
+  void handle_epoch_confirmed(PublisherId publisher, TimePoint end_time, TimePoint now) override;
   void handle_publisher_closed(PublisherClosed event, TimePoint now) override;
   void handle_record_change(const StreamName& name, const StreamRecord& record,
                             TimePoint now) override;
@@ -226,6 +232,10 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   absl::flat_hash_map<StreamId, PublisherId> accepted_publishers_;
   /// Subsets of `publishers_`; ordered, so that simulations are deterministic.
   std::set<PublisherId> held_publishers_;
+  /// Not in `publishers_`. Their held frames wait for `handle_epoch_confirmed`.
+  std::map<PublisherId, Publisher> closed_publishers_;
+  /// Those of `closed_publishers_` whose query has not started.
+  std::vector<PublisherId> unqueried_publishers_;
   /// The sum of `Publisher::held_bytes`.
   size_t total_held_bytes_ = 0;
   std::map<PublisherId, PendingClose> pending_closes_;

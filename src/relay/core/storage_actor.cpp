@@ -125,7 +125,7 @@ void StorageActor::execute_command(const UploadSegment& command, TimePoint now) 
 }
 
 void StorageActor::execute_command(const StopRecording& command, TimePoint now) {
-  storage_.stop_recording(command.publisher, now, command.ends_stream);
+  storage_.stop_recording(command.publisher, now, command.ends_stream, command.has_held_frames);
 }
 
 void StorageActor::execute_command(const AbandonSegments& /*command*/, TimePoint /*now*/) {

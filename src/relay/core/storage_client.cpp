@@ -57,8 +57,8 @@ void StorageClient::upload_segment(const UploadSegment& upload) {
   recording_position_ = queue_position_;
 }
 
-void StorageClient::stop_recording(PublisherId publisher, bool ends_stream) {
-  queue_command(StopRecording{publisher, ends_stream});
+void StorageClient::stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames) {
+  queue_command(StopRecording{publisher, ends_stream, has_held_frames});
   recording_position_ = queue_position_;
 }
 

@@ -35,7 +35,7 @@ class StorageClient {
                                 const PublishOptions& options);
   void record_frame(const PublishFrame& frame, TimePoint now);
   void upload_segment(const UploadSegment& upload);
-  void stop_recording(PublisherId publisher, bool ends_stream);
+  void stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames = false);
   void abandon_pending_segments();
 
   /// The listener lacks the immediate events of a call of the five functions above.

@@ -17,6 +17,7 @@ struct StartRecording {
 struct StopRecording {
   PublisherId publisher{};
   bool ends_stream = false;
+  bool has_held_frames = false;
 };
 
 struct AbandonSegments {};
