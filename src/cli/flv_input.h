@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <deque>
 #include <filesystem>
 #include <functional>
 
@@ -9,7 +10,7 @@
 namespace zephyr {
 
 /// Reads the frames of an FLV file or pipe on an event loop. Errors are thrown, also from the loop.
-/// The input may be a concatenation of FLV files.
+/// The input may be a concatenation of FLV files, each of which may end inside a tag.
 class FlvInput {
  public:
   /// Gets no frame at the end of the input.
@@ -23,7 +24,7 @@ class FlvInput {
   void read_frame();
 
   [[nodiscard]] bool is_regular_file() const { return is_regular_file_; }
-  /// An error if the input ended at an invalid tag header.
+  /// An error if the input ended at an invalid tag.
   [[nodiscard]] Result<void> get_result() const { return result_; }
 
  private:
@@ -32,13 +33,27 @@ class FlvInput {
   void parse_file_header();
   void parse_tag_header();
   void parse_tag();
+  /// Returns false unless another file may start within the first `size` bytes of `buffer_`. Then
+  /// continues with that file, or reads more of its header and calls `current_step` again.
+  bool try_skip_truncated_tag(size_t size, void (FlvInput::*current_step)());
+  /// Moves the bytes of `buffer_` from `offset` on to `unread_bytes_`.
+  void unread_bytes(size_t offset);
+  void end_input(Result<void> result);
 
   std::string name_;
   boost::asio::posix::stream_descriptor descriptor_;
   FrameCallback handle_frame_;
   FlvDemuxer demuxer_;
   Bytes buffer_;
+  /// They precede the bytes of `descriptor_`.
+  std::deque<uint8_t> unread_bytes_;
   uint64_t read_byte_count_ = 0;
+  /// The tracks that have had a frame in the current file, as the flags of a file header.
+  uint8_t track_flags_ = 0;
+  /// A reset of the timestamps shows only within a track, so a file that shares none with the
+  /// previous one is moved after it by `time_offset_`. Empty until that file's first frame.
+  std::optional<Duration> time_offset_ = Duration::zero();
+  Duration last_decode_time_{};
   Result<void> result_;
   bool is_regular_file_ = false;
   bool has_file_header_ = false;

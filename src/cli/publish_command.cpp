@@ -54,6 +54,7 @@ class PublishCommand final : private PublisherListener {
     input_.read_frame();
     context_.run();
     get_value_or_throw(result_);
+    get_value_or_throw(send_result_);
     if (frame_count_ == 0) {
       throw_error("stopped before an edge accepted the stream");
     }
@@ -112,7 +113,11 @@ class PublishCommand final : private PublisherListener {
                                     : Duration::zero());
     pacing_timer_.async_wait([this, frame = std::move(frame)](const boost::system::error_code&) {
       if (!is_ending_) {
-        get_value_or_throw(publisher_.send_frame(frame, tcp_client_.get_time()));
+        send_result_ = publisher_.send_frame(frame, tcp_client_.get_time());
+        if (!send_result_) {
+          end_broadcast();
+          return;
+        }
         ++frame_count_;
         log_dropped_frames();
         input_.read_frame();
@@ -222,6 +227,8 @@ class PublishCommand final : private PublisherListener {
   uint64_t discarded_segment_count_ = 0;
   bool is_ending_ = false;
   Result<void> result_;
+  /// Reported after the frames before the refused one are recorded.
+  Result<void> send_result_;
 };
 
 void define_publish_command(CLI::App& command) {

@@ -1,50 +1,31 @@
 #include "cli/rendition_input.h"
 
 #include <gmock/gmock.h>
-#include <sys/mman.h>
 
-#include <fstream>
 #include <random>
 
-#include "base/byte_codec.h"
-#include "base/file_descriptor.h"
-#include "protocols/test_media.h"
+#include "cli/flv_test_file.h"
 
 namespace zephyr {
 namespace {
 
 /// An FLV file of four parts, whose timestamps each start at 0.
-class ConcatenatedFile {
+class ConcatenatedFile : public MemoryFile {
  public:
-  ConcatenatedFile(size_t part_picture_count, size_t interval_ms,
-                   bool has_keyframe_per_part = true) {
-    Bytes content = {'F', 'L', 'V', 1, 1, 0, 0, 0, 9, 0, 0, 0, 0};
-    const auto append_tag = [&](size_t time_ms, const Bytes& header, ByteSpan data) {
-      ByteWriter writer(content);
-      writer.write_uint<1>(9);
-      writer.write_uint<3>(header.size() + data.size());
-      writer.write_uint<3>(time_ms);
-      writer.write_uint<4>(0);
-      writer.write_bytes(header);
-      writer.write_bytes(data);
-      writer.write_uint<4>(11 + header.size() + data.size());
-    };
-    append_tag(0, {0x17, 0, 0, 0, 0}, make_h264_frame(true, 10, 0).configuration->video_record);
+  ConcatenatedFile(size_t part_picture_count, size_t interval_ms, bool has_keyframe_per_part = true)
+      : MemoryFile(create_content(part_picture_count, interval_ms, has_keyframe_per_part)) {}
+
+ private:
+  static Bytes create_content(size_t part_picture_count, size_t interval_ms,
+                              bool has_keyframe_per_part) {
+    Bytes content = start_h264_file();
     for (size_t index = 0; index < 4 * part_picture_count; ++index) {
       const size_t time_ms = index % part_picture_count * interval_ms;
       const bool is_keyframe = has_keyframe_per_part ? time_ms == 0 : index == 0;
-      append_tag(time_ms, {static_cast<uint8_t>(is_keyframe ? 0x17 : 0x27), 1, 0, 0, 0},
-                 make_h264_frame(is_keyframe, 10, index).payload.get_span());
+      append_h264_tag(content, time_ms, make_h264_frame(is_keyframe, 10, index));
     }
-    std::ofstream(get_path()) << to_string_view(content);
+    return content;
   }
-
-  [[nodiscard]] std::filesystem::path get_path() const {
-    return "/proc/self/fd/" + std::to_string(descriptor_.get_value());
-  }
-
- private:
-  FileDescriptor descriptor_{memfd_create("flv", MFD_CLOEXEC)};
 };
 
 std::vector<MediaFrame> read_frames(const ConcatenatedFile& main_file,
