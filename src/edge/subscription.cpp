@@ -245,6 +245,7 @@ void Subscription::enter_candidate(uint64_t index, TimePoint now) {
   const bool is_state_written = state_version_ == stream_->get_state_version();
   stream_ = &switcher_->complete_switch(*stream_, now);
   cursor_ = index;
+  switch_presentation_time_ = Duration::max();
   // Each rendition gets the same states, but not at the same time.
   const StreamStateChanged& new_state = stream_->get_state();
   const auto order =
@@ -355,7 +356,9 @@ bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output,
     is_decoding_interrupted_ = false;
     return false;
   }
-  if (is_admitted(frame, budget)) {
+  if (is_leading_picture(frame.media)) {
+    skip_until(frame.sequence + 1, GapReason::slow_viewer, output, /*is_disposable=*/true);
+  } else if (is_admitted(frame, budget)) {
     deliver_frame(entry, output, budget);
   } else {
     withhold_frame(frame, output, budget);
@@ -363,10 +366,21 @@ bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output,
   return true;
 }
 
+bool Subscription::is_leading_picture(const MediaFrame& frame) const {
+  return switch_presentation_time_ && *switch_presentation_time_ != Duration::max() &&
+         frame.track == Track::video && !frame.is_keyframe && !frame.is_placeholder() &&
+         frame.decode_time + frame.composition_offset < *switch_presentation_time_;
+}
+
 void Subscription::deliver_frame(const StreamFrame& entry, OutputBatch& output,
                                  DownlinkBudget& budget) {
   const MediaFrame& media = entry.frame->media;
   write_pending_gap(output);
+  if (switch_presentation_time_ && media.track == Track::video && !media.is_placeholder()) {
+    switch_presentation_time_ = media.is_keyframe && switch_presentation_time_ == Duration::max()
+                                    ? std::optional(media.decode_time + media.composition_offset)
+                                    : std::nullopt;
+  }
   if (media.is_keyframe) {
     is_decoding_interrupted_ = false;
     is_video_withheld_ = false;

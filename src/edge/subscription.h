@@ -116,6 +116,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   bool write_decode_only_frames(OutputBatch& output, size_t max_byte_count, DownlinkBudget& budget);
   /// Returns false if decode-only frames must be written first.
   bool write_frame(const StreamFrame& entry, OutputBatch& output, DownlinkBudget& budget);
+  /// True if `frame` precedes the first keyframe of a new rendition in presentation order. In an
+  /// open group of pictures, it refers to pictures that the viewer got from another rendition.
+  [[nodiscard]] bool is_leading_picture(const MediaFrame& frame) const;
   void deliver_frame(const StreamFrame& entry, OutputBatch& output, DownlinkBudget& budget);
   [[nodiscard]] bool is_admitted(const Frame& frame, const DownlinkBudget& budget) const;
   /// Reports `frame`, which the downlink cannot deliver in time, as a gap.
@@ -169,6 +172,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   TimePoint join_time_;
   /// Video that was ingested earlier is skipped.
   TimePoint video_start_time_ = TimePoint::min();
+  /// Of the first keyframe after a rendition switch: the maximum until that is delivered, and empty
+  /// from the next delivered picture on.
+  std::optional<Duration> switch_presentation_time_;
   std::optional<Gap> pending_gap_;
   /// The reason for frames that are absent from the stream's entries or skipped to a keyframe.
   GapReason skip_reason_ = GapReason::expired;

@@ -62,6 +62,24 @@ TEST_F(RenditionTest, MovesUpWithoutGapToRenditionThatArrivesLater) {
   EXPECT_THAT(viewer.gaps, testing::IsEmpty());
 }
 
+TEST_F(RenditionTest, SkipsLeadingPicturesOnlyAtSwitch) {
+  broadcast_.leading_picture_count = 3;
+  ShapedViewer& viewer = broadcast_.add_viewer(2.4);
+  broadcast_.run_for(10s);
+  ASSERT_EQ(viewer.get_rendition(), 1);
+  viewer.gaps.clear();
+  viewer.rate_mbps = 20;
+  broadcast_.run_for(20s);
+  EXPECT_EQ(viewer.get_rendition(), 0);
+  ASSERT_EQ(viewer.gaps.size(), 3);
+  for (size_t index = 0; index < viewer.gaps.size(); ++index) {
+    const Gap& gap = viewer.gaps[index];
+    EXPECT_TRUE(gap.is_disposable);
+    EXPECT_EQ(gap.last, gap.first);
+    EXPECT_EQ(gap.first.value % (2 * SimulatedBroadcast::frames_per_keyframe), 2 * (index + 1));
+  }
+}
+
 TEST_F(RenditionTest, MovesDownToRenditionThatArrivesLater) {
   broadcast_.delays = {20ms, 100ms, 100ms};
   ShapedViewer& viewer = broadcast_.add_viewer(20);

@@ -222,6 +222,8 @@ class SimulatedBroadcast {
   VirtualWorker worker;
   RenditionIndex rendition_count = 1;
   bool has_disposable_frames = false;
+  /// The pictures after each keyframe that are presented before it.
+  uint64_t leading_picture_count = 0;
   /// By rendition: the time in the backbone; empty if the rendition does not arrive.
   std::array<std::optional<Duration>, max_rendition_count> delays{20ms, 20ms, 20ms};
 
@@ -243,6 +245,12 @@ class SimulatedBroadcast {
                                              CodecConfiguration{.video_record = {index}})
                                        : nullptr,
           .payload = payload_.get_slice(0, static_cast<size_t>(size))};
+      if (track == Track::video && leading_picture_count > 0) {
+        const uint64_t position = picture_index % frames_per_keyframe;
+        media.composition_offset =
+            frame_interval *
+            (is_keyframe ? leading_picture_count + 1 : uint64_t{position > leading_picture_count});
+      }
       if (delays[index]) {
         in_flight_.emplace(
             worker.now + *delays[index],
