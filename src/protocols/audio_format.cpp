@@ -1,7 +1,9 @@
 #include "protocols/audio_format.h"
 
 #include <array>
+#include <ranges>
 
+#include "base/byte_codec.h"
 #include "protocols/aac_program_config.h"
 #include "protocols/opus_format.h"
 
@@ -20,9 +22,33 @@ struct AacConfiguration {
   bool has_short_frames = false;
   /// `dependsOnCoreCoder` or `extensionFlag`.
   bool has_extension = false;
-  /// Those of the program config element, which follows if `layout_index` is 0.
-  std::vector<AacElement> program_elements;
+  /// That of `layout_index`, or of the program config element that follows if it is 0.
+  AacProgram program;
 };
+
+/// Empty for a reserved layout, and for one with height channels.
+AacProgram create_standard_program(uint32_t layout_index) {
+  // A letter for each single channel, channel pair and low-frequency element. A comma ends the
+  // front, the side and the back elements.
+  static constexpr std::array<std::string_view, 16> layouts = {
+      "",         "S", "P", "SP", "SP,,S",    "SP,,P",   "SP,,P,L",
+      "SP,P,P,L", "",  "",  "",   "SP,P,S,L", "SP,P,P,L"};
+  AacProgram program;
+  size_t group_index = 0;
+  for (const char letter : layouts.at(layout_index)) {
+    if (letter == ',') {
+      ++group_index;
+      continue;
+    }
+    const auto type = static_cast<AacElementType>(std::string_view("SP L").find(letter));
+    program.elements.push_back({type, static_cast<uint8_t>(std::ranges::count(
+                                          program.elements, type, &AacElement::type))});
+    if (type != AacElementType::low_frequency) {
+      ++program.front_side_back_counts.at(group_index);
+    }
+  }
+  return program;
+}
 
 /// Reads the explicit rate that follows the escape value of `index`. A reserved index gives 0.
 uint32_t read_aac_sample_rate(BitReader& reader, uint32_t index) {
@@ -49,9 +75,9 @@ AacConfiguration parse_aac_configuration(ByteSpan record) {
   }
   configuration.has_short_frames = reader.read_bits(1) == 1;
   configuration.has_extension = reader.read_bits(2) != 0;
-  if (configuration.layout_index == 0 && !configuration.has_extension) {
-    configuration.program_elements = read_aac_program_config(reader);
-  }
+  configuration.program = configuration.layout_index == 0 && !configuration.has_extension
+                              ? read_aac_program_config(reader)
+                              : create_standard_program(configuration.layout_index);
   return configuration;
 }
 
@@ -83,59 +109,36 @@ bool has_default_opus_mapping(ByteSpan record) {
          std::ranges::equal(record.subspan(family_offset), mappings[channel_count - 1]);
 }
 
-/// Returns a raw data block (ISO/IEC 14496-3, 4.4.2.1) whose channels have no scale factor band.
-Bytes create_silent_aac_frame(const std::vector<AacElement>& elements) {
-  // Gain (8 bits), window (4), band count (6) and the four flags of the optional tools.
-  constexpr int channel_bit_count = 22;
-  constexpr uint32_t end_element = 7;
-  Bytes frame;
-  size_t position = 0;
-  const auto write_bits = [&](int count, size_t value) {
-    for (; count > 0; ++position) {
-      frame.resize(position / 8 + 1);
-      frame.back() |= (value >> --count & 1) << (7 - position % 8);
-    }
-  };
-  for (const AacElement& element : elements) {
-    write_bits(3, std::to_underlying(element.type));
-    write_bits(4, element.instance_tag);
-    // A pair has a flag for a common window, and two channels.
-    write_bits(element.type == AacElementType::channel_pair ? 1 + 2 * channel_bit_count
-                                                            : channel_bit_count,
-               0);
-  }
-  write_bits(3, end_element);
-  return frame;
-}
+/// A standard channel configuration, and the start of each frame that overrides its layout.
+struct InBandLayout {
+  std::shared_ptr<const CodecConfiguration> configuration;
+  Bytes prefix;
+};
 
-/// Empty for a reserved layout.
-std::vector<AacElement> list_aac_elements(const AacConfiguration& configuration) {
-  // A letter for each single channel, channel pair and low-frequency element.
-  static constexpr std::array<std::string_view, 8> layouts = {"",    "S",   "P",    "SP",
-                                                              "SPS", "SPP", "SPPL", "SPPPL"};
-  std::vector<AacElement> elements = configuration.program_elements;
-  const std::string_view layout =
-      configuration.layout_index < layouts.size() ? layouts[configuration.layout_index] : "";
-  for (const char letter : layout) {
-    const auto type = static_cast<AacElementType>(std::string_view("SP L").find(letter));
-    elements.push_back(
-        {type, static_cast<uint8_t>(std::ranges::count(elements, type, &AacElement::type))});
+std::optional<InBandLayout> create_in_band_layout(AacConfiguration aac) {
+  constexpr size_t max_adts_layout_index = 7;
+  aac.layout_index = std::min(aac.program.count_channels(), max_adts_layout_index);
+  if (aac.layout_index == 0 || !has_adts_header(aac)) {
+    return std::nullopt;
   }
-  return elements;
+  auto configuration = std::make_shared<CodecConfiguration>(Codec::none, Bytes(), Codec::aac);
+  ByteWriter(configuration->audio_record)
+      .write_uint<2>(aac.object_type << 11 | aac.sample_rate_index << 7 | aac.layout_index << 3);
+  return InBandLayout{
+      std::move(configuration),
+      encode_aac_program_config(aac.program, aac.object_type, aac.sample_rate_index)};
 }
 
 AudioFormat parse_aac_format(ByteSpan record) {
   constexpr uint32_t low_complexity = 2;
   const AacConfiguration configuration = parse_aac_configuration(record);
-  const std::vector<AacElement> elements = list_aac_elements(configuration);
+  const std::vector<AacElement>& elements = configuration.program.elements;
   if (configuration.object_type != low_complexity || configuration.sample_rate < 7350 ||
       configuration.sample_rate > 96000 || elements.empty()) {
     return {};
   }
-  const size_t pair_count =
-      std::ranges::count(elements, AacElementType::channel_pair, &AacElement::type);
   return {.sample_rate = configuration.sample_rate,
-          .channel_count = static_cast<uint8_t>(elements.size() + pair_count),
+          .channel_count = static_cast<uint8_t>(configuration.program.count_channels()),
           .silent_frame = create_silent_aac_frame(elements),
           .frame_sample_count = configuration.has_short_frames ? 960U : 1024U};
 }
@@ -184,6 +187,43 @@ AudioFormat parse_audio_format(const MediaFrame& frame) {
       return parse_mp3_format(frame.payload.get_span());
     default:
       return parse_opus_format(configuration.audio_record);
+  }
+}
+
+void declare_aac_layouts_in_band(std::span<MediaFrame> frames, bool is_transport_stream,
+                                 bool is_chromium) {
+  const auto is_aac = [](const MediaFrame& frame) {
+    return frame.track == Track::audio && frame.configuration->audio_codec == Codec::aac;
+  };
+  // Consecutive frames share their configuration, so each record is parsed once per pass.
+  std::shared_ptr<const CodecConfiguration> parsed;
+  const auto needs_declaration = [&](const MediaFrame& frame) {
+    if (!is_aac(frame) || std::exchange(parsed, frame.configuration) == frame.configuration) {
+      return false;
+    }
+    const uint32_t index = parse_aac_configuration(parsed->audio_record).layout_index;
+    // hls.js reads the layout only from the first ADTS header after a discontinuity.
+    return (index > 7 && (is_transport_stream || is_chromium)) ||
+           (is_chromium && (index == 0 || (is_transport_stream && index > 2)));
+  };
+  if (std::ranges::none_of(frames, needs_declaration)) {
+    return;
+  }
+  parsed.reset();
+  std::optional<InBandLayout> layout;
+  for (MediaFrame& frame : frames | std::views::filter(is_aac)) {
+    if (std::exchange(parsed, frame.configuration) != frame.configuration) {
+      layout = create_in_band_layout(parse_aac_configuration(parsed->audio_record));
+    }
+    // No frame of one byte has samples, and MPEG-TS omits it.
+    if (layout && frame.payload.size() > 1) {
+      Bytes payload = layout->prefix;
+      ByteWriter(payload).write_bytes(frame.payload.get_span());
+      frame.payload = SharedBytes(std::move(payload));
+    }
+    if (layout) {
+      frame.configuration = layout->configuration;
+    }
   }
 }
 

@@ -24,4 +24,10 @@ AudioFormat parse_audio_format(const MediaFrame& frame);
 /// False if the audio's configuration record has no equivalent in MPEG-TS.
 bool can_transport_stream_carry_audio(const CodecConfiguration& configuration);
 
+/// If the container cannot declare an AAC channel layout of `frames` to the player, gives them a
+/// standard channel configuration, and starts each with a program config element of its real
+/// layout. Every frame has its configuration.
+void declare_aac_layouts_in_band(std::span<MediaFrame> frames, bool is_transport_stream,
+                                 bool is_chromium);
+
 }  // namespace zephyr

@@ -466,6 +466,16 @@ void serve_playlist(const std::shared_ptr<BackgroundResponder>& responder,
   }
 }
 
+std::string get_user_agent(HttpExchange& exchange) {
+  return std::string(exchange.get_request()[boost::beast::http::field::user_agent]);
+}
+
+/// Chromium's media source accepts only the AAC channel configurations 1 to 7, but its decoder
+/// follows a program config element in a frame.
+bool is_chromium_request(HttpExchange& exchange) {
+  return get_user_agent(exchange).contains("Chrome/");
+}
+
 void serve_initialization(const std::shared_ptr<BackgroundResponder>& responder,
                           HttpExchange& exchange, const std::vector<std::string>& captures) {
   const auto name = parse_http_stream_name(exchange, captures[0]);
@@ -491,7 +501,8 @@ void serve_initialization(const std::shared_ptr<BackgroundResponder>& responder,
         HttpStatus::bad_request, {"the query names no track; use the URL from the playlist"}));
     return;
   }
-  const auto mux = [tracks, ids](const StoredFrames& segments) -> Result<Bytes> {
+  const auto mux = [tracks, ids, is_chromium = is_chromium_request(exchange)](
+                       const StoredFrames& segments) -> Result<Bytes> {
     std::vector<MediaFrame> frames;
     for (size_t index = 0; index < ids.size(); ++index) {
       Result<MediaFrame> frame = find_source_frame(segments.at(ids[index]), tracks[index]);
@@ -500,6 +511,7 @@ void serve_initialization(const std::shared_ptr<BackgroundResponder>& responder,
       }
       frames.push_back(std::move(*frame));
     }
+    declare_aac_layouts_in_band(frames, /*is_transport_stream=*/false, is_chromium);
     return mux_mp4_initialization(frames);
   };
   // An incomplete segment has the same codec configurations.
@@ -521,15 +533,17 @@ void serve_segment(const std::shared_ptr<BackgroundResponder>& responder, bool i
     return;
   }
   // hls.js reads the channel layout only from the first ADTS header after a discontinuity.
-  const bool has_fixed_channel_layout = is_browser_user_agent(
-      std::string(exchange.get_request()[boost::beast::http::field::user_agent]));
-  const auto mux = [is_mp4, has_fixed_channel_layout,
+  const bool is_chromium = is_chromium_request(exchange);
+  const bool has_fixed_channel_layout =
+      !is_chromium && is_browser_user_agent(get_user_agent(exchange));
+  const auto mux = [is_mp4, is_chromium, has_fixed_channel_layout,
                     plan = *plan](const StoredFrames& segments) -> Result<Bytes> {
-    const auto tracks = build_hls_tracks(plan, segments, /*has_fixed_audio_configuration=*/is_mp4,
-                                         has_fixed_channel_layout);
+    auto tracks = build_hls_tracks(plan, segments, /*has_fixed_audio_configuration=*/is_mp4,
+                                   has_fixed_channel_layout);
     if (!tracks) {
       return std::unexpected(tracks.error());
     }
+    declare_aac_layouts_in_band(tracks->audio.frames, !is_mp4, is_chromium);
     return is_mp4 ? mux_mp4_fragments(*tracks)
                   : mux_transport_stream(interleave_for_transport_stream(*tracks));
   };

@@ -162,7 +162,8 @@ class TransportStreamMuxer {
     packet_->flags = frame.is_keyframe || frame.track == Track::audio ? AV_PKT_FLAG_KEY : 0;
     const int code = av_write_frame(context_, packet_);
     av_packet_unref(packet_);
-    return code;
+    // The muxer has omitted a damaged frame, and accepts the next one.
+    return code == AVERROR_INVALIDDATA ? 0 : code;
   }
 
   std::shared_ptr<const CodecConfiguration> configuration_;

@@ -371,6 +371,27 @@ def test_hls_js_follows_new_channel_layouts_between_keyframes(
     url = cluster.get_replay_url("fra", STREAM)
     wait_for_end(wait_until, url, 10)
     check_with_hls_js(browser, url, Case(10, None))
+    user_agent = browser.execute_script("return navigator.userAgent")
+    detection = "-v info -vn -af silencedetect=duration=0.2 -f null -".split()
+    command = [*FFMPEG, "-user_agent", user_agent, "-i", url, *detection]
+    log = subprocess.run(command, check=True, capture_output=True, text=True).stderr
+    assert "Stream mapping" in log and "silence_start" not in log, log
+
+
+@pytest.mark.parametrize("layouts", [["5.1(side)"], ["stereo", "6.1", "quad"]])
+def test_hls_js_plays_aac_with_program_config_element(
+    start_cluster, browser, wait_until, tmp_path, layouts
+):
+    cluster = start_cluster("small")
+    for layout in layouts:
+        options = f"-bf 0 -af aformat=channel_layouts={layout}"
+        packets = encode_packets(tmp_path / "source.mp4", 3, options=options)
+        with ScriptedPublisher(cluster, "lon", STREAM) as publisher:
+            publisher.send_packets(packets)
+    url = cluster.get_replay_url("fra", STREAM)
+    duration_s = 3.12 * len(layouts) - 0.1
+    wait_for_end(wait_until, url, duration_s)
+    check_with_hls_js(browser, url, Case(duration_s, None))
 
 
 def test_hls_js_ends_after_segment_shorter_than_composition_offset(

@@ -460,6 +460,24 @@ TEST(HlsSegmentTest, KnownIssueBrowserGetsAllAudioOfSegmentWithTwoChannelLayouts
   expect_known_issue([&] { EXPECT_EQ(count_frames(6, true), recording.audio_frame_count); });
 }
 
+TEST(HlsSegmentTest, DeclaresAacLayoutInBandOnlyWhereThePlayerNeedsIt) {
+  const auto convert_frame = [](uint8_t layout_index, bool is_transport_stream, bool is_chromium) {
+    MediaFrame frame =
+        make_audio_frame(Codec::aac, {0x11, static_cast<uint8_t>(0x80 | layout_index << 3)});
+    declare_aac_layouts_in_band({&frame, 1}, is_transport_stream, is_chromium);
+    return std::pair(frame.configuration->audio_record[1] >> 3 & 15,
+                     to_bytes(frame.payload.get_span().first(frame.payload.size() - 100)));
+  };
+  const Bytes surround_7_1 = {0xa0, 0x99, 0x08, 0xa0, 0x00, 0x21, 0x19, 0x00, 0x00};
+  EXPECT_EQ(convert_frame(12, true, false), std::pair(7, surround_7_1));
+  EXPECT_EQ(convert_frame(12, false, true), std::pair(7, surround_7_1));
+  EXPECT_EQ(convert_frame(7, true, true), std::pair(7, surround_7_1));
+  EXPECT_EQ(convert_frame(12, false, false), std::pair(12, Bytes()));
+  EXPECT_EQ(convert_frame(6, false, true), std::pair(6, Bytes()));
+  EXPECT_EQ(convert_frame(6, true, false), std::pair(6, Bytes()));
+  EXPECT_EQ(convert_frame(2, true, true), std::pair(2, Bytes()));
+}
+
 TEST(HlsSegmentTest, OpusBoxHasSampleRateOfItsEntry) {
   Bytes record = to_bytes(create_opus_record(1));
   record[12] = 16000 & 0xff;

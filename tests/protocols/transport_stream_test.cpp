@@ -40,6 +40,21 @@ std::vector<MediaFrame> demux_frames(ByteSpan stream, size_t read_size = 7 * pac
   return frames;
 }
 
+TEST(TransportStreamTest, MuxerOmitsOnlyTheDamagedFrame) {
+  for (const size_t damaged_index : {1, 4}) {
+    std::vector<MediaFrame> frames;
+    for (size_t index = 0; index < 5; ++index) {
+      frames.push_back(make_h264_frame(true, 100, index));
+      frames.back().decode_time = frame_interval * index;
+    }
+    frames[damaged_index].payload = SharedBytes(Bytes{0x46, 0x4c, 0x56, 1, 5, 0, 0, 0, 9});
+    const Result<Bytes> stream = mux_transport_stream(frames);
+    ASSERT_TRUE(stream) << stream.error().message;
+    // No later packet completes the last frame.
+    EXPECT_EQ(demux_frames(*stream).size(), 3);
+  }
+}
+
 TEST(TransportStreamTest, RestoresFramesAcrossTimestampWrapAtAnyReadSize) {
   // The muxer adds 10 s.
   const Duration start_time = convert_ticks(int64_t{1} << 33, 90'000) - 10s - 5 * frame_interval;

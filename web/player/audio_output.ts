@@ -5,8 +5,9 @@ import { TrackDecoder } from "./track_decoder";
 
 /** Buffers play back to back until they are this far from their due time, which avoids clicks. */
 const MAX_SYNC_ERROR_S = 0.03;
-/** Audio that is dropped for this long is reported. */
+/** Dropped audio is reported once it exceeds `MAX_LATE_RATIO` of the played audio by this much. */
 const MAX_LATE_DURATION_S = 1;
+const MAX_LATE_RATIO = 0.1;
 
 /** Decodes audio frames and schedules each at its due time. Starts muted. */
 export class AudioOutput {
@@ -46,7 +47,9 @@ export class AudioOutput {
   }
 
   queueFrame(frame: Frame, track: TrackConfiguration, dueTimeMs: number): void {
-    const decoder = this.isMuted ? undefined : this.decoder.acquireDecoder(track, true);
+    // A burst is no backlog, so audio has the queue limit of frames between keyframes.
+    const startsDecoder = !this.decoder.canContinue(track, false);
+    const decoder = this.isMuted ? undefined : this.decoder.acquireDecoder(track, startsDecoder);
     if (decoder) {
       this.dueTimesMs.push(dueTimeMs);
       const timestamp = Math.round(dueTimeMs * 1000);
@@ -90,8 +93,9 @@ export class AudioOutput {
       const source = new AudioBufferSourceNode(context, { buffer });
       source.connect(context.destination);
       source.start(this.nextStartTimeS);
-      this.lateDurationS = 0;
+      this.lateDurationS = Math.max(this.lateDurationS - MAX_LATE_RATIO * buffer.duration, 0);
     } else if ((this.lateDurationS += buffer.duration) > MAX_LATE_DURATION_S) {
+      this.lateDurationS = MAX_LATE_DURATION_S;
       this.onError("no sound, because the audio arrives after its playout time; raise the delay");
     }
     this.nextStartTimeS += buffer.duration;
