@@ -12,8 +12,8 @@ the pin does not have, since a playlist may lose entries only at its start.
 
 **Cost.** Up to 2 kB of the reloaded URL. The entries before a deleted or lost segment need the original URL.
 
-**Still open.** A deletion after the anchor, which takes a lost segment or a pin nearly as old as the retention, renumbers the later
-entries. The URL cannot describe entries that are newer than it, and only a state that all edges share could count them
-(`KnownIssuePinnedEntriesOutlastDeletionAfterTheAnchor`).
+**After the anchor.** The URL cannot describe entries that are newer than it, so their deletion still renumbered the later ones. The
+[checkpoint](bug-late-segment-changes-running-playlist.md) moves the anchor to the last served entry, so the same rule covers them. If that entry is lost, the playlist
+restarts at the next segment with the next number. The newest entry is no anchor: it often has one copy when its edge fails, and its loss would remove all earlier entries.
 
-**Test.** `HlsPlaylistTest.PinnedEntriesOutlastDeletionInTheMiddle`.
+**Tests.** `HlsPlaylistTest.PinnedEntriesOutlastDeletion*` and `LossOfTheNewestSegmentsReusesNoSequenceNumber`.

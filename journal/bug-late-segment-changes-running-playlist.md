@@ -8,18 +8,24 @@ gained entries in its middle, which renumbered and moved the later ones.
 **Cause.** Each reload was planned from the whole listing, and nothing recorded which segments the earlier responses had lacked.
 
 **Fix.** A pinned playlist keeps its gaps. The newest 16 at the time of the redirect are in its URL (`gaps`), so every edge knows them.
-Each edge remembers the later gaps that it has served, for 4,096 pins. The original URL lists everything.
+The original URL lists everything.
 
 **Cost.** A player that is behind such a gap no longer gets the late segment, unless it opens the original URL again.
 
-**Still open.** A gap that arises after the redirect and is then filled still changes the playlist at another edge, or after a restart:
-players keep their reload URL, and stores do not know when a segment became visible. The target duration can rise, and an entry whose
-filler came from a deleted segment gets another source.
+**Later gaps.** At first each edge remembered the gaps that it had served after the redirect, so a playlist still changed at another or a restarted edge. No stateless edge
+can keep such a gap: if a cut hid one segment from the first edge only, the second gets the same URL and listing as without the cut.
 
-No stateless edge can keep such a gap. If a cut hid one segment from the first edge only, the second edge gets the same URL and the same listing as
-without the cut, and the two cases need different answers. A fix needs the edges to agree on each entry before one serves it, which was not tried.
+The edges now share a checkpoint for each pin (`PlaylistStateStore`). An edge proposes its successor to the first reachable member of the cell, which accepts one for each version, copies the result to a
+quorum, and only then serves it. Ballots were rejected, because all edges that share a pin would compete at each new segment. An edge whose proposal loses lists again, since its listing may be
+older than the winner's. A cut-off edge does not advance, or it would serve the segments that the other side skips.
+
+It costs two round trips to the cell and a second planning pass for a reload with new entries, the request `MergePlaylistState`, and the metadata keys `storage/1/member_playlist/` and
+`storage/1/edge_playlist/`, written only when a playlist gains a gap. Older members refuse the request; if all do, each edge has only its own checkpoint.
+
+**Still open.** An edge without a quorum cannot learn what another edge has served (`KnownIssueEdgeWithoutQuorumContinuesPlaylistOfAnotherEdge`). It could only refuse, which would end
+replay after the loss of a cell. The target duration can rise, and an entry whose filler came from a deleted segment gets another source.
 
 A fixed target duration has to cover an entry of 120 s, since later keyframe intervals are unknown. That was tried through a proxy: after a pause of the
 publisher of 2.5 s, ffmpeg did not reload the playlist for 60 s, instead of 2.3 s.
 
-**Test.** `HlsPlaylistTest.PinnedEntriesOutlastLateSegments`.
+**Tests.** `HlsPlaylistTest.PinnedEntriesOutlastLateSegments`, `PlaylistStateStoreTest`, `tests/e2e/test_pinned_playlist.py`.

@@ -121,14 +121,38 @@ struct FetchSegment {
   bool accepts_incomplete = true;
 };
 
+/// What edges have served of one pinned HLS playlist.
+struct PlaylistState {
+  /// Rises by 1 with each change. 0 if no quorum has accepted the state.
+  uint64_t version = 0;
+  /// The gaps that the playlist has gained since its redirect. Nodes write the state to their disks
+  /// when this changes.
+  uint64_t gap_count = 0;
+  /// Opaque to the core. Empty if no state exists.
+  std::string value;
+
+  bool operator==(const PlaylistState&) const = default;
+};
+
+/// Stores `proposal` at a quorum of the stream's cell, unless that has a state of the same or a
+/// higher version. An empty `proposal` only reads, and may get an outdated state. Answered by
+/// `PlaylistStateExchanged`.
+struct ExchangePlaylistState {
+  RequestId request{};
+  StreamName name;
+  std::string key;
+  PlaylistState proposal;
+};
+
 /// Ends the work for a `ListSegments` or `FetchSegment`. Its answer may already be on its way.
 struct CancelRequest {
   RequestId request{};
 };
 
-using EdgeCommand = std::variant<SetViewerCount, RequestKeyframe, FetchReferenceFrames,
-                                 RequestTicket, ClaimStream, PublishFrame, DropFrame, UploadSegment,
-                                 ClosePublisher, ListSegments, FetchSegment, CancelRequest>;
+using EdgeCommand =
+    std::variant<SetViewerCount, RequestKeyframe, FetchReferenceFrames, RequestTicket, ClaimStream,
+                 PublishFrame, DropFrame, UploadSegment, ClosePublisher, ListSegments, FetchSegment,
+                 ExchangePlaylistState, CancelRequest>;
 
 /// Frames and gaps of one stream arrive in `(epoch, sequence)` order without duplicates.
 struct FrameDelivered {
@@ -244,6 +268,12 @@ struct SegmentFetched {
   Result<SharedBytes> bytes;
 };
 
+struct PlaylistStateExchanged {
+  RequestId request{};
+  /// The cell's state. Without a quorum: this node's last one, or else a member's, or the proposal.
+  Result<PlaylistState> state;
+};
+
 /// Sent to every worker. Native clients of an isolated edge move to another one.
 struct ConnectivityChanged {
   bool is_isolated = false;
@@ -253,6 +283,6 @@ using CoreEvent =
     std::variant<FrameDelivered, GapReported, WatermarkReached, ReferenceFramesFetched,
                  StreamStateChanged, TicketIssued, ClaimAccepted, PublisherClosed,
                  KeyframeRequested, SegmentAcknowledged, SegmentsListed, SegmentFetched,
-                 ConnectivityChanged>;
+                 PlaylistStateExchanged, ConnectivityChanged>;
 
 }  // namespace zephyr

@@ -65,6 +65,10 @@ class Worker {
   [[nodiscard]] RequestHandle fetch_segment(const StreamName& name, const SegmentId& id,
                                             std::function<void(Result<SharedBytes>)> callback,
                                             bool accepts_incomplete = true);
+  /// See `ExchangePlaylistState`. `callback` runs as above.
+  [[nodiscard]] RequestHandle exchange_playlist_state(
+      const StreamName& name, std::string key, PlaylistState proposal,
+      std::function<void(Result<PlaylistState>)> callback);
 
   /// The addresses of the edge that a refused client is sent to; each may be empty. A client that
   /// came over TLS gets only TLS addresses.

@@ -48,17 +48,29 @@ bool has_media_info(std::span<const SegmentInfo> segments) {
       segments, [](const SegmentInfo& segment) { return segment.media_info.has_value(); });
 }
 
-/// Counts back from the anchor of `pin` to the first of `entries`.
-std::string format_sequence_tags(const HlsPlaylistPin& pin,
-                                 std::span<const HlsPlaylistEntry> entries) {
+/// Returns `pin` with `entries[index]` as its anchor.
+HlsPlaylistPin move_anchor(HlsPlaylistPin pin, std::span<const HlsPlaylistEntry> entries,
+                           size_t index) {
   const auto end =
       std::ranges::upper_bound(entries, pin.anchor_id, {},
                                [](const HlsPlaylistEntry& entry) { return entry.plan.first_id; });
-  const std::span counted_entries(entries.begin(), end);
-  return fmt::format(
-      "#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-      std::max<int64_t>(pin.media_sequence + 1 - std::ssize(counted_entries), 0),
-      std::max<int64_t>(pin.discontinuity_sequence - count_discontinuities(counted_entries), 0));
+  const std::span old_prefix(entries.begin(), end);
+  const std::span new_prefix = entries.first(index + 1);
+  pin.anchor_id = entries[index].plan.first_id;
+  pin.anchor_time = entries[index].plan.start_times.front();
+  pin.media_sequence =
+      std::max<int64_t>(pin.media_sequence + std::ssize(new_prefix) - std::ssize(old_prefix), 0);
+  pin.discontinuity_sequence =
+      std::max<int64_t>(pin.discontinuity_sequence + count_discontinuities(new_prefix) -
+                            count_discontinuities(old_prefix),
+                        0);
+  return pin;
+}
+
+/// For a playlist that starts at the anchor of `pin`.
+std::string format_sequence_tags(const HlsPlaylistPin& pin) {
+  return fmt::format("#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
+                     pin.media_sequence, pin.discontinuity_sequence);
 }
 
 bool has_codec(std::span<const HlsPlaylistEntry> entries, Track track, Codec codec) {
@@ -197,12 +209,14 @@ Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, b
         "use `zephyr replay`");
   }
   // The first remaining entry may have lost stored segments, and has lost its predecessor.
-  if (is_pinned && segments.front().id > pin->first_id && entries.size() > 1) {
+  const bool omits_first_entry =
+      is_pinned && segments.front().id > pin->first_id && entries.size() > (is_running ? 2 : 1);
+  const std::string sequence_tags =
+      is_pinned ? format_sequence_tags(move_anchor(*pin, entries, omits_first_entry ? 1 : 0))
+                : fmt::format("#EXT-X-MEDIA-SEQUENCE:{}\n", entries.front().plan.first_id.index);
+  if (omits_first_entry) {
     entries.erase(entries.begin());
   }
-  const std::string sequence_tags =
-      is_pinned ? format_sequence_tags(*pin, entries)
-                : fmt::format("#EXT-X-MEDIA-SEQUENCE:{}\n", entries.front().plan.first_id.index);
   if (is_running) {
     entries.pop_back();
   }
@@ -253,6 +267,21 @@ std::optional<HlsPlaylistPin> create_playlist_pin(std::span<const SegmentInfo> s
       .has_track = {anchor.tracks.video.has_value(), anchor.tracks.audio.has_value()},
       .gaps = list_pinned_gaps(segments),
       .gap_digests = format_gap_digests(segments)};
+}
+
+std::optional<HlsPlaylistCheckpoint> locate_playlist_end(std::span<const SegmentInfo> segments,
+                                                         HlsPlaylistPin pin,
+                                                         const HlsPlayer& player) {
+  if (!has_media_info(segments)) {
+    return std::nullopt;
+  }
+  const std::vector<HlsPlaylistEntry> entries = plan_playlist(segments, pin, player).entries;
+  if (entries.size() < 2) {
+    return std::nullopt;
+  }
+  const HlsSegmentPlan& last = entries.back().plan;
+  return HlsPlaylistCheckpoint{move_anchor(std::move(pin), entries, entries.size() - 2),
+                               last.first_id, last.start_times.front()};
 }
 
 }  // namespace zephyr

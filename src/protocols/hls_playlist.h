@@ -5,6 +5,7 @@
 
 #include "base/edge_messages.h"
 #include "protocols/hls_player.h"
+#include "protocols/hls_playlist_checkpoint.h"
 #include "protocols/hls_playlist_pin.h"
 
 namespace zephyr {
@@ -22,5 +23,11 @@ Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, b
 /// Returns nothing if the running playlist of `segments` has no entry, or lists stored segments.
 std::optional<HlsPlaylistPin> create_playlist_pin(std::span<const SegmentInfo> segments,
                                                   const HlsPlayer& player = {});
+
+/// Moves the anchor of `pin` to the last entry of the running playlist of `segments`, and leaves
+/// its gaps unchanged. Returns nothing under the conditions of `create_playlist_pin`.
+std::optional<HlsPlaylistCheckpoint> locate_playlist_end(std::span<const SegmentInfo> segments,
+                                                         HlsPlaylistPin pin,
+                                                         const HlsPlayer& player);
 
 }  // namespace zephyr

@@ -10,14 +10,9 @@
 namespace zephyr {
 namespace {
 
-/// About 1 kB of a URL. An older gap is rarely filled.
-constexpr size_t max_pinned_gap_count = 16;
 /// At most 2 kB of a URL.
 constexpr size_t max_digest_count = 512;
 constexpr size_t digest_length = 4;
-constexpr size_t max_served_gap_count = 64;
-/// Beyond this, the oldest pin's gaps are forgotten.
-constexpr size_t max_pin_count = 4096;
 
 /// Newest first.
 std::vector<HlsPlaylistGap> list_gaps(std::span<const SegmentInfo> segments, size_t max_count) {
@@ -71,8 +66,9 @@ std::string format_gap_digests(std::span<const SegmentInfo> segments) {
   return digests;
 }
 
-std::vector<HlsPlaylistGap> list_pinned_gaps(std::span<const SegmentInfo> segments) {
-  return list_gaps(segments, max_pinned_gap_count);
+std::vector<HlsPlaylistGap> list_pinned_gaps(std::span<const SegmentInfo> segments,
+                                             size_t max_count) {
+  return list_gaps(segments, max_count);
 }
 
 std::string format_playlist_gaps(std::span<const HlsPlaylistGap> gaps) {
@@ -85,9 +81,10 @@ std::string format_playlist_gaps(std::span<const HlsPlaylistGap> gaps) {
 }
 
 std::optional<std::vector<HlsPlaylistGap>> parse_playlist_gaps(StreamId stream,
-                                                               std::string_view text) {
+                                                               std::string_view text,
+                                                               size_t max_count) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(text), ',', absl::SkipEmpty());
-  if (fields.size() % 2 != 0 || fields.size() > 2 * max_pinned_gap_count) {
+  if (fields.size() % 2 != 0 || fields.size() > 2 * max_count) {
     return std::nullopt;
   }
   std::vector<HlsPlaylistGap> gaps;
@@ -102,30 +99,13 @@ std::optional<std::vector<HlsPlaylistGap>> parse_playlist_gaps(StreamId stream,
   return gaps;
 }
 
-void HlsServedGaps::remove_late_segments(const HlsPlaylistPin& pin,
-                                         std::vector<SegmentInfo>& segments) {
+void remove_late_segments(const HlsPlaylistPin& pin, std::vector<SegmentInfo>& segments) {
   segments.erase(segments.begin(),
                  std::ranges::lower_bound(segments, std::min(pin.first_id, pin.anchor_id), {},
                                           &SegmentInfo::id));
   erase_gap_segments(pin.gaps, pin.anchor_id, segments);
   if (pin.gap_digests) {
     erase_before_new_gap(*pin.gap_digests, pin.anchor_id, segments);
-  }
-  const Key key{pin.anchor_id.stream, format_playlist_pin(pin) + format_playlist_gaps(pin.gaps)};
-  const std::scoped_lock lock(mutex_);
-  if (const auto entry = gaps_.find(key); entry != gaps_.end()) {
-    erase_gap_segments(entry->second, pin.anchor_id, segments);
-  }
-  std::vector<HlsPlaylistGap> gaps = list_gaps(
-      {std::ranges::lower_bound(segments, pin.anchor_id, {}, &SegmentInfo::id), segments.end()},
-      max_served_gap_count);
-  if (gaps.empty() || !gaps_.insert_or_assign(key, std::move(gaps)).second) {
-    return;
-  }
-  keys_.push_back(key);
-  if (keys_.size() > max_pin_count) {
-    gaps_.erase(keys_.front());
-    keys_.pop_front();
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include <ranges>
 
+#include "base/digest.h"
 #include "edge/worker.h"
 #include "protocols/audio_format.h"
 #include "protocols/background_responder.h"
@@ -29,6 +30,9 @@ constexpr size_t max_inline_segment_count = 1000;
 
 /// Each costs a playlist request one fetch.
 constexpr size_t max_probed_configuration_count = 16;
+
+/// After this many conflicts with other requests, a response has the entries that those proposed.
+constexpr size_t max_proposal_count = 2;
 
 HttpResponse make_error_response(HttpStatus status, const Error& error) {
   return make_text_response(status, error.message + "\n");
@@ -171,9 +175,10 @@ class PlaylistRequest final : public ReplayRequest {
  public:
   using ReplayRequest::ReplayRequest;
 
-  void start_request(BackgroundResponder& responder, HlsServedGaps& served_gaps) {
+  void start_request(BackgroundResponder& responder) {
     responder_ = &responder;
-    served_gaps_ = &served_gaps;
+    player_ = parse_hls_player(
+        std::string(exchange_.get_request()[boost::beast::http::field::user_agent]));
     const std::string_view target = exchange_.get_request().target();
     if (const auto text = find_query_parameter(target, "generation");
         text && !absl::SimpleAtoi(*text, &generation_.emplace())) {
@@ -195,12 +200,48 @@ class PlaylistRequest final : public ReplayRequest {
       pin_->gaps = *gaps;
       pin_->gap_digests = find_query_parameter(target, "digests");
     }
-    if (check_authorization(std::nullopt)) {
+    if (!check_authorization(std::nullopt)) {
+      return;
+    }
+    if (pin_) {
+      exchange_state({}, std::bind_front(&PlaylistRequest::adopt_state, this));
+    } else {
       request_listing();
     }
   }
 
  private:
+  /// Covers everything in the request that selects or numbers the entries of `pin`.
+  [[nodiscard]] std::string compute_state_key(const HlsPlaylistPin& pin) const {
+    const auto [first_generation, last_generation] = worker_.get_authorizer()
+                                                         .find_replay_grant_generations(credential_)
+                                                         .value_or(GenerationRange{});
+    return std::string(to_string_view(compute_sha256(to_byte_span(
+        fmt::format("{} {} {} {} {} {} {}", name_.get_text(), format_playlist_pin(pin),
+                    format_playlist_gaps(pin.gaps), generation_.value_or(first_generation),
+                    generation_.value_or(last_generation), player_.plays_mp3_from_mp4,
+                    pin.gap_digests.value_or("none"))))));
+  }
+
+  void exchange_state(PlaylistState proposal, std::function<void(PlaylistState)> callback) {
+    storage_request_ = worker_.exchange_playlist_state(
+        name_, compute_state_key(pin_.value()), std::move(proposal),
+        [this, callback = std::move(callback)](Result<PlaylistState> state) {
+          if (state) {
+            callback(std::move(*state));
+          } else {
+            send_uncached(make_error_response(HttpStatus::service_unavailable, state.error()));
+          }
+        });
+  }
+
+  /// Lists again, because a segment of `state` that an earlier listing lacks would count as
+  /// deleted.
+  void adopt_state(PlaylistState state) {
+    state_ = std::move(state);
+    request_listing();
+  }
+
   void request_listing() {
     list_segments([this](SegmentsListed listing) {
       if (listing.segments) {
@@ -306,13 +347,51 @@ class PlaylistRequest final : public ReplayRequest {
                       ? credential_
                       : worker_.get_authorizer().create_replay_grant(name_, credential_, segments);
     input.is_grant_new = !grant_generations && !input.grant.empty();
-    if (pin_ && std::ranges::binary_search(segments, pin_->anchor_id, {}, &SegmentInfo::id)) {
-      input.pin = pin_;
-      served_gaps_->remove_late_segments(*pin_, segments);
-    }
     input.segments = std::move(segments);
-    input.player = parse_hls_player(
-        std::string(exchange_.get_request()[boost::beast::http::field::user_agent]));
+    input.player = player_;
+    const auto shared_input = std::make_shared<PlaylistInput>(std::move(input));
+    if (pin_ && proposal_count_++ < max_proposal_count) {
+      advance_state(shared_input);
+    } else {
+      send_playlist(std::move(*shared_input));
+    }
+  }
+
+  /// Has the cell accept the new entries of `input` before any response contains them.
+  void advance_state(const std::shared_ptr<PlaylistInput>& input) {
+    const auto next = std::make_shared<std::optional<HlsPlaylistCheckpoint>>();
+    const auto compute_checkpoint =
+        [input, next, checkpoint = decode_playlist_checkpoint(pin_.value(), state_)] {
+          *next = advance_playlist_checkpoint(checkpoint, input->segments, input->player);
+          return HttpResponse{};
+        };
+    run_planner(
+        input->segments.size(), compute_checkpoint, [this, input, next](const HttpResponse&) {
+          if (const std::optional<HlsPlaylistCheckpoint>& checkpoint = *next) {
+            propose_state(encode_playlist_checkpoint(*checkpoint, state_.version + 1), input);
+          } else {
+            send_playlist(std::move(*input));
+          }
+        });
+  }
+
+  void propose_state(const PlaylistState& proposal, const std::shared_ptr<PlaylistInput>& input) {
+    exchange_state(proposal, [this, input, proposed_value = proposal.value](PlaylistState state) {
+      PlaylistInput listed_input = std::move(*input);
+      if (state.value == proposed_value || state.value == state_.value) {
+        state_ = std::move(state);
+        send_playlist(std::move(listed_input));
+      } else {
+        adopt_state(std::move(state));
+      }
+    });
+  }
+
+  void send_playlist(PlaylistInput input) {
+    if (pin_) {
+      input.pin = apply_playlist_checkpoint(*pin_, decode_playlist_checkpoint(*pin_, state_),
+                                            input.is_running, input.segments);
+    }
     if (!input.player.seeks_in_mp4 && !input.pin && !has_probed_audio_) {
       select_probed_segments(input.segments);
       if (!unprobed_ids_.empty()) {
@@ -322,18 +401,28 @@ class PlaylistRequest final : public ReplayRequest {
     }
     // Playing without seeking is better than not playing.
     input.player.seeks_in_mp4 |= needs_mp4_;
-    if (input.segments.size() <= max_inline_segment_count) {
-      send_uncached(create_playlist_response(input));
-      return;
-    }
-    background_request_ = responder_->post_request(
-        worker_.get_io_context(),
-        [input = std::move(input)] { return create_playlist_response(input); },
+    const size_t segment_count = input.segments.size();
+    run_planner(
+        segment_count, [input = std::move(input)] { return create_playlist_response(input); },
         std::bind_front(&PlaylistRequest::send_uncached, this));
   }
 
+  /// Runs `plan` in the background if `segment_count` is high, and then `callback` on this thread.
+  void run_planner(size_t segment_count, std::function<HttpResponse()> plan,
+                   HttpResponder callback) {
+    if (segment_count <= max_inline_segment_count) {
+      callback(plan());
+    } else {
+      background_request_ =
+          responder_->post_request(worker_.get_io_context(), std::move(plan), std::move(callback));
+    }
+  }
+
   BackgroundResponder* responder_ = nullptr;
-  HlsServedGaps* served_gaps_ = nullptr;
+  HlsPlayer player_;
+  /// Of `pin_`.
+  PlaylistState state_;
+  size_t proposal_count_ = 0;
   std::vector<SegmentId> unprobed_ids_;
   bool has_probed_audio_ = false;
   /// MPEG-TS cannot carry the audio of a probed segment.
@@ -458,11 +547,10 @@ Request& create_request(HttpExchange& exchange, const StreamName& name) {
   return *request;
 }
 
-void serve_playlist(const std::shared_ptr<BackgroundResponder>& responder,
-                    const std::shared_ptr<HlsServedGaps>& served_gaps, HttpExchange& exchange,
+void serve_playlist(const std::shared_ptr<BackgroundResponder>& responder, HttpExchange& exchange,
                     const std::vector<std::string>& captures) {
   if (const auto name = parse_http_stream_name(exchange, captures[0])) {
-    create_request<PlaylistRequest>(exchange, *name).start_request(*responder, *served_gaps);
+    create_request<PlaylistRequest>(exchange, *name).start_request(*responder);
   }
 }
 
@@ -556,8 +644,7 @@ void serve_segment(const std::shared_ptr<BackgroundResponder>& responder, bool i
 
 void add_hls_routes(HttpRouter& router) {
   router.add_route(HttpMethod::get, "/replay/*/index.m3u8",
-                   std::bind_front(serve_playlist, std::make_shared<BackgroundResponder>(),
-                                   std::make_shared<HlsServedGaps>()));
+                   std::bind_front(serve_playlist, std::make_shared<BackgroundResponder>()));
   // Segments do not wait for long playlists.
   const auto media_responder = std::make_shared<BackgroundResponder>();
   router.add_route(HttpMethod::get, "/replay/*/init.mp4",

@@ -4,6 +4,7 @@
 #include "storage/generation_finder.h"
 #include "storage/media_info_loader.h"
 #include "storage/page_scheduler.h"
+#include "storage/playlist_state_store.h"
 #include "storage/recorder.h"
 #include "storage/repairer.h"
 #include "storage/replayer.h"
@@ -34,7 +35,8 @@ struct Storage::Components {
         reports(context, repairer, refill, now),
         replicator(context, store, selector, repairer),
         recorder(context, replicator, listener),
-        replayer(context, reports, listener) {
+        replayer(context, reports, listener),
+        playlist_states(context, now) {
     PeerTracker::Changes changes;
     for (const NodeId node : topology.list_nodes()) {
       (context.peers.find_absence(node, now) ? changes.departed_nodes : changes.arrived_nodes)
@@ -156,6 +158,8 @@ struct Storage::Components {
         return reports.handle_reports(caller, request.repair_reports(), now);
       case pb::Request::kCheckRefill:
         return refill.handle_check(caller, request.check_refill(), now);
+      case pb::Request::kMergePlaylistState:
+        return playlist_states.handle_merge(caller, request.merge_playlist_state(), now);
       case pb::Request::kGetInventory:
         repairer.handle_inventory_request(request.get_inventory(), caller.node, now);
         return service.handle_inventory(caller, request.get_inventory(), now);
@@ -185,6 +189,7 @@ struct Storage::Components {
   Replicator replicator;
   Recorder recorder;
   Replayer replayer;
+  PlaylistStateStore playlist_states;
   /// By region.
   std::map<std::string, std::shared_ptr<ExtentIndex>> indexes;
   uint64_t unreachable_cell_count = 0;
@@ -244,6 +249,13 @@ void Storage::cancel_request(RequestId request) {
 void Storage::find_later_generation(const StreamName& name, uint64_t generation,
                                     std::function<void(uint64_t)> callback, TimePoint now) {
   components_->generation_finder.find_later_generation(name, generation, std::move(callback), now);
+}
+
+void Storage::exchange_playlist_state(const ExchangePlaylistState& request, TimePoint now) {
+  const auto send_state = [this, id = request.request](const PlaylistState& state) {
+    components_->listener.handle_playlist_state({id, state});
+  };
+  components_->playlist_states.exchange_state(request, send_state, now);
 }
 
 void Storage::handle_message(NodeId source, ByteSpan payload, TimePoint now) {

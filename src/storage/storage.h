@@ -56,6 +56,7 @@ class StorageListener {
   /// Each request that is not cancelled gets exactly one of these.
   virtual void handle_segments_listed(SegmentsListed event) = 0;
   virtual void handle_segment_fetched(SegmentFetched event) = 0;
+  virtual void handle_playlist_state(PlaylistStateExchanged event) = 0;
   /// The generation of the session that a local registrar knows to be running.
   [[nodiscard]] virtual std::optional<uint64_t> find_live_generation(StreamId /*stream*/,
                                                                      TimePoint /*now*/) const {
@@ -104,6 +105,8 @@ class Storage {
   void fetch_segment(const FetchSegment& request, TimePoint now);
   /// Ends the work for `request`, which then gets no answer, unless it has had one.
   void cancel_request(RequestId request);
+  /// Cannot be cancelled.
+  void exchange_playlist_state(const ExchangePlaylistState& request, TimePoint now);
 
   /// See `GenerationFinder`.
   void find_later_generation(const StreamName& name, uint64_t generation,

@@ -177,6 +177,14 @@ class LoopbackCore {
     }
   }
 
+  void handle_command(WorkerIndex worker, ExchangePlaylistState& command) {
+    PlaylistState& state = playlist_states_[command.key];
+    if (command.proposal.version > state.version) {
+      state = command.proposal;
+    }
+    server_.post_event(worker, PlaylistStateExchanged{command.request, state});
+  }
+
   void handle_command(WorkerIndex /*worker*/, auto& /*command*/) {}
 
   Clock clock_;
@@ -185,6 +193,7 @@ class LoopbackCore {
   bool is_paused_ = false;
   SegmentsListed listing_{.segments = std::vector<SegmentInfo>(2)};
   std::map<SegmentId, SharedBytes> segment_bytes_;
+  std::map<std::string, PlaylistState> playlist_states_;
   std::vector<EdgeCommand> commands_;
   std::map<StreamId, Stream> streams_;
   std::map<PublisherId, StreamId> publishers_;

@@ -107,6 +107,31 @@ TEST_F(HlsListingTest, StatesPartialListing) {
               AllOf(StartsWith("HTTP/1.0 200"), HasSubstr("Zephyr-Partial-Listing: true\r\n")));
 }
 
+TEST_F(HlsListingTest, PinnedPlaylistOmitsLateSegment) {
+  // The longer playlist is planned in the background.
+  for (const uint32_t count : {10U, 1100U}) {
+    std::vector<SegmentInfo> segments = make_segments(count);
+    for (SegmentInfo& segment : segments) {
+      segment.is_stream_recording = true;
+    }
+    core_.set_segments({segments.begin(), segments.end() - 6});
+    const std::string redirect = read_response(request_playlist());
+    const size_t offset = redirect.find("?pin=");
+    const std::string query = redirect.substr(offset, redirect.find('\r', offset) - offset);
+    const auto read_body = [&] {
+      const std::string response = read_response(request_playlist(query));
+      return response.substr(response.find("#EXTM3U"));
+    };
+    std::vector first_segments(segments.begin(), segments.end() - 1);
+    first_segments.erase(first_segments.end() - 3);
+    core_.set_segments(first_segments);
+    const std::string first_body = read_body();
+    EXPECT_THAT(first_body, HasSubstr("#EXT-X-DISCONTINUITY\n"));
+    core_.set_segments(segments);
+    EXPECT_THAT(read_body(), StartsWith(first_body + "#EXTINF"));
+  }
+}
+
 TEST_F(HlsListingTest, LaterBroadcastKeepsOnlyPlaylistOfAllGenerationsOpen) {
   std::vector<SegmentInfo> segments = make_segments(3);
   for (SegmentInfo& segment : segments) {

@@ -300,7 +300,7 @@ std::map<int, std::string> list_entries_after_deletion(const HlsPlaylistPin& pin
                                                        std::vector<SegmentInfo> segments,
                                                        ptrdiff_t first, ptrdiff_t end) {
   segments.erase(segments.begin() + first, segments.begin() + end);
-  HlsServedGaps().remove_late_segments(pin, segments);
+  remove_late_segments(pin, segments);
   return parse_entries(format_hls_playlist(segments, true, "", pin).value());
 }
 
@@ -326,14 +326,69 @@ TEST(HlsPlaylistTest, PinnedEntriesOutlastDeletionInTheMiddle) {
   }
 }
 
-TEST(HlsPlaylistTest, KnownIssuePinnedEntriesOutlastDeletionAfterTheAnchor) {
+/// Returns the running playlist that any edge serves for `url_pin`, and updates the shared `state`.
+std::string reload_playlist(const HlsPlaylistPin& url_pin, PlaylistState& state,
+                            std::vector<SegmentInfo> segments) {
+  if (const auto next =
+          advance_playlist_checkpoint(decode_playlist_checkpoint(url_pin, state), segments)) {
+    state = encode_playlist_checkpoint(*next, state.version + 1);
+  }
+  const auto pin = apply_playlist_checkpoint(url_pin, decode_playlist_checkpoint(url_pin, state),
+                                             true, segments);
+  return format_hls_playlist(segments, true, "", pin).value();
+}
+
+TEST(HlsPlaylistTest, PinnedEntriesOutlastDeletionAfterTheAnchor) {
   Recording recording;
   recording.add_frames(6s, true, true);
   const HlsPlaylistPin pin = create_playlist_pin(recording.segments).value();
   recording.add_frames(14s, true, true);
-  const auto expected = list_entries_after_deletion(pin, recording.segments, 0, 0);
-  const auto entries = list_entries_after_deletion(pin, recording.segments, 5, 6);
-  expect_known_issue([&] { EXPECT_THAT(entries, testing::IsSubsetOf(expected)); });
+  PlaylistState state;
+  const auto expected = parse_entries(reload_playlist(pin, state, recording.segments));
+  for (const ptrdiff_t first : {5, 0}) {
+    std::vector<SegmentInfo> segments = recording.segments;
+    segments.erase(segments.begin() + first, segments.begin() + 6);
+    EXPECT_THAT(parse_entries(reload_playlist(pin, state, segments)),
+                testing::ElementsAre(*expected.rbegin()));
+  }
+}
+
+TEST(HlsPlaylistTest, LossOfTheNewestSegmentsReusesNoSequenceNumber) {
+  for (const int lost_count : {1, 2, 3}) {
+    Recording recording;
+    recording.add_frames(6s, true, true);
+    const HlsPlaylistPin pin = create_playlist_pin(recording.segments).value();
+    recording.add_frames(14s, true, true);
+    recording.start_session();
+    PlaylistState state;
+    ASSERT_EQ(parse_entries(reload_playlist(pin, state, recording.segments)).size(), 9);
+    recording.segments.resize(10 - lost_count);
+    EXPECT_EQ(parse_entries(reload_playlist(pin, state, recording.segments)).size(),
+              9 - lost_count);
+    recording.add_frames(8s, true, true);
+    const auto entries = parse_entries(reload_playlist(pin, state, recording.segments));
+    EXPECT_THAT(entries.at(9), testing::ContainsRegex("^1 .* 1-0000000000000000-0.m4s"));
+    // The newest segment was in no response, so its loss removes no entry.
+    EXPECT_EQ(entries.begin()->first, lost_count == 1 ? 0 : 9);
+  }
+}
+
+TEST(HlsPlaylistTest, CheckpointsChangeNoPlaylistThatOnlyGrows) {
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    std::vector<SegmentInfo> segments;
+    std::optional<HlsPlaylistPin> pin;
+    PlaylistState state;
+    const Recording recording = create_random_recording(seed);
+    for (const SegmentInfo& segment : recording.segments) {
+      segments.push_back(segment);
+      pin = pin ? pin : create_playlist_pin(segments);
+      if (pin) {
+        ASSERT_EQ(reload_playlist(*pin, state, segments),
+                  format_hls_playlist(segments, true, "", pin).value())
+            << seed;
+      }
+    }
+  }
 }
 
 TEST(HlsPlaylistTest, PinnedEntriesOutlastLateSegments) {
@@ -351,16 +406,11 @@ TEST(HlsPlaylistTest, PinnedEntriesOutlastLateSegments) {
       HlsPlaylistPin pin =
           create_playlist_pin(std::span(first_segments).first(pinned_count)).value();
       pin.gaps = parse_playlist_gaps({}, format_playlist_gaps(pin.gaps)).value();
-      const auto format_at_edge = [&](HlsServedGaps& edge, std::vector<SegmentInfo> segments) {
-        edge.remove_late_segments(pin, segments);
-        return format_hls_playlist(segments, true, "", pin).value();
-      };
-      HlsServedGaps first_edge;
-      HlsServedGaps second_edge;
-      const std::string first_playlist = format_at_edge(first_edge, first_segments);
-      // Another edge knows only the gaps that precede the pin.
-      const std::string later_playlist =
-          format_at_edge(late_index < pinned_count ? second_edge : first_edge, all_segments);
+      PlaylistState state;
+      const std::string first_playlist = reload_playlist(pin, state, first_segments);
+      // The URL suffices for the gaps that precede the pin.
+      state = late_index < pinned_count ? PlaylistState() : state;
+      const std::string later_playlist = reload_playlist(pin, state, all_segments);
       ASSERT_THAT(later_playlist, testing::StartsWith(first_playlist)) << late_index;
       ASSERT_GT(later_playlist.size(), first_playlist.size());
     }

@@ -45,6 +45,9 @@ class StorageCluster {
     void handle_segment_fetched(SegmentFetched event) override {
       fetched.push_back(std::move(event.bytes));
     }
+    void handle_playlist_state(PlaylistStateExchanged event) override {
+      playlist_states.push_back(std::move(event.state).value());
+    }
     [[nodiscard]] std::optional<uint64_t> find_live_generation(StreamId, TimePoint) const override {
       return live_generation;
     }
@@ -69,6 +72,7 @@ class StorageCluster {
     std::unique_ptr<Storage> storage;
     std::optional<SegmentsListed> listing;
     std::vector<Result<SharedBytes>> fetched;
+    std::vector<PlaylistState> playlist_states;
   };
 
   /// Returns after the index has recovered.

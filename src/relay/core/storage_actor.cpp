@@ -140,6 +140,10 @@ void StorageActor::execute_command(const FetchSegment& command, TimePoint now) {
   storage_.fetch_segment(command, now);
 }
 
+void StorageActor::execute_command(const ExchangePlaylistState& command, TimePoint now) {
+  storage_.exchange_playlist_state(command, now);
+}
+
 void StorageActor::execute_command(const CancelRequest& command, TimePoint /*now*/) {
   storage_.cancel_request(command.request);
 }
@@ -233,6 +237,10 @@ void StorageActor::handle_segment_outcome(const StreamName& name, const Epoch& e
 }
 
 void StorageActor::handle_segments_listed(SegmentsListed event) {
+  events_.emplace_back(std::move(event));
+}
+
+void StorageActor::handle_playlist_state(PlaylistStateExchanged event) {
   events_.emplace_back(std::move(event));
 }
 

@@ -48,8 +48,9 @@ struct SessionRecordChanged {
 
 using StorageCommand =
     std::variant<StartRecording, TicketCheck, PublishFrame, UploadSegment, StopRecording,
-                 AbandonSegments, ListSegments, FetchSegment, CancelRequest, ReceivedMessage,
-                 NetworkSnapshot, MetadataCompletion, QueuePosition, SessionRecordChanged>;
+                 AbandonSegments, ListSegments, FetchSegment, ExchangePlaylistState, CancelRequest,
+                 ReceivedMessage, NetworkSnapshot, MetadataCompletion, QueuePosition,
+                 SessionRecordChanged>;
 
 struct SegmentOutcomeReported {
   StreamName name;
@@ -71,8 +72,9 @@ struct StorageState {
 };
 
 /// A `PublisherClosed` rejects an upload.
-using StorageEvent = std::variant<SegmentAcknowledged, TicketCheck, SegmentOutcomeReported,
-                                  SegmentsListed, SegmentFetched, PublisherClosed, StorageState>;
+using StorageEvent =
+    std::variant<SegmentAcknowledged, TicketCheck, SegmentOutcomeReported, SegmentsListed,
+                 SegmentFetched, PlaylistStateExchanged, PublisherClosed, StorageState>;
 
 /// All the state that the control part and the storage actor share.
 struct StorageExchange {

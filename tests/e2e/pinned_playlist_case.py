@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A late segment changes earlier entries of a pinned playlist at another or a restarted edge.
+"""A late segment must change no entry of a pinned playlist at another or a restarted edge.
 
 A player pins the playlist at site b. Segment 6 is stored after segments 7 to 10 have been listed.
 The player then reloads the same URL at site c, or with --restart at the restarted site b.
@@ -23,7 +23,9 @@ STREAM = "show"
 
 
 def run_test(directory, arguments):
-    cluster = Cluster(directory).start_relays()
+    cluster = Cluster(directory)
+    cluster["a"].program = arguments.ingest_binary or cluster["a"].program
+    cluster.start_relays()
     connection, session = record_long_broadcast(cluster, "a", STREAM, 5, ends_broadcast=False)
 
     def upload_segments(*indexes):
@@ -59,4 +61,9 @@ def run_test(directory, arguments):
             f"one pinned URL: {' '.join(first_entries)}, then {' '.join(second_entries)}")
 
 
-run_reproduction(run_test, lambda parser: parser.add_argument("--restart", action="store_true"))
+def add_arguments(parser):
+    parser.add_argument("--restart", action="store_true")
+    parser.add_argument("--ingest-binary", help="the executable of site a")
+
+
+run_reproduction(run_test, add_arguments)

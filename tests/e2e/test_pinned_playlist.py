@@ -1,0 +1,22 @@
+"""A pinned playlist keeps its entries at another edge after a segment has been stored late."""
+
+import os
+import pathlib
+import subprocess
+import sys
+
+import pytest
+
+DIRECTORY = pathlib.Path(__file__).resolve().parent
+
+
+@pytest.mark.parametrize("has_older_relay", [False, True])
+def test_late_segment_changes_no_entry_at_another_edge(
+    zephyr_binary, released_binary, has_older_relay
+):
+    command = [sys.executable, DIRECTORY / "pinned_playlist_case.py"]
+    if has_older_relay:
+        command += ["--ingest-binary", released_binary.parent / "8b53ca3/zephyr"]
+    harness_directory = DIRECTORY.parent / "known_issues/storage"
+    environment = {**os.environ, "ZEPHYR": str(zephyr_binary), "PYTHONPATH": str(harness_directory)}
+    subprocess.run(command, env=environment, check=True)
