@@ -30,5 +30,11 @@ Such a listing is no longer presented as complete: without a quorum, any silent 
 `zephyr replay` state (`IsPartialWhileStoresRecordBeyondAPartition`). The mark also appears after real permanent losses, until their sites leave the topology, and a reader then
 retries an expired segment for 10 s before it skips it.
 
+A client can have the evidence that the survivors lack: an edge on the other side. `ReplayReader` took the first listing, and now asks its other edges while that is partial
+(`PrefersCompleteListingOfAnotherEdge`), which costs a connection timeout for each one that is down. C programs read the mark with `zephyr_is_replay_partial`.
+
+A client that reaches only survivors receives the same bytes in both histories, so its exit status and the HTTP status are the same in both. A failure would make every replay after repaired losses of
+a cell fail, and `test_replay_survives_permanent_loss_of_one_holder_after_another` requires success there. Both therefore stay successful.
+
 **Tests.** `ListingCheckTest.FailsWithoutQuorum*`, `KeepsEvidenceOfRepairWhenEverySurvivorRestarts` and
 `DiscardsEvidenceOfRepairOfStoreThatReturnedWhileEdgeWasDown`; `RandomLossSequenceTest` shows that repaired losses still replay.

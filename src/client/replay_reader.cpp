@@ -41,7 +41,7 @@ void ReplayReader::send_request(const std::string& address, TimePoint now) {
 
 void ReplayReader::handle_control(const proto::native::EdgeMessage& message, TimePoint now) {
   // An older edge rejects a grant for a listing.
-  if (is_rejection(message) && relisting_ != Relisting::requested) {
+  if (is_rejection(message) && relisting_ != Relisting::requested && !partial_list_) {
     close_request();
     listener_.handle_finish(
         make_error("replay of {} was rejected: {}", name_.get_text(), message.closed().detail()));
@@ -53,20 +53,36 @@ void ReplayReader::handle_control(const proto::native::EdgeMessage& message, Tim
   } else if (message.has_segment_list() && relisting_ == Relisting::requested) {
     handle_relisting(message.segment_list(), now);
   } else if (message.has_segment_list() && !segments_) {
-    if (!message.segment_list().grant().empty()) {
-      config_.token = message.segment_list().grant();
-    }
-    if (message.segment_list().is_partial()) {
-      listener_.handle_partial_listing();
-    }
-    segments_.emplace();
-    for (const auto& entry : message.segment_list().entries()) {
-      segments_->push_back({from_proto(name_.get_id(), entry.key()), Duration(entry.duration_us()),
-                            entry.size_bytes()});
-      is_missing_.push_back(entry.is_missing());
-    }
-    start_next_request(now);
+    handle_listing(message.segment_list(), now);
   }
+}
+
+void ReplayReader::handle_listing(const proto::native::SegmentList& list, TimePoint now) {
+  if (!list.is_partial()) {
+    start_fetching(list, now);
+    return;
+  }
+  if (!partial_list_ || list.entries_size() > partial_list_->entries_size()) {
+    partial_list_ = list;
+  }
+  handle_edge_failure({"the segment list is partial"}, now);
+}
+
+void ReplayReader::start_fetching(const proto::native::SegmentList& list, TimePoint now) {
+  if (!list.grant().empty()) {
+    config_.token = list.grant();
+  }
+  if (list.is_partial()) {
+    listener_.handle_partial_listing();
+  }
+  segments_.emplace();
+  for (const auto& entry : list.entries()) {
+    segments_->push_back({from_proto(name_.get_id(), entry.key()), Duration(entry.duration_us()),
+                          entry.size_bytes()});
+    is_missing_.push_back(entry.is_missing());
+  }
+  partial_list_.reset();
+  start_next_request(now);
 }
 
 void ReplayReader::handle_relisting(const proto::native::SegmentList& list, TimePoint now) {
@@ -153,6 +169,10 @@ bool ReplayReader::has_untried_edge(TimePoint now) const {
 
 void ReplayReader::handle_edge_failure(const Error& error, TimePoint now) {
   close_request();
+  if (partial_list_ && !has_untried_edge(now)) {
+    start_fetching(*partial_list_, now);
+    return;
+  }
   first_failure_time_ = first_failure_time_.value_or(now);
   if (relisting_ == Relisting::requested) {
     relisting_ = Relisting::finished;

@@ -22,7 +22,8 @@ class ReplayListener {
  public:
   virtual ~ReplayListener() = default;
 
-  /// Before the first segment: a store that did not answer may have segments that the replay omits.
+  /// Before the first segment, if no edge has a complete listing: a store that did not answer may
+  /// have segments that the replay omits.
   virtual void handle_partial_listing() {}
   /// In id order. `bytes` has a valid checksum and the listed id; an error names the last cause.
   virtual void handle_segment(const SegmentInfo& info, const Result<SharedBytes>& bytes) = 0;
@@ -48,6 +49,8 @@ class ReplayReader final : private ChannelListener {
   void handle_edge_failure(const Error& error, TimePoint now) override;
   void handle_edge_unavailable(const std::string& alternate_address, TimePoint now) override;
 
+  void handle_listing(const proto::native::SegmentList& list, TimePoint now);
+  void start_fetching(const proto::native::SegmentList& list, TimePoint now);
   /// Skips the current segment and its direct successors as far as `list` rules out a copy.
   void handle_relisting(const proto::native::SegmentList& list, TimePoint now);
   void check_progress(TimePoint now);
@@ -63,6 +66,8 @@ class ReplayReader final : private ChannelListener {
   EdgeSelector selector_;
   ClientTimer request_timer_;
   std::optional<EdgeChannel> channel_;
+  /// The longest partial listing, while other edges are asked for a complete one.
+  std::optional<proto::native::SegmentList> partial_list_;
   /// Empty until listed.
   std::optional<std::vector<SegmentInfo>> segments_;
   /// Parallel to `segments_`.

@@ -19,8 +19,9 @@ class ReplayReaderTest : public ScriptedEdgeTest, private ReplayListener {
 
   ReplayListener& get_listener() { return *this; }
 
-  void send_list(uint32_t end_index, uint32_t first_index = 0, bool is_partial = false) {
-    send_control("a", [&](auto& message) {
+  void send_list(uint32_t end_index, uint32_t first_index = 0, bool is_partial = false,
+                 const std::string& address = "a") {
+    send_control(address, [&](auto& message) {
       message.mutable_segment_list()->set_is_partial(is_partial);
       for (uint32_t index = first_index; index < end_index; ++index) {
         message.mutable_segment_list()->add_entries()->mutable_key()->set_index(index);
@@ -116,6 +117,25 @@ TEST_F(ReplayReaderTest, RetriesSegmentThatIsStillListed) {
 
 TEST_F(ReplayReaderTest, StatesPartialListingAndFetchesItsSegments) {
   send_list(1, 0, /*is_partial=*/true);
+  send_list(0, 0, /*is_partial=*/true, "b");
+  send_segment("a", 0);
+  EXPECT_THAT(events, ElementsAre("partial", "0", "finished"));
+}
+
+TEST_F(ReplayReaderTest, PrefersCompleteListingOfAnotherEdge) {
+  send_list(1, 0, /*is_partial=*/true);
+  ASSERT_THAT(events, IsEmpty());
+  send_list(2, 0, /*is_partial=*/false, "b");
+  send_segment("a", 0);
+  send_closed("a", CloseReason::unavailable);
+  send_segment("b", 1);
+  EXPECT_THAT(events, ElementsAre("0", "1", "finished"));
+}
+
+TEST_F(ReplayReaderTest, UsesPartialListingIfTheOtherEdgeFails) {
+  send_list(1, 0, /*is_partial=*/true);
+  ASSERT_THAT(events, IsEmpty());
+  send_closed("b", CloseReason::rejected);
   send_segment("a", 0);
   EXPECT_THAT(events, ElementsAre("partial", "0", "finished"));
 }

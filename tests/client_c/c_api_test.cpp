@@ -61,6 +61,7 @@ TEST_F(CApiTest, NamesInvalidArguments) {
   EXPECT_EQ(zephyr_create_viewer(client, edges, &config, &error), nullptr);
   EXPECT_THAT(error.message, HasSubstr("handle_decode_only_frame is NULL"));
   EXPECT_EQ(zephyr_create_replay_reader(client, nullptr, nullptr, nullptr), nullptr);
+  EXPECT_FALSE(zephyr_is_replay_partial(nullptr));
   EXPECT_FALSE(zephyr_end_broadcast(nullptr, &error));
   EXPECT_STREQ(error.message, "publisher is NULL");
   zephyr_destroy_viewer(nullptr);

@@ -16,8 +16,11 @@ class ReplayAdapter final : public CallbackAdapter<ZephyrReplayConfig>, private 
                 {.token = copy_optional_text(config.token)}) {}
 
   void start_client(TimePoint now) { reader_.start_replay(now); }
+  [[nodiscard]] bool is_partial() const { return is_partial_; }
 
  private:
+  void handle_partial_listing() override { is_partial_ = true; }
+
   void handle_segment(const SegmentInfo& info, const Result<SharedBytes>& bytes) override {
     const Result<Segment> segment = bytes ? parse_segment(*bytes) : std::unexpected(bytes.error());
     std::vector<ZephyrCodecConfiguration> configurations(segment ? segment->frames.size() : 0);
@@ -40,6 +43,7 @@ class ReplayAdapter final : public CallbackAdapter<ZephyrReplayConfig>, private 
   }
 
   ReplayReader reader_;
+  bool is_partial_ = false;
 };
 
 }  // namespace
@@ -52,6 +56,16 @@ ZephyrReplayReader* zephyr_create_replay_reader(ZephyrClient* client, const Zeph
                                                 const ZephyrReplayConfig* config,
                                                 ZephyrError* error) {
   return catch_exceptions(error, [&] { return new ZephyrReplayReader(client, edges, config); });
+}
+
+bool zephyr_is_replay_partial(const ZephyrReplayReader* reader) {
+  return catch_exceptions(nullptr, [&] {
+    bool is_partial = false;
+    require_pointer(reader, "reader")->read_adapter([&](const ReplayAdapter& adapter) {
+      is_partial = adapter.is_partial();
+    });
+    return is_partial;
+  });
 }
 
 void zephyr_destroy_replay_reader(ZephyrReplayReader* reader) {
