@@ -51,7 +51,9 @@ bool CatalogCollector::is_complete(bool includes_unseen_stores) const {
   }
   // A single store has all of a recording from before the second region was added.
   if (includes_unseen_stores &&
-      (std::ranges::any_of(unread_stores, has_run) ||
+      (std::ranges::any_of(
+           unread_stores,
+           [&](NodeId store) { return has_run(store) || single_region_stores_.contains(store); }) ||
        !find_stores_of_unseen_regions(context_, unread_stores, has_run).empty())) {
     return false;
   }
@@ -96,6 +98,9 @@ void CatalogCollector::request_page(NodeId node, const pb::SegmentId& first, Tim
     handle_page_(reply.response, time);
     for (const uint32_t departed_node : reply.response.departed_nodes()) {
       departed_nodes_.insert(unpack_node_id(departed_node));
+    }
+    for (const uint32_t store : reply.response.single_region_stores()) {
+      single_region_stores_.insert(unpack_node_id(store));
     }
     for (const uint32_t packed : reply.response.unconfirmed_stores()) {
       if (const NodeId store = unpack_node_id(packed);

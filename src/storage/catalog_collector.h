@@ -40,6 +40,8 @@ class CatalogCollector : public std::enable_shared_from_this<CatalogCollector> {
   std::set<NodeId> active_nodes_;
   /// The absent nodes that an answering store has seen.
   HolderSet departed_nodes_;
+  /// The absent stores that may have recorded before a second region was added.
+  HolderSet single_region_stores_;
   /// The stores that may have the only copies of what an answering store has lost with its disk.
   HolderSet unconfirmed_stores_;
 };

@@ -122,8 +122,9 @@ ListingCheck check_listing(const StorageContext& context, const RepairReports& r
     if (answers.listed_segments.empty() && check.hiding_stores.empty()) {
       check.hiding_stores = find_stores_of_unseen_regions(context, answers.silent_stores, has_run);
       for (const NodeId store : answers.silent_stores) {
-        if (has_run(store) && !reports.has_seen_node(store) &&
-            context.are_in_different_regions(context.view.get_local_node(), store)) {
+        if (answers.single_region_stores.contains(store) ||
+            (has_run(store) && !reports.has_seen_node(store) &&
+             context.are_in_different_regions(context.view.get_local_node(), store))) {
           check.hiding_stores.insert(store);
         }
       }

@@ -15,6 +15,8 @@ struct StoreAnswers {
   HolderSet silent_stores;
   /// Without a quorum: the absent nodes that an answering store has ever seen.
   HolderSet departed_nodes;
+  /// Without a quorum: the absent stores that may have recorded before a second region was added.
+  HolderSet single_region_stores;
   /// Without a quorum: for each answering store that has lost its disk, the stores that may have
   /// the only copies of its former segments.
   absl::btree_map<NodeId, HolderSet> unconfirmed_stores;

@@ -52,6 +52,8 @@ void RepairReports::handle_peer_changes(const PeerTracker::Changes& changes, Tim
   for (const NodeId node : changes.arrived_nodes) {
     has_unsaved_changes_ |= !seen_nodes_.contains(node);
     seen_nodes_.insert(node);
+    has_unsaved_changes_ |= context_.has_two_regions() ? single_region_stores_.erase(node) > 0
+                                                       : single_region_stores_.insert(node).second;
     uninformed_nodes_.insert(node);
     erase_void_reports(node, now);
   }
@@ -130,6 +132,11 @@ void RepairReports::add_absent_stores(pb::Response& response) const {
   for (const NodeId node : seen_nodes_) {
     if (!is_reachable(node) && context_.find_region(node)) {
       response.add_departed_nodes(pack_node_id(node));
+    }
+  }
+  for (const NodeId store : single_region_stores_) {
+    if (context_.has_two_regions() && context_.find_region(store)) {
+      response.add_single_region_stores(pack_node_id(store));
     }
   }
   for (const NodeId store : refill_.list_unconfirmed_stores()) {
@@ -334,13 +341,30 @@ void RepairReports::load_state(TimePoint now) {
       reports_[{unpack_node_id(report.replaced_store()), unpack_node_id(report.reporter())}] =
           decode_report(report, now - unknown_age);
     }
+    for (const uint32_t store : state.single_region_stores()) {
+      single_region_stores_.insert(unpack_node_id(store));
+    }
   });
+  // Releases up to 0.3.0 store neither the nodes that they have seen nor their regions.
+  bool is_upgraded = false;
+  context_.metadata.scan_prefix(older_release_key,
+                                [&](std::string_view, ByteSpan) { is_upgraded = true; });
+  if (is_upgraded) {
+    for (const NodeId node : context_.view.get_topology().list_nodes()) {
+      if (!context_.are_in_different_regions(node, context_.view.get_local_node())) {
+        single_region_stores_.insert(node);
+      }
+    }
+  }
 }
 
 void RepairReports::save_state() {
   pb::RepairReports state;
   for (const NodeId node : seen_nodes_) {
     state.add_sightings()->set_store(pack_node_id(node));
+  }
+  for (const NodeId store : single_region_stores_) {
+    state.add_single_region_stores(pack_node_id(store));
   }
   for (const auto& [key, report] : reports_) {
     *state.add_reports() = encode_report(key, report);

@@ -98,6 +98,8 @@ class RepairReports {
   absl::btree_map<ReportKey, Report> reports_;
   absl::btree_map<NodeId, Sighting> sightings_;
   HolderSet seen_nodes_;
+  /// The stores that may have recorded with one region, and have not been seen with two.
+  absl::btree_set<NodeId> single_region_stores_;
   /// The nodes that get the reports in the next update.
   absl::btree_set<NodeId> uninformed_nodes_;
   bool has_unsaved_changes_ = false;

@@ -139,6 +139,9 @@ void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Respon
   for (const uint32_t node : page.departed_nodes()) {
     listing.answers.departed_nodes.insert(unpack_node_id(node));
   }
+  for (const uint32_t store : page.single_region_stores()) {
+    listing.answers.single_region_stores.insert(unpack_node_id(store));
+  }
   for (const uint32_t store : page.unconfirmed_stores()) {
     listing.answers.unconfirmed_stores[holder].insert(unpack_node_id(store));
   }

@@ -547,6 +547,34 @@ TEST_P(AddedRegionTest, ListingFailsUntilTheEarlierHolderStarts) {
   EXPECT_TRUE(cluster.list_segments(added_site, make_stream_name("r1.other")).value().empty());
 }
 
+TEST_P(AddedRegionTest, ListingFailsAtEveryEdgeIfTheSameStopUpgradesTheRelease) {
+  for (size_t site = 0; site < GetParam(); ++site) {
+    // Release 0.3.0 does not store the nodes that it has seen.
+    MemoryKeyValueStore& metadata = cluster.get_node(site).metadata;
+    metadata.commit_writes(
+        {{"storage/1/repair_reports", std::nullopt}, {std::string(older_release_key), Bytes()}},
+        [](const Result<void>&, TimePoint) {});
+    metadata.complete_operations(cluster.now);
+  }
+  for (int boot = 0; boot < 2; ++boot) {
+    start_sites(1, GetParam());
+    for (size_t site = 1; site < cluster.get_site_count(); ++site) {
+      EXPECT_FALSE(cluster.list_segments(site, name)) << "site " << site << ", boot " << boot;
+    }
+    for (size_t site = 1; site < GetParam(); ++site) {
+      cluster.kill_node(site);
+      // As `CellAgreement` does.
+      auto entries = cluster.get_node(site).metadata.get_snapshot();
+      entries.erase(std::string(older_release_key));
+      cluster.get_node(site).metadata.restore_snapshot(entries);
+    }
+  }
+  start_sites(0, GetParam());
+  cluster.kill_node(0);
+  EXPECT_EQ(cluster.list_segments(GetParam(), name).value().size(), 1);
+  EXPECT_TRUE(cluster.list_segments(GetParam(), make_stream_name("r1.other")).value().empty());
+}
+
 INSTANTIATE_TEST_SUITE_P(RegionSizes, AddedRegionTest, testing::Values(1, 3));
 
 /// One random fault at a time, with continuous uploads over a lossy network.
