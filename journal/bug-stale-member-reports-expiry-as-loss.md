@@ -20,10 +20,12 @@ Independent testing of operations found the same after a region was added and re
 a member of a cell of four never erased stale entries, because its recovery ended one answer before the quorum; the later answers now count
 (`RestoredMemberOfACellOfFourErasesExpiredEntry`).
 
-**Open.** Release 0.2.0 leaves no trace of its deletions, so after a rollback and a second upgrade they look like losses (`KnownIssueStatesNoLossOfSegmentThatTheOldestReleaseHasDeleted`). No fix was built;
-each store would have to keep a list of its extents in the metadata.
+**Without a tombstone.** Release 0.2.0 leaves no trace of its deletions, and no bounded set of ids covers a backup of any age. An age needs no trace: each entry now has the node that marked its newest
+segment and that node's uptime, and each listing has the stores' current uptimes. An extent that every holder lacks is expired once the difference reaches its retention. The time under 0.2.0 is taken from
+`storage/1/uptime`; it has no checksum, so it counts only here and deletes nothing. This costs 8 bytes for each entry in memory, three optional fields and the key `storage/2/rollback_uptime`. A real loss of a whole
+extent is no longer stated after its retention.
 
-**Limit.** Bounded state cannot cover a backup of any age (`KnownIssueStatesNoLossAfterRestoringABackupOlderThanTheRetention`). Nothing then tells an expiry from the loss
-of both copies, and stating a loss is the safer error.
+**Limit.** If the marking node's metadata is restored too, its state equals that of a node that was down since the backup and has lost its segments, and stating a loss is the safer error
+(`KnownIssueStatesNoLossIfTheIngestNodeIsRestoredWithTheMembers`). A deletion by `retention_bytes` without a tombstone is also stated until the retention age, and marks of 0.3.0 have no uptime until a holder registers them again.
 
 **Tests.** `StaleMemberTest`.

@@ -27,7 +27,13 @@ bool ExtentRecord::merge_record(const ExtentRecord& other) {
   const ExtentRecord previous = *this;
   holders.insert_all(other.holders);
   if (other.durable_segments) {
-    durable_segments = durable_segments.value_or(SegmentSet()) | *other.durable_segments;
+    const SegmentSet marked_segments = durable_segments.value_or(SegmentSet());
+    if ((*other.durable_segments & ~marked_segments).any() ||
+        (marking_uptime == 0s && other.durable_segments->any())) {
+      marking_node = other.marking_node;
+      marking_uptime = other.marking_uptime;
+    }
+    durable_segments = marked_segments | *other.durable_segments;
   }
   is_expired |= other.is_expired;
   if (other.expiry_count > expiry_count) {
@@ -66,13 +72,17 @@ void to_proto(const ExtentId& id, const ExtentRecord& record, pb::Extent* output
     to_proto(record.retained_segments, output->mutable_retained_segments());
   }
   output->set_retention_age_us(record.retention_age.count());
+  output->set_marking_node(pack_node_id(record.marking_node));
+  output->set_marking_uptime_us(record.marking_uptime.count());
 }
 
 ExtentRecord from_proto(const pb::Extent& extent) {
   ExtentRecord record{.is_expired = extent.is_expired(),
+                      .marking_node = unpack_node_id(extent.marking_node()),
                       .expiry_count = extent.expiry_count(),
                       .retained_segments = from_proto(extent.retained_segments()),
-                      .retention_age = Duration(extent.retention_age_us())};
+                      .retention_age = Duration(extent.retention_age_us()),
+                      .marking_uptime = Duration(extent.marking_uptime_us())};
   for (const uint32_t packed : extent.holders()) {
     record.holders.insert(unpack_node_id(packed));
   }

@@ -86,6 +86,8 @@ struct ExtentRecord {
   std::optional<SegmentSet> durable_segments;
   /// A holder's retention has deleted the extent.
   bool is_expired = false;
+  /// A node that has marked the newest of `durable_segments`. Replicas may name different ones.
+  NodeId marking_node;
   /// The deletions that holders have reported while `retained_segments` was not empty.
   uint32_t expiry_count = 0;
   /// The segments that holders have reported since the last deletion, or that the deleting holder
@@ -93,6 +95,8 @@ struct ExtentRecord {
   SegmentSet retained_segments;
   /// The longest `retention_age` of the nodes that have registered the extent.
   Duration retention_age{};
+  /// The total uptime of `marking_node` at that mark; 0 if unknown.
+  Duration marking_uptime{};
 
   /// False if retention may have deleted every copy.
   [[nodiscard]] bool is_retained() const { return !is_expired || retained_segments.any(); }

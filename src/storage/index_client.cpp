@@ -145,6 +145,8 @@ void register_extent(StorageContext& context, const StreamName& name, const Exte
                      ExtentRecord record,
                      std::function<void(const Registration&, TimePoint)> callback, TimePoint now) {
   record.retention_age = context.config.retention_age;
+  record.marking_node = context.view.get_local_node();
+  record.marking_uptime = context.uptime.get_total_uptime(now);
   const SegmentSet held_segments =
       record.retained_segments | record.durable_segments.value_or(SegmentSet());
   if (!record.is_expired) {

@@ -40,6 +40,17 @@ SegmentSet estimate_sole_copies(const SegmentSet& unlisted_segments) {
   return gaps.any() ? gaps : SegmentSet(1) << listed_end;
 }
 
+/// True if retention has deleted the extent, although `record` does not say so. A record from a
+/// backup can be older than any tombstone, and release 0.2.0 writes none.
+bool is_extent_deleted(const ExtentId& id, const ExtentRecord& record,
+                       const StoreAnswers& answers) {
+  const auto uptime = answers.total_uptimes.find(record.marking_node);
+  return answers.deleted_extents.contains(id) ||
+         (!answers.listed_segments.contains(id) && record.marking_uptime > 0s &&
+          uptime != answers.total_uptimes.end() &&
+          uptime->second - record.marking_uptime >= record.retention_age);
+}
+
 /// Adds to `check` what the stores' answers lack of one extent.
 void check_extent(const StorageContext& context, const ExtentId& id, const ExtentRecord& record,
                   const StoreAnswers& answers, TimePoint now, ListingCheck& check) {
@@ -55,7 +66,7 @@ void check_extent(const StorageContext& context, const ExtentId& id, const Exten
   const SegmentSet missing_segments = has_silent_sole_copy
                                           ? estimate_sole_copies(unlisted_segments)
                                           : record.get_expected_segments() & unlisted_segments;
-  if (!record.is_retained() || (silent_holders.empty() && answers.deleted_extents.contains(id))) {
+  if (!record.is_retained() || (silent_holders.empty() && is_extent_deleted(id, record, answers))) {
     return;
   }
   check.is_partial |= !silent_holders.empty() && silent_holders == record.holders;

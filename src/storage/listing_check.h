@@ -11,6 +11,8 @@ struct StoreAnswers {
   SegmentsByExtent listed_segments;
   /// The extents for which a store has a tombstone.
   absl::btree_set<ExtentId> deleted_extents;
+  /// See `UptimeClock::get_total_uptime`; 0 for a store of an older release.
+  absl::btree_map<NodeId, Duration> total_uptimes;
   /// The stores that were asked and did not answer.
   HolderSet silent_stores;
   /// Without a quorum: the absent nodes that an answering store has ever seen.

@@ -149,6 +149,7 @@ void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Respon
     listing.answers.suspect_segments[holder][get_extent_id(from_proto(extent.id()))] =
         from_proto(extent).get_expected_segments();
   }
+  listing.answers.total_uptimes[holder] = Duration(page.total_uptime_us());
   listing.has_other_name |= page.has_other_name();
   if (page.has_newest_age_us()) {
     listing.newest_age = std::min(listing.newest_age, Duration(page.newest_age_us()));

@@ -195,6 +195,7 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   const SegmentId first = from_proto(request.first());
   const auto& extents = store_.get_extents();
   response.set_status(pb::STATUS_OK);
+  response.set_total_uptime_us(context_.uptime.get_total_uptime(now).count());
   if (recording_generation) {
     response.set_recording_generation(*recording_generation);
   }

@@ -818,17 +818,18 @@ TEST_F(StaleMemberTest, RestoredMembersExpectSegmentUntilEveryHolderHasDeletedIt
   EXPECT_TRUE(cluster.list_segments(1, name));
 }
 
-TEST_F(StaleMemberTest, KnownIssueStatesNoLossAfterRestoringABackupOlderThanTheRetention) {
+TEST_F(StaleMemberTest, StatesNoLossAfterRestoringABackupOlderThanTheRetention) {
   const MemoryKeyValueStore::Entries backup = cluster.get_node(6).metadata.get_snapshot();
   cluster.run_for(30s);
   cluster.upload_segment(0, name, 128, 100);
   cluster.run_for(30s);
   restore_members(backup);
   const SegmentsListed event = cluster.request_listing(1, {.name = name});
-  expect_known_issue([&] { EXPECT_THAT(event.missing_segments, IsEmpty()); });
+  EXPECT_TRUE(event.segments);
+  EXPECT_THAT(event.missing_segments, IsEmpty());
 }
 
-TEST_F(StaleMemberTest, KnownIssueStatesNoLossOfSegmentThatTheOldestReleaseHasDeleted) {
+TEST_F(StaleMemberTest, StatesNoLossOfSegmentThatTheOldestReleaseHasDeleted) {
   // Release 0.2.0 advances only this uptime key, and neither records nor reports a deletion.
   for (const size_t site : cluster.find_holders(*cluster.acknowledged_ids.begin())) {
     StorageCluster::Node& node = cluster.get_node(site);
@@ -840,6 +841,33 @@ TEST_F(StaleMemberTest, KnownIssueStatesNoLossOfSegmentThatTheOldestReleaseHasDe
     cluster.start_node(site);
   }
   cluster.run_for(30s);
+  const SegmentsListed event = cluster.request_listing(1, {.name = name});
+  EXPECT_TRUE(event.segments);
+  EXPECT_THAT(event.missing_segments, IsEmpty());
+}
+
+TEST_F(StaleMemberTest, StatesLossAfterADowntimeLongerThanTheRetention) {
+  const SegmentId id = *cluster.acknowledged_ids.begin();
+  const std::vector<size_t> holder_sites = cluster.find_holders(id);
+  for (const size_t site : holder_sites) {
+    cluster.kill_node(site);
+    cluster.get_node(site).disk.restore_snapshot({});
+  }
+  cluster.run_for(60s);
+  for (const size_t site : holder_sites) {
+    cluster.start_node(site);
+  }
+  EXPECT_THAT(cluster.request_listing(1, {.name = name}).missing_segments, ElementsAre(id));
+}
+
+TEST_F(StaleMemberTest, KnownIssueStatesNoLossIfTheIngestNodeIsRestoredWithTheMembers) {
+  const MemoryKeyValueStore::Entries backup = cluster.get_node(6).metadata.get_snapshot();
+  const MemoryKeyValueStore::Entries ingest_backup = cluster.get_node(0).metadata.get_snapshot();
+  cluster.run_for(60s);
+  cluster.kill_node(0);
+  cluster.get_node(0).metadata.restore_snapshot(ingest_backup);
+  restore_members(backup);
+  cluster.start_node(0);
   const SegmentsListed event = cluster.request_listing(1, {.name = name});
   expect_known_issue([&] { EXPECT_THAT(event.missing_segments, IsEmpty()); });
 }
