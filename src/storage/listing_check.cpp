@@ -30,14 +30,20 @@ void add_missing_segments(const StorageContext& context, const ExtentId& id,
 }
 
 /// With one region the index names holders but marks no segment. A silent holder has the gaps in
-/// the listed segments of its extent, or else at least their successor.
-SegmentSet estimate_sole_copies(const SegmentSet& unlisted_segments) {
+/// the listed segments of its extent, or else at least their successor. A holder that has left the
+/// topology may have listed them itself, under its new node id.
+SegmentSet estimate_sole_copies(const StorageContext& context, const HolderSet& silent_holders,
+                                const SegmentSet& unlisted_segments) {
   size_t listed_end = segments_per_extent;
   while (listed_end > 0 && unlisted_segments.test(listed_end - 1)) {
     --listed_end;
   }
   const SegmentSet gaps = unlisted_segments & ~(~SegmentSet() << listed_end);
-  return gaps.any() ? gaps : SegmentSet(1) << listed_end;
+  const bool may_be_renumbered =
+      listed_end > 0 && std::ranges::none_of(silent_holders, [&](NodeId holder) {
+        return context.find_region(holder).has_value();
+      });
+  return gaps.any() || may_be_renumbered ? gaps : SegmentSet(1) << listed_end;
 }
 
 /// True if retention has deleted the extent, although `record` does not say so. A record from a
@@ -63,9 +69,9 @@ void check_extent(const StorageContext& context, const ExtentId& id, const Exten
   const SegmentSet unlisted_segments = get_unlisted_segments(answers, id);
   const bool has_silent_sole_copy = !context.has_two_regions() && !silent_holders.empty() &&
                                     record.get_expected_segments().none();
-  const SegmentSet missing_segments = has_silent_sole_copy
-                                          ? estimate_sole_copies(unlisted_segments)
-                                          : record.get_expected_segments() & unlisted_segments;
+  const SegmentSet missing_segments =
+      has_silent_sole_copy ? estimate_sole_copies(context, silent_holders, unlisted_segments)
+                           : record.get_expected_segments() & unlisted_segments;
   if (!record.is_retained() || (silent_holders.empty() && is_extent_deleted(id, record, answers))) {
     return;
   }

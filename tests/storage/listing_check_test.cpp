@@ -570,6 +570,22 @@ TEST_F(ListingCheckTest, StatesSegmentAtEveryMomentOfItsDeletionWhileTheOtherHol
 /// The parameter is the index of the second segment, in the same extent or in another.
 class OneRegionListingTest : public testing::TestWithParam<uint32_t> {};
 
+TEST(RenumberedStoreTest, StatesNoLossOfAStoreThatHasANewNodeId) {
+  StorageCluster cluster({}, /*region_count=*/1, /*sites_per_region=*/5);
+  const StreamName name = make_stream_name("show");
+  cluster.upload_segment(4, name, 0, 100);
+  cluster.run_for(1s);
+  cluster.kill_node(3);
+  cluster.kill_node(4);
+  cluster.get_node(3).disk.restore_snapshot(cluster.get_node(4).disk.get_snapshot());
+  cluster.topology.sites.pop_back();
+  cluster.start_node(3);
+  cluster.run_for(10s);
+  const SegmentsListed event = cluster.request_listing(0, {.name = name});
+  EXPECT_EQ(event.segments.value().size(), 1);
+  EXPECT_THAT(event.missing_segments, IsEmpty());
+}
+
 TEST_P(OneRegionListingTest, StatesSegmentOfADownStore) {
   StorageCluster cluster({}, 1, 5);
   const StreamName name = make_stream_name("r0.show");
