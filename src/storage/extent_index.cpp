@@ -156,6 +156,7 @@ void ExtentIndex::handle_scan(const Caller& caller, const pb::ScanExtents& reque
   pb::Response response;
   response.set_status(pb::STATUS_OK);
   response.set_live_generation(live_generation.value_or(0));
+  HolderSet holders;
   for (auto entry = entries_.lower_bound({first}); entry != entries_.end(); ++entry) {
     if (request.is_single_stream() && entry->first.first_segment.stream != first.stream) {
       break;
@@ -167,6 +168,14 @@ void ExtentIndex::handle_scan(const Caller& caller, const pb::ScanExtents& reque
     pb::Extent* extent = response.add_extents();
     to_proto(entry->first, entry->second.record, extent);
     extent->set_age_us((context_.uptime.get_uptime(now) - entry->second.registered_uptime).count());
+    if (request.is_single_stream()) {
+      holders.insert_all(entry->second.record.holders);
+    }
+  }
+  for (const NodeId holder : holders) {
+    if (!context_.peers.find_absence(holder, now)) {
+      response.add_reachable_holders(pack_node_id(holder));
+    }
   }
   // A lookup that finds no complete quorum asks every store.
   const bool is_complete = !collector_ || collector_->is_complete(request.is_single_stream() &&

@@ -37,6 +37,12 @@ class QuorumRound {
         std::ranges::none_of(page.extents(), &pb::Extent::has_durable_segments);
   }
 
+  void record_reachable_holders(const pb::Response& page) {
+    for (const uint32_t holder : page.reachable_holders()) {
+      answer_.reachable_holders.insert(unpack_node_id(holder));
+    }
+  }
+
   void record_answer(bool is_vote, TimePoint now, uint64_t live_generation = 0) {
     answer_.live_generation = std::max(answer_.live_generation, live_generation);
     if (is_vote) {
@@ -196,6 +202,7 @@ void look_up_extents(StorageContext& context, const StreamName& name,
       cell, quorum_size, std::move(finish_lookup));
   const auto merge_page = [round, unrecovered_records](const pb::Response& page, TimePoint) {
     round->record_voter_release(page);
+    round->record_reachable_holders(page);
     auto& records = page.is_recovered() ? round->get_value() : *unrecovered_records;
     for (const pb::Extent& extent : page.extents()) {
       records[get_extent_id(from_proto(extent.id()))].merge_record(from_proto(extent));

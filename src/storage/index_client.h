@@ -24,6 +24,8 @@ struct IndexAnswer {
   uint64_t live_generation = 0;
   /// Of a lookup: a member of release 0.2.0 may have voted, which sends no `live_generation`.
   bool lacks_session_state = false;
+  /// Of a lookup: the holders that a member reaches. The local topology may lack them.
+  HolderSet reachable_holders;
 };
 
 using Registration = IndexAnswer<ExtentRecord>;

@@ -33,16 +33,17 @@ void add_missing_segments(const StorageContext& context, const ExtentId& id,
 /// the listed segments of its extent, or else at least their successor. A holder that has left the
 /// topology may have listed them itself, under its new node id.
 SegmentSet estimate_sole_copies(const StorageContext& context, const HolderSet& silent_holders,
+                                const HolderSet& added_holders,
                                 const SegmentSet& unlisted_segments) {
   size_t listed_end = segments_per_extent;
   while (listed_end > 0 && unlisted_segments.test(listed_end - 1)) {
     --listed_end;
   }
   const SegmentSet gaps = unlisted_segments & ~(~SegmentSet() << listed_end);
-  const bool may_be_renumbered =
-      listed_end > 0 && std::ranges::none_of(silent_holders, [&](NodeId holder) {
-        return context.find_region(holder).has_value();
-      });
+  const bool may_be_renumbered = listed_end > 0 && added_holders.empty() &&
+                                 std::ranges::none_of(silent_holders, [&](NodeId holder) {
+                                   return context.find_region(holder).has_value();
+                                 });
   return gaps.any() || may_be_renumbered ? gaps : SegmentSet(1) << listed_end;
 }
 
@@ -58,20 +59,27 @@ bool is_extent_deleted(const ExtentId& id, const ExtentRecord& record,
 }
 
 /// Adds to `check` what the stores' answers lack of one extent.
-void check_extent(const StorageContext& context, const ExtentId& id, const ExtentRecord& record,
+void check_extent(const StorageContext& context, const ExtentId& id, const ExtentLookup& lookup,
                   const StoreAnswers& answers, TimePoint now, ListingCheck& check) {
+  const ExtentRecord& record = lookup.value.at(id);
   HolderSet silent_holders;
+  // Those that a reload has added, which this node has missed.
+  HolderSet added_holders;
   for (const NodeId holder : record.holders) {
     if (answers.silent_stores.contains(holder)) {
       silent_holders.insert(holder);
+      if (!context.find_region(holder) && lookup.reachable_holders.contains(holder)) {
+        added_holders.insert(holder);
+      }
     }
   }
   const SegmentSet unlisted_segments = get_unlisted_segments(answers, id);
   const bool has_silent_sole_copy = !context.has_two_regions() && !silent_holders.empty() &&
                                     record.get_expected_segments().none();
   const SegmentSet missing_segments =
-      has_silent_sole_copy ? estimate_sole_copies(context, silent_holders, unlisted_segments)
-                           : record.get_expected_segments() & unlisted_segments;
+      has_silent_sole_copy
+          ? estimate_sole_copies(context, silent_holders, added_holders, unlisted_segments)
+          : record.get_expected_segments() & unlisted_segments;
   if (!record.is_retained() || (silent_holders.empty() && is_extent_deleted(id, record, answers))) {
     return;
   }
@@ -84,6 +92,9 @@ void check_extent(const StorageContext& context, const ExtentId& id, const Exten
   if (check.hiding_stores.empty() && (missing_segments.any() || !record.durable_segments)) {
     check.hiding_stores =
         find_store_pair(context, silent_holders, [](NodeId, NodeId) { return true; });
+  }
+  if (missing_segments.any()) {
+    check.awaited_stores.insert_all(added_holders);
   }
   add_missing_segments(context, id, missing_segments, silent_holders, now, check);
 }
@@ -158,7 +169,7 @@ ListingCheck check_listing(const StorageContext& context, const RepairReports& r
   }
   for (const auto& [id, record] : lookup.value) {
     if (check.hiding_stores.empty()) {
-      check_extent(context, id, record, answers, now, check);
+      check_extent(context, id, lookup, answers, now, check);
     }
   }
   for (const auto& [store, segments] : answers.suspect_segments) {

@@ -570,6 +570,33 @@ TEST_F(ListingCheckTest, StatesSegmentAtEveryMomentOfItsDeletionWhileTheOtherHol
 /// The parameter is the index of the second segment, in the same extent or in another.
 class OneRegionListingTest : public testing::TestWithParam<uint32_t> {};
 
+TEST(MissedReloadTest, StatesNoLossOfAHolderThatTheTopologyLacks) {
+  for (const size_t region_count : {1, 2}) {
+    StorageCluster cluster({}, region_count, /*sites_per_region=*/5);
+    const StreamName name = make_stream_name("r0.show");
+    StorageCluster::Node& edge = cluster.get_node(3);
+    edge.topology.emplace(cluster.topology).sites.pop_back();
+    const size_t added_site = cluster.get_site_count() - 1;
+    cluster.announce_change();
+    cluster.upload_segment(0, name, 0, 100);
+    const SegmentId id = cluster.upload_segment(added_site, name, 1, 100);
+    cluster.run_for(1s);
+    // With two regions, the other copy is lost and repair finds no store.
+    for (size_t site = 0; site < 5 && region_count == 2; ++site) {
+      cluster.set_full(site, true);
+      if (cluster.get_node(site).disk.corrupt_segment(id)) {
+        std::ignore = cluster.fetch_segment(site, name, id);
+      }
+    }
+    edge.unreachable_site = added_site;
+    cluster.announce_change();
+    cluster.run_for(40s);
+    const SegmentsListed event = cluster.request_listing(3, {.name = name});
+    EXPECT_THAT(event.missing_segments, ElementsAre(id));
+    EXPECT_TRUE(event.unavailability);
+  }
+}
+
 TEST(RenumberedStoreTest, StatesNoLossOfAStoreThatHasANewNodeId) {
   StorageCluster cluster({}, /*region_count=*/1, /*sites_per_region=*/5);
   const StreamName name = make_stream_name("show");

@@ -70,6 +70,9 @@ StorageCluster::StorageCluster(const StorageConfig& config, size_t region_count,
 }
 
 bool StorageCluster::can_reach(size_t source, size_t destination) const {
+  if (nodes_[source]->unreachable_site == destination) {
+    return false;
+  }
   if (nodes_[source]->partition_index != nodes_[destination]->partition_index) {
     return false;
   }

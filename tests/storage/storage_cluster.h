@@ -64,6 +64,8 @@ class StorageCluster {
     bool is_isolated = false;
     /// Only nodes with the same index reach each other.
     size_t partition_index = 0;
+    /// A site to which only this node has no path.
+    std::optional<size_t> unreachable_site;
     /// Runs no timer and sees no change of the view; set it while `is_isolated`.
     bool is_paused = false;
     bool is_disk_stalled = false;
