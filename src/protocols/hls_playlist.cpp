@@ -43,11 +43,6 @@ int64_t count_discontinuities(std::span<const HlsPlaylistEntry> entries) {
   return count;
 }
 
-bool has_media_info(std::span<const SegmentInfo> segments) {
-  return std::ranges::all_of(
-      segments, [](const SegmentInfo& segment) { return segment.media_info.has_value(); });
-}
-
 /// Returns `pin` with `entries[index]` as its anchor.
 HlsPlaylistPin move_anchor(HlsPlaylistPin pin, std::span<const HlsPlaylistEntry> entries,
                            size_t index) {
@@ -193,6 +188,11 @@ void append_entries(std::span<const HlsPlaylistEntry> entries, bool is_transport
 }
 
 }  // namespace
+
+bool has_media_info(std::span<const SegmentInfo> segments) {
+  return std::ranges::all_of(
+      segments, [](const SegmentInfo& segment) { return segment.media_info.has_value(); });
+}
 
 Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, bool is_running,
                                         std::string_view grant,

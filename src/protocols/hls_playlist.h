@@ -10,6 +10,9 @@
 
 namespace zephyr {
 
+/// If false, a playlist lists `segments` as they are stored.
+bool has_media_info(std::span<const SegmentInfo> segments);
+
 /// Returns the media playlist (RFC 8216) of `segments`, which are in id order and not empty. While
 /// the broadcast runs, the playlist has no end and omits the last HLS segment, which can still
 /// grow; the result is empty if that leaves none. A non-empty `grant` is added to each URL, since

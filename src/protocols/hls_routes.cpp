@@ -115,6 +115,8 @@ struct PlaylistInput {
   bool is_grant_new = false;
   std::optional<uint64_t> generation;
   std::optional<HlsPlaylistPin> pin;
+  /// The URL has `stored`, which takes the place of a pin for segments without `MediaInfo`.
+  bool lists_stored_segments = false;
   HlsPlayer player;
 };
 
@@ -132,6 +134,9 @@ HttpResponse make_redirect(const PlaylistInput& input, const std::optional<HlsPl
   }
   if (pin && pin->gap_digests) {
     parameters.push_back("digests=" + encode_url_component(*pin->gap_digests));
+  }
+  if (!has_media_info(input.segments)) {
+    parameters.emplace_back("stored=1");
   }
   if (!input.grant.empty()) {
     parameters.push_back("token=" + encode_url_component(input.grant));
@@ -156,7 +161,8 @@ HttpResponse create_playlist_response(const PlaylistInput& input) {
         HttpStatus::not_found,
         {fmt::format("stream {} has no complete segment yet; retry later", input.stream_name)});
   }
-  if (input.is_running && input.is_grant_new) {
+  if (input.is_running &&
+      (input.is_grant_new || (!input.lists_stored_segments && !has_media_info(input.segments)))) {
     return make_redirect(input, input.pin);
   }
   const auto text = std::make_shared<const std::string>(std::move(*playlist));
@@ -391,6 +397,20 @@ class PlaylistRequest final : public ReplayRequest {
     if (pin_) {
       input.pin = apply_playlist_checkpoint(*pin_, decode_playlist_checkpoint(*pin_, state_),
                                             input.is_running, input.segments);
+    }
+    if (input.pin && !has_media_info(input.segments)) {
+      send_uncached(make_error_response(
+          HttpStatus::service_unavailable,
+          {fmt::format("no store has reported the timeline of a segment of stream {}; retry later, "
+                       "or remove the query parameter \"pin\"",
+                       name_.get_text())}));
+      return;
+    }
+    if (!input.pin && find_query_parameter(exchange_.get_request().target(), "stored") == "1") {
+      input.lists_stored_segments = true;
+      for (SegmentInfo& segment : input.segments) {
+        segment.media_info.reset();
+      }
     }
     if (!input.player.seeks_in_mp4 && !input.pin && !has_probed_audio_) {
       select_probed_segments(input.segments);

@@ -55,6 +55,13 @@ class HlsListingTest : public testing::Test {
     return response;
   }
 
+  /// Returns the query of the URL that players reload.
+  std::string request_redirect() {
+    const std::string response = read_response(request_playlist());
+    const size_t offset = response.find('?');
+    return response.substr(offset, response.find('\r', offset) - offset);
+  }
+
   boost::asio::io_context io_context_;
   LoopbackCore core_{{.max_replay_bytes = size_t{8} << 20}};
   uint16_t port_ = 0;
@@ -115,9 +122,7 @@ TEST_F(HlsListingTest, PinnedPlaylistOmitsLateSegment) {
       segment.is_stream_recording = true;
     }
     core_.set_segments({segments.begin(), segments.end() - 6});
-    const std::string redirect = read_response(request_playlist());
-    const size_t offset = redirect.find("?pin=");
-    const std::string query = redirect.substr(offset, redirect.find('\r', offset) - offset);
+    const std::string query = request_redirect();
     const auto read_body = [&] {
       const std::string response = read_response(request_playlist(query));
       return response.substr(response.find("#EXTM3U"));
@@ -130,6 +135,20 @@ TEST_F(HlsListingTest, PinnedPlaylistOmitsLateSegment) {
     core_.set_segments(segments);
     EXPECT_THAT(read_body(), StartsWith(first_body + "#EXTINF"));
   }
+}
+
+TEST_F(HlsListingTest, RunningPlaylistKeepsItsFormatIfMediaInfoAppearsOrDisappears) {
+  std::vector<SegmentInfo> segments = make_segments(4);
+  segments.back().is_stream_recording = true;
+  std::vector<SegmentInfo> older_segments = segments;
+  older_segments.front().media_info.reset();
+  core_.set_segments(older_segments);
+  const std::string stored_query = request_redirect();
+  core_.set_segments(segments);
+  EXPECT_THAT(read_response(request_playlist(stored_query)), HasSubstr("-0.ts\n"));
+  const std::string pinned_query = request_redirect();
+  core_.set_segments(older_segments);
+  EXPECT_THAT(read_response(request_playlist(pinned_query)), StartsWith("HTTP/1.0 503"));
 }
 
 TEST_F(HlsListingTest, LaterBroadcastKeepsOnlyPlaylistOfAllGenerationsOpen) {
