@@ -180,11 +180,11 @@ std::optional<Hop> PacketForwarder::select_advertiser_hop(const Packet& packet) 
              : std::nullopt;
 }
 
-bool PacketForwarder::relay_around_failed_lane(const std::optional<Hop>& hop,
+bool PacketForwarder::relay_around_failed_lane(NodeId node, const std::optional<Hop>& hop,
                                                const Packet& packet) {
-  if (!hop || (hop->status.state == ChannelState::up && !hop->status.has_neighbor_queue) ||
-      !config_.enable_local_repair || hop->lane.neighbor.site != local_node_.site ||
-      !routes_->is_node_live(hop->lane.neighbor)) {
+  if ((hop && hop->status.state == ChannelState::up && !hop->status.has_neighbor_queue) ||
+      !config_.enable_local_repair || node.site != local_node_.site || node == local_node_ ||
+      !std::ranges::binary_search(routes_->get_site_members(), node.index)) {
     return false;
   }
   // The advertiser has a channel to every live node, unless this lane is one of its own.
@@ -192,14 +192,14 @@ bool PacketForwarder::relay_around_failed_lane(const std::optional<Hop>& hop,
   if (!relay) {
     relay = neighbors_.select_working_hop(local_node_.site, packet.prefix.flow_id);
   }
-  if (!relay || relay->lane.neighbor == hop->lane.neighbor) {
+  if (!relay || relay->lane.neighbor == node) {
     return false;
   }
   // The queue may be in the neighbor's host, and a second copy would lengthen it.
-  const bool replaces_lane = hop->status.state == ChannelState::up;
+  const bool replaces_lane = !hop || hop->status.state == ChannelState::up;
   header_.clear();
   ByteWriter writer(header_);
-  write_relay_header(writer, hop->lane.neighbor.index);
+  write_relay_header(writer, node.index);
   Packet copy = packet;
   copy.is_duplicate |= !replaces_lane;
   ++relayed_count_;
@@ -259,7 +259,7 @@ void PacketForwarder::replay_packet(const Hop& failed_hop, const OutgoingPacket&
   }
   if (header.mode == ForwardingMode::nodes) {
     send_to_site_nodes(header.nodes, packet);
-    relay_around_failed_lane(failed_hop, packet);
+    relay_around_failed_lane(failed_hop.lane.neighbor, failed_hop, packet);
   } else if (header.mode == ForwardingMode::site_owner) {
     broadcast_in_site(packet);
   } else if (failed_hop.lane.neighbor.site == local_node_.site) {
@@ -285,10 +285,11 @@ bool PacketForwarder::try_charge_replay(const Packet& packet, TimePoint now) {
 
 void PacketForwarder::broadcast_in_site(const Packet& packet) {
   NodeList nodes;
-  for (const NodeIndex index : routes_->get_live_nodes(local_node_.site)) {
+  for (const NodeIndex index : routes_->get_site_members()) {
     // A node behind a failed lane gets its copy through a relay.
     const std::optional<Hop> hop = select_hop({local_node_.site, index}, packet);
-    if (hop && (hop->status.is_working() || hop->status.state != ChannelState::up)) {
+    if (index != local_node_.index &&
+        (!hop || hop->status.is_working() || hop->status.state != ChannelState::up)) {
       nodes.push_back(index);
     }
   }

@@ -105,7 +105,7 @@ void PacketForwarder::send_to_site_nodes(std::span<const NodeIndex> nodes, const
     const size_t count = can_forward ? std::min(group_size, nodes.size()) : 1;
     const std::optional<Hop> hop = select_hop(head, packet);
     // A relay serves the head alone.
-    if (!relay_around_failed_lane(hop, packet) || count > 1) {
+    if (!relay_around_failed_lane(head, hop, packet) || count > 1) {
       send_to_node(hop, nodes.subspan(1, count - 1), packet);
     }
     nodes = nodes.subspan(count);
@@ -114,7 +114,7 @@ void PacketForwarder::send_to_site_nodes(std::span<const NodeIndex> nodes, const
 
 void PacketForwarder::send_to_neighbor(NodeId neighbor, const Packet& packet) {
   const std::optional<Hop> hop = select_hop(neighbor, packet);
-  if (!relay_around_failed_lane(hop, packet)) {
+  if (!relay_around_failed_lane(neighbor, hop, packet)) {
     send_to_node(hop, {}, packet);
   }
 }

@@ -93,10 +93,10 @@ class PacketForwarder {
   [[nodiscard]] std::optional<Hop> select_gateway(SiteId site, const Packet& packet) const;
   /// The local node is the advertiser, and neither it nor `sender` is a gateway to the next site.
   [[nodiscard]] bool is_relay_to_gateway(NodeIndex sender, RouteSpan route) const;
-  /// If `hop` is a failed lane to a live node of the local site, sends that node a copy of `packet`
-  /// through another one.
-  /// Returns true if the relayed packet replaces the one on `hop`, whose lane has a queue.
-  bool relay_around_failed_lane(const std::optional<Hop>& hop, const Packet& packet);
+  /// If `node` is a member of the local site and its `hop` has failed or is empty, sends it a copy
+  /// of `packet` through another node. Returns true if the relayed packet replaces the one on
+  /// `hop`, which is empty or has a queue.
+  bool relay_around_failed_lane(NodeId node, const std::optional<Hop>& hop, const Packet& packet);
   /// Empty unless the lane to the local site's advertiser works.
   [[nodiscard]] std::optional<Hop> select_advertiser_hop(const Packet& packet) const;
   /// Within the budget for copies, a suspect channel also gets a packet that took an alternative.

@@ -54,16 +54,20 @@ RouteSnapshot::SiteNodes RouteSnapshot::collect_site_nodes(
     for (const auto& [index, status] : entry->second.nodes) {
       if (index < site.nodes.size()) {
         nodes.live_nodes.push_back(index);
+      }
+      // The nodes of a site must agree on its owners, also if one has missed a reload.
+      if (index < site.nodes.size() || site.id == local_node_.site) {
+        nodes.member_nodes.push_back(index);
         nodes.bypassed_nodes[index] = status.is_bypassed();
       }
     }
   } else if (site.id == local_node_.site) {
-    nodes.live_nodes.push_back(local_node_.index);
+    nodes.live_nodes = nodes.member_nodes = {local_node_.index};
   }
-  if (nodes.bypassed_nodes.count() == nodes.live_nodes.size()) {
+  if (nodes.bypassed_nodes.count() == nodes.member_nodes.size()) {
     nodes.bypassed_nodes.reset();
   }
-  std::ranges::copy_if(nodes.live_nodes, std::back_inserter(nodes.owner_nodes),
+  std::ranges::copy_if(nodes.member_nodes, std::back_inserter(nodes.owner_nodes),
                        [&](NodeIndex index) { return !nodes.bypassed_nodes[index]; });
   return nodes;
 }

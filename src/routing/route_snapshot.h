@@ -37,6 +37,11 @@ class RouteSnapshot {
   [[nodiscard]] bool is_node_live(NodeId node) const {
     return std::ranges::binary_search(get_live_nodes(node.site), node.index);
   }
+  /// The live nodes of the local site, with those that the local topology lacks. Packets reach the
+  /// latter through another node.
+  [[nodiscard]] std::span<const NodeIndex> get_site_members() const {
+    return get_site(local_node_.site).member_nodes;
+  }
   [[nodiscard]] std::optional<NodeId> find_stream_owner(SiteId site, StreamId stream) const;
   [[nodiscard]] std::optional<Duration> find_path_delay(SiteId site) const;
   [[nodiscard]] std::optional<Duration> find_base_link_delay(SiteId first, SiteId second) const;
@@ -78,7 +83,9 @@ class RouteSnapshot {
   struct SiteNodes {
     /// Before the local site has an advertisement, it holds the local node alone.
     std::vector<NodeIndex> live_nodes;
-    /// The live nodes that are not bypassed, and those that are.
+    /// The same, but see `get_site_members` for the local site.
+    std::vector<NodeIndex> member_nodes;
+    /// The members that are not bypassed, and those that are.
     std::vector<NodeIndex> owner_nodes;
     NodeSet bypassed_nodes;
     uint32_t configured_node_count = 0;

@@ -263,9 +263,8 @@ std::optional<NodeStatus> Router::find_node_status(NodeId node) const {
 
 std::optional<NodeStatus> Router::find_advertised_status(NodeId node) const {
   const Advertisement* advertisement = components_->database.find_advertisement(node.site);
-  if (get_topology().find_node(node) != nullptr || node.site == get_local_node().site ||
-      get_live_nodes(node.site).empty() || advertisement == nullptr ||
-      !advertisement->nodes.contains(node.index)) {
+  if (get_topology().find_node(node) != nullptr || get_live_nodes(node.site).empty() ||
+      advertisement == nullptr || !advertisement->nodes.contains(node.index)) {
     return find_node_status(node);
   }
   return advertisement->nodes.at(node.index);

@@ -291,6 +291,40 @@ TEST_F(PartialFailureTest, RootReportsToAnIngestNodeThatItsTopologyLacks) {
   EXPECT_EQ(publish_frames_for(1s), stream_count);
 }
 
+/// The parameter is the index of the node that lacks the last node of its site.
+class MissedReloadTest : public PartialFailureTest, public testing::WithParamInterface<int> {
+ protected:
+  MissedReloadTest() : PartialFailureTest(leaf_site) {}
+};
+
+TEST_P(MissedReloadTest, AddedNodeOfTheOwnSiteStopsNoStream) {
+  const NodeId added_node = make_node('d', 2);
+  Topology previous = scenario_.make_topology();
+  previous.sites[3].nodes.pop_back();
+  simulation_.kill_node(added_node);
+  ASSERT_TRUE(simulation_.set_topology(make_node('d', GetParam()), previous));
+  const std::array nodes{make_node('a'), make_node('d', 0), make_node('d', 1), make_node('e')};
+  for (const NodeId edge : nodes) {
+    for (const NodeId viewer : nodes) {
+      add_streams(4, edge, viewer);
+    }
+  }
+  publish_frames_for(6s);
+  simulation_.restart_node(added_node);
+  expect_complete_delivery(5s);
+  for (const NodeId node : nodes) {
+    add_streams(4, node, added_node);
+    add_streams(4, added_node, node);
+  }
+  publish_frames_for(4s);
+  expect_complete_delivery(25s);
+  for (const NodeId node : scenario_.list_nodes()) {
+    EXPECT_TRUE(simulation_.find_core(node)->is_healthy());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, MissedReloadTest, testing::Values(0, 1));
+
 TEST_F(PartialFailureTest, StreamsAvoidADelayedPathAcrossALink) {
   constexpr size_t stream_count = 24;
   add_streams(stream_count, make_node('d', 0), make_node('a'));
