@@ -89,7 +89,28 @@ PendingPacketPtr PacketQueue::dequeue_packet(TimePoint arrival_time) {
   if (!late_media_.empty()) {
     return take_front(late_media_);
   }
+  shorten_storage_queue(arrival_time);
   return storage_.empty() ? nullptr : take_front(storage_);
+}
+
+// If only late packets were dropped, the first one would always be about to expire, and the
+// capacity would go to messages whose other fragments are dropped. The fragments of a message have
+// one deadline, so they are dropped together.
+void PacketQueue::shorten_storage_queue(TimePoint arrival_time) {
+  const auto get_slack = [&](const PendingPacketPtr& pending) {
+    return pending->packet.deadline - pending->packet.downstream_delay - arrival_time;
+  };
+  if (storage_.empty() || storage_.front()->packet.is_replay ||
+      get_slack(storage_.front()) >= 0us) {
+    return;
+  }
+  const Duration min_slack = std::max(get_slack(storage_.back()) / 2, Duration::zero());
+  std::erase_if(storage_, [&](const PendingPacketPtr& pending) {
+    const OutgoingPacket& packet = pending->packet;
+    return !packet.is_replay &&
+           discard_if_expired(*pending, packet.get_size(),
+                              arrival_time + packet.downstream_delay + min_slack);
+  });
 }
 
 bool PacketQueue::discard_if_expired(const PendingPacket& pending, size_t unsent_bytes,
@@ -189,6 +210,7 @@ void PacketQueue::drop_expired_packets(TimePoint arrival_time) {
     retained_.pop_front();
   }
   demote_late_media(arrival_time);
+  shorten_storage_queue(arrival_time);
   for (auto* queue : {&control_, &late_media_, &storage_}) {
     while (!queue->empty() &&
            discard_if_expired(*queue->front(), queue->front()->packet.get_size(), arrival_time)) {

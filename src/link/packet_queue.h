@@ -83,6 +83,8 @@ class PacketQueue {
   PendingPacketPtr pop_media_heap();
   void prefetch_next_symbol() const;
   void demote_late_media(TimePoint arrival_time);
+  /// If the first storage packet is late, drops those with under half the slack of the last one.
+  void shorten_storage_queue(TimePoint arrival_time);
   /// If `pending` has expired, removes its last `unsent_bytes` from the totals.
   bool discard_if_expired(const PendingPacket& pending, size_t unsent_bytes, TimePoint time);
 

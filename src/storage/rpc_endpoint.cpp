@@ -11,6 +11,8 @@ namespace {
 constexpr uint32_t protocol_version = 1;
 
 constexpr size_t min_window_bytes = size_t{256} << 10;
+/// One chunk, since every node of the local site may have such a window on one link.
+constexpr size_t min_site_window_bytes = size_t{64} << 10;
 constexpr size_t initial_window_bytes = size_t{8} << 20;
 constexpr size_t max_window_bytes = size_t{64} << 20;
 /// Replay and repair start no chunk above this, so new segments never queue far behind them.
@@ -64,9 +66,8 @@ CallId RpcEndpoint::start_call(NodeId destination, pb::Request request, SharedBy
     transmit_request(id, now);
   } else {
     Window& window = get_window(destination);
-    window.queues[std::to_underlying(options.priority)].push_back(id);
-    window.unfinished_bytes += options.transfer_bytes;
-    schedule_fill(destination, now);
+    window.add_call(id, call);
+    schedule_fill(window, now);
   }
   return id;
 }
@@ -78,14 +79,10 @@ void RpcEndpoint::cancel_call(CallId id, TimePoint now) {
   }
   const Call& call = node.mapped();
   timers_.cancel_timer(call.timer);
-  if (call.options.transfer_bytes == 0) {
-    return;
+  if (call.window != nullptr) {
+    call.window->remove_call(call);
+    schedule_fill(*call.window, now);
   }
-  Window& window = get_window(call.destination);
-  window.in_flight_bytes[std::to_underlying(call.options.priority)] -=
-      call.deadline ? call.options.transfer_bytes : 0;
-  window.unfinished_bytes -= call.options.transfer_bytes;
-  schedule_fill(call.destination, now);
 }
 
 void RpcEndpoint::send_response(const Caller& caller, pb::Response response, SharedBytes attachment,
@@ -130,8 +127,11 @@ void RpcEndpoint::handle_message(NodeId source, ByteSpan payload, TimePoint now)
     return;
   }
   if (const size_t bytes = call->second.options.transfer_bytes; bytes != 0) {
-    if (Window& window = get_window(source);
-        window.sum_in_flight_bytes() * 2 > window.limit_bytes) {
+    // With a longer queue, a larger window would only cause timeouts.
+    const TimePoint send_time = call->second.deadline.value_or(now) - call->second.options.timeout;
+    const bool is_prompt = now - send_time < get_retry_interval(source, true) / 2;
+    if (Window& window = *call->second.window;
+        is_prompt && window.sum_in_flight_bytes() * 2 > window.limit_bytes) {
       window.limit_bytes = std::min(window.limit_bytes + bytes / 4, max_window_bytes);
     }
   }
@@ -158,18 +158,65 @@ void RpcEndpoint::collect_metrics(MetricsSink& sink) const {
 }
 
 RpcEndpoint::Window& RpcEndpoint::get_window(NodeId destination) {
-  return windows_.try_emplace(destination, initial_window_bytes).first->second;
+  if (const auto shared = site_windows_.find(destination.site);
+      shared != site_windows_.end() && shared->second.unfinished_bytes > 0 &&
+      shared->second.limit_bytes < initial_window_bytes) {
+    return shared->second;
+  }
+  return windows_.try_emplace(destination, initial_window_bytes, min_window_bytes).first->second;
+}
+
+void RpcEndpoint::reduce_window(const Call& call, TimePoint now) {
+  // Timeouts at several nodes of a site point to their common path, which even the minimum windows
+  // of all pairs of nodes can overload.
+  if (std::ranges::any_of(windows_, [&](const auto& entry) {
+        return entry.first.site == call.destination.site && now < entry.second.next_reduction_time;
+      })) {
+    merge_windows(call.destination.site, now);
+  }
+  Window& window = *call.window;
+  window.limit_bytes = std::max(window.limit_bytes / 2, window.min_limit_bytes);
+  window.next_reduction_time = now + get_retry_interval(call.destination, true);
+}
+
+void RpcEndpoint::merge_windows(SiteId site, TimePoint now) {
+  Window& shared =
+      site_windows_.try_emplace(site, initial_window_bytes, min_site_window_bytes).first->second;
+  for (auto& [id, call] : calls_) {
+    if (call.destination.site == site && call.window != nullptr && call.window != &shared) {
+      call.window->remove_call(call);
+      shared.add_call(id, call);
+    }
+  }
+  shared.limit_bytes = std::min(shared.sum_in_flight_bytes(), initial_window_bytes);
+  schedule_fill(shared, now);
 }
 
 // Deferred, so that a transfer queues or cancels all its chunks before any is transmitted.
-void RpcEndpoint::schedule_fill(NodeId destination, TimePoint now) {
-  if (Window& window = get_window(destination); !std::exchange(window.is_fill_scheduled, true)) {
-    timers_.schedule_timer(std::max(now, window.next_send_time),
-                           [this, destination](TimePoint time) {
-                             get_window(destination).is_fill_scheduled = false;
-                             fill_window(destination, time);
-                           });
+void RpcEndpoint::schedule_fill(Window& window, TimePoint now) {
+  if (!std::exchange(window.is_fill_scheduled, true)) {
+    timers_.schedule_timer(std::max(now, window.next_send_time), [this, &window](TimePoint time) {
+      window.is_fill_scheduled = false;
+      fill_window(window, time);
+    });
   }
+}
+
+void RpcEndpoint::Window::add_call(CallId id, Call& call) {
+  const size_t priority = std::to_underlying(call.options.priority);
+  call.window = this;
+  unfinished_bytes += call.options.transfer_bytes;
+  if (call.deadline) {
+    in_flight_bytes[priority] += call.options.transfer_bytes;
+  } else {
+    queues[priority].push_back(id);
+  }
+}
+
+void RpcEndpoint::Window::remove_call(const Call& call) {
+  in_flight_bytes[std::to_underlying(call.options.priority)] -=
+      call.deadline ? call.options.transfer_bytes : 0;
+  unfinished_bytes -= call.options.transfer_bytes;
 }
 
 std::deque<CallId>* RpcEndpoint::Window::select_queue() {
@@ -194,16 +241,15 @@ size_t RpcEndpoint::Window::sum_in_flight_bytes() const {
   return std::reduce(in_flight_bytes.begin(), in_flight_bytes.end());
 }
 
-void RpcEndpoint::fill_window(NodeId destination, TimePoint now) {
-  Window& window = get_window(destination);
+void RpcEndpoint::fill_window(Window& window, TimePoint now) {
   while (std::deque<CallId>* const queue = window.select_queue()) {
     if (window.next_send_time > now) {
-      schedule_fill(destination, now);
+      schedule_fill(window, now);
       return;
     }
     const auto call = calls_.find(queue->front());
     queue->pop_front();
-    if (call != calls_.end()) {
+    if (call != calls_.end() && call->second.window == &window) {
       const CallOptions& options = call->second.options;
       window.in_flight_bytes[std::to_underlying(options.priority)] += options.transfer_bytes;
       window.next_send_time = std::max(window.next_send_time, now - max_pacing_credit) +
@@ -241,11 +287,8 @@ void RpcEndpoint::retry_call(CallId id, TimePoint now) {
     finish_call(id, {}, now);
     return;
   }
-  if (call.options.transfer_bytes != 0) {
-    if (Window& window = get_window(call.destination); now >= window.next_reduction_time) {
-      window.limit_bytes = std::max(window.limit_bytes / 2, min_window_bytes);
-      window.next_reduction_time = now + get_retry_interval(call.destination, true);
-    }
+  if (call.window != nullptr && now >= call.window->next_reduction_time) {
+    reduce_window(call, now);
   }
   ++retry_count_;
   transmit_request(id, now);

@@ -75,6 +75,8 @@ class RpcEndpoint {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  struct Window;
+
   struct Call {
     NodeId destination;
     pb::Envelope envelope;
@@ -84,14 +86,19 @@ class RpcEndpoint {
     /// Empty while the call waits for the window.
     std::optional<TimePoint> deadline;
     TimerQueue::TimerId timer;
+    /// Null without `transfer_bytes`.
+    Window* window = nullptr;
   };
 
   struct Window {
     /// The queue whose first call may start, if any.
     std::deque<CallId>* select_queue();
     [[nodiscard]] size_t sum_in_flight_bytes() const;
+    void add_call(CallId id, Call& call);
+    void remove_call(const Call& call);
 
     size_t limit_bytes;
+    size_t min_limit_bytes;
     /// Indexed by `TransferPriority`.
     std::array<size_t, 3> in_flight_bytes{};
     /// In flight or queued.
@@ -99,13 +106,18 @@ class RpcEndpoint {
     TimePoint next_send_time = TimePoint::min();
     TimePoint next_reduction_time = TimePoint::min();
     bool is_fill_scheduled = false;
-    /// Indexed by `TransferPriority`; may hold cancelled calls.
+    /// Indexed by `TransferPriority`; may hold cancelled and moved calls.
     std::array<std::deque<CallId>, 3> queues;
   };
 
+  /// Returns the window of the destination's site while that has a backlog, and otherwise the
+  /// destination's own, with which a slow store delays no other.
   Window& get_window(NodeId destination);
-  void schedule_fill(NodeId destination, TimePoint now);
-  void fill_window(NodeId destination, TimePoint now);
+  void reduce_window(const Call& call, TimePoint now);
+  /// Moves all transfers to the nodes of `site` into one window.
+  void merge_windows(SiteId site, TimePoint now);
+  void schedule_fill(Window& window, TimePoint now);
+  void fill_window(Window& window, TimePoint now);
   void transmit_request(CallId id, TimePoint now);
   void retry_call(CallId id, TimePoint now);
   void finish_call(CallId id, const Reply& reply, TimePoint now);
@@ -122,7 +134,9 @@ class RpcEndpoint {
   /// Starts at a value derived from the boot id, so a reply to an earlier boot matches no call.
   uint64_t next_call_id_;
   std::map<CallId, Call> calls_;
+  /// No window is ever erased.
   std::map<NodeId, Window> windows_;
+  std::map<SiteId, Window> site_windows_;
   uint64_t retry_count_ = 0;
   uint64_t invalid_message_count_ = 0;
 };
