@@ -492,6 +492,16 @@ TEST(HlsPlaylistTest, PinnedTransportStreamKeepsItsAudioCodecForBrowsers) {
   }
 }
 
+TEST(HlsPlaylistTest, KnownIssueBrowserGetsAudioAfterPinnedMp3) {
+  const auto segments = list_broadcasts(Codec::h264, {Codec::mp3, Codec::mp3, Codec::aac});
+  const HlsPlaylistPin pin = create_playlist_pin(std::span(segments).first(2)).value();
+  const std::string playlist = format_hls_playlist(segments, false, "", pin, {}).value();
+  const std::string suffix = playlist.substr(playlist.find("3-0000000000000000-0."));
+  const auto plan = parse_segment_plan(segments[2].id, suffix.substr(0, suffix.find('\n')));
+  const SegmentId source = plan.value().tracks.audio.value().source;
+  expect_known_issue([&] { EXPECT_EQ(source, segments[2].id); });
+}
+
 TEST(HlsSegmentTest, KnownIssueBrowserGetsAllAudioOfSegmentWithTwoChannelLayouts) {
   Recording recording;
   recording.add_frames(2s, true, true);
