@@ -214,6 +214,10 @@ bool EdgeServer::is_full() const {
   return sum_statistic(workers_, &EdgeStatistics::is_full) > 0;
 }
 
+bool EdgeServer::is_at_client_limit() const {
+  return sum_statistic(workers_, &EdgeStatistics::is_at_client_limit) > 0;
+}
+
 void EdgeServer::collect_metrics(MetricsSink& sink) const {
   std::vector<const EdgeStatistics*> statistics;
   statistics.reserve(workers_.size());

@@ -32,6 +32,7 @@ struct EdgeStatistics {
   Statistic write_delay_us;
   Statistic read_interval_us;
   Statistic is_full;
+  Statistic is_at_client_limit;
 
   Statistic received_bytes;
   Statistic sent_bytes;

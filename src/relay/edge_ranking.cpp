@@ -28,17 +28,19 @@ struct RankedEdge {
 }  // namespace
 
 std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view) {
-  std::vector<EdgeCandidate> candidates;
+  std::vector<EdgeCandidate> below_limit;
+  std::vector<EdgeCandidate> at_limit;
   for (const SiteSpec& site : view.get_topology().sites) {
     for (const NodeIndex index : view.get_live_nodes(site.id)) {
       const std::optional<NodeStatus> status = view.find_node_status({site.id, index});
       if (status && status->is_accepting_clients && !status->is_slow && index < site.nodes.size()) {
+        auto& candidates = status->is_at_client_limit ? at_limit : below_limit;
         candidates.push_back({site.name, NodeId{site.id, index}, site.nodes[index], site.latitude,
                               site.longitude, status->edge_load_percent, site.nodes.size()});
       }
     }
   }
-  return candidates;
+  return std::move(below_limit.empty() ? at_limit : below_limit);
 }
 
 std::vector<const EdgeCandidate*> rank_edges(std::span<const EdgeCandidate> candidates,

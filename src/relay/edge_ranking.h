@@ -20,7 +20,8 @@ struct EdgeCandidate {
   size_t site_node_count = 1;
 };
 
-/// Ascending by node within each site.
+/// Ascending by node within each site. Has the edges with `is_at_client_limit` only if no other
+/// edge accepts clients.
 std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view);
 
 /// Returns up to `count` edges for a client at the given position, best first. Edges about as near

@@ -65,6 +65,7 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_is_draining(status.is_draining);
   output->set_shed_level(status.shed_level);
   output->set_recovered_cell_mask(status.recovered_cell_mask);
+  output->set_is_at_client_limit(status.is_at_client_limit);
 }
 
 NodeStatus from_proto(const proto::site::NodeStatus& status) {
@@ -76,7 +77,8 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .is_slow = status.is_slow(),
           .shed_level = is_valid_measurement(status.shed_level()) ? status.shed_level() : 0,
           .is_draining = status.is_draining(),
-          .recovered_cell_mask = status.recovered_cell_mask()};
+          .recovered_cell_mask = status.recovered_cell_mask(),
+          .is_at_client_limit = status.is_at_client_limit()};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {

@@ -15,6 +15,7 @@ import pytest
 from background_viewer import BackgroundViewer
 from http_tools import fetch_json, fetch_status, read_metrics
 from media_tools import FFMPEG, FRAME_RATE, FlvViewer, encode_file
+from native_client import NativeClient, native
 
 # Streams enter at src/0, cross hub and leave at dst/0; alt is a slower transit. hub is too far from
 # the other sites to hold a registrar, so it can be removed.
@@ -253,6 +254,35 @@ def test_sites_links_and_nodes_are_added_and_removed_while_streams_run(
     reload_nodes(permanent_nodes)
     audience.wait_for_traffic("alt", 0)
     audience.assert_promises_held()
+
+
+@pytest.mark.parametrize("limit_key", ["max_connections", "max_publishers"])
+def test_edge_at_a_limit_is_offered_only_without_another(start_sites, wait_until, limit_key):
+    cluster = start_sites(f"--set=edge.{limit_key}=3")
+    nodes = {f"{node['site']}/{node['index']}": node for node in cluster.list_nodes()}
+    token = cluster.create_token("show").encode()
+
+    def open_publishers(edge):
+        clients = [NativeClient(nodes[edge]["native_address"]) for _ in range(3)]
+        for client in clients:
+            client.open_channel(native.REQUEST_TICKET, b"show", token)
+            client.receive_reply(native.TICKET)
+            # A connection with only a ticket counts as idle.
+            client.subscribe_to_streams(["show"])
+        return clients
+
+    def wait_for_edges(expected_edges):
+        wait_until(lambda: set(list_edges(cluster)) == set(expected_edges))
+
+    wait_for_edges(nodes)
+    publishers = {edge: open_publishers(edge) for edge in nodes if edge != "src/0"}
+    wait_for_edges({"src/0"})
+    if limit_key == "max_publishers":
+        publishers["src/0"] = open_publishers("src/0")
+        wait_for_edges(nodes)
+    for publisher in publishers.pop("dst/1"):
+        publisher.close()
+    wait_for_edges(nodes.keys() - publishers.keys())
 
 
 def test_edge_selection_spreads_a_crowd_and_omits_unavailable_edges(start_sites, wait_until):
