@@ -1,4 +1,4 @@
-# A change of an SRT publisher's path stops its stream (partly open)
+# A change of an SRT publisher's path stops its stream
 
 **Found by** independent testing of the clients.
 
@@ -8,7 +8,10 @@
 
 **Fix.** `SrtTimestampCorrector` replaces the tracer, so the return path has no effect: 300 of 300 frames.
 
-**Open.** A longer uplink still counts as a backlog for 10 to 20 s. Dating each packet by its arrival has not been tried: the packets that a
-caller sends after a pause of the relay arrive late as well, and must keep their age.
+A longer uplink still counted as a backlog for 10 to 20 s. Now a new packet whose release time has passed is scheduled at its arrival, by the kernel's
+timestamp. As for RTMP, `IngestTimeEstimator` keeps the age of what waited at the caller during a pause of the relay. With an uplink that became 1 s longer,
+120 of 120 frames arrived.
 
-**Test.** `srt_longer_uplink_expires_frames`, expected to fail.
+**Cost.** One system call for each such packet. Until the schedule has followed the path, no time is left for retransmissions.
+
+**Tests.** `SrtTimestampCorrectorTest.SchedulesNoPacketOfALongerPathBeforeItsArrival`, `KeepsAgeOfPacketsThatWaitedDuringAPauseOfTheRelay`.

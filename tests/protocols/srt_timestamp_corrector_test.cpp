@@ -10,12 +10,14 @@ constexpr uint32_t sequence_mask = 0x7fffffff;
 class SrtTimestampCorrectorTest : public testing::Test {
  protected:
   /// Sends a packet 10 ms after the last one. Returns how long libsrt holds it beyond the latency.
-  Duration send_packet(Duration path_delay) {
+  /// `path_delay` includes `socket_delay`.
+  Duration send_packet(Duration path_delay, Duration socket_delay = 0s) {
     send_time_ += 10ms;
     const int64_t read_time = (send_time_ + path_delay).count();
     const Duration sender_time = send_time_ + source_offset_ + send_time_ * drift_ppm_ / 1'000'000;
     timestamps_.push_back(corrector_.correct_data_timestamp(
-        ++sequence_ & sequence_mask, static_cast<uint32_t>(sender_time.count()), read_time));
+        ++sequence_ & sequence_mask, static_cast<uint32_t>(sender_time.count()), read_time,
+        [&] { return socket_delay; }));
     return Duration(static_cast<int32_t>(timestamps_.back() - read_time + handshake_delay.count()));
   }
 
@@ -49,6 +51,25 @@ TEST_F(SrtTimestampCorrectorTest, FollowsLongerPath) {
     send_packet(2s);
   }
   EXPECT_EQ(send_packet(2s), 0s);
+}
+
+TEST_F(SrtTimestampCorrectorTest, SchedulesNoPacketOfALongerPathBeforeItsArrival) {
+  corrector_.set_latency(400ms);
+  send_packet(0s);
+  EXPECT_EQ(send_packet(300ms), -300ms);
+  while (send_time_ < 23s) {
+    ASSERT_GE(send_packet(2s), -400ms);
+  }
+  EXPECT_EQ(send_packet(2s), 0s);
+}
+
+TEST_F(SrtTimestampCorrectorTest, KeepsAgeOfPacketsThatWaitedDuringAPauseOfTheRelay) {
+  corrector_.set_latency(400ms);
+  send_packet(0s);
+  // The later packets have waited at the caller.
+  for (Duration delay = 4s; delay > 0s; delay -= 10ms) {
+    ASSERT_EQ(send_packet(delay, delay > 3s ? delay : 0s), -delay);
+  }
 }
 
 TEST_F(SrtTimestampCorrectorTest, FollowsSourceTimeThatStepsBack) {

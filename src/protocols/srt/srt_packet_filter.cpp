@@ -1,6 +1,8 @@
 #include "protocols/srt/srt_packet_filter.h"
 
 #include <dlfcn.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 
 #include <boost/endian/conversion.hpp>
 
@@ -31,6 +33,19 @@ void limit_flow_window(std::span<uint8_t> handshake) {
   }
 }
 
+/// How long the packet that was last read from `descriptor` had waited. The first call enables the
+/// kernel's timestamps.
+std::optional<Duration> read_socket_delay(int descriptor) {
+  timeval arrival_time{};
+  if (ioctl(descriptor, SIOCGSTAMP, &arrival_time) != 0) {
+    return std::nullopt;
+  }
+  const Duration delay =
+      std::chrono::ceil<Duration>(std::chrono::system_clock::now().time_since_epoch()) -
+      std::chrono::seconds(arrival_time.tv_sec) - Duration(arrival_time.tv_usec);
+  return delay >= 0s ? std::optional(delay) : std::nullopt;
+}
+
 void record_packet_time(SrtCaller& caller, int64_t time_us) {
   if (caller.first_data_time_us == 0) {
     caller.first_data_time_us = time_us;
@@ -49,6 +64,7 @@ SrtPacketFilter& SrtPacketFilter::get_instance() {
 }
 
 void SrtPacketFilter::add_descriptor(int descriptor) {
+  read_socket_delay(descriptor);
   const std::scoped_lock lock(mutex_);
   descriptors_.insert(descriptor);
 }
@@ -69,9 +85,13 @@ std::shared_ptr<const SrtCaller> SrtPacketFilter::retain_caller(SRTSOCKET socket
   std::array<char, max_filter_config_bytes + 1> filter_config{};
   int size = filter_config.size();
   srt_getsockflag(socket, SRTO_PACKETFILTER, filter_config.data(), &size);
+  int32_t latency_ms = INT32_MAX;
+  size = sizeof(latency_ms);
+  srt_getsockflag(socket, SRTO_RCVLATENCY, &latency_ms, &size);
   const std::scoped_lock lock(mutex_);
   CallerEntry& entry = callers_[socket];
   entry.corrector.set_filter_config(filter_config.data());
+  entry.corrector.set_latency(std::chrono::milliseconds(latency_ms));
   return entry.caller;
 }
 
@@ -114,14 +134,16 @@ bool SrtPacketFilter::filter_packet(int descriptor, const SocketAddress& source,
     return parity.has_value();
   }
   const uint32_t timestamp_us =
-      is_data ? entry.corrector.correct_data_timestamp(sequence, last_packet.timestamp_us,
-                                                       last_packet.read_time_us)
+      is_data ? entry.corrector.correct_data_timestamp(
+                    sequence, last_packet.timestamp_us, last_packet.read_time_us,
+                    [descriptor] { return read_socket_delay(descriptor); })
               : entry.corrector.correct_control_timestamp(last_packet.timestamp_us);
   // A caller's data can have another clock, whose correction takes a control packet below 0.
   header[timestamp_index] = htonl(
       is_data ? timestamp_us : entry.corrector.get_undelayed_timestamp(last_packet.read_time_us));
   if (is_data || entry.caller->first_data_time_us != 0) {
-    const auto elapsed_us = static_cast<int32_t>(timestamp_us - entry.handshake.timestamp_us);
+    const int64_t elapsed_us = static_cast<int32_t>(timestamp_us - entry.handshake.timestamp_us) -
+                               (is_data ? entry.corrector.get_postponement().count() : 0);
     record_packet_time(*entry.caller, std::min(entry.handshake.read_time_us + elapsed_us,
                                                last_packet.read_time_us));
   }

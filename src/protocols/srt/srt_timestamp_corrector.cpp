@@ -44,16 +44,28 @@ void SrtTimestampCorrector::set_filter_config(std::string_view filter_config) {
   }
 }
 
-uint32_t SrtTimestampCorrector::correct_data_timestamp(uint32_t sequence, uint32_t timestamp,
-                                                       int64_t read_time) {
-  if (recent_timestamps_.empty() || subtract_sequences(sequence, last_sequence_) > 0) {
+uint32_t SrtTimestampCorrector::correct_data_timestamp(
+    uint32_t sequence, uint32_t timestamp, int64_t read_time,
+    const std::function<std::optional<Duration>()>& read_socket_delay) {
+  const bool is_newest =
+      recent_timestamps_.empty() || subtract_sequences(sequence, last_sequence_) > 0;
+  if (is_newest) {
     update_correction(timestamp, read_time);
   }
   // libsrt would take a timestamp before 0 for an approaching wrap.
   const uint32_t undelayed_timestamp = get_undelayed_timestamp(read_time);
-  const auto delay = static_cast<int32_t>(undelayed_timestamp - (timestamp - correction_));
-  timestamp = undelayed_timestamp - static_cast<uint32_t>(std::max<int64_t>(
-                                        std::min<int64_t>(delay, read_time - origin_time_), 0));
+  const auto raw_delay = static_cast<int32_t>(undelayed_timestamp - (timestamp - correction_));
+  const Duration delay(
+      std::max<int64_t>(std::min<int64_t>(raw_delay, read_time - origin_time_), 0));
+  postponement_ = {};
+  if (const std::optional<Duration> socket_delay = delay > latency_ ? read_socket_delay() : 0s;
+      is_newest && socket_delay) {
+    const TimePoint now{Duration(read_time)};
+    const TimePoint ingest_time = ingest_time_estimator_.estimate_ingest_time(
+        now - *socket_delay, (now - delay).time_since_epoch(), now);
+    postponement_ = std::max(ingest_time - (now - delay), latency_) - latency_;
+  }
+  timestamp = undelayed_timestamp - static_cast<uint32_t>((delay - postponement_).count());
   // A retransmitted or reordered packet must have the timestamp that its parity assumes.
   const uint32_t age = assign_timestamps(sequence, timestamp);
   return column_count_ > 0 && age < recent_packet_count

@@ -1,15 +1,18 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string_view>
 #include <vector>
 
 #include "base/time.h"
+#include "protocols/ingest_time_estimator.h"
 
 namespace zephyr {
 
 /// Rewrites one caller's timestamps, so that libsrt releases a packet that met no queue exactly the
-/// latency after its arrival. Sans-I/O; times are in microseconds.
+/// latency after its arrival, and schedules no packet before its arrival. Sans-I/O; times are in
+/// microseconds.
 ///
 /// libsrt derives its schedule from the arrival of the handshake, and its drift tracer corrects a
 /// queue on that path only by half. This class replaces the tracer.
@@ -24,7 +27,16 @@ class SrtTimestampCorrector {
   /// True until `set_filter_config` has shown that the caller sends none.
   [[nodiscard]] bool expects_parity() const { return !has_filter_config_ || column_count_ > 0; }
 
-  uint32_t correct_data_timestamp(uint32_t sequence, uint32_t timestamp, int64_t read_time);
+  /// `latency` is the negotiated `SRTO_RCVLATENCY`.
+  void set_latency(Duration latency) { latency_ = latency; }
+
+  /// `read_socket_delay` returns how long the packet has waited in the UDP socket, if that is
+  /// known. It is called only for a packet whose scheduled release has passed.
+  uint32_t correct_data_timestamp(
+      uint32_t sequence, uint32_t timestamp, int64_t read_time,
+      const std::function<std::optional<Duration>()>& read_socket_delay = {});
+  /// What the last `correct_data_timestamp` has added to schedule its packet at its arrival.
+  [[nodiscard]] Duration get_postponement() const { return postponement_; }
   [[nodiscard]] uint32_t correct_control_timestamp(uint32_t timestamp) const {
     return timestamp - correction_;
   }
@@ -59,6 +71,10 @@ class SrtTimestampCorrector {
   /// Of the newest data packet, as sent.
   uint32_t last_timestamp_ = 0;
   int64_t last_read_time_ = 0;
+
+  Duration latency_ = Duration::max();
+  Duration postponement_{};
+  IngestTimeEstimator ingest_time_estimator_;
 
   bool has_filter_config_ = false;
   /// Both are 0 without FEC.
