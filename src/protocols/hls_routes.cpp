@@ -540,7 +540,7 @@ class MediaRequest final : public ReplayRequest {
       HttpStatus status = HttpStatus::service_unavailable;
       if (std::ranges::binary_search(listing.missing_segments, id)) {
         status = listing.unavailability ? status : HttpStatus::gone;
-      } else if (listing.segments &&
+      } else if (listing.segments && !listing.is_partial && !listing.unavailability &&
                  !std::ranges::binary_search(*listing.segments, id, {}, &SegmentInfo::id)) {
         status = HttpStatus::not_found;
       }

@@ -21,6 +21,7 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
         std::bind_front(&Recorder::schedule_encoding, this, session), discarded_count_,
         session.confirms_stored_segments ? create_incomplete_sink(session) : nullptr);
   } else {
+    session.placement->has_edge_segments = true;
     Session edge_session = session;
     edge_session.epoch.start_nonce += epoch.attempt / attempts_per_nonce;
     segmenter = std::make_unique<KeyframeSegmenter>(
@@ -69,7 +70,9 @@ void Recorder::erase_first_unstored_id(const SegmentId& id) {
 }
 
 std::optional<SegmentId> Recorder::find_first_unstored_id(StreamId stream) const {
-  return find_newest_id(first_unstored_ids_, stream);
+  return std::max(
+      find_newest_id(first_unstored_ids_, stream),
+      context_.has_two_regions() ? std::nullopt : replicator_.find_first_pending_id(stream));
 }
 
 Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now) {

@@ -29,7 +29,8 @@ class Recorder {
   }
   /// The newest generation of `stream` for which this node will still submit a segment.
   [[nodiscard]] std::optional<uint64_t> find_recording_generation(StreamId stream) const;
-  /// The first segment that the newest publisher of `stream` may still upload, to any edge.
+  /// With one region, the first segment of `stream` that its publisher or this edge may still
+  /// store.
   [[nodiscard]] std::optional<SegmentId> find_first_unstored_id(StreamId stream) const;
   void collect_metrics(MetricsSink& sink) const;
 

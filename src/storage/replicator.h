@@ -24,6 +24,8 @@ struct SessionPlacement {
   uint64_t first_unused_index = 0;
   /// Segments in their first attempt, and those that wait because of the limit on that number.
   size_t active_segment_count = 0;
+  /// The edge cuts the segments, so they are submitted in the order of their indexes.
+  bool has_edge_segments = false;
   std::deque<SegmentId> queued_ids;
 };
 
@@ -51,6 +53,8 @@ class Replicator {
   }
   /// The newest generation of `stream` with a segment that has not been sent to any store.
   [[nodiscard]] std::optional<uint64_t> find_unsent_generation(StreamId stream) const;
+  /// The oldest pending segment of the newest start of `stream`, if the edge has cut it.
+  [[nodiscard]] std::optional<SegmentId> find_first_pending_id(StreamId stream) const;
   [[nodiscard]] bool can_accept_segment() const;
   [[nodiscard]] uint64_t get_unstored_count() const { return unstored_count_; }
   [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }

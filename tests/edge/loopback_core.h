@@ -77,7 +77,7 @@ class LoopbackCore {
   }
 
   /// Sets the result of every fetch of `id`. A fetch of another segment gets no answer.
-  void set_segment_bytes(const SegmentId& id, SharedBytes bytes) {
+  void set_segment_bytes(const SegmentId& id, Result<SharedBytes> bytes) {
     const std::lock_guard lock(mutex_);
     segment_bytes_[id] = std::move(bytes);
   }
@@ -192,8 +192,8 @@ class LoopbackCore {
   std::mutex mutex_;
   bool is_paused_ = false;
   SegmentsListed listing_{.segments = std::vector<SegmentInfo>(2)};
-  std::map<SegmentId, SharedBytes> segment_bytes_;
   std::map<std::string, PlaylistState> playlist_states_;
+  std::map<SegmentId, Result<SharedBytes>> segment_bytes_;
   std::vector<EdgeCommand> commands_;
   std::map<StreamId, Stream> streams_;
   std::map<PublisherId, StreamId> publishers_;

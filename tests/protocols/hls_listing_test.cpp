@@ -91,6 +91,18 @@ TEST_F(HlsListingTest, FailsWhileSegmentIsUnavailableAndStatesItsLossAfterward) 
   EXPECT_THAT(read_response(request_playlist("?generation=2")), StartsWith("HTTP/1.0 410"));
 }
 
+TEST_F(HlsListingTest, OnlyACompleteListingShowsThatASegmentDoesNotExist) {
+  const SegmentId id{stream, 2, 2, 1};
+  const std::string url = format_segment_id(id) + ".ts";
+  core_.set_segment_bytes(id, make_error("no reachable store has the segment"));
+  core_.set_listing({.segments = make_segments(3)});
+  EXPECT_THAT(read_response(request_file(url)), StartsWith("HTTP/1.0 404"));
+  core_.set_listing({.segments = make_segments(3), .is_partial = true});
+  EXPECT_THAT(read_response(request_file(url)), StartsWith("HTTP/1.0 503"));
+  core_.set_listing({.segments = make_segments(3), .unavailability = Error{"a store is down"}});
+  EXPECT_THAT(read_response(request_file(url)), StartsWith("HTTP/1.0 503"));
+}
+
 TEST_F(HlsListingTest, AcceptsAnIncompleteVersionOnlyOfASegmentThatWasListedAsIncomplete) {
   std::vector<SegmentInfo> segments = make_segments(2);
   segments[1].is_incomplete = true;

@@ -419,6 +419,32 @@ TEST_F(StoredSegmentTest, UploadsAtAnyEdgeReplaceIncompleteSegments) {
   EXPECT_THAT(replay_frames(), ElementsAre(0, 1, 2, 3, 4, 5));
 }
 
+TEST(OneRegionListingTest, MarksTheSuccessorsOfASegmentThatWaitsForAHungDisk) {
+  StorageCluster cluster{{}, 1, 3};
+  const StreamName name = make_stream_name("show");
+  Storage& storage = *cluster.get_node(0).storage;
+  EXPECT_FALSE(storage.start_recording({}, name, {1, 1}, {}));
+  uint64_t frame_count = 0;
+  const auto record_keyframe = [&] {
+    storage.record_frame({.media = make_keyframe(2s * frame_count++, 50, 0)}, cluster.now);
+    cluster.run_for(1s);
+  };
+  record_keyframe();
+  record_keyframe();
+  cluster.get_node(0).is_disk_stalled = true;
+  record_keyframe();
+  cluster.set_full(0, true);
+  record_keyframe();
+  std::vector<SegmentInfo> segments = cluster.list_segments(2, name).value();
+  ASSERT_EQ(segments.size(), 2);
+  EXPECT_TRUE(segments.back().is_incomplete);
+
+  cluster.run_for(10s);
+  segments = cluster.list_segments(2, name).value();
+  ASSERT_EQ(segments.size(), 3);
+  EXPECT_FALSE(segments.back().is_incomplete);
+}
+
 TEST(OneRegionListingTest, IsPartialWhileTheOnlyStoreOfASegmentIsDown) {
   // With 2 sites, the store's outage also removes the index quorum.
   for (const size_t site_count : {2, 3}) {
