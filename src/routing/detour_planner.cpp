@@ -28,20 +28,26 @@ Duration estimate_transfer_time(const PathTotals& totals, double spare_bps) {
   return totals.cost + compute_sending_time(segment_bytes, spare_bps);
 }
 
-Duration get_longest_backlog(const NetworkGraph& graph, RouteSpan path,
-                             const StorageBacklogs& backlogs, TimePoint now) {
+Duration get_longest_backlog(RouteSpan path, const StorageBacklogs& backlogs, TimePoint now) {
   TimePoint end_time = now;
   visit_tree_edges(path, [&](SiteId parent, size_t index) {
-    if (graph.find_edge(parent, path[index].site)->state.has_storage_backlog) {
-      end_time = now + max_storage_backlog;
-    } else if (const auto backlog = backlogs.find({parent, path[index].site});
-               backlog != backlogs.end() &&
-               backlog->second.end_time - backlog->second.start_time > max_storage_burst_duration) {
+    if (const auto backlog = backlogs.find({parent, path[index].site});
+        backlog != backlogs.end() &&
+        backlog->second.end_time - backlog->second.start_time > max_storage_burst_duration) {
       end_time = std::max(end_time, backlog->second.end_time);
     }
     return true;
   });
   return end_time - now;
+}
+
+bool has_advertised_backlog(const NetworkGraph& graph, RouteSpan path) {
+  bool has_backlog = false;
+  visit_tree_edges(path, [&](SiteId parent, size_t index) {
+    has_backlog |= graph.find_edge(parent, path[index].site)->state.has_storage_backlog;
+    return true;
+  });
+  return has_backlog;
 }
 
 }  // namespace
@@ -130,11 +136,20 @@ RouteSpan DetourPlanner::find_storage_path(SiteId destination, size_t size_bytes
     return true;
   });
   Duration min_time =
-      estimate_transfer_time(totals, spare_bps) + get_longest_backlog(graph_, path, backlogs, now);
-  if (min_time > totals.cost + min_transfer_time_gain) {
+      estimate_transfer_time(totals, spare_bps) + get_longest_backlog(path, backlogs, now);
+  // An advertised backlog divides the messages in proportion to the spare capacities, and only with
+  // a path that has at least as much. So the best path stays in use, and the alternate is no
+  // fuller.
+  const bool has_backlog = has_advertised_backlog(graph_, path);
+  const double draw = to_unit_interval(static_cast<uint64_t>(now.time_since_epoch().count()));
+  if (has_backlog || min_time > totals.cost + min_transfer_time_gain) {
     for (const StoragePath& alternate : get_storage_alternates(destination)) {
-      if (const Duration time =
-              alternate.transfer_time + get_longest_backlog(graph_, alternate.tree, backlogs, now);
+      const bool takes_excess = has_backlog && alternate.spare_bps >= spare_bps &&
+                                draw * (alternate.spare_bps + spare_bps) < alternate.spare_bps &&
+                                !has_advertised_backlog(graph_, alternate.tree);
+      if (const Duration time = alternate.transfer_time -
+                                (takes_excess ? max_storage_backlog : 0s) +
+                                get_longest_backlog(alternate.tree, backlogs, now);
           time < min_time) {
         min_time = time;
         path = alternate.tree;
@@ -161,7 +176,8 @@ const std::vector<DetourPlanner::StoragePath>& DetourPlanner::get_storage_altern
       if (entry.totals.delay <= relay_frame_deadline) {
         paths->second.push_back(
             {to_route_tree(entry.path),
-             estimate_transfer_time(entry.totals, entry.spare_bps) + min_transfer_time_gain});
+             estimate_transfer_time(entry.totals, entry.spare_bps) + min_transfer_time_gain,
+             entry.spare_bps});
       }
     }
   }

@@ -59,6 +59,7 @@ class DetourPlanner {
     RouteTree tree;
     /// Without a backlog. An alternate's includes the gain that it must achieve.
     Duration transfer_time{};
+    double spare_bps = 0;
   };
 
   using LinkList = absl::InlinedVector<DirectedLink, 4>;

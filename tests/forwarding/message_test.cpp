@@ -124,6 +124,20 @@ TEST(MessageTest, StorageLeavesALinkThatSeveralSendersExceedTogether) {
   EXPECT_EQ(overlay.get_messages(make_node(2)).size(), 200);
 }
 
+TEST(MessageTest, StorageKeepsAFullLinkBesideANarrowPath) {
+  TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 20, .capacity_mbps = 15}},
+                                  {1, 2, {.delay_ms = 20, .capacity_mbps = 15}},
+                                  {0, 2, {.delay_ms = 10, .capacity_mbps = 100}}});
+  // 500 ms of backlog, and then 70 Mbit/s.
+  for (int index = 0; index < 700; ++index) {
+    send_test_message(overlay, make_node(0), make_node(2), 61'000,
+                      {.traffic_class = TrafficClass::storage});
+    overlay.run_for(index < 100 ? 1ms : 7ms);
+  }
+  overlay.run_for(1s);
+  EXPECT_EQ(overlay.get_messages(make_node(2)).size(), 700);
+}
+
 TEST(MessageTest, CountsAMessageWithoutARoute) {
   TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 10}}});
   const double before = overlay.read_metric(make_node(0), "forwarding_dropped_packets_total");
