@@ -21,10 +21,15 @@ Found by a review of the tests' history. Each was made strict again, with this r
 | An ingest node that missed a cell's reload | Only counted acknowledgements | Also a new extent, the recovery of every index replica, and a replay |
 | A neighbor with a backlog | Only urgent packets, with 10% of retransmissions | Also ordinary packets, with the first bound of 5% |
 | Slow viewers of renditions | No `deadline` | No late frame, 99% for the fast viewer; the slow viewers' ratio is an expected failure |
+| A flapping link; a slow node's return | 16 advertisements for 20 flaps; no hysteresis | Also the first bounds, after [two fixes](bug-flapping-link-delays-other-failures.md) |
+| The keyframe pacer | No lossy links | With them. A full link with little loss is now paced too, so that case expects 2.2 s, not 0. |
+| Digests during congestion | Deleted with the detector that omitted them | `SendsDigestAfterEveryOutage`; `SharedQueueTest` also drains after outages of all links |
+| The fault campaign | No `deadline` for the rest of a run after a drift or an asymmetric boot | Suspended only while such a fault meets an asymmetric link. Seeds 1 to 900 passed even without that. |
+| A lossy uplink, a delayed path, a lossy advertiser | Larger sites, shorter links, or only a unit test | `DistantTwoNodeSiteTest` and `DistantThreeNodeSiteTest` have the faults and site sizes of the reproductions, which also passed again. |
 
-**Not restored.** `congestion_test.cpp` allows 16 advertisements for a flapping link, not 8, for twice as many flaps;
-the cases that 0.3.0 deleted with their mechanisms are still gone. The fault campaign still checks no `deadline` after a drift or an asymmetric boot, and no listing while a disk is
-unrepaired. The browser's failover is tested against a mock WebSocket, and no longer against its 1 s bound on real relays (826 ms when last run).
+**Not restored.** The fault campaign checks no listing without an index quorum while a disk is unrepaired; one of those 900 seeds then shows
+[an open bug](bug-listing-without-quorum-assumes-repair.md). Only its long path faults check `stall`, which is not promised under overlapping faults.
+The browser's failover is tested against a mock WebSocket, and no longer against its 1 s bound on real relays (826 ms when last run).
 
 **Not fixed: slow viewers.** Behind 1.2 Mbit/s of TCP, viewers that join a stream of 1.5 and 0.45 Mbit/s lost frames for their
 first 3 to 6 s, and one got no frame for 3.8 s. They lost none afterward. No fix was attempted.

@@ -83,10 +83,21 @@ std::function<void()> FaultInjector::mark_asymmetric(const std::vector<size_t>& 
     for (const size_t link : links) {
       asymmetric_links_.erase(asymmetric_links_.find(link));
     }
+    asymmetry_end_time_ = simulation_.get_time();
+    simulation_.schedule_action(asymmetry_end_time_ + settling_time, [this] {
+      if (asymmetric_links_.empty() &&
+          simulation_.get_time() >= asymmetry_end_time_ + settling_time) {
+        checker_.resume_checking_deadlines();
+      }
+    });
   };
 }
 
 void FaultInjector::check_clock_assumptions() {
+  // Such a drift cannot be told from a queue that moves to the other direction.
+  if (!drifting_nodes_.empty() && !asymmetric_links_.empty()) {
+    checker_.stop_checking_deadlines();
+  }
   const auto get_uptime = [&](SiteId site) {
     return boot_times_.contains(site) ? simulation_.get_time() - boot_times_[site]
                                       : Duration::max();
@@ -239,10 +250,12 @@ void FaultInjector::skew_clock_rate() {
   const double drift_ppm = random_.draw_chance(50) ? drift_ppm_ : -drift_ppm_;
   simulation_.get_clock(node).set_drift(drift_ppm, simulation_.get_time());
   if (drift_ppm_ == extreme_drift_ppm) {
-    checker_.stop_checking_deadlines();
+    drifting_nodes_.insert(node);
+    check_clock_assumptions();
   }
   register_fault(fmt::format("set a drift of {} ppm at", drift_ppm), {node}, [this, node] {
     simulation_.get_clock(node).set_drift(0, simulation_.get_time());
+    drifting_nodes_.erase(node);
   });
 }
 

@@ -56,6 +56,9 @@ class FaultInjector {
   std::map<SiteId, Duration> boot_times_;
   /// The indexes of the links whose directions currently have different delays.
   std::multiset<size_t> asymmetric_links_;
+  Duration asymmetry_end_time_{};
+  /// The nodes whose clocks have `extreme_drift_ppm`.
+  std::set<NodeId> drifting_nodes_;
   std::optional<SiteId> lossy_site_;
   std::map<uint64_t, std::function<void()>> undo_functions_;
   uint64_t next_fault_id_ = 0;

@@ -16,6 +16,7 @@ class SafetyChecker {
  public:
   /// Call it when a fault breaks what deadlines assume: see "Clocks" in docs/simulator.md.
   void stop_checking_deadlines() { checks_deadlines_ = false; }
+  void resume_checking_deadlines() { checks_deadlines_ = true; }
 
   /// Records a frame that a session sends at `time`, and returns a payload that identifies it.
   SharedBytes create_payload(StreamId stream, const Epoch& epoch, FrameSequence sequence,

@@ -723,6 +723,18 @@ TEST_F(LeafSiteTest, SideOfASplitThatReachesOnlyTheLeafLoses) {
   expect_stable_nodes({2});
 }
 
+TEST_F(LeafSiteTest, KnownIssueStreamReachesASiteThatTheTopologyOfItsIngestNodeLacks) {
+  Topology previous = scenario_.make_topology();
+  previous.sites.pop_back();
+  previous.links.pop_back();
+  ASSERT_TRUE(simulation_.set_topology(make_node('b'), previous));
+  add_streams(4, make_node('a'), make_node('e'));
+  ASSERT_EQ(publish_frames_for(8s), 4);
+  add_streams(4, make_node('b'), make_node('e'));
+  const size_t delivered_count = publish_frames_for(5s);
+  expect_known_issue([&] { EXPECT_EQ(delivered_count, 8); });
+}
+
 TEST_F(LeafSiteTest, LargerSideOfASplitWinsIfBothKeepTheirLinks) {
   simulation_.run_until(4s);
   for (const int index : {1, 2}) {
