@@ -14,8 +14,9 @@ Simulated with 32 streams of 500 kbit/s on 50 Mbit/s, the unacknowledged segment
 | --- | --- | --- | --- | --- |
 | 933 | 501 | 85 | 18 | 34, with a sixth fewer retries |
 
-**Cost.** While two stores of a site time out, transfers to its other stores wait behind theirs.
+**Hung stores.** Two of them then blocked the transfers to the other stores of their site: 1 segment was acknowledged in 4 s instead of 57. Windows are now separate while
+another node's replies meet no queue (`TwoHungStoresDelayNoOtherStoreOfTheirSite`). That raises the 34 segments above to 84.
 
-**Open.** With 16 nodes per site and 16 Mbit/s to spare, the backlog still grows, at a fifth of the former rate. The windows cannot shrink below one chunk.
+**Open.** With 16 nodes per site and 16 Mbit/s to spare, the backlog still does not drain. The windows cannot shrink below one chunk.
 
 **Tests.** `StorageBacklogTest.DrainsBetweenSitesOfEightNodes`, and the expected failure `KnownIssueDrainsWithOneMegabitPerNode`.

@@ -29,6 +29,9 @@ constexpr size_t min_paced_bytes = size_t{1} << 20;
 /// A late wake-up may use the sending time of this much of the past.
 constexpr Duration max_pacing_credit = 2ms;
 
+/// Covers the transmission of a chunk and its disk access without a queue.
+constexpr Duration max_service_time = 100ms;
+
 /// Larger messages must not compete with live media.
 constexpr size_t max_control_message_bytes = size_t{4} << 10;
 
@@ -129,6 +132,9 @@ void RpcEndpoint::handle_message(NodeId source, ByteSpan payload, TimePoint now)
   if (const size_t bytes = call->second.options.transfer_bytes; bytes != 0) {
     // With a longer queue, a larger window would only cause timeouts.
     const TimePoint send_time = call->second.deadline.value_or(now) - call->second.options.timeout;
+    Window& node_window = get_node_window(source);
+    node_window.reply_time = now;
+    node_window.reply_delay = now - send_time;
     const bool is_prompt = now - send_time < get_retry_interval(source, true) / 2;
     if (Window& window = *call->second.window;
         is_prompt && window.sum_in_flight_bytes() * 2 > window.limit_bytes) {
@@ -163,15 +169,22 @@ RpcEndpoint::Window& RpcEndpoint::get_window(NodeId destination) {
       shared->second.limit_bytes < initial_window_bytes) {
     return shared->second;
   }
+  return get_node_window(destination);
+}
+
+RpcEndpoint::Window& RpcEndpoint::get_node_window(NodeId destination) {
   return windows_.try_emplace(destination, initial_window_bytes, min_window_bytes).first->second;
 }
 
 void RpcEndpoint::reduce_window(const Call& call, TimePoint now) {
   // Timeouts at several nodes of a site point to their common path, which even the minimum windows
   // of all pairs of nodes can overload.
-  if (std::ranges::any_of(windows_, [&](const auto& entry) {
-        return entry.first.site == call.destination.site && now < entry.second.next_reduction_time;
-      })) {
+  if (is_path_uncongested(call.destination, now)) {
+    split_windows(call.destination.site, now);
+  } else if (std::ranges::any_of(windows_, [&](const auto& entry) {
+               return entry.first.site == call.destination.site &&
+                      now < entry.second.next_reduction_time;
+             })) {
     merge_windows(call.destination.site, now);
   }
   Window& window = *call.window;
@@ -190,6 +203,31 @@ void RpcEndpoint::merge_windows(SiteId site, TimePoint now) {
   }
   shared.limit_bytes = std::min(shared.sum_in_flight_bytes(), initial_window_bytes);
   schedule_fill(shared, now);
+}
+
+void RpcEndpoint::split_windows(SiteId site, TimePoint now) {
+  for (auto& [id, call] : calls_) {
+    if (call.destination.site != site || call.window == nullptr) {
+      continue;
+    }
+    if (Window& window = get_node_window(call.destination); call.window != &window) {
+      call.window->remove_call(call);
+      window.add_call(id, call);
+      schedule_fill(window, now);
+    }
+  }
+}
+
+bool RpcEndpoint::is_path_uncongested(NodeId destination, TimePoint now) const {
+  TimePoint reply_time = now - 2 * get_retry_interval(destination, true);
+  Duration reply_delay = Duration::max();
+  for (const auto& [node, window] : windows_) {
+    if (node.site == destination.site && node != destination && window.reply_time > reply_time) {
+      reply_time = window.reply_time;
+      reply_delay = window.reply_delay;
+    }
+  }
+  return reply_delay < 2 * view_.find_path_delay(destination.site).value_or(0ms) + max_service_time;
 }
 
 // Deferred, so that a transfer queues or cancels all its chunks before any is transmitted.
@@ -249,7 +287,7 @@ void RpcEndpoint::fill_window(Window& window, TimePoint now) {
     }
     const auto call = calls_.find(queue->front());
     queue->pop_front();
-    if (call != calls_.end() && call->second.window == &window) {
+    if (call != calls_.end() && call->second.window == &window && !call->second.deadline) {
       const CallOptions& options = call->second.options;
       window.in_flight_bytes[std::to_underlying(options.priority)] += options.transfer_bytes;
       window.next_send_time = std::max(window.next_send_time, now - max_pacing_credit) +

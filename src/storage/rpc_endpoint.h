@@ -105,6 +105,9 @@ class RpcEndpoint {
     size_t unfinished_bytes = 0;
     TimePoint next_send_time = TimePoint::min();
     TimePoint next_reduction_time = TimePoint::min();
+    /// Only in a node's window: its last reply to a transfer, in whichever window.
+    TimePoint reply_time = TimePoint::min();
+    Duration reply_delay{};
     bool is_fill_scheduled = false;
     /// Indexed by `TransferPriority`; may hold cancelled and moved calls.
     std::array<std::deque<CallId>, 3> queues;
@@ -113,9 +116,13 @@ class RpcEndpoint {
   /// Returns the window of the destination's site while that has a backlog, and otherwise the
   /// destination's own, with which a slow store delays no other.
   Window& get_window(NodeId destination);
+  Window& get_node_window(NodeId destination);
   void reduce_window(const Call& call, TimePoint now);
   /// Moves all transfers to the nodes of `site` into one window.
   void merge_windows(SiteId site, TimePoint now);
+  void split_windows(SiteId site, TimePoint now);
+  /// The newest reply from another node of the site of `destination` is recent, and met no queue.
+  [[nodiscard]] bool is_path_uncongested(NodeId destination, TimePoint now) const;
   void schedule_fill(Window& window, TimePoint now);
   void fill_window(Window& window, TimePoint now);
   void transmit_request(CallId id, TimePoint now);

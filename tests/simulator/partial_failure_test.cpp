@@ -723,14 +723,14 @@ TEST_F(LeafSiteTest, SideOfASplitThatReachesOnlyTheLeafLoses) {
   expect_stable_nodes({2});
 }
 
-TEST_F(LeafSiteTest, KnownIssueStreamReachesASiteThatTheTopologyOfItsIngestNodeLacks) {
+TEST_F(PartialFailureTest, KnownIssueStreamReachesASiteThatTheTopologyOfItsIngestNodeLacks) {
   Topology previous = scenario_.make_topology();
   previous.sites.pop_back();
-  previous.links.pop_back();
-  ASSERT_TRUE(simulation_.set_topology(make_node('b'), previous));
-  add_streams(4, make_node('a'), make_node('e'));
+  previous.links.resize(3);
+  ASSERT_TRUE(simulation_.set_topology(make_node('c', 1), previous));
+  add_streams(4, make_node('a'), make_node('d'));
   ASSERT_EQ(publish_frames_for(8s), 4);
-  add_streams(4, make_node('b'), make_node('e'));
+  add_streams(4, make_node('c', 1), make_node('d'));
   const size_t delivered_count = publish_frames_for(5s);
   expect_known_issue([&] { EXPECT_EQ(delivered_count, 8); });
 }
