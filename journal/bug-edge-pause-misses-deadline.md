@@ -11,6 +11,9 @@ The viewers of `gru` lost 46, those of `sin` 12 and those of `fra` 7. The longes
 source, the request and the first frames take about 300 ms more, and a new site gets only the recent frames that can arrive with
 100 ms to spare. So about a quarter of a second expires, which is 1% of a 25 s view. `gru` is the most remote site.
 
+**Tried.** Without those 100 ms, `gru` lost 33 to 42 frames in three runs instead of 51 to 55, where 43 are allowed. That passes only for views of this length, and as many of its frames
+were undecodable. We did not keep it, since new viewers would start at keyframes without time for a repair or their last mile.
+
 **Untried.** Subscribing at the next edge with the probe would start its join about 200 ms earlier, at the cost of a second
 stream on the downlink after each false alarm.
 
