@@ -6,11 +6,12 @@ reordered across the jump keep it in their composition offset, and players of th
 Removing it in `TimelineNormalizer` was rejected on paper: those frames arrive before the decode times jump, and equal
 the frames before a real pause of a file that ffmpeg copies in real time. A guess would break that commoner case.
 
-**Fix.** `ReorderedJumpFilter` holds an RTMP or SRT publisher's frames from one whose presentation time is a jump, until the decode times show
+**Fix.** `ReorderedJumpFilter` holds the frames of RTMP, SRT and `zephyr publish` from one whose presentation time is a jump, until the decode times show
 which case it is, or for 250 ms.
 
 **Cost.** The held frames spend that time of their deadline, also before a real pause of a copied file, so a distant viewer can get them as a gap.
 
-**Still open.** The jump stays if the reordering spans over 250 ms, and for native publishers, which cut their own segments.
+**Still open.** The jump stays if the reordering spans over 250 ms, since a longer hold would expire the frames before every real pause. It also stays in
+lower renditions, and for applications of the client library, whose `send_frame` holds no frame; neither has been tried.
 
-**Test.** `test_timestamp_jump_is_removed_from_presentation_times_of_b_frames`, `ReorderedJumpFilterTest`.
+**Test.** `test_timestamp_jump_is_removed_from_presentation_times_of_b_frames`, `test_publish_command_removes_timestamp_jump_from_b_frames`, `ReorderedJumpFilterTest`.

@@ -8,6 +8,7 @@
 #include "cli/retry_log.h"
 #include "client/publisher.h"
 #include "client/tcp_client.h"
+#include "protocols/reordered_jump_filter.h"
 
 namespace zephyr {
 namespace {
@@ -51,7 +52,7 @@ class PublishCommand final : private PublisherListener {
       signals_.clear();  // A second signal ends the process.
       end_broadcast();
     });
-    input_.read_frame();
+    request_frame();
     context_.run();
     get_value_or_throw(result_);
     get_value_or_throw(send_result_);
@@ -90,15 +91,52 @@ class PublishCommand final : private PublisherListener {
     }
   }
 
-  /// The claim waits for the first frame, so that invalid input cannot supersede a live session.
+  void request_frame() {
+    is_frame_requested_ = true;
+    queue_frames({});
+  }
+
   void handle_input(std::optional<MediaFrame> frame) {
-    if (frame && input_.is_regular_file()) {
-      file_timeline_.normalize_frame(*frame, TimePoint());
+    is_reading_ = false;
+    has_input_ended_ = !frame;
+    const TimePoint time = input_.is_regular_file() ? TimePoint() : tcp_client_.get_time();
+    queue_frames(frame ? jump_filter_.filter_frame({{}, std::move(*frame), time})
+                       : jump_filter_.release_frames());
+    if (jump_filter_.get_held_frame_count() == 1 && !input_.is_regular_file()) {
+      hold_timer_.expires_after(ReorderedJumpFilter::max_hold_time);
+      hold_timer_.async_wait([this](const boost::system::error_code& error) {
+        if (!error) {
+          queue_frames(jump_filter_.release_frames());
+        }
+      });
     }
-    if (!frame) {
+  }
+
+  /// Then handles the next frame, or reads one, if one is requested.
+  void queue_frames(std::vector<IngestedFrame> frames) {
+    for (IngestedFrame& frame : frames) {
+      timeline_.normalize_frame(frame.media, frame.ingest_time);
+      queued_frames_.push_back(std::move(frame.media));
+    }
+    if (!is_frame_requested_) {
+      return;
+    }
+    if (!queued_frames_.empty()) {
+      is_frame_requested_ = false;
+      MediaFrame frame = std::move(queued_frames_.front());
+      queued_frames_.pop_front();
+      handle_frame(std::move(frame));
+    } else if (has_input_ended_) {
       end_broadcast();
-    } else if (time_origin_) {
-      schedule_frame(std::move(*frame));
+    } else if (!std::exchange(is_reading_, true)) {
+      input_.read_frame();
+    }
+  }
+
+  /// The claim waits for the first frame, so that invalid input cannot supersede a live session.
+  void handle_frame(MediaFrame frame) {
+    if (time_origin_) {
+      schedule_frame(std::move(frame));
     } else {
       first_frame_ = std::move(frame);
       start_timeout("no edge accepted the stream");
@@ -120,7 +158,7 @@ class PublishCommand final : private PublisherListener {
         }
         ++frame_count_;
         log_dropped_frames();
-        input_.read_frame();
+        request_frame();
       }
     });
   }
@@ -210,9 +248,13 @@ class PublishCommand final : private PublisherListener {
   boost::asio::signal_set signals_{context_, SIGINT, SIGTERM};
   boost::asio::steady_timer timeout_timer_{context_};
   boost::asio::steady_timer pacing_timer_{context_};
+  boost::asio::steady_timer hold_timer_{context_};
   TcpClient tcp_client_;
   RenditionInput input_;
-  TimelineNormalizer file_timeline_{max_file_pause};
+  TimelineNormalizer timeline_ =
+      input_.is_regular_file() ? TimelineNormalizer(max_file_pause) : TimelineNormalizer();
+  ReorderedJumpFilter jump_filter_{timeline_};
+  std::deque<MediaFrame> queued_frames_;
   Publisher publisher_;
   RetryLog retry_log_;
   std::string edge_address_;
@@ -225,6 +267,9 @@ class PublishCommand final : private PublisherListener {
   uint64_t frame_count_ = 0;
   std::set<uint32_t> acknowledged_indexes_;
   uint64_t discarded_segment_count_ = 0;
+  bool is_frame_requested_ = false;
+  bool is_reading_ = false;
+  bool has_input_ended_ = false;
   bool is_ending_ = false;
   Result<void> result_;
   /// Reported after the frames before the refused one are recorded.

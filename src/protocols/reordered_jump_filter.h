@@ -20,6 +20,10 @@ class ReorderedJumpFilter {
   /// The caller releases frames that have been held for this long.
   static constexpr Duration max_hold_time = 250ms;
 
+  ReorderedJumpFilter() = default;
+  /// `timeline` equals the one that the returned frames go to.
+  explicit ReorderedJumpFilter(const TimelineNormalizer& timeline) : timeline_(timeline) {}
+
   /// Returns the frames to publish now, in order.
   std::vector<IngestedFrame> filter_frame(IngestedFrame frame);
   std::vector<IngestedFrame> release_frames() { return std::exchange(held_frames_, {}); }

@@ -63,6 +63,15 @@ def test_viewer_that_joins_after_last_keyframe_gets_end_of_broadcast(start_relay
     assert data.startswith(b"FLV") and b"onBroadcastEnd" in data
 
 
+def encode_jump(path, jump_s):
+    """Write 2 s of video with B-frames, whose timestamps jump after 1 s."""
+    options = (
+        f"-t 2 -f lavfi -i testsrc2=s=160x90:r=25 -vf setpts=PTS+trunc(T)*{jump_s}/TB"
+        " -fps_mode passthrough -c:v libx264"
+    )
+    return encode_file(path, options)
+
+
 @pytest.mark.parametrize(
     "delay_s",
     [0, pytest.param(0.5, marks=pytest.mark.xfail(strict=True, reason="exceeds max_hold_time"))],
@@ -70,17 +79,28 @@ def test_viewer_that_joins_after_last_keyframe_gets_end_of_broadcast(start_relay
 def test_timestamp_jump_is_removed_from_presentation_times_of_b_frames(
     start_relay, tmp_path, delay_s
 ):
-    options = (
-        "-t 2 -f lavfi -i testsrc2=s=160x90:r=25 -vf setpts=PTS+trunc(T)*10/TB"
-        " -fps_mode passthrough -c:v libx264"
-    )
-    tags = load_tags(encode_file(tmp_path / "source.flv", options))
+    tags = load_tags(encode_jump(tmp_path / "source.flv", 10))
     relay = start_relay()
     with open_viewer(relay) as viewer:
         with open_publisher(relay) as publisher:
             publisher.send_tags([tag for tag in tags if tag.time_ms < 10_000])
             time.sleep(delay_s)
             publisher.send_tags([tag for tag in tags if tag.time_ms >= 10_000])
+        viewer.read(FLV_HEADER_BYTES)
+        frames = [tag for tag in read_tags(viewer) if tag.kind == VIDEO and tag.is_frame()]
+    assert max(tag.time_ms + int.from_bytes(tag.body[2:5], "big") for tag in frames) < 5000
+
+
+@pytest.mark.parametrize("is_pipe", [False, True])
+def test_publish_command_removes_timestamp_jump_from_b_frames(
+    zephyr_binary, start_relay, tmp_path, is_pipe
+):
+    path = encode_jump(tmp_path / "source.flv", 100)
+    relay = start_relay()
+    command = [zephyr_binary, "publish", "show", "-" if is_pipe else path, "--no-record"]
+    command += ["--edge", relay.get_address("native"), "--token", relay.create_token("show")]
+    with open_viewer(relay) as viewer:
+        subprocess.run(command, input=path.read_bytes(), check=True, timeout=60)
         viewer.read(FLV_HEADER_BYTES)
         frames = [tag for tag in read_tags(viewer) if tag.kind == VIDEO and tag.is_frame()]
     assert max(tag.time_ms + int.from_bytes(tag.body[2:5], "big") for tag in frames) < 5000
