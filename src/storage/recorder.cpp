@@ -99,10 +99,15 @@ void Recorder::stop_recording(PublisherId publisher, bool ends_stream, bool has_
                               InterruptedBroadcasts& broadcasts, TimePoint now) {
   if (const auto recording = recordings_.find(publisher); recording != recordings_.end()) {
     recording->second.segmenter->finish_session(now);
-    if (!std::exchange(recording->second.is_closed, true)) {
-      open_sessions_.erase(open_sessions_.find(recording->second.session.get_segment_id(0)));
-    }
     const Session& session = recording->second.session;
+    if (has_held_frames) {
+      // The frames wait for a quorum of the cell, which may never return.
+      broadcasts.add_broadcast(session.name, session.epoch.generation, now);
+      context_.timers.schedule_timer(now + context_.config.replacement_delay,
+                                     [this, publisher](TimePoint) { close_session(publisher); });
+      return;
+    }
+    close_session(publisher);
     // Only a publisher that keeps its ticket counts its attempts, and can resume.
     if (ends_stream || session.epoch.attempt == 0) {
       // Follows the encoding of the last segment, which may select the stores.
@@ -111,13 +116,18 @@ void Recorder::stop_recording(PublisherId publisher, bool ends_stream, bool has_
     } else {
       broadcasts.add_broadcast(session.name, session.epoch.generation, now);
     }
-    if (const auto id = std::exchange(recording->second.first_unstored_id, std::nullopt)) {
+    if (const std::optional<SegmentId>& id = recording->second.first_unstored_id) {
       context_.timers.schedule_timer(now + context_.config.replacement_delay,
                                      [this, id = *id](TimePoint) { erase_first_unstored_id(id); });
     }
-    if (!has_held_frames) {
-      recordings_.erase(recording);
-    }
+    recordings_.erase(recording);
+  }
+}
+
+void Recorder::close_session(PublisherId publisher) {
+  const auto recording = recordings_.find(publisher);
+  if (recording != recordings_.end() && !std::exchange(recording->second.is_closed, true)) {
+    open_sessions_.erase(open_sessions_.find(recording->second.session.get_segment_id(0)));
   }
 }
 

@@ -65,6 +65,8 @@ class Recorder {
   void schedule_encoding(const Session& session, uint32_t index, const SegmentBuilder& segment,
                          TimePoint now);
   void erase_first_unstored_id(const SegmentId& id);
+  /// Removes the session from `open_sessions_`, if it is still there.
+  void close_session(PublisherId publisher);
   void send_broadcast_end(const Session& session, TimePoint now);
   void submit_segment(const Session& session, const SegmentId& id, SharedBytes bytes,
                       TimePoint now);

@@ -257,6 +257,23 @@ TEST_F(TakeoverTest, KnownIssueRecordsHeldFramesAfterTwoTakeovers) {
   expect_known_issue([&] { EXPECT_EQ(count, sessions_[PublisherId{0}].next_sequence.value); });
 }
 
+TEST_F(TakeoverTest, KnownIssueFinishedBroadcastGainsNoSegmentWhenItsEdgeReturns) {
+  const NodeId edge = get_node("sin");
+  media_.is_keyframe = true;
+  start_watched_sessions("sin", "sin");
+  media_.decode_time = 2s;
+  send_frames_for(1s);
+  simulation_.set_node_isolated(edge, true);
+  send_frames_for(2s);
+  simulation_.run_for(20s);
+  const uint64_t finished_count = count_recorded_frames();
+  ASSERT_FALSE(listed_segments_.at(0).is_stream_recording);
+  simulation_.set_node_isolated(edge, false);
+  simulation_.run_for(10s);
+  const uint64_t count = count_recorded_frames();
+  expect_known_issue([&] { EXPECT_EQ(count, finished_count); });
+}
+
 /// The parameter says whether the publisher leaves during the lapse.
 class LongLapseTest : public TakeoverTest, public testing::WithParamInterface<bool> {};
 

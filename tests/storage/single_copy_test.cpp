@@ -170,6 +170,29 @@ TEST_F(SingleCopyTest, ReportsLastSegmentAfterSessionHasEnded) {
   EXPECT_FALSE(get_storage().has_pending_segments());
 }
 
+TEST_F(SingleCopyTest, BroadcastRunsUntilItsHeldFramesAreRecordedOrTheReplacementDelayEnds) {
+  const auto is_running = [&] {
+    return cluster.list_segments(0, name)->back().is_stream_recording;
+  };
+  uint64_t generation = 0;
+  for (const Duration delay : {Duration(1s), StorageConfig().replacement_delay + 1s}) {
+    const PublisherId publisher{++generation};
+    ASSERT_TRUE(get_storage().start_recording(publisher, name, {generation, 1}, {}));
+    get_storage().record_frame({.publisher = publisher, .media = make_keyframe(0s, 50, 0)},
+                               cluster.now);
+    get_storage().stop_recording(publisher, cluster.now, /*ends_stream=*/false,
+                                 /*has_held_frames=*/true);
+    cluster.run_for(delay);
+    EXPECT_EQ(is_running(), delay == 1s);
+    get_storage().record_frame({.publisher = publisher, .media = make_keyframe(1s, 50, 0)},
+                               cluster.now);
+    get_storage().stop_recording(publisher, cluster.now);
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.list_segments(0, name)->size(), 2 * generation);
+    EXPECT_FALSE(is_running());
+  }
+}
+
 TEST(UnlimitedRetentionTest, KeepsAndRepairsSegmentsWithRetentionAgeOfZero) {
   StorageCluster cluster({.retention_age = 0s});
   const StreamName name = make_stream_name("r2.show");
