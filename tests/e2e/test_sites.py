@@ -122,6 +122,7 @@ def list_edges(cluster, count=32):
     return [f"{edge['site']}/{edge['index']}" for edge in fetch_json(url)["edges"]]
 
 
+@pytest.mark.usefixtures("dedicated_cores")
 def test_streams_survive_the_pause_loss_and_return_of_other_nodes(
     start_sites, start_streams, wait_until
 ):
@@ -161,6 +162,7 @@ def pause_repeatedly(process_id, pause_s=0.1):
         thread.join()
 
 
+@pytest.mark.usefixtures("dedicated_cores")
 def test_slow_node_gets_no_streams_or_clients_until_it_recovers(
     start_sites, start_streams, wait_until
 ):
@@ -209,6 +211,7 @@ class TopologyFiles:
             path.write_text("".join(f"{k} = {format_toml_value(v)}\n" for k, v in topology.items()))
 
 
+@pytest.mark.usefixtures("dedicated_cores")
 def test_sites_links_and_nodes_are_added_and_removed_while_streams_run(
     start_sites, start_streams, wait_until
 ):
