@@ -14,6 +14,9 @@ returned since. Reports are kept on disk, so a restart of all survivors does not
 `storage/1/repair_reports`. Older relays send no reports, so without a quorum the loss of one of them and of a store in another region
 fails listings.
 
+That shows in a live upgrade after a site was lost under 0.3.0: a restarted member cannot recover, so its cell has no quorum, and listings get 503 while a node of another region is stopped. With three and
+with six sites, a rolling restart of 0.3.0 alone got 503 during the same stops. The two silent stores may have the only copies, so the listing has to fail.
+
 **Failed attempts.** Reports that left within 500 ms were too late for `test_replay_survives_permanent_loss_of_one_holder_after_another`;
 they now leave when the count of single-region segments reaches 0. A holder that was lost just after its last copy
 still sent none, so a first report now precedes the copies and names the segments that a listing must have

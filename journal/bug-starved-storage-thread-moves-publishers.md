@@ -8,4 +8,7 @@ Found by a measurement; see [storage-thread.md](storage-thread.md).
 send it again. Native publishers could stay and upload the skipped segments, but the move is also what relieves a thread that is too slow for good; without it
 they would lose recordings once their backlogs are full. That was not built.
 
+**Failed attempt.** `StorageClient` kept the publisher and skipped the frames that met a full queue. Viewers then got all 170 frames of the test, but the recording had 120, and its listing
+reported no loss. A move costs a reconnect and loses no admitted frame, so it stays.
+
 **Test.** `KnownIssueStarvedActorInterruptsNoLiveStream`.
