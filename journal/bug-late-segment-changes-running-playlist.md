@@ -20,7 +20,11 @@ quorum, and only then serves it. Ballots were rejected, because all edges that s
 older than the winner's. A cut-off edge does not advance, or it would serve the segments that the other side skips.
 
 It costs two round trips to the cell and a second planning pass for a reload with new entries, the request `MergePlaylistState`, and the metadata keys `storage/1/member_playlist/` and
-`storage/1/edge_playlist/`, written only when a playlist gains a gap. Older members refuse the request; if all do, each edge has only its own checkpoint.
+`storage/1/edge_playlist/`, written when a playlist gains a gap and at every 16th version after that. Older members refuse the request; if all do, each edge has only its own checkpoint.
+
+Independent testing of the checkpoints found three errors. Cutting the listing at the newest entry's first segment removed the source of a track that started later in that entry, so entries are now cut after planning.
+A checkpoint from the disk whose anchor had expired was taken for the last served entry, and renumbered the playlist; it is now rewritten periodically, and one that precedes every segment causes a new redirect.
+Removed entries returned with their store, and now count as a gap.
 
 **Still open.** An edge without a quorum cannot learn what another edge has served (`KnownIssueEdgeWithoutQuorumContinuesPlaylistOfAnotherEdge`). It could only refuse, which would end
 replay after the loss of a cell. The target duration can rise, and an entry whose filler came from a deleted segment gets another source.

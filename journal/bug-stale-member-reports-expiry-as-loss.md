@@ -26,6 +26,6 @@ segment and that node's uptime, and each listing has the stores' current uptimes
 extent is no longer stated after its retention.
 
 **Limit.** If the marking node's metadata is restored too, its state equals that of a node that was down since the backup and has lost its segments, and stating a loss is the safer error
-(`KnownIssueStatesNoLossIfTheIngestNodeIsRestoredWithTheMembers`). A deletion by `retention_bytes` without a tombstone is also stated until the retention age, and marks of 0.3.0 have no uptime until a holder registers them again.
+(`KnownIssueStatesNoLossIfTheIngestNodeIsRestoredWithTheMembers`). Uptimes are saved every 60 s, so each restart can prolong a false loss by as much. A deletion by `retention_bytes` without a tombstone is also stated until the retention age, and marks of 0.3.0 have no uptime until a holder registers them again.
 
 **Tests.** `StaleMemberTest`.

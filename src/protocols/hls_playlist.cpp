@@ -208,6 +208,12 @@ Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, b
         "the recording has no H.264, HEVC, AV1, AAC, MP3 or Opus track, so HLS cannot carry it; "
         "use `zephyr replay`");
   }
+  if (is_running && pin && pin->end_id) {
+    entries.erase(
+        std::ranges::upper_bound(entries.begin() + 1, entries.end(), *pin->end_id, {},
+                                 [](const HlsPlaylistEntry& entry) { return entry.plan.first_id; }),
+        entries.end());
+  }
   // The first remaining entry may have lost stored segments, and has lost its predecessor.
   const bool omits_first_entry =
       is_pinned && segments.front().id > pin->first_id && entries.size() > (is_running ? 2 : 1);

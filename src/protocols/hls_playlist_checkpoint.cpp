@@ -27,8 +27,10 @@ bool try_replace_lost_anchor(HlsPlaylistCheckpoint& checkpoint,
                              std::span<const SegmentInfo> segments) {
   HlsPlaylistPin& pin = checkpoint.pin;
   const auto next = std::ranges::lower_bound(segments, checkpoint.end_id, {}, &SegmentInfo::id);
-  // The checkpoint of a redirect may be of any age.
-  if (next == segments.end() || pin.anchor_id == checkpoint.end_id) {
+  // Later entries may have been served after a redirect, or after a checkpoint that is older than
+  // the retention.
+  if (next == segments.end() || pin.anchor_id == checkpoint.end_id ||
+      segments.front().id > pin.anchor_id) {
     return false;
   }
   pin.first_id = pin.anchor_id = checkpoint.end_id = next->id;
@@ -88,8 +90,14 @@ std::optional<HlsPlaylistCheckpoint> advance_playlist_checkpoint(HlsPlaylistChec
   next->gap_count = checkpoint.gap_count + std::ranges::count_if(gaps, [&](const auto& gap) {
                       return gap.next_id > checkpoint.end_id;
                     });
+  const SegmentId first_id = segments.front().id;
+  // Removed entries do not return with their store.
+  if (first_id > pin.first_id && gaps.size() < max_checkpoint_gap_count) {
+    gaps.push_back({{.stream = first_id.stream}, first_id});
+  }
   for (const HlsPlaylistGap& gap : pin.gaps) {
-    if (gap.next_id <= pin.anchor_id && gaps.size() < max_checkpoint_gap_count) {
+    if (gap.next_id > first_id && gap.next_id <= pin.anchor_id &&
+        gaps.size() < max_checkpoint_gap_count) {
       gaps.push_back(gap);
     }
   }
@@ -104,7 +112,12 @@ std::optional<HlsPlaylistPin> apply_playlist_checkpoint(const HlsPlaylistPin& ur
                                                         std::vector<SegmentInfo>& segments) {
   HlsPlaylistPin pin = checkpoint.pin;
   if (contains_anchor(segments, pin)) {
-    erase_segments_after(is_running ? checkpoint.end_id : segments.back().id, segments);
+    // Later segments stay, because one of them may be the source of a track.
+    pin.end_id = checkpoint.end_id;
+    if (is_running &&
+        !std::ranges::binary_search(segments, checkpoint.end_id, {}, &SegmentInfo::id)) {
+      erase_segments_after(checkpoint.end_id, segments);
+    }
   } else if (contains_anchor(segments, url_pin)) {
     // The last served entries are unreachable, and no later ones exist yet.
     erase_segments_after(std::max(pin.anchor_id, url_pin.anchor_id), segments);

@@ -31,6 +31,8 @@ struct HlsPlaylistPin {
   std::vector<HlsPlaylistGap> gaps;
   /// The result of `format_gap_digests`, in another parameter. Empty in an earlier release's pin.
   std::optional<std::string> gap_digests;
+  /// From a checkpoint, and in no URL: a running playlist omits the entries from this one on.
+  std::optional<SegmentId> end_id;
 };
 
 /// The result needs no percent-encoding in a query.

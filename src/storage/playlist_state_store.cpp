@@ -15,6 +15,8 @@ constexpr size_t entry_overhead_bytes = 320;
 /// Since the last change of a state. Only a deletion needs one whose `gap_count` is 0.
 constexpr Duration volatile_lifetime = 10min;
 constexpr Duration persistent_lifetime = 24h;
+/// A state with gaps is written again after this many versions.
+constexpr uint64_t versions_per_write = 16;
 
 void to_proto(const PlaylistState& state, pb::PlaylistState* output) {
   output->set_version(state.version);
@@ -162,7 +164,10 @@ PlaylistState PlaylistStateStore::get_state(const std::string& key) const {
 void PlaylistStateStore::set_state(const std::string& key, const PlaylistState& state,
                                    TimePoint now) {
   std::vector<KeyValueWrite> writes;
-  if (extract_entry(key).gap_count != state.gap_count) {
+  if (const PlaylistState previous = extract_entry(key);
+      previous.gap_count != state.gap_count ||
+      (state.gap_count > 0 &&
+       previous.version / versions_per_write != state.version / versions_per_write)) {
     pb::PlaylistState message;
     to_proto(state, &message);
     writes.push_back(

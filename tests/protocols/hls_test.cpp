@@ -373,6 +373,54 @@ TEST(HlsPlaylistTest, LossOfTheNewestSegmentsReusesNoSequenceNumber) {
   }
 }
 
+TEST(HlsPlaylistTest, CheckpointKeepsTrackThatStartsInsideTheNewestEntry) {
+  Recording recording;
+  recording.add_frames(27s, true, false, 500);
+  recording.add_frames(6s, true, true, 500);
+  const HlsPlaylistPin pin = create_playlist_pin(recording.segments).value();
+  PlaylistState state;
+  const std::string first_playlist = reload_playlist(pin, state, recording.segments);
+  EXPECT_THAT(first_playlist, HasSubstr("audio="));
+  recording.add_frames(20s, true, true, 500);
+  EXPECT_THAT(reload_playlist(pin, state, recording.segments), testing::StartsWith(first_playlist));
+}
+
+TEST(HlsPlaylistTest, RunningPlaylistEndsAtItsCheckpoint) {
+  Recording recording;
+  recording.add_frames(8s, true, true);
+  const HlsPlaylistPin url_pin = create_playlist_pin(recording.segments).value();
+  const std::string expected = format_hls_playlist(recording.segments, true, "", url_pin).value();
+  recording.add_frames(8s, true, true);
+  const auto pin = apply_playlist_checkpoint(url_pin, decode_playlist_checkpoint(url_pin, {}), true,
+                                             recording.segments);
+  EXPECT_EQ(format_hls_playlist(recording.segments, true, "", pin).value(), expected);
+}
+
+TEST(HlsPlaylistTest, CheckpointOlderThanTheRetentionNumbersNoEntry) {
+  Recording recording;
+  recording.add_frames(6s, true, true);
+  const HlsPlaylistPin pin = create_playlist_pin(recording.segments).value();
+  recording.add_frames(4s, true, true);
+  PlaylistState state;
+  reload_playlist(pin, state, recording.segments);
+  recording.add_frames(20s, true, true);
+  recording.segments.erase(recording.segments.begin(), recording.segments.begin() + 8);
+  EXPECT_FALSE(
+      advance_playlist_checkpoint(decode_playlist_checkpoint(pin, state), recording.segments));
+}
+
+TEST(HlsPlaylistTest, RemovedEntriesDoNotReturnWithTheirStore) {
+  Recording recording;
+  recording.start_session();
+  recording.add_frames(12s, true, true);
+  const HlsPlaylistPin pin = create_playlist_pin(recording.segments).value();
+  recording.add_frames(8s, true, true);
+  PlaylistState state;
+  const std::string expected =
+      reload_playlist(pin, state, {recording.segments.begin() + 2, recording.segments.end()});
+  EXPECT_EQ(reload_playlist(pin, state, recording.segments), expected);
+}
+
 TEST(HlsPlaylistTest, CheckpointsChangeNoPlaylistThatOnlyGrows) {
   for (uint32_t seed = 0; seed < 20; ++seed) {
     std::vector<SegmentInfo> segments;

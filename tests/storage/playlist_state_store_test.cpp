@@ -79,6 +79,15 @@ TEST_F(PlaylistStateStoreTest, StateWithGapOutlastsRestartOfEveryNode) {
   EXPECT_EQ(exchange_state(1), "first");
 }
 
+TEST_F(PlaylistStateStoreTest, StateOnDiskFollowsLaterVersions) {
+  for (uint64_t version = 1; version <= 40; ++version) {
+    exchange_state(0, {version, 1, std::to_string(version)});
+  }
+  cluster.kill_node(0);
+  cluster.start_node(0);
+  EXPECT_EQ(exchange_state(0), "32");
+}
+
 TEST_F(PlaylistStateStoreTest, ErasesUnchangedStateWithoutGap) {
   exchange_state(0, {1, 0, "first"});
   cluster.run_for(10min);
