@@ -127,8 +127,7 @@ void FlvInput::parse_file_header() {
   }
   const uint8_t flags = buffer_[track_flags_offset] & (video_flag | audio_flag);
   if (const uint8_t previous_flags = std::exchange(track_flags_, 0); previous_flags != 0) {
-    time_offset_ = flags != 0 && (flags & previous_flags) == 0 ? std::nullopt
-                                                               : std::optional(Duration::zero());
+    time_offset_ = (flags & ~previous_flags) != 0 ? std::nullopt : std::optional(Duration::zero());
   }
   has_file_header_ = true;
   read_frame();
@@ -178,8 +177,8 @@ void FlvInput::parse_tag() {
   }
   if (frame) {
     track_flags_ |= frame->track == Track::video ? video_flag : audio_flag;
-    time_offset_ =
-        time_offset_.value_or(last_decode_time_ + last_frame_duration - frame->decode_time);
+    time_offset_ = time_offset_.value_or(
+        std::max(last_decode_time_ + last_frame_duration - frame->decode_time, Duration::zero()));
     last_decode_time_ = frame->decode_time += *time_offset_;
     handle_frame_(std::move(frame));
   } else {

@@ -24,6 +24,8 @@ class FlvInput {
   void read_frame();
 
   [[nodiscard]] bool is_regular_file() const { return is_regular_file_; }
+  /// What was added to the decode time of the last frame.
+  [[nodiscard]] Duration get_time_offset() const { return time_offset_.value_or(Duration::zero()); }
   /// An error if the input ended at an invalid tag.
   [[nodiscard]] Result<void> get_result() const { return result_; }
 
@@ -50,8 +52,8 @@ class FlvInput {
   uint64_t read_byte_count_ = 0;
   /// The tracks that have had a frame in the current file, as the flags of a file header.
   uint8_t track_flags_ = 0;
-  /// A reset of the timestamps shows only within a track, so a file that shares none with the
-  /// previous one is moved after it by `time_offset_`. Empty until that file's first frame.
+  /// A reset of the timestamps shows only within a track, so a file with a track that the previous
+  /// one lacks is moved after it by `time_offset_`. Empty until that file's first frame.
   std::optional<Duration> time_offset_ = Duration::zero();
   Duration last_decode_time_{};
   Result<void> result_;

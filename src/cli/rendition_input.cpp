@@ -57,12 +57,15 @@ void RenditionInput::handle_source_frame(Source& source, std::optional<MediaFram
   if (!frame && !is_main && !source.first_decode_time) {
     throw_error("the rendition {} has no video of a supported codec", source.name);
   }
+  // Only the main input may be moved for its audio, so resets are matched by the files' own times.
+  const Duration file_time =
+      frame ? frame->decode_time - source.input->get_time_offset() : Duration::zero();
   if (frame && frame->track == Track::video && !source.first_decode_time) {
-    source.first_decode_time = frame->decode_time;
+    source.first_decode_time = file_time;
     source.first_composition_offset = frame->composition_offset;
   }
   if (frame && frame->track == Track::video) {
-    const Duration input_time = frame->decode_time - *source.first_decode_time;
+    const Duration input_time = file_time - *source.first_decode_time;
     MediaFrame normalized{.decode_time = input_time};
     source.video_timeline.normalize_frame(normalized, TimePoint());
     const Duration offset = normalized.decode_time - input_time;

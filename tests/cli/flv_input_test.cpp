@@ -76,5 +76,16 @@ TEST(FlvInputTest, MovesFileWithoutCommonTrackAfterPreviousOne) {
               ElementsAre(0ms, 40ms, 80ms, 106ms));
 }
 
+TEST(FlvInputTest, MovesFileThatAddsTrackOnlyIfItOverlapsPreviousOne) {
+  for (const auto& [start_ms, expected_start] : {std::pair{0U, 80ms}, {5000U, 5000ms}}) {
+    Bytes file = start_h264_file();
+    file[4] = 5;
+    append_test_tag(file, FlvTagType::audio, start_ms, {0x2f}, Bytes{0xff, 0xfb, 0x10, 0});
+    append_h264_tag(file, start_ms + 23, make_h264_frame(true, 10, 0));
+    EXPECT_THAT(read_files(create_two_pictures(), file).decode_times,
+                ElementsAre(0ms, 40ms, expected_start, expected_start + 23ms));
+  }
+}
+
 }  // namespace
 }  // namespace zephyr
