@@ -73,7 +73,7 @@ def start_alone(relays, **options):
     relays.start_relays(["n1"], **options)
 
 
-def test_damaged_headers_lose_no_segment(deployment, clip):  # noqa: F811
+def test_damaged_headers_lose_no_segment(deployment, clip, wait_until):  # noqa: F811
     recordings, log = record_only_copy(deployment, clip)
     summary, intact_content = log.with_suffix(".summary"), log.read_bytes()
     damages = {
@@ -92,7 +92,7 @@ def test_damaged_headers_lose_no_segment(deployment, clip):  # noqa: F811
         assert log.read_bytes() == damaged_content
         assert log.name in deployment.list_damaged_files("n1")
         assert deployment.read_metrics("n1")["storage_damaged_files"] >= 1
-        assert f"{log} is damaged" in deployment.read_log("n1")
+        wait_until(lambda: f"{log} is damaged" in deployment.read_log("n1"))
         command = [deployment.binary, "status", "--admin-url", deployment.get_admin_url("n1")]
         assert f"{log} is damaged" in subprocess.check_output(command, text=True)
         deployment.kill_relays(["n1"])

@@ -160,7 +160,7 @@ def test_media_without_a_publisher_is_not_buffered(start_relay):
     assert b"before any publisher" in client.receive_reply(native.CLOSED).get_bytes(2)
 
 
-def test_bad_requests_do_not_fill_the_log(start_relay):
+def test_bad_requests_do_not_fill_the_log(start_relay, wait_until):
     relay = start_relay()
     line_count = relay.read_log().count("\n")
     for listener in ("native", "RTMP", "HTTP"):
@@ -182,5 +182,5 @@ def test_bad_requests_do_not_fill_the_log(start_relay):
         client.socket.sendall(b"\xff" * 20)
         client.receive_reply(native.CLOSED)
         client.close()
+    wait_until(lambda: "the rest of them are omitted" in relay.read_log())
     assert 50 <= relay.read_log().count("closing native client") < 200
-    assert "the rest of them are omitted" in relay.read_log()

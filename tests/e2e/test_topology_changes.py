@@ -204,7 +204,7 @@ def test_damaged_site_ids_are_replaced_by_those_of_the_peers(deployment, write_m
         deployment.stop_node("lon")
         path.write_bytes(damaged_content)
         start_nodes(deployment, "lon")
-        assert f"{path} is damaged" in deployment.relays["lon"].read_log()
+        wait_until(lambda: f"{path} is damaged" in deployment.relays["lon"].read_log())
         wait_until(lambda: path.read_bytes() == content)
 
 
