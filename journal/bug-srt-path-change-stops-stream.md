@@ -14,4 +14,5 @@ timestamp. As for RTMP, `IngestTimeEstimator` keeps the age of what waited at th
 
 **Cost.** One system call for each such packet. Until the schedule has followed the path, no time is left for retransmissions.
 
-**Tests.** `SrtTimestampCorrectorTest.SchedulesNoPacketOfALongerPathBeforeItsArrival`, `KeepsAgeOfPacketsThatWaitedDuringAPauseOfTheRelay`.
+**Tests.** `SrtTimestampCorrectorTest.SchedulesNoPacketOfALongerPathBeforeItsArrival`, `KeepsAgeOfPacketsThatWaitedDuringAPauseOfTheRelay`,
+`test_frames_are_played_after_the_uplink_becomes_longer`.

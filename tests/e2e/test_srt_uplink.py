@@ -1,7 +1,13 @@
 """An SRT publisher loses no frames at a close, and few on a phone's uplink."""
 
+import collections
+import concurrent.futures
+import contextlib
+import select
 import signal
+import socket
 import subprocess
+import threading
 import time
 import urllib.request
 
@@ -118,7 +124,7 @@ def test_file_that_is_sent_at_once_is_recorded(start_relay, wait_until, tmp_path
 
 
 def test_caller_that_closes_before_its_ticket_is_recorded(
-    deployment, wait_until, tmp_path  # noqa: F811
+    dedicated_cores, deployment, wait_until, tmp_path  # noqa: F811
 ):
     clip = encode_clip(tmp_path / "clip.flv", 1)
     stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
@@ -137,6 +143,64 @@ def test_caller_that_closes_before_its_ticket_is_recorded(
         deployment.processes[site].send_signal(signal.SIGCONT)
     path, edge = tmp_path / "replay.flv", deployment.get_address("a", ports.NATIVE_PORT)
     wait_for_recording(wait_until, deployment.binary, edge, clip, path)
+
+
+@contextlib.contextmanager
+def delay_uplink(address, start_s, delay_s):
+    """Yield the address of a proxy that delays the caller's packets by delay_s from start_s on."""
+    host, _, port = address.rpartition(":")
+    has_stopped = threading.Event()
+
+    def forward_packets(proxy, upstream):
+        queue, start_time = collections.deque(), time.monotonic() + start_s
+        while not has_stopped.is_set():
+            sources = select.select([proxy, upstream], [], [], 0.002)[0]
+            now = time.monotonic()
+            if proxy in sources:
+                packet, caller = proxy.recvfrom(2000)
+                queue.append((now + delay_s if now >= start_time else now, packet))
+            if upstream in sources:
+                proxy.sendto(upstream.recv(2000), caller)
+            while queue and queue[0][0] <= now:
+                upstream.send(queue.popleft()[1])
+
+    with (
+        socket.socket(type=socket.SOCK_DGRAM) as proxy,
+        socket.socket(type=socket.SOCK_DGRAM) as upstream,
+    ):
+        proxy.bind(("127.0.0.1", 0))
+        upstream.connect((host, int(port)))
+        thread = threading.Thread(target=forward_packets, args=(proxy, upstream))
+        thread.start()
+        try:
+            yield f"127.0.0.1:{proxy.getsockname()[1]}"
+        finally:
+            has_stopped.set()
+            thread.join()
+
+
+def test_frames_are_played_after_the_uplink_becomes_longer(
+    dedicated_cores, start_relay, wait_until, tmp_path
+):
+    clip = encode_clip(tmp_path / "clip.flv", 6)
+    stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
+    relay = start_relay()
+    wait_until(lambda: "has recovered" in relay.read_log(), description="the relay accepts claims")
+    stream_id = f"live/{STREAM}?token={relay.create_token(STREAM)}"
+    with (
+        urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=30) as viewer,
+        delay_uplink(relay.get_address("SRT"), start_s=1.5, delay_s=1.2) as address,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        def read_video_times_ms():
+            viewer.read(FLV_HEADER_BYTES)
+            return list_frame_times_ms(read_tags(viewer), VIDEO)
+
+        reader = executor.submit(read_video_times_ms)
+        with SrtPublisher(address, stream_id) as publisher:
+            publisher.send_stream(stream.read_bytes(), 6)
+        times_ms = reader.result()
+    assert sum(time_ms - times_ms[0] >= 3000 for time_ms in times_ms) >= FRAME_RATE
 
 
 def test_first_keyframe_outlasts_claim_at_distant_quorum(start_cluster, tmp_path):

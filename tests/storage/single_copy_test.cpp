@@ -399,6 +399,9 @@ TEST_F(StoredSegmentTest, FetchOfACompleteSegmentFailsWhileOnlyItsIncompleteVers
   const auto& results = cluster.get_node(2).fetched;
   ASSERT_EQ(results.size(), 2);
   EXPECT_NE(results[0].has_value(), results[1].has_value());
+  get_storage(2).fetch_segment({RequestId{3}, name, id, /*accepts_incomplete=*/false}, cluster.now);
+  cluster.run_for(15s);
+  EXPECT_FALSE(results.at(2).has_value());
 }
 
 TEST_F(StoredSegmentTest, MarksNoLaterSegmentIfTheHolderOfAnUploadIsDown) {
