@@ -17,6 +17,9 @@ Simulated with 32 streams of 500 kbit/s on 50 Mbit/s, the unacknowledged segment
 **Hung stores.** Two of them then blocked the transfers to the other stores of their site: 1 segment was acknowledged in 4 s instead of 57. Windows are now separate while
 another node's replies meet no queue (`TwoHungStoresDelayNoOtherStoreOfTheirSite`). That raises the 34 segments above to 84.
 
+**Directions.** Independent testing also found that replays over a link's full direction throttled the recordings in its idle one. Each direction now has its own windows
+(`TimeoutsOfDownloadsDelayNoUpload`).
+
 **Open.** With 16 nodes per site and 16 Mbit/s to spare, the backlog still does not drain. The windows cannot shrink below one chunk.
 
 **Tests.** `StorageBacklogTest.DrainsBetweenSitesOfEightNodes`, and the expected failure `KnownIssueDrainsWithOneMegabitPerNode`.

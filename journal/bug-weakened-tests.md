@@ -21,7 +21,7 @@ Found by a review of the tests' history. Each was made strict again, with this r
 | An ingest node that missed a cell's reload | Only counted acknowledgements | Also a new extent, the recovery of every index replica, and a replay |
 | A neighbor with a backlog | Only urgent packets, with 10% of retransmissions | Also ordinary packets, with the first bound of 5% |
 | Slow viewers of renditions | No `deadline` | No late frame, 99% for the fast viewer; the slow viewers' ratio is an expected failure |
-| A flapping link; a slow node's return | 16 advertisements for 20 flaps; no hysteresis | Also the first bounds, after [two fixes](bug-flapping-link-delays-other-failures.md) |
+| A flapping link; a slow node's return | 16 advertisements for 20 flaps; no hysteresis | After [two fixes](bug-flapping-link-delays-other-failures.md): the hysteresis, and 8 for 10 flaps, but only after 2 s of changing delays. The first setup, one step of the delays, still allows 25 for 20 flaps. |
 | The keyframe pacer | No lossy links | With them. A full link with little loss is now paced too, so that case expects 2.2 s, not 0. |
 | Digests during congestion | Deleted with the detector that omitted them | `SendsDigestAfterEveryOutage`; `SharedQueueTest` also drains after outages of all links |
 | The fault campaign | No `deadline` for the rest of a run after a drift or an asymmetric boot | Suspended only while such a fault meets an asymmetric link. Seeds 1 to 900 passed even without that. |

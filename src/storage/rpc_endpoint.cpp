@@ -68,7 +68,7 @@ CallId RpcEndpoint::start_call(NodeId destination, pb::Request request, SharedBy
     call.deadline = now + options.timeout;
     transmit_request(id, now);
   } else {
-    Window& window = get_window(destination);
+    Window& window = get_window(call);
     window.add_call(id, call);
     schedule_fill(window, now);
   }
@@ -132,7 +132,7 @@ void RpcEndpoint::handle_message(NodeId source, ByteSpan payload, TimePoint now)
   if (const size_t bytes = call->second.options.transfer_bytes; bytes != 0) {
     // With a longer queue, a larger window would only cause timeouts.
     const TimePoint send_time = call->second.deadline.value_or(now) - call->second.options.timeout;
-    Window& node_window = get_node_window(source);
+    Window& node_window = get_node_window(call->second);
     node_window.reply_time = now;
     node_window.reply_delay = now - send_time;
     const bool is_prompt = now - send_time < get_retry_interval(source, true) / 2;
@@ -163,40 +163,41 @@ void RpcEndpoint::collect_metrics(MetricsSink& sink) const {
                    invalid_message_count_);
 }
 
-RpcEndpoint::Window& RpcEndpoint::get_window(NodeId destination) {
-  if (const auto shared = site_windows_.find(destination.site);
+RpcEndpoint::Window& RpcEndpoint::get_window(const Call& call) {
+  if (const auto shared = site_windows_.find(call.get_path());
       shared != site_windows_.end() && shared->second.unfinished_bytes > 0 &&
       shared->second.limit_bytes < initial_window_bytes) {
     return shared->second;
   }
-  return get_node_window(destination);
+  return get_node_window(call);
 }
 
-RpcEndpoint::Window& RpcEndpoint::get_node_window(NodeId destination) {
-  return windows_.try_emplace(destination, initial_window_bytes, min_window_bytes).first->second;
+RpcEndpoint::Window& RpcEndpoint::get_node_window(const Call& call) {
+  return windows_[call.get_path()]
+      .try_emplace(call.destination, initial_window_bytes, min_window_bytes)
+      .first->second;
 }
 
 void RpcEndpoint::reduce_window(const Call& call, TimePoint now) {
   // Timeouts at several nodes of a site point to their common path, which even the minimum windows
   // of all pairs of nodes can overload.
-  if (is_path_uncongested(call.destination, now)) {
-    split_windows(call.destination.site, now);
-  } else if (std::ranges::any_of(windows_, [&](const auto& entry) {
-               return entry.first.site == call.destination.site &&
-                      now < entry.second.next_reduction_time;
+  if (is_path_uncongested(call, now)) {
+    split_windows(call.get_path(), now);
+  } else if (std::ranges::any_of(windows_[call.get_path()], [&](const auto& entry) {
+               return now < entry.second.next_reduction_time;
              })) {
-    merge_windows(call.destination.site, now);
+    merge_windows(call.get_path(), now);
   }
   Window& window = *call.window;
   window.limit_bytes = std::max(window.limit_bytes / 2, window.min_limit_bytes);
   window.next_reduction_time = now + get_retry_interval(call.destination, true);
 }
 
-void RpcEndpoint::merge_windows(SiteId site, TimePoint now) {
+void RpcEndpoint::merge_windows(TransferPath path, TimePoint now) {
   Window& shared =
-      site_windows_.try_emplace(site, initial_window_bytes, min_site_window_bytes).first->second;
+      site_windows_.try_emplace(path, initial_window_bytes, min_site_window_bytes).first->second;
   for (auto& [id, call] : calls_) {
-    if (call.destination.site == site && call.window != nullptr && call.window != &shared) {
+    if (call.get_path() == path && call.window != nullptr && call.window != &shared) {
       call.window->remove_call(call);
       shared.add_call(id, call);
     }
@@ -205,12 +206,12 @@ void RpcEndpoint::merge_windows(SiteId site, TimePoint now) {
   schedule_fill(shared, now);
 }
 
-void RpcEndpoint::split_windows(SiteId site, TimePoint now) {
+void RpcEndpoint::split_windows(TransferPath path, TimePoint now) {
   for (auto& [id, call] : calls_) {
-    if (call.destination.site != site || call.window == nullptr) {
+    if (call.get_path() != path || call.window == nullptr) {
       continue;
     }
-    if (Window& window = get_node_window(call.destination); call.window != &window) {
+    if (Window& window = get_node_window(call); call.window != &window) {
       call.window->remove_call(call);
       window.add_call(id, call);
       schedule_fill(window, now);
@@ -218,16 +219,17 @@ void RpcEndpoint::split_windows(SiteId site, TimePoint now) {
   }
 }
 
-bool RpcEndpoint::is_path_uncongested(NodeId destination, TimePoint now) const {
-  TimePoint reply_time = now - 2 * get_retry_interval(destination, true);
+bool RpcEndpoint::is_path_uncongested(const Call& call, TimePoint now) const {
+  TimePoint reply_time = now - 2 * get_retry_interval(call.destination, true);
   Duration reply_delay = Duration::max();
-  for (const auto& [node, window] : windows_) {
-    if (node.site == destination.site && node != destination && window.reply_time > reply_time) {
+  for (const auto& [node, window] : windows_.at(call.get_path())) {
+    if (node != call.destination && window.reply_time > reply_time) {
       reply_time = window.reply_time;
       reply_delay = window.reply_delay;
     }
   }
-  return reply_delay < 2 * view_.find_path_delay(destination.site).value_or(0ms) + max_service_time;
+  return reply_delay <
+         2 * view_.find_path_delay(call.destination.site).value_or(0ms) + max_service_time;
 }
 
 // Deferred, so that a transfer queues or cancels all its chunks before any is transmitted.

@@ -77,7 +77,12 @@ class RpcEndpoint {
  private:
   struct Window;
 
+  /// A site, and whether the segment bytes come from it. The two directions share no capacity.
+  using TransferPath = std::pair<SiteId, bool>;
+
   struct Call {
+    [[nodiscard]] TransferPath get_path() const { return {destination.site, attachment.empty()}; }
+
     NodeId destination;
     pb::Envelope envelope;
     SharedBytes attachment;
@@ -115,14 +120,14 @@ class RpcEndpoint {
 
   /// Returns the window of the destination's site while that has a backlog, and otherwise the
   /// destination's own, with which a slow store delays no other.
-  Window& get_window(NodeId destination);
-  Window& get_node_window(NodeId destination);
+  Window& get_window(const Call& call);
+  Window& get_node_window(const Call& call);
   void reduce_window(const Call& call, TimePoint now);
-  /// Moves all transfers to the nodes of `site` into one window.
-  void merge_windows(SiteId site, TimePoint now);
-  void split_windows(SiteId site, TimePoint now);
-  /// The newest reply from another node of the site of `destination` is recent, and met no queue.
-  [[nodiscard]] bool is_path_uncongested(NodeId destination, TimePoint now) const;
+  /// Moves all transfers on `path` into one window.
+  void merge_windows(TransferPath path, TimePoint now);
+  void split_windows(TransferPath path, TimePoint now);
+  /// The newest reply from another node on the path of `call` is recent, and met no queue.
+  [[nodiscard]] bool is_path_uncongested(const Call& call, TimePoint now) const;
   void schedule_fill(Window& window, TimePoint now);
   void fill_window(Window& window, TimePoint now);
   void transmit_request(CallId id, TimePoint now);
@@ -142,8 +147,8 @@ class RpcEndpoint {
   uint64_t next_call_id_;
   std::map<CallId, Call> calls_;
   /// No window is ever erased.
-  std::map<NodeId, Window> windows_;
-  std::map<SiteId, Window> site_windows_;
+  std::map<TransferPath, std::map<NodeId, Window>> windows_;
+  std::map<TransferPath, Window> site_windows_;
   uint64_t retry_count_ = 0;
   uint64_t invalid_message_count_ = 0;
 };

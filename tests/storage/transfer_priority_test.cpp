@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "storage/rpc_endpoint.h"
+#include "storage/segment_transfer.h"
 #include "storage/storage_cluster.h"
 
 namespace zephyr {
@@ -25,6 +27,32 @@ TEST(TransferPriorityTest, ReplayProceedsWhileRecordingFillsTheWindow) {
   EXPECT_TRUE(cluster.fetch_segment(0, name, id));
   EXPECT_LT(to_seconds(cluster.now - start_time), 1.5);
   EXPECT_TRUE(cluster.get_node(0).storage->has_pending_segments());
+}
+
+TEST(TransferPriorityTest, TimeoutsOfDownloadsDelayNoUpload) {
+  StorageCluster cluster({}, 3, 1);
+  cluster.filter = [](size_t, size_t) { return std::nullopt; };
+  StorageCluster::Node& node = cluster.get_node(0);
+  const storage::PeerTracker peers(node, cluster.now);
+  storage::TimerQueue timers;
+  storage::RpcEndpoint endpoint(BootId{1}, node, peers, node, timers, {});
+  // Returns the call of the last chunk.
+  const auto transfer_chunks = [&](const SharedBytes& attachment,
+                                   storage::TransferPriority priority, Duration duration) {
+    storage::CallId id{};
+    for (int index = 0; index < 64; ++index) {
+      id = endpoint.start_call(
+          StorageCluster::get_node_id(1), {}, attachment, {10s, storage::chunk_bytes, priority},
+          [](const storage::Reply&, TimePoint) {}, cluster.now);
+    }
+    for (const TimePoint end_time = cluster.now + duration; cluster.now < end_time;) {
+      timers.advance_time(cluster.now += 1ms);
+    }
+    return id;
+  };
+  transfer_chunks({}, storage::TransferPriority::replay, 5s);
+  EXPECT_FALSE(endpoint.is_queued(transfer_chunks(SharedBytes(Bytes(storage::chunk_bytes)),
+                                                  storage::TransferPriority::recording, 100ms)));
 }
 
 }  // namespace
