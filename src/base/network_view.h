@@ -30,8 +30,9 @@ struct NodeStatus {
   /// Without `is_registrar_recovered`: the `CellMap::get_cell_mask` of each cell in which the
   /// node's registrar has recovered nevertheless.
   uint64_t recovered_cell_mask = 0;
-  /// The edge is at its limit of connections or of publishers, so it refuses some new clients.
-  bool is_at_client_limit = false;
+  /// The edge is at its limit of publishers or of connections, so it refuses some new clients.
+  bool is_at_publisher_limit = false;
+  bool is_at_connection_limit = false;
 
   /// The site's other nodes take over the node's streams and transit.
   [[nodiscard]] bool is_bypassed() const { return is_slow || is_draining; }

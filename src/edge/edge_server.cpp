@@ -214,8 +214,12 @@ bool EdgeServer::is_full() const {
   return sum_statistic(workers_, &EdgeStatistics::is_full) > 0;
 }
 
-bool EdgeServer::is_at_client_limit() const {
-  return sum_statistic(workers_, &EdgeStatistics::is_at_client_limit) > 0;
+bool EdgeServer::is_at_publisher_limit() const {
+  return sum_statistic(workers_, &EdgeStatistics::is_at_publisher_limit) > 0;
+}
+
+bool EdgeServer::is_at_connection_limit() const {
+  return sum_statistic(workers_, &EdgeStatistics::is_at_connection_limit) > 0;
 }
 
 void EdgeServer::collect_metrics(MetricsSink& sink) const {

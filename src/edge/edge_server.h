@@ -100,8 +100,9 @@ class EdgeServer {
   [[nodiscard]] double get_utilization() const;
   /// True while new viewers are refused because of load or limits.
   [[nodiscard]] bool is_full() const;
-  /// True while a worker is at its share of the limit of connections or of publishers.
-  [[nodiscard]] bool is_at_client_limit() const;
+  /// True while a worker is at its share of that limit.
+  [[nodiscard]] bool is_at_publisher_limit() const;
+  [[nodiscard]] bool is_at_connection_limit() const;
   [[nodiscard]] LoopLoad get_worst_load() const;
   [[nodiscard]] double sum_cpu_wait_ratios() const;
 

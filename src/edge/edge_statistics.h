@@ -32,7 +32,8 @@ struct EdgeStatistics {
   Statistic write_delay_us;
   Statistic read_interval_us;
   Statistic is_full;
-  Statistic is_at_client_limit;
+  Statistic is_at_publisher_limit;
+  Statistic is_at_connection_limit;
 
   Statistic received_bytes;
   Statistic sent_bytes;

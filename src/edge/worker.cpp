@@ -592,9 +592,10 @@ void Worker::sample_utilization(TimePoint now) {
                         viewer_quota_.has_evictable_viewer();
   statistics_.is_full.set(check_availability() && !is_core_shedding_ && has_room ? 0 : 1);
   const size_t active_connection_count = connections_.size() - idle_connections_.get_item_count();
-  const bool is_below_limits = active_connection_count < get_share(config_.max_connection_count) &&
-                               check_limit(statistics_.publishers, config_.max_publisher_count);
-  statistics_.is_at_client_limit.set(is_below_limits ? 0 : 1);
+  statistics_.is_at_connection_limit.set(
+      active_connection_count < get_share(config_.max_connection_count) ? 0 : 1);
+  statistics_.is_at_publisher_limit.set(
+      check_limit(statistics_.publishers, config_.max_publisher_count) ? 0 : 1);
 }
 
 TimePoint Worker::record_activity() {

@@ -12,6 +12,8 @@ namespace {
 /// About 10 ms of round trip, at two thirds of the speed of light on a path 1.5 times as long as
 /// the great circle.
 constexpr double equivalent_distance_km = 650;
+/// Exceeds every distance, so a site that refuses connections follows all others.
+constexpr double connection_limit_distance_km = 30'000;
 
 struct RankedEdge {
   /// How many better edges the same site has.
@@ -28,19 +30,22 @@ struct RankedEdge {
 }  // namespace
 
 std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view) {
-  std::vector<EdgeCandidate> below_limit;
-  std::vector<EdgeCandidate> at_limit;
+  std::vector<EdgeCandidate> candidates;
   for (const SiteSpec& site : view.get_topology().sites) {
+    std::map<std::pair<bool, bool>, std::vector<EdgeCandidate>> edges_by_limits;
     for (const NodeIndex index : view.get_live_nodes(site.id)) {
       const std::optional<NodeStatus> status = view.find_node_status({site.id, index});
       if (status && status->is_accepting_clients && !status->is_slow && index < site.nodes.size()) {
-        auto& candidates = status->is_at_client_limit ? at_limit : below_limit;
-        candidates.push_back({site.name, NodeId{site.id, index}, site.nodes[index], site.latitude,
-                              site.longitude, status->edge_load_percent, site.nodes.size()});
+        edges_by_limits[{status->is_at_connection_limit, status->is_at_publisher_limit}].push_back(
+            {site.name, NodeId{site.id, index}, site.nodes[index], site.latitude, site.longitude,
+             status->edge_load_percent, site.nodes.size(), status->is_at_connection_limit});
       }
     }
+    if (!edges_by_limits.empty()) {
+      std::ranges::move(edges_by_limits.begin()->second, std::back_inserter(candidates));
+    }
   }
-  return std::move(below_limit.empty() ? at_limit : below_limit);
+  return candidates;
 }
 
 std::vector<const EdgeCandidate*> rank_edges(std::span<const EdgeCandidate> candidates,
@@ -51,7 +56,8 @@ std::vector<const EdgeCandidate*> rank_edges(std::span<const EdgeCandidate> cand
   for (const EdgeCandidate& edge : candidates) {
     std::optional<double>& distance_km = distances_km[std::to_underlying(edge.node.site)];
     if (!distance_km) {
-      distance_km = compute_distance_km(latitude, longitude, edge.latitude, edge.longitude);
+      distance_km = compute_distance_km(latitude, longitude, edge.latitude, edge.longitude) +
+                    (edge.is_at_connection_limit ? connection_limit_distance_km : 0);
       sorted_distances_km.push_back(*distance_km);
     }
   }

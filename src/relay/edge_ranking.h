@@ -18,10 +18,11 @@ struct EdgeCandidate {
   double longitude = 0;
   uint8_t load_percent = 0;
   size_t site_node_count = 1;
+  bool is_at_connection_limit = false;
 };
 
-/// Ascending by node within each site. Has the edges with `is_at_client_limit` only if no other
-/// edge accepts clients.
+/// Ascending by node within each site. Has an edge that is at a limit of connections or publishers
+/// only if its site has no better one.
 std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view);
 
 /// Returns up to `count` edges for a client at the given position, best first. Edges about as near

@@ -223,7 +223,8 @@ void Relay::update_status(TimePoint now) {
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
   edge_.set_core_saturated(core_.get_backbone().get_overload().is_saturated());
   edge_.set_core_shedding(core_.get_backbone().get_overload().get_shed_level() > 0);
-  core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent, edge_.is_at_client_limit());
+  core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent,
+                        edge_.is_at_publisher_limit(), edge_.is_at_connection_limit());
   storage_thread_.check_thread(status_interval);
   advance_stop_sequence(now);
 }

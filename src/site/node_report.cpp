@@ -65,7 +65,8 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_is_draining(status.is_draining);
   output->set_shed_level(status.shed_level);
   output->set_recovered_cell_mask(status.recovered_cell_mask);
-  output->set_is_at_client_limit(status.is_at_client_limit);
+  output->set_is_at_publisher_limit(status.is_at_publisher_limit);
+  output->set_is_at_connection_limit(status.is_at_connection_limit);
 }
 
 NodeStatus from_proto(const proto::site::NodeStatus& status) {
@@ -78,7 +79,8 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .shed_level = is_valid_measurement(status.shed_level()) ? status.shed_level() : 0,
           .is_draining = status.is_draining(),
           .recovered_cell_mask = status.recovered_cell_mask(),
-          .is_at_client_limit = status.is_at_client_limit()};
+          .is_at_publisher_limit = status.is_at_publisher_limit(),
+          .is_at_connection_limit = status.is_at_connection_limit()};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {

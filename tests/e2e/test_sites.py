@@ -278,11 +278,12 @@ def test_edge_at_a_limit_is_offered_only_without_another(start_sites, wait_until
         wait_until(lambda: set(list_edges(cluster)) == set(expected_edges))
 
     wait_for_edges(nodes)
-    publishers = {edge: open_publishers(edge) for edge in nodes if edge != "src/0"}
-    wait_for_edges({"src/0"})
-    if limit_key == "max_publishers":
-        publishers["src/0"] = open_publishers("src/0")
-        wait_for_edges(nodes)
+    publishers = {edge: open_publishers(edge) for edge in ("dst/0", "dst/1")}
+    wait_for_edges(nodes.keys() - publishers.keys())
+    publishers["dst/2"] = open_publishers("dst/2")
+    wait_for_edges(nodes)
+    # A site that is full of publishers still serves the viewers near it.
+    assert list_edges(cluster)[0].startswith("dst/") == (limit_key == "max_publishers")
     for publisher in publishers.pop("dst/1"):
         publisher.close()
     wait_for_edges(nodes.keys() - publishers.keys())

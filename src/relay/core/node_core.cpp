@@ -77,8 +77,9 @@ void NodeCore::apply_topology(Topology topology, TimePoint now) {
 }
 
 void NodeCore::set_edge_status(bool is_accepting_clients, uint8_t load_percent,
-                               bool is_at_client_limit) {
-  status_.is_at_client_limit = is_at_client_limit;
+                               bool is_at_publisher_limit, bool is_at_connection_limit) {
+  status_.is_at_publisher_limit = is_at_publisher_limit;
+  status_.is_at_connection_limit = is_at_connection_limit;
   status_.is_accepting_clients = is_accepting_clients;
   status_.edge_load_percent = load_percent;
 }

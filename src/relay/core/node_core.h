@@ -71,7 +71,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     backbone_.send_message(destination, Service::admin, std::move(payload), {}, now);
   }
   void set_edge_status(bool is_accepting_clients, uint8_t load_percent,
-                       bool is_at_client_limit = false);
+                       bool is_at_publisher_limit = false, bool is_at_connection_limit = false);
   /// Hands the node's streams and transit to the other nodes of its site.
   void start_drain() { status_.is_draining = true; }
   /// Tells each publisher to use another edge, and closes its session as a lost connection would.
