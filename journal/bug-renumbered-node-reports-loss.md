@@ -6,8 +6,9 @@
 
 **Cause.** The index keeps the former node id as a holder. It never answers, so the successor of the listed segments counted as missing.
 
-**Fix.** A holder that is not in the topology accounts only for gaps, and for an extent of which no store lists anything.
+**Fix.** If a listing store may have changed its id, a holder that is not in the topology accounts only for gaps, and for an extent of which no store lists anything. At first that applied to every
+listing, and independent testing showed that it hid the lost end of a recording after the removal of a failed node. Each store now records since when it has had its id.
 
-**Cost.** If a node is removed with the last segments of an extent that another node began, their loss is not stated.
+**Cost.** One optional field, and the metadata key `storage/1/node_id`. Older releases record no id, so such a lost end is not stated for a stream with segments from before the upgrade.
 
-**Test.** `RenumberedStoreTest.StatesNoLossOfAStoreThatHasANewNodeId`.
+**Tests.** `RenumberedStoreTest`.

@@ -32,18 +32,18 @@ void add_missing_segments(const StorageContext& context, const ExtentId& id,
 /// With one region the index names holders but marks no segment. A silent holder has the gaps in
 /// the listed segments of its extent, or else at least their successor. A holder that has left the
 /// topology may have listed them itself, under its new node id.
-SegmentSet estimate_sole_copies(const StorageContext& context, const HolderSet& silent_holders,
-                                const HolderSet& added_holders,
+SegmentSet estimate_sole_copies(const StorageContext& context, const StoreAnswers& answers,
+                                const HolderSet& silent_holders, const HolderSet& added_holders,
                                 const SegmentSet& unlisted_segments) {
   size_t listed_end = segments_per_extent;
   while (listed_end > 0 && unlisted_segments.test(listed_end - 1)) {
     --listed_end;
   }
   const SegmentSet gaps = unlisted_segments & ~(~SegmentSet() << listed_end);
-  const bool may_be_renumbered = listed_end > 0 && added_holders.empty() &&
-                                 std::ranges::none_of(silent_holders, [&](NodeId holder) {
-                                   return context.find_region(holder).has_value();
-                                 });
+  const bool may_be_renumbered =
+      answers.has_renumbered_store && listed_end > 0 && added_holders.empty() &&
+      std::ranges::none_of(silent_holders,
+                           [&](NodeId holder) { return context.find_region(holder).has_value(); });
   return gaps.any() || may_be_renumbered ? gaps : SegmentSet(1) << listed_end;
 }
 
@@ -78,7 +78,7 @@ void check_extent(const StorageContext& context, const ExtentId& id, const Exten
                                     record.get_expected_segments().none();
   const SegmentSet missing_segments =
       has_silent_sole_copy
-          ? estimate_sole_copies(context, silent_holders, added_holders, unlisted_segments)
+          ? estimate_sole_copies(context, answers, silent_holders, added_holders, unlisted_segments)
           : record.get_expected_segments() & unlisted_segments;
   if (!record.is_retained() || (silent_holders.empty() && is_extent_deleted(id, record, answers))) {
     return;

@@ -13,6 +13,8 @@ struct StoreAnswers {
   absl::btree_set<ExtentId> deleted_extents;
   /// See `UptimeClock::get_total_uptime`; 0 for a store of an older release.
   absl::btree_map<NodeId, Duration> total_uptimes;
+  /// A store may have stored listed segments under another node id.
+  bool has_renumbered_store = false;
   /// The stores that were asked and did not answer.
   HolderSet silent_stores;
   /// Without a quorum: the absent nodes that an answering store has ever seen.

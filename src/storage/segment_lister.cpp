@@ -150,6 +150,7 @@ void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Respon
         from_proto(extent).get_expected_segments();
   }
   listing.answers.total_uptimes[holder] = Duration(page.total_uptime_us());
+  listing.answers.has_renumbered_store |= !page.segments().empty() && !page.has_unchanged_node_id();
   listing.has_other_name |= page.has_other_name();
   if (page.has_newest_age_us()) {
     listing.newest_age = std::min(listing.newest_age, Duration(page.newest_age_us()));

@@ -81,6 +81,8 @@ class SegmentStore {
     return extents_;
   }
   [[nodiscard]] const StoredExtent* find_extent(const ExtentId& id) const;
+  /// The extent has records without an age, such as those of another data directory.
+  [[nodiscard]] bool is_adopted(const ExtentId& id) const { return adoption_uptimes_.contains(id); }
   [[nodiscard]] ExtentTombstones& get_tombstones() { return tombstones_; }
   [[nodiscard]] const ExtentTombstones& get_tombstones() const { return tombstones_; }
   /// Of all segments that this boot has seen.

@@ -27,7 +27,7 @@ struct Storage::Components {
         selector(context),
         store(context, disk, std::bind_front(&Repairer::handle_extent_change, &repairer), now),
         scrubber(context, store, now),
-        service(context, store, interrupted_broadcasts),
+        service(context, store, now, interrupted_broadcasts),
         media_info_loader(context, store),
         page_scheduler(context, store, std::bind_front(&Components::handle_list, this)),
         repairer(context, store, selector, now),

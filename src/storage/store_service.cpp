@@ -18,6 +18,31 @@ constexpr int page_segment_count = 2048;
 /// A listing states no further ones, and is partial in any case.
 constexpr size_t max_suspect_extent_count = 256;
 
+constexpr std::string_view node_id_key = "storage/1/node_id";
+/// The saved uptime can lag behind that of the newest segment by this much.
+constexpr Duration max_uptime_lag = 2min;
+
+/// Returns the uptime after which every segment of `store` was written under the current node id.
+Duration update_node_id_record(StorageContext& context, const SegmentStore& store, TimePoint now) {
+  const uint32_t node = pack_node_id(context.view.get_local_node());
+  std::optional<Duration> uptime;
+  context.metadata.scan_prefix(node_id_key, [&](std::string_view, ByteSpan value) {
+    if (ByteReader reader(value); reader.read_uint<2>() == node) {
+      uptime = Duration(reader.read_signed_varint());
+    }
+  });
+  if (!uptime) {
+    uptime = store.get_extents().empty() ? 0s : context.uptime.get_uptime(now) + max_uptime_lag;
+    Bytes value;
+    ByteWriter writer(value);
+    writer.write_uint<2>(node);
+    writer.write_signed_varint(uptime->count());
+    context.metadata.commit_writes({{std::string(node_id_key), std::move(value)}},
+                                   [](const Result<void>&, TimePoint) {});
+  }
+  return *uptime;
+}
+
 /// Two names can have the same `StreamId`, and a token is valid for only one of them.
 bool has_other_name(const StoredExtent& extent, const std::string& requested_name) {
   return !requested_name.empty() && extent.name.get_text() != requested_name;
@@ -25,10 +50,11 @@ bool has_other_name(const StoredExtent& extent, const std::string& requested_nam
 
 }  // namespace
 
-StoreService::StoreService(StorageContext& context, SegmentStore& store,
+StoreService::StoreService(StorageContext& context, SegmentStore& store, TimePoint now,
                            InterruptedBroadcasts& broadcasts)
     : context_(context),
       store_(store),
+      node_id_uptime_(update_node_id_record(context, store, now)),
       broadcasts_(broadcasts),
       cache_(context.timers, cache_lifetime) {}
 
@@ -196,6 +222,7 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   const auto& extents = store_.get_extents();
   response.set_status(pb::STATUS_OK);
   response.set_total_uptime_us(context_.uptime.get_total_uptime(now).count());
+  response.set_has_unchanged_node_id(true);
   if (recording_generation) {
     response.set_recording_generation(*recording_generation);
   }
@@ -223,6 +250,9 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
       response.set_newest_age_us(age_us);
     }
     for (const auto& [index, segment] : extent->second.segments) {
+      if (segment.recorded_uptime < node_id_uptime_ || store_.is_adopted(extent->first)) {
+        response.set_has_unchanged_node_id(false);
+      }
       pb::ListedSegment& listed = *response.add_segments();
       to_proto(extent->first.get_segment_id(index), listed.mutable_id());
       listed.set_duration_us(segment.duration.count());

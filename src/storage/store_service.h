@@ -10,7 +10,8 @@ namespace zephyr::storage {
 /// Answers the requests that other nodes, and this one, send to the local store.
 class StoreService {
  public:
-  StoreService(StorageContext& context, SegmentStore& store, InterruptedBroadcasts& broadcasts);
+  StoreService(StorageContext& context, SegmentStore& store, TimePoint now,
+               InterruptedBroadcasts& broadcasts);
 
   void handle_write(const Caller& caller, const pb::WriteChunk& request, const SharedBytes& chunk,
                     TimePoint now);
@@ -49,6 +50,8 @@ class StoreService {
 
   StorageContext& context_;
   SegmentStore& store_;
+  /// Earlier segments may have been stored under another node id.
+  Duration node_id_uptime_;
   InterruptedBroadcasts& broadcasts_;
   std::map<UploadKey, Upload> uploads_;
   uint64_t upload_bytes_ = 0;
