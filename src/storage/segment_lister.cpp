@@ -228,7 +228,10 @@ std::optional<SegmentId> SegmentLister::find_awaited_upload(const Listing& listi
                                    std::ranges::any_of(extent->second.holders, [&](NodeId holder) {
                                      return listing.answers.silent_stores.contains(holder);
                                    });
-    if (!segments.contains(id) && !has_silent_holder) {
+    // Each store has its own uptime, so the upload can expire before the incomplete segment.
+    const bool is_expired = listing.answers.deleted_extents.contains(get_extent_id(id)) ||
+                            (extent != listing.locations->value.end() && extent->second.is_expired);
+    if (!segments.contains(id) && !has_silent_holder && !is_expired) {
       return id;
     }
   }

@@ -432,6 +432,28 @@ TEST_F(StoredSegmentTest, ReplaysIncompleteSegmentWhileAnotherHolderOfItsExtentI
             encode_segment({6}));
 }
 
+TEST_F(StoredSegmentTest, AwaitsNoUploadThatRetentionHasDeleted) {
+  cluster.kill_node(1);
+  cluster.get_node(1).config = StorageConfig{.retention_age = 5s};
+  cluster.start_node(1);
+  cluster.run_for(5s);
+  send_frames({0, 1, 2, 3, 5, 6, 7, 8, 9});
+  stop_session();
+  start_session(1, 2);
+  ASSERT_TRUE(get_storage(1).upload_segment({{}, 1, encode_segment({3, 4, 5})}, cluster.now));
+  cluster.run_for(1s);
+  get_storage(1).stop_recording({}, cluster.now);
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.get_node(site).live_generation = 1;
+  }
+  cluster.kill_node(0);
+  cluster.run_for(10s);
+  cluster.start_node(0);
+  const auto segments = cluster.list_segments(2, name).value();
+  ASSERT_EQ(segments.at(2).id.index, 2);
+  EXPECT_FALSE(segments.at(2).is_incomplete);
+}
+
 TEST_F(StoredSegmentTest, UploadsAtAnyEdgeReplaceIncompleteSegments) {
   send_frames({0, 2, 3});
   ASSERT_TRUE(get_storage(0).upload_segment({{}, 0, encode_segment({0, 1, 2})}, cluster.now));
