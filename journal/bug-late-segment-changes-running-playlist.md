@@ -27,7 +27,8 @@ A checkpoint from the disk whose anchor had expired was taken for the last serve
 Removed entries returned with their store, and now count as a gap.
 
 **Still open.** An edge without a quorum cannot learn what another edge has served (`KnownIssueEdgeWithoutQuorumContinuesPlaylistOfAnotherEdge`). It could only refuse, which would end
-replay after the loss of a cell. The target duration can rise, and an entry whose filler came from a deleted segment gets another source.
+replay after the loss of a cell. The target duration can rise, and an entry whose filler came from a deleted segment gets another source
+(`KnownIssuePinnedEntriesOutlastTheSourceOfTheirFiller`): its former URL names that segment, so keeping the URL would make the entry unplayable.
 
 A fixed target duration has to cover an entry of 120 s, since later keyframe intervals are unknown. That was tried through a proxy: after a pause of the
 publisher of 2.5 s, ffmpeg did not reload the playlist for 60 s, instead of 2.3 s.

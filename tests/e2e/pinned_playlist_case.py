@@ -57,6 +57,7 @@ def run_test(directory, arguments):
         cluster["b"].start_relay()
         wait_until(cluster["b"].is_healthy, 30, "site b is healthy")
     second_entries = list_entries("b" if arguments.restart else "c")
+    assert (first_entries[-1], second_entries[-1]) == ("9", "10"), (first_entries, second_entries)
     return (second_entries[:len(first_entries)] != first_entries,
             f"one pinned URL: {' '.join(first_entries)}, then {' '.join(second_entries)}")
 

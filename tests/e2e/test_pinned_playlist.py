@@ -10,12 +10,12 @@ import pytest
 DIRECTORY = pathlib.Path(__file__).resolve().parent
 
 
-@pytest.mark.parametrize("has_older_relay", [False, True])
-def test_late_segment_changes_no_entry_at_another_edge(
-    zephyr_binary, released_binary, has_older_relay
-):
+@pytest.mark.parametrize("case", ["other_edge", "restarted_edge", "older_relay"])
+def test_late_segment_changes_no_entry(zephyr_binary, released_binary, case):
     command = [sys.executable, DIRECTORY / "pinned_playlist_case.py"]
-    if has_older_relay:
+    if case == "restarted_edge":
+        command.append("--restart")
+    elif case == "older_relay":
         command += ["--ingest-binary", released_binary.parent / "8b53ca3/zephyr"]
     harness_directory = DIRECTORY.parent / "known_issues/storage"
     environment = {**os.environ, "ZEPHYR": str(zephyr_binary), "PYTHONPATH": str(harness_directory)}

@@ -421,6 +421,18 @@ TEST(HlsPlaylistTest, RemovedEntriesDoNotReturnWithTheirStore) {
   EXPECT_EQ(reload_playlist(pin, state, recording.segments), expected);
 }
 
+TEST(HlsPlaylistTest, KnownIssuePinnedEntriesOutlastTheSourceOfTheirFiller) {
+  Recording recording;
+  recording.start_session();
+  recording.add_frames(4s, true, true);
+  recording.add_frames(10s, true, false);
+  recording.add_frames(8s, true, true);
+  const HlsPlaylistPin pin = create_playlist_pin(recording.segments).value();
+  const auto expected = list_entries_after_deletion(pin, recording.segments, 0, 0);
+  const auto entries = list_entries_after_deletion(pin, recording.segments, 0, 2);
+  expect_known_issue([&] { EXPECT_THAT(entries, testing::IsSubsetOf(expected)); });
+}
+
 TEST(HlsPlaylistTest, CheckpointsChangeNoPlaylistThatOnlyGrows) {
   for (uint32_t seed = 0; seed < 20; ++seed) {
     std::vector<SegmentInfo> segments;
