@@ -76,7 +76,14 @@ void TcpDownlinkMeter::record_write(uint64_t total_bytes, TimePoint now) {
     next_sample_time_ =
         std::min(next_sample_time_, now + estimate_.min_round_trip - min_rate_interval);
   }
-  if (std::exchange(written_bytes_, total_bytes) != total_bytes && now >= next_mark_time_) {
+  if (std::exchange(written_bytes_, total_bytes) == total_bytes) {
+    return;
+  }
+  // A socket that becomes writable takes the rest of one write and then a new one, at one time.
+  if (WriteMark& newest = marks_[(next_mark_index_ + marks_.size() - 1) % marks_.size()];
+      newest.time == now) {
+    newest.total_bytes = total_bytes;
+  } else if (now >= next_mark_time_) {
     marks_[next_mark_index_] = {now, total_bytes};
     next_mark_index_ = (next_mark_index_ + 1) % marks_.size();
     next_mark_time_ =
