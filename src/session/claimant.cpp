@@ -264,7 +264,7 @@ void Claimant::handle_answer(Cell& cell, size_t member_index, const session_prot
         std::min(request.superseded_time, TimePoint(Duration(answer.superseded_time_us())));
   }
   const Duration uncontended_duration = std::chrono::floor<Duration>(
-      Duration(answer.uncontended_us()) / context_.config.lease_wait_factor);
+      Duration(answer.uncontended_us()) / std::max(context_.config.lease_wait_factor, 1.0));
   request.last_contention_time =
       std::max(request.last_contention_time,
                answer.has_uncontended_us() ? now - uncontended_duration : never);
