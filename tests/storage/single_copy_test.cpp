@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 // Segments that cannot get their second copy at once, or any copy.
@@ -491,6 +492,25 @@ TEST(OneRegionListingTest, MarksTheSuccessorsOfASegmentThatWaitsForAHungDisk) {
   segments = cluster.list_segments(2, name).value();
   ASSERT_EQ(segments.size(), 3);
   EXPECT_FALSE(segments.back().is_incomplete);
+}
+
+TEST(OneRegionListingTest, KnownIssueMarksALaterBroadcastWhileASegmentWaitsForAHungDisk) {
+  StorageCluster cluster{{}, 1, 3};
+  const StreamName name = make_stream_name("show");
+  cluster.get_node(0).is_disk_stalled = true;
+  for (const size_t site : {0, 1}) {
+    Storage& storage = *cluster.get_node(site).storage;
+    EXPECT_FALSE(storage.start_recording({}, name, {site + 1, 1}, {}));
+    storage.record_frame({.media = make_keyframe(0s, 50, 0)}, cluster.now);
+    storage.record_frame({.media = make_keyframe(2s, 50, 0)}, cluster.now);
+    cluster.run_for(1s);
+  }
+  const std::vector<SegmentInfo> segments = cluster.list_segments(2, name).value();
+  ASSERT_EQ(segments.size(), 1);
+  expect_known_issue([&] { EXPECT_TRUE(segments.back().is_incomplete); });
+
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.list_segments(2, name).value().size(), 2);
 }
 
 TEST(OneRegionListingTest, IsPartialWhileTheOnlyStoreOfASegmentIsDown) {
