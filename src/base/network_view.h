@@ -25,7 +25,7 @@ struct NodeStatus {
   bool is_slow = false;
   /// The control thread is saturated, and takes no stream of lower `compute_shed_priority`.
   float shed_level = 0;
-  /// The node is about to exit.
+  /// The node is about to exit, or `has_other_regions`.
   bool is_draining = false;
   /// Without `is_registrar_recovered`: the `CellMap::get_cell_mask` of each cell in which the
   /// node's registrar has recovered nevertheless.
@@ -33,6 +33,9 @@ struct NodeStatus {
   /// The edge is at its limit of publishers or of connections, so it refuses some new clients.
   bool is_at_publisher_limit = false;
   bool is_at_connection_limit = false;
+  /// The node's topology has other regions than the running registrars, so it cannot find the home
+  /// cell of a stream.
+  bool has_other_regions = false;
 
   /// The site's other nodes take over the node's streams and transit.
   [[nodiscard]] bool is_bypassed() const { return is_slow || is_draining; }

@@ -84,9 +84,11 @@ std::optional<ParentChoice> ParentSelector::select_site_parent(const StreamName&
   }
   const WatchTree& tree = trees_.try_emplace(root->site, view_, root->site).first->second;
   // A site that reaches the root only over one-way links is in no tree and reports directly. So
-  // does one whose topology lacks its parent.
+  // does one whose topology lacks its parent, or whose parent would report to another root.
   SiteId parent = tree.find_parent(local_site).value_or(root->site);
-  if (view_.get_topology().find_site(parent) == nullptr) {
+  const std::optional<NodeId> owner = view_.find_stream_owner(parent, name.get_id());
+  if (view_.get_topology().find_site(parent) == nullptr ||
+      (owner && view_.find_advertised_status(*owner).value_or(NodeStatus{}).has_other_regions)) {
     parent = root->site;
   }
   std::optional<ParentChoice> choice =

@@ -141,6 +141,7 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
   }
   if (message->has_cell_report()) {
     context_->upgraded_boots[source] = BootId{message->cell_report().boot_id()};
+    compare_regions();
     if (first_isolation_check_ == never) {
       update_isolation(now);
     }
@@ -162,6 +163,7 @@ void Sessions::handle_network_change(TimePoint now) {
     floor_->handle_topology_change();
   }
   agreement_->handle_network_change();
+  compare_regions();
   for (const auto& registrar : registrars_) {
     registrar->handle_network_change(now);
   }
@@ -195,9 +197,25 @@ void Sessions::update_isolation(TimePoint now) {
   }
 }
 
+void Sessions::compare_regions() {
+  const auto has_lost_quorum = [&](const CellSpec& cell) {
+    return agreement_->has_lost_quorum_to_other_regions(cell);
+  };
+  // Independent of the members' advertised recovery, which `has_other_regions_` withholds.
+  const auto is_usable = [&](const CellSpec& cell) {
+    return !has_lost_quorum(cell) && !agreement_->awaits_agreement(cell.region) &&
+           context_->can_reach_quorum(cell);
+  };
+  has_other_regions_ = std::ranges::any_of(cell_map_.get_cells(), has_lost_quorum) &&
+                       std::ranges::none_of(cell_map_.get_cells(), is_usable);
+}
+
 void Sessions::advance_time(TimePoint now) {
   last_advance_ = now;
   agreement_->advance_time(now);
+  if (has_other_regions_) {
+    compare_regions();
+  }
   if (is_isolated_) {
     update_isolation(now);  // A cell can be established without a change of the view.
   }

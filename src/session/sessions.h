@@ -70,6 +70,8 @@ class Sessions {
   [[nodiscard]] bool is_ready() const;
 
   [[nodiscard]] bool is_isolated() const { return is_isolated_; }
+  /// See `NodeStatus::has_other_regions`.
+  [[nodiscard]] bool has_other_regions() const { return has_other_regions_; }
   /// Unlike `!is_isolated()`, false after a boot until the links are up.
   [[nodiscard]] bool can_reach_quorum() const;
 
@@ -85,6 +87,7 @@ class Sessions {
   void handle_cell_change(const CellSpec& cell, bool is_single_step, TimePoint now);
   [[nodiscard]] bool can_reach_cell_quorum(const CellSpec& cell) const;
   void update_isolation(TimePoint now);
+  void compare_regions();
   void advance_survey(TimePoint now);
 
   Topology topology_;
@@ -102,6 +105,7 @@ class Sessions {
   /// Until this time the first check waits for a quorum that is live to recover.
   TimePoint boot_recovery_end_;
   bool is_isolated_ = false;
+  bool has_other_regions_ = false;
   bool has_cell_change_ = false;
 };
 

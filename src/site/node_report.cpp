@@ -67,6 +67,7 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_recovered_cell_mask(status.recovered_cell_mask);
   output->set_is_at_publisher_limit(status.is_at_publisher_limit);
   output->set_is_at_connection_limit(status.is_at_connection_limit);
+  output->set_has_other_regions(status.has_other_regions);
 }
 
 NodeStatus from_proto(const proto::site::NodeStatus& status) {
@@ -80,7 +81,8 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .is_draining = status.is_draining(),
           .recovered_cell_mask = status.recovered_cell_mask(),
           .is_at_publisher_limit = status.is_at_publisher_limit(),
-          .is_at_connection_limit = status.is_at_connection_limit()};
+          .is_at_connection_limit = status.is_at_connection_limit(),
+          .has_other_regions = status.has_other_regions()};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {

@@ -599,6 +599,49 @@ TEST_F(PartialFailureTest, FirstNodeOfADeadSiteRevivesNoOtherNode) {
   EXPECT_THAT(list_live_nodes('c'), ElementsAre(1));
 }
 
+struct OutdatedNode {
+  std::string_view scenario;
+  NodeId node;
+  /// Its only link leads to the site of `node`.
+  NodeId viewer;
+};
+
+class OutdatedRegionsTest : public PartialFailureTest, public testing::WithParamInterface<size_t> {
+ protected:
+  static constexpr std::array<OutdatedNode, 2> cases{
+      {{leaf_site, make_node('d', 1), make_node('e')},
+       {four_regions, make_node('c'), make_node('d')}}};
+
+  OutdatedRegionsTest() : PartialFailureTest(cases.at(GetParam()).scenario) {}
+};
+
+TEST_P(OutdatedRegionsTest, NodeStopsNoStreamOfOtherNodes) {
+  constexpr size_t stream_count = 16;
+  const NodeId node = cases.at(GetParam()).node;
+  simulation_.run_until(4s);
+  const Topology current_topology = get_view(node).get_topology();
+  Topology outdated_topology = current_topology;
+  outdated_topology.cells.clear();
+  for (SiteSpec& site : outdated_topology.sites) {
+    site.region = site.name < "d" ? "former" : "r";
+  }
+  const auto restart_node = [&](const Topology& topology) {
+    simulation_.kill_node(node);
+    EXPECT_TRUE(simulation_.set_topology(node, topology));
+    simulation_.restart_node(node);
+    simulation_.run_for(4s);
+    return get_view(make_node('a')).find_node_status(node).value();
+  };
+  EXPECT_FALSE(restart_node(outdated_topology).is_accepting_clients);
+  add_streams(stream_count, make_node('a'), cases.at(GetParam()).viewer);
+  EXPECT_EQ(publish_frames_for(2s), stream_count);
+  const NodeStatus status = restart_node(current_topology);
+  EXPECT_TRUE(status.is_accepting_clients);
+  EXPECT_FALSE(status.is_bypassed());
+}
+
+INSTANTIATE_TEST_SUITE_P(SiteSizes, OutdatedRegionsTest, testing::Values(0, 1));
+
 class DeadSiteTest : public PartialFailureTest {
  protected:
   void SetUp() override {

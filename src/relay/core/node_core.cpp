@@ -42,9 +42,15 @@ void NodeCore::advance_time(TimePoint now) {
   status_.recovered_cell_mask =
       status_.is_registrar_recovered ? 0 : sessions_.get_recovered_cell_mask();
   status_.is_store_writable = storage_.get_status().is_store_writable;
-  if (status_ != advertised_status_) {
-    advertised_status_ = status_;
-    backbone_.set_local_status(status_, now);
+  NodeStatus status = status_;
+  if (sessions_.has_other_regions()) {
+    status.has_other_regions = status.is_draining = true;
+    status.is_accepting_clients = status.is_registrar_recovered = false;
+    status.recovered_cell_mask = 0;
+  }
+  if (status != advertised_status_) {
+    advertised_status_ = status;
+    backbone_.set_local_status(status, now);
   }
   if (backbone_.get_next_wakeup() <= now) {
     backbone_.advance_time(now);
