@@ -13,5 +13,6 @@ a new boot id in its handshake also keeps a link that is down from coming up und
 
 **Tests.** `PartialFailureTest.FirstNodeOfADeadSiteRevivesNoOtherNode`, `DeadSiteTest.FirstNodeNeverRevivesAnotherNode`.
 
-**Open.** A neighbor that has restarted meanwhile knows no previous boot id: `KnownIssueFirstNodeRevivesNoOtherNodeAtARestartedNeighbor`.
-It cannot use the advertised one alone, since a reopened lane has another boot id too, and a working link would stay down.
+**A neighbor that has restarted meanwhile** knows no previous boot id. Comparing the handshake's id with the advertised one for equality would keep a
+working link down, since a reopened lane has another id too. That id is the boot id mixed with a counter, and the mixing is invertible, so the
+neighbor now tests whether a counter below 2^32 gives it. All releases derive it this way (`FirstNodeRevivesNoOtherNodeAtARestartedNeighbor`).

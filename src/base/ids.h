@@ -94,4 +94,23 @@ constexpr uint64_t mix_bits(uint64_t value) {
   return value ^ (value >> 31);
 }
 
+/// The inverse of `mix_bits`.
+constexpr uint64_t unmix_bits(uint64_t value) {
+  value = (value ^ (value >> 31) ^ (value >> 62)) * 0x319642b2d24d8ec3;
+  value = (value ^ (value >> 27) ^ (value >> 54)) * 0x96de1b173f119089;
+  return value ^ (value >> 30) ^ (value >> 60);
+}
+static_assert(unmix_bits(mix_bits(UINT64_MAX)) == UINT64_MAX);
+
+/// The id in the handshake of a channel that a node opens after closing `generation` others.
+constexpr BootId derive_session_boot_id(BootId boot_id, uint64_t generation) {
+  return BootId{std::to_underlying(boot_id) ^ mix_bits(generation)};
+}
+
+/// Wrong for one pair of different boots in 2^32.
+constexpr bool is_session_of_boot(BootId session_boot_id, BootId boot_id) {
+  return unmix_bits(std::to_underlying(session_boot_id) ^ std::to_underlying(boot_id)) <=
+         UINT32_MAX;
+}
+
 }  // namespace zephyr

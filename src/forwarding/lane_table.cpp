@@ -194,8 +194,7 @@ LaneTable::Lane* LaneTable::find_or_open_lane(LaneId id, TimePoint now) {
   identity.neighbor = id.neighbor;
   identity.lane = id.index;
   // A reopened channel restarts its sequence numbers, so it must not derive the same keys.
-  identity.local_boot_id =
-      static_cast<BootId>(std::to_underlying(identity_.local_boot_id) ^ mix_bits(generation_));
+  identity.local_boot_id = derive_session_boot_id(identity_.local_boot_id, generation_);
   Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>());
   lane.id = id;
   lane.channel = std::make_unique<Channel>(

@@ -131,7 +131,7 @@ void SiteAdvertiser::handle_channel_report(NodeId peer, const ChannelReport& rep
   if (const Advertisement* advertisement = database_.find_advertisement(peer.site);
       report.session_boot_id != channel.session_boot_id && report.session_boot_id &&
       advertisement != nullptr && advertisement->nodes.contains(peer.index) &&
-      advertisement->nodes.at(peer.index).boot_id == channel.session_boot_id) {
+      !is_session_of_boot(*report.session_boot_id, advertisement->nodes.at(peer.index).boot_id)) {
     outdated_stamps_[peer] = advertisement->stamp;
   }
   channel = report;

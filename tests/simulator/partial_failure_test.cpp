@@ -669,11 +669,10 @@ TEST_F(DeadSiteTest, FirstNodeNeverRevivesAnotherNode) {
   EXPECT_EQ(measure_revival_ms(), 0);
 }
 
-TEST_F(DeadSiteTest, KnownIssueFirstNodeRevivesNoOtherNodeAtARestartedNeighbor) {
+TEST_F(DeadSiteTest, FirstNodeRevivesNoOtherNodeAtARestartedNeighbor) {
   simulation_.restart_node(make_node('a'));
   simulation_.run_for(5s);
-  const int revival_ms = measure_revival_ms();
-  expect_known_issue([&] { EXPECT_EQ(revival_ms, 0); });
+  EXPECT_EQ(measure_revival_ms(), 0);
 }
 
 TEST_F(PartialFailureTest, FirstNodeOfADeadSiteDoesNotWaitForADeadNeighbor) {
