@@ -14,6 +14,10 @@ native broadcast at a disk replacement and lose its unacknowledged segments.
 **Cost.** After a restart of a sole registrar, a publisher's first reconnection takes one retransmission longer: about 200 ms and a round trip. Sessions that
 stayed connected and have an entry do not wait.
 
+Independent testing passed the check by adding a second member first, so a member of any cell now also checks a ticket up to the floor for which it has no entry.
+It also passed it with an edge that was paused from before the takeover until after the registrar's restore. That remains: checking sessions that are
+still live would put one listing per stream and store into every restart of a sole registrar, while those sessions approach their quorum timeout.
+
 **Tests.** `ReplacedRegistrarDiskTest`.
 
 **No fix is possible** if no reachable store has the later broadcast, as after a restore of every node from an earlier backup. The reachable state then equals that of

@@ -242,7 +242,11 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
 }
 
 bool Registrar::check_ticket(RegistrarEntry& entry, uint64_t generation) {
-  if (cell_.members.size() > 1 || generation >= entry.checked_generation) {
+  // The cell may have grown since its sole member lost the entry.
+  const bool is_unknown = generation <= context_.generation_floor &&
+                          entry.record.state == StreamState::unknown &&
+                          generation != entry.reserved_generation;
+  if ((cell_.members.size() > 1 && !is_unknown) || generation >= entry.checked_generation) {
     return true;
   }
   if (!entry.is_check_pending) {

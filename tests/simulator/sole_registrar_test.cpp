@@ -94,6 +94,17 @@ TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketAfterARestore) {
   expect_only_second_ticket_resumes();
 }
 
+TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketAfterTheCellHasGrown) {
+  simulation_.restart_node(registrar, DiskState::empty);
+  simulation_.run_for(4s);
+  Topology topology = simulation_.find_core(edge)->get_backbone().get_network_view().get_topology();
+  topology.cells = {{.region = "asia", .version = 1, .members = {registrar, edge}}};
+  ASSERT_TRUE(simulation_.set_topology(registrar, topology));
+  ASSERT_TRUE(simulation_.set_topology(edge, topology));
+  simulation_.run_for(4s);
+  expect_only_second_ticket_resumes();
+}
+
 TEST_F(ReplacedRegistrarDiskTest, ResumesNewestTicketWithAnEmptyDisk) {
   simulation_.restart_node(registrar, DiskState::empty);
   EXPECT_TRUE(try_resume_broadcast(second_ticket_));
