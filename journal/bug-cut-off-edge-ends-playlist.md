@@ -26,6 +26,10 @@ their last HLS segment until the cell is replaced. `zephyr replay` has every seg
 keeps the broadcasts that it is storing in its metadata, until their end or 12 s without a segment. After a boot they count as interrupted until the quorum is reachable.
 That costs two commits per broadcast and store. A store that was down at a broadcast's end and starts without the quorum reopens its playlist meanwhile.
 
+Independent testing of that change found two regressions. The quorum's return erased the broadcast, so a second cut before its next segment ended the playlist;
+it now stays for another 12 s unless the cell denies it (`OutlastsAShortReturnOfTheCell`). And a small cell's broadcast stayed on disk after its
+timeout, so a restart reopened it; the timeout now erases it (`RestartAfterLossOfTheSoleRegistrarReopensNoBroadcast`).
+
 **No fix is possible** for members that are cut off one by one. The remaining nodes receive the same messages as after the permanent loss of those sites,
 one after another, when the playlist must end to include its last acknowledged segment (`EndsBroadcastWhoseIngestNodeIsTheSecondLostMember`).
 

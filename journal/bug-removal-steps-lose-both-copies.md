@@ -13,6 +13,6 @@ expiry would count for hours, so it merges the other members' entries of each st
 reachable node knows the segments, and the status says that they are not counted.
 
 **Cost.** At each departure or arrival, a member scans its index in batches of 4,096 entries, and sends one request per reachable holder of each affected extent.
-A holder of 0.3.0 or older refuses it, and is assumed to have the whole extent.
+A holder of 0.3.0 or older refuses it, and is asked for a page of its listing; assuming that it had the whole extent gave 0 again in independent testing.
 
 **Tests.** `UnreachableSegmentTest`.

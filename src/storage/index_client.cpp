@@ -223,18 +223,18 @@ void look_up_extents(StorageContext& context, const StreamName& name,
   }
 }
 
-void look_up_session(StorageContext& context, const StreamName& name,
+void look_up_session(StorageContext& context, const StreamName& name, const ExtentId& first,
                      std::function<void(const SessionLookup&, TimePoint)> callback, TimePoint now) {
   const CellSpec& cell = context.cells.get_home_cell(name);
   pb::Request request;
   pb::ScanExtents& scan = *request.mutable_scan_extents();
   to_proto(context.cells, cell, scan.mutable_cell());
   scan.set_is_single_stream(true);
-  // The page starts after the stream's last extent.
-  storage::to_proto({.stream = name.get_id(), .generation = UINT64_MAX}, scan.mutable_first());
+  storage::to_proto(first.first_segment, scan.mutable_first());
   const auto round = std::make_shared<QuorumRound<std::monostate>>(cell, get_quorum_size(cell),
                                                                    std::move(callback));
   const auto handle_reply = [round](const Reply& reply, TimePoint time) {
+    round->record_voter_release(reply.response);
     round->record_answer(reply.response.is_recovered(), time, reply.response.live_generation());
   };
   for (const NodeId member : cell.members) {

@@ -45,8 +45,9 @@ void register_extent(StorageContext& context, const StreamName& name, const Exte
 void look_up_extents(StorageContext& context, const StreamName& name,
                      std::function<void(const ExtentLookup&, TimePoint)> callback, TimePoint now);
 
-/// Reads only the stream's `live_generation`, for which a cell of any size has a quorum.
-void look_up_session(StorageContext& context, const StreamName& name,
+/// Reads only the stream's `live_generation`, for which a cell of any size has a quorum. The
+/// members send its extents from `first`, whose marks distinguish release 0.3.0 from 0.2.0.
+void look_up_session(StorageContext& context, const StreamName& name, const ExtentId& first,
                      std::function<void(const SessionLookup&, TimePoint)> callback, TimePoint now);
 
 enum class ScanResult : uint8_t { failed, unrecovered, recovered };

@@ -20,17 +20,19 @@ InterruptedBroadcasts::InterruptedBroadcasts(StorageContext& context, TimePoint 
     if (const auto name = StreamName::parse(key.substr(key_prefix.size()))) {
       broadcasts_[name->get_id()] = {
           .name = *name, .generation = ByteReader(value).read_uint<8>(), .has_ended = false};
-      interrupted_streams_.insert(name->get_id());
+      interrupt_broadcast(broadcasts_.at(name->get_id()), now);
     }
   });
   handle_network_change({}, now);
 }
 
-void InterruptedBroadcasts::record_segment(const StreamName& name, uint64_t generation,
+void InterruptedBroadcasts::record_segment(const StreamName& name, const SegmentId& id,
                                            NodeId ingest_node, bool reports_end, TimePoint now) {
-  if (Broadcast* broadcast = update_broadcast(name, generation, /*has_ended=*/false, now)) {
+  if (Broadcast* broadcast = update_broadcast(name, id.generation, /*has_ended=*/false, now)) {
     broadcast->ingest_node = ingest_node;
+    broadcast->polled_extent.reset();
     if (!reports_end) {
+      broadcast->polled_extent = get_extent_id(id);
       schedule_check(*broadcast, now + poll_interval);
     }
   }
@@ -45,9 +47,8 @@ void InterruptedBroadcasts::add_broadcast(const StreamName& name, uint64_t gener
   if (!has_quorum_just_left(context_.cells.get_home_cell(name), now)) {
     return;
   }
-  if (const Broadcast* broadcast = update_broadcast(name, generation, /*has_ended=*/false, now)) {
-    context_.timers.cancel_timer(broadcast->timer);
-    interrupted_streams_.insert(name.get_id());
+  if (Broadcast* broadcast = update_broadcast(name, generation, /*has_ended=*/false, now)) {
+    interrupt_broadcast(*broadcast, now);
   }
 }
 
@@ -55,34 +56,29 @@ void InterruptedBroadcasts::handle_network_change(const PeerTracker::Changes& ch
                                                   TimePoint now) {
   const auto is_reachable = [&](NodeId node) { return !context_.peers.find_absence(node, now); };
   for (auto stream = interrupted_streams_.begin(); stream != interrupted_streams_.end();) {
-    const Broadcast& broadcast = broadcasts_.at(*stream++);
+    Broadcast& broadcast = broadcasts_.at(*stream++);
     const CellSpec& cell = context_.cells.get_home_cell(broadcast.name);
     if (std::cmp_greater_equal(std::ranges::count_if(cell.members, is_reachable),
                                get_quorum_size(cell))) {
-      erase_broadcast(broadcast.name.get_id());
+      // The partition can return before the next segment.
+      interrupted_streams_.erase(broadcast.name.get_id());
+      broadcast.update_time = now;
+      schedule_check(broadcast, now);
     }
   }
   if (changes.departed_nodes.empty()) {
     return;
   }
   for (const auto& [stream, broadcast] : broadcasts_) {
-    if (!is_reachable(broadcast.ingest_node)) {
+    if (!broadcast.ingest_node || !is_reachable(*broadcast.ingest_node)) {
       add_broadcast(broadcast.name, broadcast.generation, now);
     }
   }
 }
 
-std::optional<uint64_t> InterruptedBroadcasts::find_generation(StreamId stream,
-                                                               TimePoint now) const {
-  if (!interrupted_streams_.contains(stream)) {
-    return std::nullopt;
-  }
-  const Broadcast& broadcast = broadcasts_.at(stream);
-  const CellSpec& cell = context_.cells.get_home_cell(broadcast.name);
-  // A small cell loses its quorum with one site, after which every segment must be replayable.
-  return cell.members.size() >= min_trusted_cell_size || has_quorum_just_left(cell, now)
-             ? std::optional(broadcast.generation)
-             : std::nullopt;
+std::optional<uint64_t> InterruptedBroadcasts::find_generation(StreamId stream) const {
+  return interrupted_streams_.contains(stream) ? std::optional(broadcasts_.at(stream).generation)
+                                               : std::nullopt;
 }
 
 InterruptedBroadcasts::Broadcast* InterruptedBroadcasts::update_broadcast(const StreamName& name,
@@ -109,9 +105,24 @@ InterruptedBroadcasts::Broadcast* InterruptedBroadcasts::update_broadcast(const 
   return &broadcast;
 }
 
-void InterruptedBroadcasts::schedule_check(Broadcast& broadcast, TimePoint time) {
+void InterruptedBroadcasts::interrupt_broadcast(Broadcast& broadcast, TimePoint now) {
+  const StreamId stream = broadcast.name.get_id();
+  if (!interrupted_streams_.insert(stream).second) {
+    return;
+  }
+  broadcast.ingest_node.reset();
   context_.timers.cancel_timer(broadcast.timer);
+  // A small cell loses its quorum with one site, after which every segment must be replayable.
+  if (context_.cells.get_home_cell(broadcast.name).members.size() < min_trusted_cell_size) {
+    broadcast.timer =
+        context_.timers.schedule_timer(now + context_.config.replacement_delay,
+                                       [this, stream](TimePoint) { erase_broadcast(stream); });
+  }
+}
+
+void InterruptedBroadcasts::schedule_check(Broadcast& broadcast, TimePoint time) {
   if (const StreamId stream = broadcast.name.get_id(); !interrupted_streams_.contains(stream)) {
+    context_.timers.cancel_timer(broadcast.timer);
     broadcast.timer = context_.timers.schedule_timer(
         time, [this, stream](TimePoint now) { check_broadcast(stream, now); });
   }
@@ -123,16 +134,19 @@ void InterruptedBroadcasts::check_broadcast(StreamId stream, TimePoint now) {
     erase_broadcast(stream);
     return;
   }
-  schedule_check(broadcast, now + poll_interval);
+  schedule_check(broadcast,
+                 now + (broadcast.polled_extent ? poll_interval : get_segment_timeout()));
   const auto handle_answer = [this, stream, update_time = broadcast.update_time](
                                  const SessionLookup& lookup, TimePoint) {
     const auto entry = broadcasts_.find(stream);
-    if (lookup.has_quorum && lookup.live_generation == 0 && entry != broadcasts_.end() &&
-        entry->second.update_time == update_time) {
+    if (lookup.has_quorum && !lookup.lacks_session_state && lookup.live_generation == 0 &&
+        entry != broadcasts_.end() && entry->second.update_time == update_time) {
       erase_broadcast(stream);
     }
   };
-  look_up_session(context_, broadcast.name, handle_answer, now);
+  const ExtentId first =
+      broadcast.polled_extent.value_or(ExtentId{{.stream = stream, .generation = UINT64_MAX}});
+  look_up_session(context_, broadcast.name, first, handle_answer, now);
 }
 
 void InterruptedBroadcasts::erase_broadcast(StreamId stream) {

@@ -15,7 +15,7 @@ class InterruptedBroadcasts {
 
   /// Call it for each new segment. Unless `reports_end`, the cell is polled for the broadcast's
   /// end.
-  void record_segment(const StreamName& name, uint64_t generation, NodeId ingest_node,
+  void record_segment(const StreamName& name, const SegmentId& id, NodeId ingest_node,
                       bool reports_end, TimePoint now);
   /// The broadcast's last segments may follow.
   void record_end(const StreamName& name, uint64_t generation, TimePoint now);
@@ -23,16 +23,19 @@ class InterruptedBroadcasts {
   void add_broadcast(const StreamName& name, uint64_t generation, TimePoint now);
   void handle_network_change(const PeerTracker::Changes& changes, TimePoint now);
 
-  [[nodiscard]] std::optional<uint64_t> find_generation(StreamId stream, TimePoint now) const;
+  [[nodiscard]] std::optional<uint64_t> find_generation(StreamId stream) const;
 
  private:
   struct Broadcast {
     StreamName name;
     uint64_t generation = 0;
-    NodeId ingest_node;
+    /// Empty after an interruption, during which the publisher may have moved.
+    std::optional<NodeId> ingest_node;
+    /// Of the last segment, if its ingest node does not report the end.
+    std::optional<ExtentId> polled_extent;
     /// If false, the broadcast is on disk.
     bool has_ended = true;
-    /// Of the last segment or the end.
+    /// Of the last segment, the end, or the quorum's return.
     TimePoint update_time;
     TimerQueue::TimerId timer;
   };
@@ -40,6 +43,7 @@ class InterruptedBroadcasts {
   /// Returns null if `generation` has ended or has a successor.
   Broadcast* update_broadcast(const StreamName& name, uint64_t generation, bool has_ended,
                               TimePoint now);
+  void interrupt_broadcast(Broadcast& broadcast, TimePoint now);
   void schedule_check(Broadcast& broadcast, TimePoint time);
   /// Erases the broadcast if its segments have stopped, and otherwise polls its cell.
   void check_broadcast(StreamId stream, TimePoint now);
@@ -50,7 +54,7 @@ class InterruptedBroadcasts {
 
   StorageContext& context_;
   absl::btree_map<StreamId, Broadcast> broadcasts_;
-  /// The keys of the `broadcasts_` that count as running. They have no timer.
+  /// The keys of the `broadcasts_` that count as running. They are not checked.
   std::set<StreamId> interrupted_streams_;
 };
 

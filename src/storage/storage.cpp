@@ -104,7 +104,7 @@ struct Storage::Components {
       pb::Response response;
       std::optional<uint64_t> generation = recorder.find_recording_generation(stream);
       if (request.requests_departed_nodes()) {
-        generation = std::max(generation, interrupted_broadcasts.find_generation(stream, time));
+        generation = std::max(generation, interrupted_broadcasts.find_generation(stream));
         reports.add_absent_stores(response);
       }
       // On a later page, it could have passed a segment that an earlier page lacks.

@@ -94,8 +94,7 @@ void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& requ
   }
   if (age == 0s) {
     record_ingest_node(id.stream, caller.node, now);
-    broadcasts_.record_segment(*name, id.generation, caller.node, request.reports_broadcast_end(),
-                               now);
+    broadcasts_.record_segment(*name, id, caller.node, request.reports_broadcast_end(), now);
   }
   store_.write_segment(
       {*name, id, request.size_bytes(), segment->header.checksum, segment->header.duration,

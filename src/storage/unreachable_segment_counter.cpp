@@ -150,21 +150,10 @@ void UnreachableSegmentCounter::start_checks(TimePoint now) {
 void UnreachableSegmentCounter::start_check(const ExtentId& id, const ExtentRecord& record,
                                             TimePoint now) {
   const auto check = std::make_shared<Check>(Check{id, record.get_expected_segments()});
-  const auto handle_reply = [weak = weak_from_this(), weak_check = std::weak_ptr(check)](
-                                const Reply& reply, TimePoint time) {
-    if (const auto self = weak.lock()) {
-      if (const auto current = weak_check.lock()) {
-        self->handle_inventory(*current, reply);
-      }
-      self->start_checks(time);
-    }
-  };
-  pb::Request request;
-  to_proto(id.first_segment, request.mutable_list_copies()->mutable_extent());
   for (const NodeId holder : record.holders) {
     if (context_.find_region(holder) && !is_absent(holder)) {
       ++check->pending_count;
-      context_.rpc.start_call(holder, request, {}, {}, handle_reply, now);
+      request_inventory(check, holder, /*uses_listing=*/false, now);
     }
   }
   // Otherwise the next scan counts the extent.
@@ -173,17 +162,42 @@ void UnreachableSegmentCounter::start_check(const ExtentId& id, const ExtentReco
   }
 }
 
+void UnreachableSegmentCounter::request_inventory(const std::shared_ptr<Check>& check,
+                                                  NodeId holder, bool uses_listing, TimePoint now) {
+  pb::Request request;
+  if (uses_listing) {
+    to_proto(check->id.first_segment, request.mutable_list_segments()->mutable_first());
+  } else {
+    to_proto(check->id.first_segment, request.mutable_list_copies()->mutable_extent());
+  }
+  const auto handle_reply = [weak = weak_from_this(), weak_check = std::weak_ptr(check), holder,
+                             uses_listing](const Reply& reply, TimePoint time) {
+    const auto self = weak.lock();
+    if (!self) {
+      return;
+    }
+    const bool is_refused =
+        reply.response.status() == pb::STATUS_UNAVAILABLE && reply.boot_id != BootId{};
+    if (const auto current = weak_check.lock(); current && is_refused && !uses_listing) {
+      self->request_inventory(current, holder, /*uses_listing=*/true, time);
+    } else if (current) {
+      self->handle_inventory(*current, reply);
+    }
+    self->start_checks(time);
+  };
+  context_.rpc.start_call(holder, std::move(request), {}, {}, handle_reply, now);
+}
+
 void UnreachableSegmentCounter::handle_inventory(Check& check, const Reply& reply) {
   for (const uint32_t index : reply.response.segment_indexes()) {
     check.missing_segments.reset(get_segment_offset(index));
   }
-  const bool is_unavailable = reply.response.status() == pb::STATUS_UNAVAILABLE;
-  if (is_unavailable && reply.boot_id == BootId{}) {
-    check.has_timed_out = true;
-  } else if (is_unavailable) {
-    // A release up to 0.3.0 refuses the request.
-    check.missing_segments.reset();
+  for (const pb::ListedSegment& segment : reply.response.segments()) {
+    if (get_extent_id(from_proto(segment.id())) == check.id) {
+      check.missing_segments.reset(get_segment_offset(segment.id().index()));
+    }
   }
+  check.has_timed_out |= reply.response.status() == pb::STATUS_UNAVAILABLE;
   if (--check.pending_count == 0) {
     set_count(check.id, check.missing_segments.count());
     if (check.has_timed_out && check.missing_segments.any()) {

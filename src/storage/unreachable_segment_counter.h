@@ -45,6 +45,9 @@ class UnreachableSegmentCounter : public std::enable_shared_from_this<Unreachabl
   void update_extent(const ExtentId& id, const ExtentRecord& record, bool has_lost_holder);
   void start_checks(TimePoint now);
   void start_check(const ExtentId& id, const ExtentRecord& record, TimePoint now);
+  /// A release up to 0.3.0 refuses the request, and is then asked for a page of its listing.
+  void request_inventory(const std::shared_ptr<Check>& check, NodeId holder, bool uses_listing,
+                         TimePoint now);
   void handle_inventory(Check& check, const Reply& reply);
   void set_count(const ExtentId& id, size_t count);
 

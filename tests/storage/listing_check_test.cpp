@@ -988,6 +988,18 @@ TEST(TwoSiteListingTest, KnownIssueKeepsBroadcastRunningDuringLongCutOfItsSoleRe
   expect_known_issue([&] { EXPECT_TRUE(is_running); });
 }
 
+TEST(TwoSiteListingTest, RestartAfterLossOfTheSoleRegistrarReopensNoBroadcast) {
+  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/1);
+  const StreamName name = make_stream_name("r0.show");
+  cluster.upload_segment(0, name, 0, 100);
+  cluster.run_for(1s);
+  cluster.kill_node(0);
+  cluster.run_for(31s);
+  cluster.kill_node(1);
+  cluster.start_node(1);
+  EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+}
+
 TEST(TwoSiteListingTest, LossOfTheSoleRegistrarReopensNoBroadcast) {
   StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/1);
   const StreamName name = make_stream_name("r0.show");
@@ -1120,6 +1132,31 @@ TEST_F(InterruptedBroadcastTest, RestartWithoutQuorumReopensNoBroadcastThatHasJu
   }
   cluster.run_for(40s);
   EXPECT_FALSE(is_broadcast_running());
+}
+
+TEST_F(InterruptedBroadcastTest, OutlastsAShortReturnOfTheCell) {
+  set_live_generation(1);
+  record_segment(6, 0);
+  for (const Duration duration : {600ms, 40'000ms, 40'000ms}) {
+    set_cell_isolated(true);
+    cluster.run_for(duration);
+    EXPECT_TRUE(is_broadcast_running());
+    set_cell_isolated(false);
+    cluster.run_for(200ms);
+  }
+}
+
+TEST_F(InterruptedBroadcastTest, CellOfTheOldestReleaseDeniesNoBroadcast) {
+  cluster.edit_envelope = [](storage::pb::Envelope& envelope) {
+    if (envelope.has_response()) {
+      envelope.mutable_response()->clear_live_generation();
+    }
+  };
+  write_segment_of_older_release();
+  cluster.run_for(1500ms);
+  set_cell_isolated(true);
+  cluster.run_for(40s);
+  EXPECT_TRUE(is_broadcast_running());
 }
 
 TEST_F(InterruptedBroadcastTest, KeepsBroadcastOfOlderIngestNodeRunning) {

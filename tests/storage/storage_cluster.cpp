@@ -2,6 +2,7 @@
 
 #include "metric_sum.h"
 #include "storage/recording_mode.h"
+#include "wire/common_codec.h"
 
 namespace zephyr {
 namespace {
@@ -37,6 +38,16 @@ std::optional<Duration> StorageCluster::Node::find_path_delay(SiteId id) const {
 void StorageCluster::Node::send_message(NodeId destination, Service, Bytes payload,
                                         const SendOptions&, TimePoint now) {
   ASSERT_LE(payload.size(), max_message_bytes);
+  if (cluster.edit_envelope) {
+    ByteReader reader(payload);
+    auto envelope = parse_message<proto::storage::Envelope>(reader.read_length_prefixed()).value();
+    cluster.edit_envelope(envelope);
+    Bytes edited_payload;
+    ByteWriter writer(edited_payload);
+    writer.write_length_prefixed(serialize_message(envelope));
+    writer.write_bytes(reader.get_remaining());
+    payload = std::move(edited_payload);
+  }
   cluster.sent_bytes += payload.size();
   const size_t peer_site = std::to_underlying(destination.site);
   const std::optional<Duration> extra_delay =

@@ -8,6 +8,7 @@
 #include "storage/memory_segment_disk.h"
 #include "storage/storage.h"
 #include "storage/test_segments.h"
+#include "wire/storage.pb.h"
 
 namespace zephyr {
 
@@ -119,6 +120,8 @@ class StorageCluster {
   double duplicate_ratio = 0;
   /// Returns an extra delay for a message, or nothing to drop it. The view does not notice.
   std::function<std::optional<Duration>(size_t source, size_t destination)> filter;
+  /// Changes each message, to model another release.
+  std::function<void(proto::storage::Envelope&)> edit_envelope;
   std::set<SegmentId> acknowledged_ids;
   /// Confirmed with one copy.
   std::set<SegmentId> stored_ids;

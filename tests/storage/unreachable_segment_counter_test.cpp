@@ -58,6 +58,22 @@ TEST_F(UnreachableSegmentTest, CountsWhatTheRemainingHolderOfTheExtentLacks) {
   EXPECT_EQ(get_member_count(), 2);
 }
 
+TEST_F(UnreachableSegmentTest, CountsWhatAHolderOfAnOlderReleaseLacks) {
+  cluster.edit_envelope = [](proto::storage::Envelope& envelope) {
+    if (envelope.request().has_list_copies()) {
+      envelope.mutable_request()->clear_kind();
+    }
+  };
+  const size_t remote_site = record_segments(0, 2);
+  cluster.set_full(remote_site, true);
+  record_segments(2, 3);
+  record_segments(128, 1);
+  cluster.kill_node(0);
+  cluster.kill_node(remote_site);
+  cluster.run_for(5s);
+  EXPECT_EQ(get_member_count(), 2);
+}
+
 TEST_F(UnreachableSegmentTest, CountsBesideAHolderWithAnEmptyDisk) {
   cluster.kill_node(record_segments(0, 3));
   cluster.run_for(1s);
