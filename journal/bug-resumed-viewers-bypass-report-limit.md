@@ -11,5 +11,7 @@ Cost: such a request waits for the detection of a failed parent, and an older pa
 
 **Open.** A site without the stream still goes to the registrars, because its viewer is stalled and the tree may hold its watch for
 over 1 s. `KnownIssueBoundsTheHomeLoadWhenViewersResumeAtManyNewSites` has 32 such sites at once, and 48 reports.
+Sending these watches up the tree too was tried. It meets the bound, but `ExpeditedWatchAvoidsUndetectedFailure` fails: the viewer then waits for the detection of
+a failed path. A site cannot tell within that time whether others are resuming too, so the stall bound keeps priority.
 
 **Tests.** `DirectoryCelebrityTest.BoundsTheHomeLoadWhileViewersResumeAtEverySite`, `ExpeditedWatchRequestsKeyframeAtWatchingSite`.

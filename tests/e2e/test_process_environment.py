@@ -85,6 +85,7 @@ def test_hung_log_file_blocks_neither_reload_nor_stop(launcher, wait_until, tmp_
     finally:
         flag_path.unlink()
     wait_until(lambda: "relay stopped" in relay.read_log())
+    assert "configuration reloaded" in relay.read_log()
 
 
 @pytest.mark.parametrize("is_dedicated", ["true", "false"])

@@ -1159,6 +1159,28 @@ TEST_F(InterruptedBroadcastTest, CellOfTheOldestReleaseDeniesNoBroadcast) {
   EXPECT_TRUE(is_broadcast_running());
 }
 
+TEST_F(InterruptedBroadcastTest, KnownIssueStoreThatMissedTheEndReopensNoBroadcast) {
+  const size_t holder_site = cluster.find_holders(record_segment(0, 0)).back();
+  cluster.kill_node(holder_site);
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(10s);
+  ASSERT_FALSE(is_broadcast_running());
+  set_cell_isolated(true);
+  cluster.start_node(holder_site);
+  cluster.run_for(100s);
+  const bool is_running = is_broadcast_running();
+  expect_known_issue([&] { EXPECT_FALSE(is_running); });
+}
+
+TEST_F(InterruptedBroadcastTest, KnownIssueLossOfTheCellBeforeThePollReopensNoBroadcast) {
+  write_segment_of_older_release();
+  cluster.run_for(500ms);
+  set_cell_isolated(true);
+  cluster.run_for(40s);
+  const bool is_running = is_broadcast_running();
+  expect_known_issue([&] { EXPECT_FALSE(is_running); });
+}
+
 TEST_F(InterruptedBroadcastTest, KeepsBroadcastOfOlderIngestNodeRunning) {
   set_live_generation(1);
   write_segment_of_older_release();
