@@ -75,9 +75,13 @@ def test_hung_log_file_blocks_neither_reload_nor_stop(launcher, wait_until, tmp_
     relay = launcher.launch_relay(
         tmp_path, prefix=["env", f"LD_PRELOAD={library}", f"BLOCKING_WRITES_FILE={flag_path}"]
     )
+    # Each reload writes this file.
+    key_source_path = tmp_path / "token-key-source"
+    key_source_path.unlink()
     flag_path.touch()
     try:
         relay.process.send_signal(signal.SIGHUP)
+        wait_until(key_source_path.exists)
         assert read_metrics(relay.get_http_url("admin"))
         relay.process.send_signal(signal.SIGTERM)
         assert relay.process.wait(timeout=MAX_STOP_DURATION_S + LOG_EXIT_TIMEOUT_S) == 0
