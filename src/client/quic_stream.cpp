@@ -25,8 +25,6 @@ constexpr Duration min_probe_interval = 30ms;
 constexpr Duration tunnel_delay = 2 * MediaSender::keepalive_interval + 30ms;
 
 constexpr Duration max_probe_interval = 1s;
-/// For a tunnel that is opened because of packet loss.
-constexpr Duration tunnel_start_timeout = 2s;
 
 /// The state of a stream, which pending handlers keep alive after its destruction.
 struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
@@ -178,7 +176,7 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     }
     // An edge that receives nothing keeps sending keepalives, but no feedback.
     has_activity |= alarm_time == never || is_tunneled() || last_mile::is_feedback_packet(packet);
-    receive_time = packet_time = arrival_time;
+    receive_time = arrival_time;
     const Result<void> result = media->handle_packet(
         packet, arrival_time, [&](ByteSpan message) { deliver_message(message, arrival_time); });
     if (!result) {
@@ -216,28 +214,17 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     if (std::exchange(has_echo, false)) {
       is_refused = false;
       alarm_time = never;
-      if (!prefers_tunnel(now)) {
-        close_tunnel(now);
+      if (is_tunneled()) {
+        media->get_sender().reset_path(/*is_reliable=*/false);
       }
+      tunnel.reset();
       echo_time = now;
     }
-    if (std::exchange(has_optional_tunnel_failed, false)) {
-      close_tunnel(now);
-    }
-    if (loss_monitor.update_counters(media->get_loss_counters(), now) && !loss_time &&
-        !session_token.empty()) {
-      loss_time = now;
-      if (!tunnel) {
-        open_tunnel();
-      }
-    }
-    // Only silence ends a tunnel that avoids packet loss, since probes pass a rate limit.
-    const bool awaits_echo = (tunnel && !prefers_tunnel(now)) || is_refused;
     const TimePoint start_time = std::max(find_silence_start(), echo_time);
-    if (is_reading_paused || (!awaits_echo && start_time == never)) {
+    if (is_reading_paused || (!tunnel && !is_refused && start_time == never)) {
       return never;
     }
-    if (!awaits_echo && now < start_time + probe_delay) {
+    if (!tunnel && !is_refused && now < start_time + probe_delay) {
       return start_time + probe_delay;
     }
     if (socket.has_pending_input()) {
@@ -248,10 +235,9 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     }
     // The interval grows, so that probes do not add to the load of an edge that is behind.
     const Duration interval =
-        is_tunneled() && (!loss_time || start_time > now - probe_delay)
-            ? max_probe_interval
-            : std::clamp(probe_time - std::min(start_time, probe_time) - probe_delay,
-                         min_probe_interval, max_probe_interval / 4);
+        is_tunneled() ? max_probe_interval
+                      : std::clamp(probe_time - std::min(start_time, probe_time) - probe_delay,
+                                   min_probe_interval, max_probe_interval / 4);
     if (now < probe_time + interval) {
       return tunnel || start_time == never || session_token.empty()
                  ? probe_time + interval
@@ -260,23 +246,6 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     probe_time = now;
     socket.get_connection().send_datagram(probe_packet, last_mile::probe_padding, now);
     return now + min_probe_interval;
-  }
-
-  /// True while a tunnel that avoids packet loss is starting or delivering.
-  [[nodiscard]] bool prefers_tunnel(TimePoint now) const {
-    return loss_time && (is_tunneled() ? now < packet_time + tunnel_delay +
-                                                   2 * media->get_sender().get_round_trip()
-                                       : now < *loss_time + tunnel_start_timeout);
-  }
-
-  void close_tunnel(TimePoint now) {
-    if (is_tunneled()) {
-      media->get_sender().reset_path(/*is_reliable=*/false);
-    }
-    tunnel.reset();
-    if (const std::optional<TimePoint> start_time = std::exchange(loss_time, std::nullopt)) {
-      loss_monitor.record_tunnel_end(*start_time, now);
-    }
   }
 
   void open_tunnel() {
@@ -291,11 +260,7 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
                 },
             .handle_failure =
                 [this](const Error& error) {
-                  if (loss_time) {
-                    has_optional_tunnel_failed = true;
-                  } else {
-                    failure = error;
-                  }
+                  failure = error;
                   schedule_iteration();
                 }});
   }
@@ -339,11 +304,6 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   uint64_t queued_bytes = 0;
   std::vector<MessageTraits> dropped_frames;
   TimePoint receive_time;
-  /// The same without echoes.
-  TimePoint packet_time;
-  last_mile::LossMonitor loss_monitor;
-  /// When `loss_monitor` asked for the current `tunnel`.
-  std::optional<TimePoint> loss_time;
   /// The edge sends keepalives at least until then.
   TimePoint keepalive_end_time = TimePoint::min();
   TimePoint probe_time;
@@ -352,7 +312,6 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   /// When QUIC last proved to work in both directions.
   TimePoint echo_time;
   bool has_echo = false;
-  bool has_optional_tunnel_failed = false;
   bool has_activity = false;
   bool is_refused = false;
   bool is_reading_paused = false;

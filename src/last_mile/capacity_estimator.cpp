@@ -34,6 +34,8 @@ constexpr Duration measurement_lifetime = 6s;
 /// A lower bound this far above a measurement proves that the path has changed.
 constexpr double measurement_tolerance = 1.25;
 
+/// More loss than this in two consecutive intervals is a policer or a shallow queue.
+constexpr double heavy_loss_ratio = 0.2;
 constexpr size_t min_loss_interval_packet_count = 50;
 constexpr Duration min_loss_interval = 100ms;
 constexpr double heavy_loss_factor = 0.7;

@@ -12,9 +12,6 @@ namespace zephyr::last_mile {
 /// it; an idle sender and random loss do not.
 class CapacityEstimator {
  public:
-  /// More loss than this in two consecutive intervals is a policer or a shallow queue.
-  static constexpr double heavy_loss_ratio = 0.2;
-
   struct Delivery {
     TimePoint send_time;
     /// On the receiver's clock.

@@ -16,8 +16,6 @@ class FeedbackWriter {
 
   /// `never` if every packet is reported.
   [[nodiscard]] TimePoint get_due_time() const { return due_time_; }
-  /// Follows the highest received packet number.
-  [[nodiscard]] uint64_t get_end_number() const { return first_number_ + arrival_times_.size(); }
   /// Sets the fields of `feedback` other than `delivered_message_count`.
   void fill_feedback(Feedback& feedback, TimePoint now);
 
@@ -27,6 +25,8 @@ class FeedbackWriter {
     /// The lowest packet number that was new in it.
     uint64_t first_number = 0;
   };
+
+  [[nodiscard]] uint64_t get_end_number() const { return first_number_ + arrival_times_.size(); }
 
   /// From `first_number_` to the highest received.
   std::deque<TimePoint> arrival_times_;

@@ -35,7 +35,6 @@ Result<void> MediaSession::handle_data_packet(const DataPacket& packet, TimePoin
       return is_stored ? Result<void>() : std::unexpected(is_stored.error());
     }
   }
-  ++received_packet_count_;
   feedback_writer_.record_packet(packet.number, arrival_time);
   if (packet.type == PacketType::padding) {
     return {};
@@ -48,16 +47,6 @@ Result<void> MediaSession::handle_data_packet(const DataPacket& packet, TimePoin
     }
   }
   return {};
-}
-
-LossCounters MediaSession::get_loss_counters() const {
-  const uint64_t expected_count = feedback_writer_.get_end_number();
-  const SenderCounters& sent = sender_.get_counters();
-  return {.packet_count = static_cast<int64_t>(expected_count + sent.sent_packets),
-          .lost_packet_count =
-              static_cast<int64_t>(expected_count - received_packet_count_ + sent.lost_packets),
-          .dropped_message_count =
-              assembler_.get_notice_count() + sender_.get_queue().get_notice_count()};
 }
 
 TimePoint MediaSession::send_packets(PacketSink send_packet, TimePoint now) {

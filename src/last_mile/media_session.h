@@ -1,7 +1,6 @@
 #pragma once
 
 #include "last_mile/feedback_writer.h"
-#include "last_mile/loss_monitor.h"
 #include "last_mile/media_sender.h"
 #include "last_mile/message_assembler.h"
 #include "last_mile/parity_decoder.h"
@@ -20,7 +19,6 @@ class MediaSession {
   /// Call it after packets or messages were added, and again at the returned time.
   TimePoint send_packets(PacketSink send_packet, TimePoint now);
 
-  [[nodiscard]] LossCounters get_loss_counters() const;
   void set_receiver_limits(ReceiverLimits limits) { assembler_.set_limits(limits); }
   [[nodiscard]] MediaSender& get_sender() { return sender_; }
   [[nodiscard]] const MediaSender& get_sender() const { return sender_; }
@@ -33,7 +31,6 @@ class MediaSession {
   FeedbackWriter feedback_writer_;
   ParityDecoder parity_decoder_;
   MessageAssembler assembler_;
-  uint64_t received_packet_count_ = 0;
 };
 
 }  // namespace zephyr::last_mile

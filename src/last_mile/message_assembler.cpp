@@ -39,7 +39,6 @@ Result<bool> MessageAssembler::add_symbol(ByteSpan symbol, MessageSink deliver_m
     }
     if (header->message_index == lane.next_index && bytes.size() == header->message_size) {
       ++lane.next_index;
-      notice_count_ += header->is_drop_notice ? 1 : 0;
       if (!bytes.empty()) {
         deliver_message(bytes);
       }
@@ -106,7 +105,6 @@ void MessageAssembler::deliver_complete_messages(LaneState& lane, MessageSink de
       ++entry;
     } else {
       ++lane.next_index;
-      notice_count_ += entry->first.second ? 1 : 0;
       if (!message.bytes.empty()) {
         deliver_message(message.bytes);
       }

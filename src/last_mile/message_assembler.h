@@ -30,8 +30,6 @@ class MessageAssembler {
   Result<bool> add_symbol(ByteSpan symbol, MessageSink deliver_message);
 
   [[nodiscard]] uint64_t get_delivered_count() const { return lanes_.front().next_index; }
-  /// The delivered drop notices.
-  [[nodiscard]] uint64_t get_notice_count() const { return notice_count_; }
 
  private:
   struct PartialMessage {
@@ -55,7 +53,6 @@ class MessageAssembler {
   ReceiverLimits limits_;
   std::array<LaneState, 2> lanes_;
   size_t buffered_bytes_ = 0;
-  uint64_t notice_count_ = 0;
 };
 
 }  // namespace zephyr::last_mile

@@ -105,7 +105,6 @@ void SendQueue::drop_expired_messages(TimePoint arrival_time) {
 }
 
 void SendQueue::replace_by_notice(uint64_t index) {
-  ++notice_count_;
   MessagePtr& entry = live_[index];
   size_t& unsent_bytes = unsent_bytes_[std::to_underlying(Lane::live)];
   unsent_bytes -= entry->content.get_size() - entry->sent_bytes;

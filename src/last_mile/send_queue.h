@@ -76,8 +76,6 @@ class SendQueue {
   [[nodiscard]] uint64_t get_delivered_count() const { return live_.get_begin(); }
   [[nodiscard]] uint64_t get_added_count() const { return live_.get_end(); }
   [[nodiscard]] size_t get_message_count() const { return live_.size() + bulk_.size(); }
-  /// The messages that were replaced by drop notices.
-  [[nodiscard]] uint64_t get_notice_count() const { return notice_count_; }
 
  private:
   [[nodiscard]] const MessagePtr* find_next_entry(Lane lane) const;
@@ -87,7 +85,6 @@ class SendQueue {
   void remove_from_video_index(const QueuedMessage& message);
 
   DropHandler handle_drop_;
-  uint64_t notice_count_ = 0;
   /// By index.
   RingQueue<MessagePtr> live_;
   /// The first index that is not wholly in symbols.

@@ -81,24 +81,6 @@ def test_session_moves_to_a_tunnel_and_back(
     assert_uninterrupted(viewer)
 
 
-def test_viewer_leaves_rate_limited_udp(
-    zephyr_binary, host, start_lone_relay, noise_clip, read_metric, wait_for_delivery, wait_until
-):
-    start_lone_relay(host)
-    publish_clip(host, noise_clip)
-    host.start_process([zephyr_binary, "watch", STREAM, "--transport=quic"])
-    wait_for_delivery()
-    # Keepalives and echoes pass, so the path is never silent.
-    host.filter_packets("input", "udp sport 7401 udp length > 200 limit rate over 10/second drop")
-
-    def count_tunneled_bytes():
-        sockets = host.run_command(["ss", "--tcp", "--info", "dport = :7401"])
-        return sum(map(int, re.findall(r"bytes_received:(\d+)", sockets)))
-
-    wait_until(lambda: count_tunneled_bytes() > 500_000, timeout_s=60)
-    assert read_metric("quic_tunnels_total") >= 1
-
-
 def test_session_leaves_a_tunnel_whose_close_is_lost(
     zephyr_binary, host, start_lone_relay, noise_clip, read_metric, wait_for_delivery, wait_until
 ):

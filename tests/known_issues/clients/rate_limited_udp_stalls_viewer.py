@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""A native viewer stays on UDP that is limited to 90 packets per second, although TCP is free.
+"""A native viewer stays on UDP that is limited to 30 packets per second, although TCP is free.
 
-That is just below the stream's rate. --control leaves out the limit.
+--control leaves out the limit.
 """
 
 import time
@@ -26,12 +26,12 @@ def count_frames_behind_rate_limit(directory):
 
     wait_until(lambda: count_video_frames() > 60, "the viewer has 60 frames")
     if not IS_CONTROL:
-        link.set_parameters(udp_packets_per_second=90)
+        link.set_parameters(udp_packets_per_second=30)
     time.sleep(3)
     start_count = count_video_frames()
     time.sleep(OBSERVATION_S)
     count = count_video_frames() - start_count
-    return count < 27 * OBSERVATION_S, f"{count} of {30 * OBSERVATION_S} frames were decodable"
+    return count < 15 * OBSERVATION_S, f"{count} of {30 * OBSERVATION_S} frames were decodable"
 
 
 run_test(count_frames_behind_rate_limit)
