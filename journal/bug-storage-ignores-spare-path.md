@@ -18,7 +18,7 @@ counts only once it lasts longer than the interval between segments (`StorageKee
 **Several senders.** A sender did not see the storage load of other nodes. A link's advertisement now has a flag for a storage backlog, derived from the demand that
 node reports already had. With twice 28 Mbit/s on a link of 42, real relays acknowledged 305 and 308 of 312 segments instead of 147 and 148, with a p99 of 2 s instead of over 16 s.
 That costs two advertisements about every 3 s for such a link. Releases before 0.3.1 ignore the flag and do not pass it on.
-Independent testing then found that the flag moved every message, also to much narrower paths, so a short outage left a growing backlog. It now moves a share in proportion to the spare capacities, and only
-to a path with at least as much spare capacity (`StorageKeepsAFullLinkBesideANarrowPath`). Narrower paths therefore take only the excess of a single sender.
+Independent testing then found that the flag moved every message, also to much narrower paths, so a short outage left a growing backlog. It now moves a share in proportion to the spare capacities
+(`StorageKeepsAFullLinkBesideANarrowPath`, `StorageOfSeveralSendersAlsoTakesASlightlyNarrowerPath`).
 
 **Tests.** `StorageLeavesALinkThatSeveralSendersExceedTogether`, `MessageTest.StorageLeavesTheBestPathOnlyIfItHasLittleSpareCapacity` and `StorageLeavesTheBestPathIfItsDemandExceedsTheCapacity`.

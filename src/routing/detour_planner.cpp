@@ -137,14 +137,13 @@ RouteSpan DetourPlanner::find_storage_path(SiteId destination, size_t size_bytes
   });
   Duration min_time =
       estimate_transfer_time(totals, spare_bps) + get_longest_backlog(path, backlogs, now);
-  // An advertised backlog divides the messages in proportion to the spare capacities, and only with
-  // a path that has at least as much. So the best path stays in use, and the alternate is no
-  // fuller.
+  // An advertised backlog divides the messages in proportion to the spare capacities. So the best
+  // path stays in use, and the alternate is no fuller.
   const bool has_backlog = has_advertised_backlog(graph_, path);
   const double draw = to_unit_interval(static_cast<uint64_t>(now.time_since_epoch().count()));
   if (has_backlog || min_time > totals.cost + min_transfer_time_gain) {
     for (const StoragePath& alternate : get_storage_alternates(destination)) {
-      const bool takes_excess = has_backlog && alternate.spare_bps >= spare_bps &&
+      const bool takes_excess = has_backlog &&
                                 draw * (alternate.spare_bps + spare_bps) < alternate.spare_bps &&
                                 !has_advertised_backlog(graph_, alternate.tree);
       if (const Duration time = alternate.transfer_time -

@@ -124,6 +124,23 @@ TEST(MessageTest, StorageLeavesALinkThatSeveralSendersExceedTogether) {
   EXPECT_EQ(overlay.get_messages(make_node(2)).size(), 200);
 }
 
+TEST(MessageTest, StorageOfSeveralSendersAlsoTakesASlightlyNarrowerPath) {
+  TestOverlay overlay({1, 1, 1, 1}, {{0, 1, {.delay_ms = 20, .capacity_mbps = 45}},
+                                     {1, 2, {.delay_ms = 20, .capacity_mbps = 45}},
+                                     {0, 2, {.delay_ms = 10, .capacity_mbps = 50}},
+                                     {3, 0, {.delay_ms = 5, .capacity_mbps = 1000}}});
+  // 29 Mbit/s from each sender.
+  for (int index = 0; index < 400; ++index) {
+    for (const NodeId source : {make_node(0), make_node(3)}) {
+      send_test_message(overlay, source, make_node(2), 61'000,
+                        {.traffic_class = TrafficClass::storage});
+    }
+    overlay.run_for(17ms);
+  }
+  overlay.run_for(1s);
+  EXPECT_EQ(overlay.get_messages(make_node(2)).size(), 800);
+}
+
 TEST(MessageTest, StorageKeepsAFullLinkBesideANarrowPath) {
   TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 20, .capacity_mbps = 15}},
                                   {1, 2, {.delay_ms = 20, .capacity_mbps = 15}},
