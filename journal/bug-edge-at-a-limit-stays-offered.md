@@ -12,6 +12,6 @@ because of a publisher limit. Clearing `is_accepting_clients`
 instead would answer the viewers of a lone relay with 503 when it is merely full of publishers.
 
 **Cost.** Two optional fields in the node status. Older relays ignore them, and an older advertiser does not pass them on. A request does not
-say whether it is a publisher's, so a site that is full of publishers keeps its rank; its refusal names another edge.
+say whether it is a publisher's, so a site that is full of publishers only follows the equally near ones; its refusal names another edge.
 
 **Test.** `test_edge_at_a_limit_is_offered_only_without_another`.

@@ -20,6 +20,7 @@ struct RankedEdge {
   size_t site_rank = 0;
   /// 0 for the edges that are equivalent to the nearest one.
   double distance_km = 0;
+  bool is_at_publisher_limit = false;
   /// The lowest of independent exponential draws wins in proportion to its rate.
   double draw = 0;
   const EdgeCandidate* edge = nullptr;
@@ -38,7 +39,8 @@ std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view) {
       if (status && status->is_accepting_clients && !status->is_slow && index < site.nodes.size()) {
         edges_by_limits[{status->is_at_connection_limit, status->is_at_publisher_limit}].push_back(
             {site.name, NodeId{site.id, index}, site.nodes[index], site.latitude, site.longitude,
-             status->edge_load_percent, site.nodes.size(), status->is_at_connection_limit});
+             status->edge_load_percent, site.nodes.size(), status->is_at_connection_limit,
+             status->is_at_publisher_limit});
       }
     }
     if (!edges_by_limits.empty()) {
@@ -75,6 +77,7 @@ std::vector<const EdgeCandidate*> rank_edges(std::span<const EdgeCandidate> cand
         distance_km <= max_km) {
       const double spare_percent = std::max(100 - edge.load_percent, 1);
       ranking.push_back({.distance_km = distance_km <= equivalent_km ? 0 : distance_km,
+                         .is_at_publisher_limit = edge.is_at_publisher_limit,
                          .draw = std::exponential_distribution(spare_percent)(random),
                          .edge = &edge});
     }

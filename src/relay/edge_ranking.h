@@ -19,6 +19,7 @@ struct EdgeCandidate {
   uint8_t load_percent = 0;
   size_t site_node_count = 1;
   bool is_at_connection_limit = false;
+  bool is_at_publisher_limit = false;
 };
 
 /// Ascending by node within each site. Has an edge that is at a limit of connections or publishers

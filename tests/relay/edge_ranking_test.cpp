@@ -34,6 +34,13 @@ TEST_F(EdgeRankingTest, SpreadsACrowdOverNearEdgesBySpareCapacity) {
   EXPECT_NEAR(counts[&candidates[3]], 5000, 200);
 }
 
+TEST_F(EdgeRankingTest, RanksASiteAtThePublisherLimitAfterEquallyNearOnes) {
+  candidates[3].is_at_publisher_limit = true;
+  for (int client = 0; client < 100; ++client) {
+    ASSERT_EQ(rank_near_singapore(2)[1]->site_name, "kul");
+  }
+}
+
 TEST_F(EdgeRankingTest, ListsEverySiteBeforeRepeatingOne) {
   const auto edges = rank_near_singapore(10);
   ASSERT_EQ(edges.size(), 5);
