@@ -65,6 +65,7 @@ def remove_incomplete_tag(data):
     return data[:end]
 
 
+@pytest.mark.usefixtures("dedicated_cores")
 def test_each_viewer_gets_the_rendition_of_its_downlink(
     zephyr_binary, released_binary, network, start_lone_relay, wait_until, tmp_path
 ):
