@@ -628,6 +628,24 @@ TEST(RenumberedStoreTest, StatesLossOfARemovedStoreIfTheOtherHolderHasKeptItsNod
   EXPECT_THAT(cluster.request_listing(0, {.name = name}).missing_segments, ElementsAre(id));
 }
 
+TEST(RenumberedStoreTest, KnownIssueStatesLossOfARemovedStoreWhoseNodeIdIsReused) {
+  StorageCluster cluster({}, /*region_count=*/1, /*sites_per_region=*/5);
+  const StreamName name = make_stream_name("show");
+  cluster.upload_segment(2, name, 0, 100);
+  const SegmentId id = cluster.upload_segment(3, name, 1, 100);
+  cluster.run_for(1s);
+  cluster.kill_node(3);
+  cluster.kill_node(4);
+  cluster.get_node(3).disk.restore_snapshot(cluster.get_node(4).disk.get_snapshot());
+  cluster.get_node(3).metadata.restore_snapshot(cluster.get_node(4).metadata.get_snapshot());
+  cluster.topology.sites.pop_back();
+  cluster.start_node(3);
+  cluster.run_for(10s);
+  const SegmentsListed listing = cluster.request_listing(0, {.name = name});
+  ASSERT_EQ(listing.segments.value().size(), 1);
+  expect_known_issue([&] { EXPECT_THAT(listing.missing_segments, ElementsAre(id)); });
+}
+
 TEST_P(OneRegionListingTest, StatesSegmentOfADownStore) {
   StorageCluster cluster({}, 1, 5);
   const StreamName name = make_stream_name("r0.show");
