@@ -284,9 +284,16 @@ def test_edge_at_a_limit_is_offered_only_without_another(start_sites, wait_until
     wait_for_edges(nodes)
     # A site that is full of publishers still serves the viewers near it.
     assert list_edges(cluster)[0].startswith("dst/") == (limit_key == "max_publishers")
+    if limit_key == "max_publishers":
+        omitted_edges = {"src/1", "hub/1", "hub/2"}
+        publishers |= {edge: open_publishers(edge) for edge in ("alt/0", *omitted_edges)}
+        wait_for_edges(nodes.keys() - omitted_edges)
+        # With every edge at max_publishers, every edge is offered again.
+        publishers |= {edge: open_publishers(edge) for edge in nodes.keys() - publishers.keys()}
+        wait_for_edges(nodes)
     for publisher in publishers.pop("dst/1"):
         publisher.close()
-    wait_for_edges(nodes.keys() - publishers.keys())
+    wait_for_edges(nodes.keys() - {"dst/0", "dst/2"})
 
 
 def test_edge_selection_spreads_a_crowd_and_omits_unavailable_edges(start_sites, wait_until):
