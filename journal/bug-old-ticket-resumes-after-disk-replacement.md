@@ -11,12 +11,13 @@ of the name (`GenerationFinder`). If one has, that generation becomes the entry'
 ordinary listing that starts above the ticket, so older stores answer it. Refusing all earlier tickets, as for deleted names, would end every running
 native broadcast at a disk replacement and lose its unacknowledged segments.
 
-**Cost.** After a restart of a sole registrar, a publisher's first reconnection takes one retransmission longer: about 200 ms and a round trip. Sessions that
-stayed connected and have an entry do not wait.
+**Cost.** After a restart of a sole registrar, a session resumes one retransmission later: about 200 ms and a round trip (2.46 s after the boot instead of
+2.16 s, simulated with a round trip of 80 ms). Each stream costs one listing per store.
 
 Independent testing passed the check by adding a second member first, so a member of any cell now also checks a ticket up to the floor for which it has no entry.
-It also passed it with an edge that was paused from before the takeover until after the registrar's restore. That remains: checking sessions that are
-still live would put one listing per stream and store into every restart of a sole registrar, while those sessions approach their quorum timeout.
+It also passed it with an edge that was paused from before the takeover until after the registrar's restore. Sessions that are still live were exempt, and are now
+checked too. They wait for `max_lease` at most, because a store that does not answer takes 3 s per 1,024 streams, which would run them into the orphan timeout.
+A later answer revokes the vote, so a superseded session can run until a slow store has answered.
 
 **Tests.** `ReplacedRegistrarDiskTest`.
 

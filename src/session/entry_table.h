@@ -29,6 +29,7 @@ struct RegistrarEntry {
   bool is_confirmed = false;
   /// Not stored.
   bool is_check_pending = false;
+  TimePoint check_start_time = TimePoint::min();
   /// No recording from before this boot supersedes this generation or a higher one. Not stored.
   uint64_t checked_generation = UINT64_MAX;
 

@@ -162,7 +162,7 @@ void Registrar::handle_epoch_query(const Requester& requester, RegistrarEntry& e
     return;
   }
   if (epoch >= entry.record.epoch && !may_be_deleted(entry, epoch)) {
-    if (check_ticket(entry, epoch.generation)) {
+    if (check_ticket(entry, epoch.generation, now)) {
       leases_.add_answer(requester.edge, requester.request_id, query.phase());
     }
   } else if (epoch == entry.previous_epoch && entry.epoch_change_time > recovery_end_) {
@@ -226,10 +226,11 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
     return;
   }
   const bool is_live = claim.phase() == session_proto::PHASE_LIVE;
-  // A later broadcast would have closed a session that is still live.
-  if (is_live && epoch == entry.record.epoch) {
-    entry.checked_generation = std::min(entry.checked_generation, epoch.generation);
-  } else if (!check_ticket(entry, epoch.generation)) {
+  // Slow stores must not time out the running sessions after a restart. A check that finishes
+  // after `max_lease` revokes the vote instead.
+  const bool is_running = is_live && epoch == entry.record.epoch;
+  if (!check_ticket(entry, epoch.generation, now) &&
+      (!is_running || now < entry.check_start_time + context_.config.max_lease)) {
     // The edge asks again.
     return;
   }
@@ -241,7 +242,7 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   answer_requests(stream);
 }
 
-bool Registrar::check_ticket(RegistrarEntry& entry, uint64_t generation) {
+bool Registrar::check_ticket(RegistrarEntry& entry, uint64_t generation, TimePoint now) {
   // The cell may have grown since its sole member lost the entry.
   const bool is_unknown = generation <= context_.generation_floor &&
                           entry.record.state == StreamState::unknown &&
@@ -251,6 +252,7 @@ bool Registrar::check_ticket(RegistrarEntry& entry, uint64_t generation) {
   }
   if (!entry.is_check_pending) {
     entry.is_check_pending = context_.listener.try_start_ticket_check(entry.name, generation);
+    entry.check_start_time = now;
   }
   return !entry.is_check_pending;
 }

@@ -79,7 +79,7 @@ class Registrar {
                           const session_proto::Reservation& reservation);
   /// The disk of a sole member may have been replaced or restored, and only the recordings then
   /// show that a ticket is superseded. Returns false until they have been searched.
-  bool check_ticket(RegistrarEntry& entry, uint64_t generation);
+  bool check_ticket(RegistrarEntry& entry, uint64_t generation, TimePoint now);
   void handle_claim(const Requester& requester, RegistrarEntry& entry,
                     const session_proto::Claim& claim, TimePoint now);
   void handle_epoch_query(const Requester& requester, RegistrarEntry& entry,

@@ -29,12 +29,30 @@ class ReplacedRegistrarDiskTest : public testing::Test, public SimulationListene
     second_ticket_ = record_broadcast(registrar);
   }
 
-  Bytes record_broadcast(NodeId node) {
+  PublisherId start_broadcast(NodeId node) {
     const PublisherId publisher{++publisher_count_};
     simulation_.submit_command(node, RequestTicket{publisher, name_});
     simulation_.run_for(1s);
     simulation_.submit_command(node, ClaimStream{publisher, name_, last_ticket_, 1});
     simulation_.run_for(1s);
+    return publisher;
+  }
+
+  bool has_lease(PublisherId publisher) {
+    const Sessions& sessions = simulation_.find_core(edge)->get_sessions();
+    return sessions.find_leased_epoch(publisher, simulation_.get_node_time(edge)).has_value();
+  }
+
+  /// Returns false if `publisher` at `edge` gets no lease within `timeout`.
+  bool wait_for_lease(PublisherId publisher, Duration timeout) {
+    for (; timeout > 0s && !has_lease(publisher); timeout -= 1ms) {
+      simulation_.run_for(1ms);
+    }
+    return has_lease(publisher);
+  }
+
+  Bytes record_broadcast(NodeId node) {
+    const PublisherId publisher = start_broadcast(node);
     simulation_.submit_command(
         node,
         PublishFrame{.publisher = publisher,
@@ -103,6 +121,33 @@ TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketAfterTheCellHasGrown) {
   ASSERT_TRUE(simulation_.set_topology(edge, topology));
   simulation_.run_for(4s);
   expect_only_second_ticket_resumes();
+}
+
+TEST_F(ReplacedRegistrarDiskTest, ClosesSupersededSessionOfAnEdgePausedDuringARestore) {
+  const PublisherId publisher = start_broadcast(edge);
+  backup_ = simulation_.get_metadata_store(registrar).get_snapshot();
+  simulation_.pause_node(edge, 8s);
+  record_broadcast(registrar);
+  simulation_.kill_node(registrar);
+  simulation_.get_metadata_store(registrar).restore_snapshot(backup_);
+  simulation_.restart_node(registrar);
+  EXPECT_FALSE(wait_for_lease(publisher, 8s));
+  EXPECT_EQ(close_reason_, CloseReason::superseded);
+}
+
+TEST_F(ReplacedRegistrarDiskTest, ResumesLiveSessionAfterARestart) {
+  const PublisherId publisher = start_broadcast(edge);
+  simulation_.restart_node(registrar);
+  simulation_.run_for(SessionConfig().boot_silence);
+  EXPECT_TRUE(wait_for_lease(publisher, 700ms));
+}
+
+TEST_F(ReplacedRegistrarDiskTest, ResumesLiveSessionWhileAStoreDoesNotAnswer) {
+  const PublisherId publisher = start_broadcast(edge);
+  simulation_.pause_storage(edge, 10s);
+  simulation_.restart_node(registrar);
+  simulation_.run_for(SessionConfig().boot_silence);
+  EXPECT_TRUE(wait_for_lease(publisher, 1500ms));
 }
 
 TEST_F(ReplacedRegistrarDiskTest, ResumesNewestTicketWithAnEmptyDisk) {
