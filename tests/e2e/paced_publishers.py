@@ -125,7 +125,10 @@ class SrtPublisher:
         host, _, port = address.rpartition(":")
         packed = struct.pack("H", socket.AF_INET) + struct.pack(">H", int(port))
         packed += socket.inet_aton(host) + bytes(8)
-        assert self.libsrt.srt_connect(self.handle, packed, len(packed)) == 0
+        if self.libsrt.srt_connect(self.handle, packed, len(packed)) != 0:
+            reject_code = self.libsrt.srt_getrejectreason(self.handle)
+            self.__exit__()
+            raise ConnectionRefusedError(f"SRT reject code {reject_code}")
 
     def __enter__(self):
         return self

@@ -308,6 +308,21 @@ def test_large_flow_window_is_accepted_without_allocation(start_relay, wait_unti
         assert read_resident_bytes() - resident_bytes < 25e6
 
 
+def test_fec_matrix_beyond_the_limit_is_refused(start_relay):
+    relay = start_relay()
+    address = relay.get_address("SRT")
+    stream_id = format_stream_id(relay.create_token(STREAM))
+    for matrix in (b"cols:8193", b"cols:128,rows:-65", b"rows:65 rows,cols:4294967424"):
+        with (
+            pytest.raises(ConnectionRefusedError, match="1406"),
+            SrtPublisher(address, stream_id, {SRTO_PACKETFILTER: b"fec," + matrix}),
+        ):
+            pass
+    for options in ({}, {SRTO_PACKETFILTER: b"fec,cols:128,rows:64"}):
+        with SrtPublisher(address, stream_id, options) as publisher:
+            publisher.send_stream(NULL_PACKET, 0)
+
+
 @pytest.mark.parametrize("latency_ms, silence_s", [(400, 6), (6000, 0)])
 def test_shutdown_ends_broadcast(start_relay, short_stream, latency_ms, silence_s, wait_until):
     relay = start_relay()

@@ -25,6 +25,8 @@ constexpr size_t max_filter_config_bytes = 512;
 constexpr uint32_t max_flow_window_packets = 8192;
 constexpr Duration accept_timeout = 10s;
 
+thread_local SrtFecMatrix handshake_fec_matrix;
+
 void limit_flow_window(std::span<uint8_t> handshake) {
   if (handshake.size() >= flow_window_offset + sizeof(uint32_t)) {
     uint8_t* field = &handshake[flow_window_offset];
@@ -74,6 +76,10 @@ void SrtPacketFilter::remove_descriptor(int descriptor) {
   descriptors_.erase(descriptor);
 }
 
+SrtFecMatrix SrtPacketFilter::get_handshake_fec_matrix() {
+  return handshake_fec_matrix;
+}
+
 void SrtPacketFilter::add_caller(SRTSOCKET socket) {
   const std::scoped_lock lock(mutex_);
   CallerEntry& entry = callers_[socket] = {
@@ -114,6 +120,7 @@ bool SrtPacketFilter::filter_packet(int descriptor, const SocketAddress& source,
   const uint32_t type = ntohl(header[type_index]) >> 16;
   if (type == handshake_type) {
     limit_flow_window(body);
+    handshake_fec_matrix = find_srt_fec_matrix(body);
     return true;
   }
   const auto iterator = callers_.find(static_cast<SRTSOCKET>(ntohl(header[socket_index])));

@@ -31,7 +31,8 @@ struct SrtCaller {
 /// Inspects and corrects each packet before libsrt parses it. libsrt has no hook for that, so the
 /// program defines `recvmsg`, which libsrt then calls. Thread-safe.
 ///
-/// - It caps the flow window of a handshake, by which libsrt allocates memory.
+/// - It caps the flow window of a handshake, by which libsrt allocates memory, and reads its
+///   FEC matrix.
 /// - It applies a `SrtTimestampCorrector` to each caller.
 /// - It records a shutdown, and the times of packets that the receive buffer still holds.
 class SrtPacketFilter {
@@ -46,6 +47,8 @@ class SrtPacketFilter {
   void add_descriptor(int descriptor);
   void remove_descriptor(int descriptor);
 
+  /// Of the handshake that this thread has just read, as in libsrt's listen callback.
+  static SrtFecMatrix get_handshake_fec_matrix();
   /// Must run in libsrt's listen callback, whose thread has just read the handshake of `socket`.
   void add_caller(SRTSOCKET socket);
   /// Never null. The caller is filtered for as long as the result exists. `socket` is accepted.

@@ -114,6 +114,12 @@ class SrtService final : public EdgeService {
     if (!authorize || !authorize(address->name, address->token)) {
       return refuse(SRT_REJX_UNAUTHORIZED, "the token is missing or invalid");
     }
+    const uint64_t fec_packet_count = SrtPacketFilter::get_handshake_fec_matrix().count_packets();
+    if (fec_packet_count > max_srt_fec_matrix_packets) {
+      return refuse(SRT_REJX_UNACCEPTABLE,
+                    fmt::format("its FEC matrix has {} packets; the limit is {}", fec_packet_count,
+                                max_srt_fec_matrix_packets));
+    }
     if (connection_count_ >= max_connection_count || server_.is_full()) {
       return refuse(SRT_REJX_OVERLOAD, "this edge is full or draining");
     }

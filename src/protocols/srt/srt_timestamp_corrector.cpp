@@ -1,8 +1,5 @@
 #include "protocols/srt/srt_timestamp_corrector.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -11,8 +8,7 @@ namespace {
 
 /// A longer delay of every packet in this time is clock drift or a new path, and no backlog.
 constexpr Duration window_duration = 10s;
-/// Exceeds the packets of an FEC matrix, and divides the range of sequence numbers.
-constexpr uint32_t recent_packet_count = 8192;
+constexpr uint32_t recent_packet_count = max_srt_fec_matrix_packets;
 
 /// Sequence numbers have 31 bits.
 int32_t subtract_sequences(uint32_t first, uint32_t second) {
@@ -27,21 +23,7 @@ SrtTimestampCorrector::SrtTimestampCorrector(uint32_t handshake_timestamp,
 
 void SrtTimestampCorrector::set_filter_config(std::string_view filter_config) {
   has_filter_config_ = true;
-  const std::vector<std::string> fields = absl::StrSplit(std::string(filter_config), ',');
-  for (const std::string& field : fields) {
-    const std::pair<std::string, std::string> parameter = absl::StrSplit(field, ':');
-    int32_t value = 0;
-    if (!absl::SimpleAtoi(parameter.second, &value)) {
-      continue;
-    }
-    // A negative number of rows means that only the columns have parity.
-    const auto count = static_cast<uint32_t>(std::abs(int64_t{value}));
-    if (parameter.first == "cols") {
-      column_count_ = count;
-    } else if (parameter.first == "rows") {
-      row_count_ = count;
-    }
-  }
+  matrix_ = parse_srt_fec_matrix(filter_config);
 }
 
 uint32_t SrtTimestampCorrector::correct_data_timestamp(
@@ -68,7 +50,7 @@ uint32_t SrtTimestampCorrector::correct_data_timestamp(
   timestamp = undelayed_timestamp - static_cast<uint32_t>((delay - postponement_).count());
   // A retransmitted or reordered packet must have the timestamp that its parity assumes.
   const uint32_t age = assign_timestamps(sequence, timestamp);
-  return column_count_ > 0 && age < recent_packet_count
+  return matrix_.column_count > 0 && age < recent_packet_count
              ? recent_timestamps_[sequence % recent_packet_count]
              : timestamp;
 }
@@ -100,9 +82,9 @@ std::optional<uint32_t> SrtTimestampCorrector::compute_parity_timestamp(uint32_t
                                                                         bool is_row,
                                                                         int64_t read_time) {
   const uint32_t age = assign_timestamps(last_sequence, get_undelayed_timestamp(read_time));
-  const uint32_t packet_count = is_row ? column_count_ : row_count_;
-  const uint32_t stride = is_row ? 1 : column_count_;
-  if (column_count_ == 0 || age + uint64_t{packet_count} * stride > recent_packet_count) {
+  const uint32_t packet_count = is_row ? matrix_.column_count : matrix_.row_count;
+  const uint32_t stride = is_row ? 1 : matrix_.column_count;
+  if (matrix_.column_count == 0 || age + uint64_t{packet_count} * stride > recent_packet_count) {
     return std::nullopt;
   }
   uint32_t parity = 0;

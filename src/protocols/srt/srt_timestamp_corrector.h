@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "protocols/ingest_time_estimator.h"
+#include "protocols/srt/srt_fec_matrix.h"
 
 namespace zephyr {
 
@@ -25,7 +26,9 @@ class SrtTimestampCorrector {
   void set_filter_config(std::string_view filter_config);
 
   /// True until `set_filter_config` has shown that the caller sends none.
-  [[nodiscard]] bool expects_parity() const { return !has_filter_config_ || column_count_ > 0; }
+  [[nodiscard]] bool expects_parity() const {
+    return !has_filter_config_ || matrix_.column_count > 0;
+  }
 
   /// `latency` is the negotiated `SRTO_RCVLATENCY`.
   void set_latency(Duration latency) { latency_ = latency; }
@@ -78,8 +81,7 @@ class SrtTimestampCorrector {
 
   bool has_filter_config_ = false;
   /// Both are 0 without FEC.
-  uint32_t column_count_ = 0;
-  uint32_t row_count_ = 0;
+  SrtFecMatrix matrix_;
   /// A ring by sequence number; empty before the first packet.
   std::vector<uint32_t> recent_timestamps_;
   uint32_t last_sequence_ = 0;
