@@ -23,6 +23,9 @@ constexpr size_t max_batch_bytes = 256 << 10;
 constexpr Duration congestion_control_restart_interval = 7s;
 constexpr Duration min_restart_round_trip = 10ms;
 
+/// Between samples of the downlink while frames wait for a blocked socket.
+constexpr Duration blocked_sample_interval = 50ms;
+
 /// Enough for a frame of the maximum size.
 constexpr int max_coalesced_read_count = max_frame_payload_bytes / ConnectionBuffers::read_bytes;
 /// With this many replies behind a full socket, the client's requests are not read.
@@ -272,9 +275,18 @@ void Connection::send_bytes(SharedBytes bytes) {
 }
 
 void Connection::flush_output(TimePoint now) {
-  if (state_ != State::closed && !is_waiting_for_writability_ &&
-      !(write_messages() && (is_open() ? write_frames(now) : write_end_of_stream()))) {
+  if (state_ == State::closed) {
+    return;
+  }
+  if (is_waiting_for_writability_) {
+    // Only an interval that starts after a write and ends before its delivery measures a capacity.
+    downlink_meter_.record_write(writer_.get_written_bytes(), now);
+    downlink_meter_.record_sample(read_tcp_sample(socket_.get_value()), now);
+  } else if (!(write_messages() && (is_open() ? write_frames(now) : write_end_of_stream()))) {
     handle_blocked_write();
+  }
+  if (is_open() && is_waiting_for_writability_ && has_ready_subscriptions()) {
+    schedule_flush(now + blocked_sample_interval);
   }
 }
 
@@ -346,10 +358,7 @@ bool Connection::write_frames(TimePoint now) {
     // Written frames cannot be recalled, so they wait in their streams while the socket is stalled,
     // or has more unsent bytes than a path of unknown capacity has been seen to deliver in time.
     const DownlinkEstimate estimate = downlink_meter_.get_estimate();
-    const bool has_overdue_backlog =
-        estimate.is_lower_bound &&
-        static_cast<double>(sample.unsent_bytes) >
-            estimate.bytes_per_second * to_seconds(DownlinkBudget::max_arrival_age);
+    const bool has_overdue_backlog = sample.unsent_bytes > downlink_meter_.compute_backlog_limit();
     if (sample.unsent_bytes >= SocketWriter::congested_unsent_bytes &&
         (estimate.stall_duration > Duration::zero() || has_overdue_backlog)) {
       return false;
@@ -359,7 +368,8 @@ bool Connection::write_frames(TimePoint now) {
   downlink.has_held_frames = writer_.is_congested(now);
   OutputBatch& batch = worker_.buffers_.output;
   batch.clear();
-  collect_output(batch, max_batch_bytes, downlink, now);
+  collect_output(batch, std::min(max_batch_bytes, downlink_meter_.compute_write_limit()), downlink,
+                 now);
   const bool is_complete = write_batch(batch);
   downlink_meter_.record_write(writer_.get_written_bytes(), now);
   if (!is_complete) {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/ewma.h"
+#include "edge/downlink_budget.h"
 
 namespace zephyr {
 namespace {
@@ -52,6 +53,7 @@ constexpr Duration loss_lifetime = 10s;
 constexpr uint32_t min_window_packets = 4;
 /// Up to here, a queue without a longer round trip is due to slow start.
 constexpr uint64_t slow_start_bytes = 128 << 10;
+constexpr auto min_write_limit = static_cast<size_t>(DownlinkBudget::initial_window_bytes);
 
 }  // namespace
 
@@ -78,6 +80,9 @@ void TcpDownlinkMeter::record_write(uint64_t total_bytes, TimePoint now) {
   }
   if (std::exchange(written_bytes_, total_bytes) == total_bytes) {
     return;
+  }
+  if (total_bytes - delivered_bytes_ >= std::max(compute_backlog_limit(), min_write_limit)) {
+    next_sample_time_ = std::min(next_sample_time_, now);
   }
   // A socket that becomes writable takes the rest of one write and then a new one, at one time.
   if (WriteMark& newest = marks_[(next_mark_index_ + marks_.size() - 1) % marks_.size()];
@@ -169,11 +174,14 @@ void TcpDownlinkMeter::record_capacity(uint64_t byte_count, Duration interval) {
   const bool was_sustained = full_duration_ >= sustained_duration;
   full_duration_ += interval;
   full_bytes_ += byte_count;
-  if (estimate_.bytes_per_second == 0 || (!was_sustained && full_duration_ >= sustained_duration)) {
+  const double rate = static_cast<double>(byte_count) / to_seconds(interval);
+  // An average with a smaller lower bound would understate the capacity, and so withhold frames.
+  const bool exceeds_lower_bound = estimate_.is_lower_bound && rate > estimate_.bytes_per_second;
+  if (exceeds_lower_bound || (!was_sustained && full_duration_ >= sustained_duration)) {
     estimate_.bytes_per_second = static_cast<double>(full_bytes_) / to_seconds(full_duration_);
     rate_weight_ = full_duration_;
   } else {
-    average_rate(static_cast<double>(byte_count) / to_seconds(interval), interval);
+    average_rate(rate, interval);
   }
 }
 
@@ -207,6 +215,18 @@ DownlinkEstimate TcpDownlinkMeter::get_estimate() const {
   DownlinkEstimate estimate = estimate_;
   estimate.unacknowledged_bytes = written_bytes_ - delivered_bytes_;
   return estimate;
+}
+
+size_t TcpDownlinkMeter::compute_backlog_limit() const {
+  return estimate_.is_lower_bound ? static_cast<size_t>(estimate_.bytes_per_second *
+                                                        to_seconds(DownlinkBudget::max_arrival_age))
+                                  : SIZE_MAX;
+}
+
+size_t TcpDownlinkMeter::compute_write_limit() const {
+  const size_t backlog_limit = compute_backlog_limit();
+  const size_t backlog_bytes = std::min<size_t>(written_bytes_ - delivered_bytes_, backlog_limit);
+  return std::max(backlog_limit - backlog_bytes, min_write_limit);
 }
 
 }  // namespace zephyr

@@ -33,6 +33,11 @@ class TcpDownlinkMeter {
   void record_write(uint64_t total_bytes, TimePoint now);
 
   [[nodiscard]] DownlinkEstimate get_estimate() const;
+  /// The bytes that a path of unknown capacity has been seen to deliver within a frame's deadline.
+  /// Unlimited once the capacity is known, since `DownlinkBudget` then withholds the late frames.
+  [[nodiscard]] size_t compute_backlog_limit() const;
+  /// The size from which a write may exceed the backlog limit, and so makes a sample due.
+  [[nodiscard]] size_t compute_write_limit() const;
 
  private:
   /// At least `total_bytes` had been written by `time`.

@@ -21,5 +21,48 @@ TEST(TcpDownlinkMeterTest, MeasuresCapacityBehindWriteThatFollowsBlockedWrite) {
   EXPECT_GT(meter.get_estimate().bytes_per_second, 50'000);
 }
 
+TEST(TcpDownlinkMeterTest, LimitsWritesUntilCapacityIsMeasured) {
+  TcpDownlinkMeter meter;
+  const TimePoint start_time(1h);
+  const auto record_delivery = [&](uint64_t delivered_bytes, Duration elapsed) {
+    meter.record_sample({.delivered_bytes = delivered_bytes,
+                         .window_packets = 18,
+                         .min_round_trip = 30ms,
+                         .smoothed_round_trip = 90ms},
+                        start_time + elapsed);
+  };
+  record_delivery(0, 0ms);
+  EXPECT_EQ(meter.compute_write_limit(), 14'600);
+  meter.record_write(10'000, start_time);
+  EXPECT_FALSE(meter.is_sample_due(start_time));
+  meter.record_write(21'500, start_time);
+  EXPECT_TRUE(meter.is_sample_due(start_time));
+
+  // A lower bound of 100 KB/s.
+  record_delivery(21'500, 190ms);
+  EXPECT_NEAR(meter.compute_backlog_limit(), 49'000, 1);
+  meter.record_write(41'500, start_time + 190ms);
+  EXPECT_NEAR(meter.compute_write_limit(), 29'000, 1);
+
+  record_delivery(26'500, 270ms);
+  record_delivery(31'500, 320ms);
+  EXPECT_EQ(meter.compute_backlog_limit(), SIZE_MAX);
+  EXPECT_GT(meter.compute_write_limit(), 1 << 30);
+}
+
+TEST(TcpDownlinkMeterTest, FirstCapacityReplacesSmallerLowerBound) {
+  TcpDownlinkMeter meter;
+  const TimePoint start_time(1h);
+  TcpSample sample{.window_packets = 18, .min_round_trip = 60ms, .smoothed_round_trip = 120ms};
+  meter.record_sample(sample, start_time);
+  meter.record_write(70'000, start_time);
+  sample.delivered_bytes = 9'000;
+  meter.record_sample(sample, start_time + 80ms);
+  sample.delivered_bytes = 27'000;
+  meter.record_sample(sample, start_time + 120ms);
+  EXPECT_FALSE(meter.get_estimate().is_lower_bound);
+  EXPECT_NEAR(meter.get_estimate().bytes_per_second, 450'000, 1);
+}
+
 }  // namespace
 }  // namespace zephyr

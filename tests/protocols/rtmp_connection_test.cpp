@@ -71,6 +71,15 @@ class RtmpConnectionTest : public testing::Test {
     expect_body(viewer, aac_header_tag);
   }
 
+  /// Discards everything that reaches the socket of `client`, keepalive probes included.
+  static void drop_incoming_packets(RtmpClient& client) {
+    sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+    const sock_fprog program{1, &drop_all};
+    ASSERT_EQ(setsockopt(client.get_socket().native_handle(), SOL_SOCKET, SO_ATTACH_FILTER,
+                         &program, sizeof(program)),
+              0);
+  }
+
   boost::asio::io_context io_context_;
   std::optional<LoopbackCore> core_;
   SocketAddress address_;
@@ -230,6 +239,20 @@ TEST_F(RtmpConnectionTest, StalledViewerGetsGapThenKeyframeWhileOtherGetsEveryth
   expect_body(stalled_viewer, make_avc_tag(true));
 }
 
+TEST_F(RtmpConnectionTest, HoldsBurstForDownlinkOfUnknownCapacity) {
+  start_server({.write_delay = 100ms});
+  RtmpClient viewer = start_viewer();
+  drop_incoming_packets(viewer);
+  RtmpClient publisher = start_publisher();
+  uint32_t timestamp_ms = 0;
+  ASSERT_TRUE(wait_until([&] {
+    publisher.send_media(video, timestamp_ms++, make_avc_tag(true, 20'000));
+    return core_->get_metric("edge_congestion_events_total") > 0;
+  }));
+  // A full batch has 14 frames, and the viewer's receive window at most 7.
+  EXPECT_LT(core_->get_metric("edge_delivered_frames_total"), 13);
+}
+
 TEST_F(RtmpConnectionTest, ReturnsToBaselineAfterShortLivedStreams) {
   for (int index = 0; index < 300; ++index) {
     EXPECT_EQ(connect_client().start_playing(fmt::format("s{}", index)).code,
@@ -246,12 +269,7 @@ TEST_F(RtmpConnectionTest, ReturnsToBaselineAfterShortLivedStreams) {
 TEST_F(RtmpConnectionTest, UnsubscribesViewerThatVanishesWhileStreamIsOffline) {
   start_server({.unresponsive_peer_timeout = 1s});
   RtmpClient viewer = start_viewer();
-  // The filter discards everything that reaches the viewer's socket, keepalive probes included.
-  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
-  const sock_fprog program{1, &drop_all};
-  ASSERT_EQ(setsockopt(viewer.get_socket().native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &program,
-                       sizeof(program)),
-            0);
+  drop_incoming_packets(viewer);
   EXPECT_TRUE(wait_until([&] { return core_->get_subscribed_worker_count("a") == 0; }));
 }
 
