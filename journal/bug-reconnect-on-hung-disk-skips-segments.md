@@ -1,12 +1,16 @@
-# A reconnect during a hung disk makes a one-region playlist skip segments (open)
+# A reconnect during a hung disk made a one-region playlist skip segments
 
 **Found by** independent testing of the fix for a hung ingest disk.
 
-**Symptom.** One sync takes 12 s, and the RTMP publisher reconnects 4 s into it. A running player gets 1,450 of 1,600 frames; a later one gets all.
+**Symptom.** One sync took 12 s, and the RTMP publisher reconnected 4 s into it. A running player got 1,450 of 1,600 frames; a later one got all.
 
-**Cause,** from reading. `Replicator::find_first_pending_id` and `SegmentLister::find_awaited_upload` consider only the newest start.
+**Cause.** `Replicator::find_first_pending_id` and `SegmentLister::find_awaited_upload` consider only the newest start.
 
-**No fix tried.** The listing would have to tell a pending segment of the edge, which is worth waiting for in any start, from an upload of an
-earlier native publisher, which may never come.
+**Fix.** An edge names the unsynced segments that it has cut, of every start, with their ages, and stores state the ages of recent segments. A running playlist
+withholds the segments that follow an unsynced one both by id and by age. Without the ages, a late segment of a superseded edge would withdraw entries that have been served.
+A playlist also ended if every segment of the newest broadcast was withheld; such a broadcast no longer counts as the newest.
 
-**Test.** `KnownIssueMarksALaterBroadcastWhileASegmentWaitsForAHungDisk`.
+**Cost.** Two optional fields. The later broadcast appears when the pending segments have moved to another store, after about 5 s, and at most `replacement_delay` late.
+
+**Tests.** `MarksALaterBroadcastWhileASegmentWaitsForAHungDisk`, `MarksAFinishedBroadcastOnlyIfItWasStoredAfterThePendingSegment`,
+`PlaylistRunsWhileEverySegmentOfALaterBroadcastIsWithheld`.

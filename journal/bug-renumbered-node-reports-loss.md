@@ -9,6 +9,6 @@
 **Fix.** If a listing store may have changed its id, a holder that is not in the topology accounts only for gaps, and for an extent of which no store lists anything. At first that applied to every
 listing, and independent testing showed that it hid the lost end of a recording after the removal of a failed node. Each store now records since when it has had its id.
 
-**Cost.** One optional field, and the metadata key `storage/1/node_id`. Older releases record no id, so such a lost end is not stated for a stream with segments from before the upgrade.
+**Cost.** One optional field, and the metadata key `storage/1/node_id`. Older releases record no id, which [hid a lost end after an upgrade](bug-upgraded-store-hides-lost-tail.md).
 
 **Tests.** `RenumberedStoreTest`.

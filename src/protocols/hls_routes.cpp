@@ -316,15 +316,16 @@ class PlaylistRequest final : public ReplayRequest {
     std::vector<SegmentInfo>& segments = *listing.segments;
     const std::optional<GenerationRange> grant_generations =
         worker_.get_authorizer().find_replay_grant_generations(credential_);
-    const uint64_t newest_generation = segments.empty() ? 0 : segments.back().id.generation;
     const auto is_selected = [&](const SegmentId& id) {
       return grant_generations.value_or(GenerationRange{}).contains(id.generation) &&
              id.generation == generation_.value_or(id.generation);
     };
     std::erase_if(segments, [&](const SegmentInfo& segment) {
       // An upload can replace an incomplete segment, and a running playlist only appends.
-      return !is_selected(segment.id) || (segment.is_incomplete && !segment.is_generation_finished);
+      return segment.is_incomplete && !segment.is_generation_finished;
     });
+    const uint64_t newest_generation = segments.empty() ? 0 : segments.back().id.generation;
+    std::erase_if(segments, [&](const SegmentInfo& segment) { return !is_selected(segment.id); });
     const size_t missing_count = std::ranges::count_if(listing.missing_segments, is_selected);
     if (missing_count > 0 && listing.unavailability) {
       send_uncached(make_error_response(HttpStatus::service_unavailable, *listing.unavailability));

@@ -17,24 +17,32 @@ SegmentSet from_proto(const pb::SegmentSet& segments) {
   return SegmentSet(segments.high_bits()) << word_bits | SegmentSet(segments.low_bits());
 }
 
+SegmentSet get_marked_segments(const ExtentRecord& record) {
+  return record.durable_segments.value_or(SegmentSet()) | record.stored_segments;
+}
+
 }  // namespace
 
 SegmentSet ExtentRecord::get_expected_segments() const {
-  return durable_segments.value_or(SegmentSet()) & (is_expired ? retained_segments : ~SegmentSet());
+  return filter_retained_segments(durable_segments.value_or(SegmentSet()));
+}
+
+SegmentSet ExtentRecord::filter_retained_segments(const SegmentSet& segments) const {
+  return segments & (is_expired ? retained_segments : ~SegmentSet());
 }
 
 bool ExtentRecord::merge_record(const ExtentRecord& other) {
   const ExtentRecord previous = *this;
   holders.insert_all(other.holders);
-  if (other.durable_segments) {
-    const SegmentSet marked_segments = durable_segments.value_or(SegmentSet());
-    if ((*other.durable_segments & ~marked_segments).any() ||
-        (marking_uptime == 0s && other.durable_segments->any())) {
-      marking_node = other.marking_node;
-      marking_uptime = other.marking_uptime;
-    }
-    durable_segments = marked_segments | *other.durable_segments;
+  if (const SegmentSet marks = get_marked_segments(other);
+      (marks & ~get_marked_segments(*this)).any() || (marking_uptime == 0s && marks.any())) {
+    marking_node = other.marking_node;
+    marking_uptime = other.marking_uptime;
   }
+  if (other.durable_segments) {
+    durable_segments = durable_segments.value_or(SegmentSet()) | *other.durable_segments;
+  }
+  stored_segments |= other.stored_segments;
   is_expired |= other.is_expired;
   if (other.expiry_count > expiry_count) {
     expiry_count = other.expiry_count;
@@ -71,6 +79,9 @@ void to_proto(const ExtentId& id, const ExtentRecord& record, pb::Extent* output
   if (record.retained_segments.any()) {
     to_proto(record.retained_segments, output->mutable_retained_segments());
   }
+  if (record.stored_segments.any()) {
+    to_proto(record.stored_segments, output->mutable_stored_segments());
+  }
   output->set_retention_age_us(record.retention_age.count());
   output->set_marking_node(pack_node_id(record.marking_node));
   output->set_marking_uptime_us(record.marking_uptime.count());
@@ -82,7 +93,8 @@ ExtentRecord from_proto(const pb::Extent& extent) {
                       .expiry_count = extent.expiry_count(),
                       .retained_segments = from_proto(extent.retained_segments()),
                       .retention_age = Duration(extent.retention_age_us()),
-                      .marking_uptime = Duration(extent.marking_uptime_us())};
+                      .marking_uptime = Duration(extent.marking_uptime_us()),
+                      .stored_segments = from_proto(extent.stored_segments())};
   for (const uint32_t packed : extent.holders()) {
     record.holders.insert(unpack_node_id(packed));
   }

@@ -86,7 +86,7 @@ struct ExtentRecord {
   std::optional<SegmentSet> durable_segments;
   /// A holder's retention has deleted the extent.
   bool is_expired = false;
-  /// A node that has marked the newest of `durable_segments`. Replicas may name different ones.
+  /// A node that has marked the newest segment. Replicas may name different ones.
   NodeId marking_node;
   /// The deletions that holders have reported while `retained_segments` was not empty.
   uint32_t expiry_count = 0;
@@ -97,11 +97,15 @@ struct ExtentRecord {
   Duration retention_age{};
   /// The total uptime of `marking_node` at that mark; 0 if unknown.
   Duration marking_uptime{};
+  /// Segments that a holder has synced while the deployment had one region.
+  SegmentSet stored_segments;
 
   /// False if retention may have deleted every copy.
   [[nodiscard]] bool is_retained() const { return !is_expired || retained_segments.any(); }
   /// The durable segments that retention has not deleted.
   [[nodiscard]] SegmentSet get_expected_segments() const;
+  /// Those of `segments` that retention has not deleted.
+  [[nodiscard]] SegmentSet filter_retained_segments(const SegmentSet& segments) const;
 
   /// Returns whether this record changed.
   bool merge_record(const ExtentRecord& other);

@@ -10,6 +10,15 @@ SegmentSet get_unlisted_segments(const StoreAnswers& answers, const ExtentId& id
   return listed == answers.listed_segments.end() ? ~SegmentSet() : ~listed->second;
 }
 
+/// Repair may have copied the segments that `store` has named to other stores than `empty_store`.
+bool are_dependent_segments_listed(const StoreAnswers& answers, NodeId empty_store, NodeId store) {
+  const auto entry = answers.dependent_segments.find({empty_store, store});
+  return entry != answers.dependent_segments.end() &&
+         std::ranges::all_of(entry->second, [&](const auto& extent) {
+           return (extent.second & get_unlisted_segments(answers, extent.first)).none();
+         });
+}
+
 void add_missing_segments(const StorageContext& context, const ExtentId& id,
                           const SegmentSet& missing_segments, const HolderSet& silent_holders,
                           TimePoint now, ListingCheck& check) {
@@ -29,9 +38,16 @@ void add_missing_segments(const StorageContext& context, const ExtentId& id,
   }
 }
 
-/// With one region the index names holders but marks no segment. A silent holder has the gaps in
-/// the listed segments of its extent, or else at least their successor. A holder that has left the
-/// topology may have listed them itself, under its new node id.
+bool may_be_former_node_id(const StorageContext& context, const StoreAnswers& answers,
+                           NodeId holder) {
+  return !context.find_region(holder) &&
+         std::ranges::any_of(answers.renumbered_stores,
+                             [&](const auto& store) { return !store.second.contains(holder); });
+}
+
+/// With one region, a silent holder may have failed before its mark, or run an older release. It
+/// has the gaps in the listed segments of its extent, or else at least their successor. A holder
+/// that has left the topology may have listed them itself, under its new node id.
 SegmentSet estimate_sole_copies(const StorageContext& context, const StoreAnswers& answers,
                                 const HolderSet& silent_holders, const HolderSet& added_holders,
                                 const SegmentSet& unlisted_segments) {
@@ -40,10 +56,10 @@ SegmentSet estimate_sole_copies(const StorageContext& context, const StoreAnswer
     --listed_end;
   }
   const SegmentSet gaps = unlisted_segments & ~(~SegmentSet() << listed_end);
-  const bool may_be_renumbered =
-      answers.has_renumbered_store && listed_end > 0 && added_holders.empty() &&
-      std::ranges::none_of(silent_holders,
-                           [&](NodeId holder) { return context.find_region(holder).has_value(); });
+  const bool may_be_renumbered = listed_end > 0 && added_holders.empty() &&
+                                 std::ranges::all_of(silent_holders, [&](NodeId holder) {
+                                   return may_be_former_node_id(context, answers, holder);
+                                 });
   return gaps.any() || may_be_renumbered ? gaps : SegmentSet(1) << listed_end;
 }
 
@@ -76,14 +92,18 @@ void check_extent(const StorageContext& context, const ExtentId& id, const Exten
   const SegmentSet unlisted_segments = get_unlisted_segments(answers, id);
   const bool has_silent_sole_copy = !context.has_two_regions() && !silent_holders.empty() &&
                                     record.get_expected_segments().none();
-  const SegmentSet missing_segments =
+  SegmentSet missing_segments =
       has_silent_sole_copy
           ? estimate_sole_copies(context, answers, silent_holders, added_holders, unlisted_segments)
           : record.get_expected_segments() & unlisted_segments;
+  if (!context.has_two_regions()) {
+    missing_segments |= record.filter_retained_segments(record.stored_segments) & unlisted_segments;
+  }
   if (!record.is_retained() || (silent_holders.empty() && is_extent_deleted(id, record, answers))) {
     return;
   }
   check.is_partial |= !silent_holders.empty() && silent_holders == record.holders;
+  check.is_partial |= !lookup.has_quorum && has_silent_sole_copy;
   // Not even a segment with one copy may be reported as "no recording".
   if (answers.listed_segments.empty() &&
       (missing_segments.any() || silent_holders == record.holders)) {
@@ -128,7 +148,7 @@ ListingCheck check_listing(const StorageContext& context, const RepairReports& r
   if (!lookup.has_quorum) {
     // Reports describe the past: the silent stores may have returned beyond a partition since.
     check.is_partial = std::ranges::any_of(answers.silent_stores, [&](NodeId store) {
-      return !context.has_two_regions() || context.find_region(store);
+      return context.find_region(store).has_value();
     });
     // Any two stores may share an extent that `lookup` lacks. One that no node remembers has never
     // run, or was lost under a release without reports.
@@ -161,7 +181,8 @@ ListingCheck check_listing(const StorageContext& context, const RepairReports& r
       for (const NodeId store : stores) {
         if (answers.silent_stores.contains(store) && has_run(store) &&
             context.are_in_different_regions(empty_store, store) &&
-            !is_repaired(empty_store, store)) {
+            !is_repaired(empty_store, store) &&
+            !are_dependent_segments_listed(answers, empty_store, store)) {
           check.hiding_stores.insert(store);
         }
       }

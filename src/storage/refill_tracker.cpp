@@ -12,6 +12,8 @@ constexpr Duration retry_delay = 500ms;
 constexpr size_t max_announcement_count = 4;
 /// Less than the timeout of the requests that wait for the check.
 constexpr Duration max_boot_check_wait = 1s;
+/// Beyond this many dependent extents in a page, further stores are only reported as unconfirmed.
+constexpr size_t max_page_extent_count = 256;
 
 }  // namespace
 
@@ -201,6 +203,22 @@ HolderSet RefillTracker::list_unconfirmed_stores() const {
     }
   }
   return stores;
+}
+
+void RefillTracker::add_dependent_segments(StreamId stream, pb::Response& page) const {
+  size_t extent_count = 0;
+  for (const auto& [store, segments] : dependent_segments_) {
+    pb::RepairReports::Report report;
+    report.set_reporter(pack_node_id(store));
+    for (auto extent = segments.lower_bound({{.stream = stream}});
+         extent != segments.end() && extent->first.first_segment.stream == stream; ++extent) {
+      if (++extent_count > max_page_extent_count) {
+        return;
+      }
+      to_proto(extent->first, {.durable_segments = extent->second}, report.add_dependent_extents());
+    }
+    *page.add_refill_dependencies() = std::move(report);
+  }
 }
 
 std::vector<NodeId> RefillTracker::list_witnesses() const {

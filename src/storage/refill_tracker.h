@@ -29,6 +29,8 @@ class RefillTracker {
   [[nodiscard]] bool is_boot_check_pending(NodeId caller, TimePoint now);
   /// The stores that may have the only copies of segments from this node's former disk.
   [[nodiscard]] HolderSet list_unconfirmed_stores() const;
+  /// Adds the segments of `stream` that each unconfirmed store has named as lacking a second copy.
+  void add_dependent_segments(StreamId stream, pb::Response& page) const;
 
  private:
   /// What this node knew when it first saw a boot of another node.

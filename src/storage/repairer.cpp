@@ -48,7 +48,8 @@ Repairer::Repairer(StorageContext& context, SegmentStore& store, StoreSelector& 
 void Repairer::handle_extent_change(const ExtentId& id, ExtentChange change, TimePoint now) {
   switch (change) {
     case ExtentChange::segment_written:
-      schedule_verification(id, now + write_verification_delay);
+      // With one region, the verification only marks the segment in the index.
+      schedule_verification(id, context_.has_two_regions() ? now + write_verification_delay : now);
       states_.at(id).has_new_segments = true;
       states_.at(id).has_all_holders = false;
       set_released_holders(id, {});
@@ -227,6 +228,9 @@ void Repairer::start_verification(const ExtentId& id, TimePoint now) {
   if (const StoredExtent* extent = store_.find_extent(id)) {
     record.holders.insert(context_.view.get_local_node());
     record.retained_segments = get_local_segments(id);
+    if (!context_.has_two_regions()) {
+      record.stored_segments = record.retained_segments;
+    }
     for (const auto& [index, segment] : extent->segments) {
       verification->missing_indexes.insert(index);
     }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/publisher_log.h"
 #include "storage/index_client.h"
 #include "storage/newest_generation.h"
@@ -208,6 +210,20 @@ std::optional<SegmentId> Replicator::find_first_pending_id(StreamId stream) cons
   start_id.index = 0;
   const auto& [id, pending] = *pending_.lower_bound(start_id);
   return pending->placement->has_edge_segments ? std::optional(id) : std::nullopt;
+}
+
+void Replicator::add_unsynced_segments(StreamId stream, pb::Response& page, TimePoint now) const {
+  const std::ranges::subrange entries(pending_.lower_bound({stream}),
+                                      pending_.lower_bound({stream, UINT64_MAX}));
+  for (const auto& [id, pending] :
+       entries | std::views::reverse | std::views::take(max_active_segments_per_session)) {
+    if (pending->placement->has_edge_segments &&
+        std::ranges::none_of(pending->copies, &Copy::is_synced)) {
+      pb::ListedSegment& segment = *page.add_unsynced_segments();
+      to_proto(id, segment.mutable_id());
+      segment.set_age_us((now - pending->start_time).count());
+    }
+  }
 }
 
 bool Replicator::can_accept_segment() const {

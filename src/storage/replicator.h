@@ -55,6 +55,9 @@ class Replicator {
   [[nodiscard]] std::optional<uint64_t> find_unsent_generation(StreamId stream) const;
   /// The oldest pending segment of the newest start of `stream`, if the edge has cut it.
   [[nodiscard]] std::optional<SegmentId> find_first_pending_id(StreamId stream) const;
+  /// Adds the ids and ages of the newest segments of `stream` that the edge has cut, in any start,
+  /// and that no store has synced yet.
+  void add_unsynced_segments(StreamId stream, pb::Response& page, TimePoint now) const;
   [[nodiscard]] bool can_accept_segment() const;
   [[nodiscard]] uint64_t get_unstored_count() const { return unstored_count_; }
   [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }

@@ -127,6 +127,8 @@ void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Respon
     ListedSegment& listed =
         listing.segments.try_emplace(info.id, ListedSegment{info, holder}).first->second;
     listed.info.is_durable |= context_.are_in_different_regions(holder, listed.first_holder);
+    listed.age =
+        std::max(listed.age, segment.has_age_us() ? Duration(segment.age_us()) : Duration::max());
     listing.answers.listed_segments[get_extent_id(info.id)].set(get_segment_offset(info.id.index));
     if (const auto media_info = parse_media_info(to_byte_span(segment.media_info()))) {
       listed.info.media_info = media_info;
@@ -145,12 +147,27 @@ void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Respon
   for (const uint32_t store : page.unconfirmed_stores()) {
     listing.answers.unconfirmed_stores[holder].insert(unpack_node_id(store));
   }
+  for (const pb::RepairReports::Report& report : page.refill_dependencies()) {
+    SegmentsByExtent& segments =
+        listing.answers.dependent_segments[{holder, unpack_node_id(report.reporter())}];
+    for (const pb::Extent& extent : report.dependent_extents()) {
+      segments[get_extent_id(from_proto(extent.id()))] = from_proto(extent).get_expected_segments();
+    }
+  }
   for (const pb::Extent& extent : page.suspect_extents()) {
     listing.answers.suspect_segments[holder][get_extent_id(from_proto(extent.id()))] =
         from_proto(extent).get_expected_segments();
   }
   listing.answers.total_uptimes[holder] = Duration(page.total_uptime_us());
-  listing.answers.has_renumbered_store |= !page.segments().empty() && !page.has_unchanged_node_id();
+  if (!page.segments().empty() && !page.has_unchanged_node_id()) {
+    HolderSet& removed_peers = listing.answers.renumbered_stores[holder];
+    for (const uint32_t peer : page.removed_peers()) {
+      removed_peers.insert(unpack_node_id(peer));
+    }
+  }
+  for (const pb::ListedSegment& segment : page.unsynced_segments()) {
+    listing.unsynced_ages[from_proto(segment.id())] = Duration(segment.age_us());
+  }
   listing.has_other_name |= page.has_other_name();
   if (page.has_newest_age_us()) {
     listing.newest_age = std::min(listing.newest_age, Duration(page.newest_age_us()));
@@ -238,9 +255,24 @@ std::optional<SegmentId> SegmentLister::find_awaited_upload(const Listing& listi
   return std::nullopt;
 }
 
+void SegmentLister::mark_successors_of_unsynced_segments(Listing& listing) {
+  for (const auto& [unsynced_id, age] : listing.unsynced_ages) {
+    if (listing.segments.contains(unsynced_id)) {
+      continue;
+    }
+    for (auto entry = listing.segments.rbegin();
+         entry != listing.segments.rend() && entry->first > unsynced_id && entry->second.age < age;
+         ++entry) {
+      entry->second.info.is_incomplete = true;
+      listing.recording_generations.insert({unsynced_id.generation, entry->first.generation});
+    }
+  }
+}
+
 void SegmentLister::finish_listing(Listing& listing, TimePoint now) {
   const std::optional<SegmentId> awaited_id = find_awaited_upload(listing);
   merge_incomplete_segments(listing);
+  mark_successors_of_unsynced_segments(listing);
   // The index then describes the other name's recording, of which nothing is missing.
   if (listing.has_other_name && listing.segments.empty()) {
     send_result(

@@ -26,6 +26,8 @@ class SegmentLister {
   struct ListedSegment {
     SegmentInfo info;
     NodeId first_holder;
+    /// `Duration::max()` if a holder has not reported it.
+    Duration age{};
   };
 
   struct Listing {
@@ -45,6 +47,8 @@ class SegmentLister {
     absl::btree_set<SegmentId> pending_segments;
     /// The highest that an edge has reported; see `Recorder::find_first_unstored_id`.
     std::optional<SegmentId> first_unstored_id;
+    /// See `Replicator::add_unsynced_segments`.
+    absl::btree_map<SegmentId, Duration> unsynced_ages;
   };
   using ListingPtr = std::shared_ptr<Listing>;
 
@@ -70,6 +74,9 @@ class SegmentLister {
   static void merge_incomplete_segments(Listing& listing);
   /// The first segment whose upload is awaited, if its generation is running.
   static std::optional<SegmentId> find_awaited_upload(const Listing& listing);
+  /// Marks as incomplete the last segments that follow an unsynced one, both by id and by the time
+  /// of their submission. A playlist may already have served those that were submitted before it.
+  static void mark_successors_of_unsynced_segments(Listing& listing);
   void finish_listing(Listing& listing, TimePoint now);
   [[nodiscard]] Error describe_hiding_stores(const Listing& listing, const HolderSet& stores) const;
   void send_result(SegmentsListed event);

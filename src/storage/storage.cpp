@@ -101,16 +101,22 @@ struct Storage::Components {
   void handle_list(const Caller& caller, const pb::ListSegments& request, TimePoint now) {
     const SegmentId first = from_proto(request.first());
     const auto respond = [this, caller, request, stream = first.stream](TimePoint time) {
+      const bool is_first_page = from_proto(request.first()) == SegmentId{stream};
       pb::Response response;
       std::optional<uint64_t> generation = recorder.find_recording_generation(stream);
       if (request.requests_departed_nodes()) {
         generation = std::max(generation, interrupted_broadcasts.find_generation(stream));
         reports.add_absent_stores(response);
+        if (is_first_page) {
+          refill.add_dependent_segments(stream, response);
+        }
       }
       // On a later page, it could have passed a segment that an earlier page lacks.
-      if (const auto id = recorder.find_first_unstored_id(stream);
-          id && from_proto(request.first()) == SegmentId{stream}) {
+      if (const auto id = recorder.find_first_unstored_id(stream); id && is_first_page) {
         to_proto(*id, response.mutable_first_unstored_segment());
+      }
+      if (!context.has_two_regions() && is_first_page) {
+        replicator.add_unsynced_segments(stream, response, time);
       }
       service.handle_list(caller, request, generation, std::move(response), time);
     };

@@ -22,25 +22,42 @@ constexpr std::string_view node_id_key = "storage/1/node_id";
 /// The saved uptime can lag behind that of the newest segment by this much.
 constexpr Duration max_uptime_lag = 2min;
 
-/// Returns the uptime after which every segment of `store` was written under the current node id.
-Duration update_node_id_record(StorageContext& context, const SegmentStore& store, TimePoint now) {
-  const uint32_t node = pack_node_id(context.view.get_local_node());
-  std::optional<Duration> uptime;
+NodeIdRecord update_node_id_record(StorageContext& context, const SegmentStore& store,
+                                   TimePoint now) {
+  const NodeId node = context.view.get_local_node();
+  std::optional<NodeId> recorded_node;
+  NodeIdRecord record;
   context.metadata.scan_prefix(node_id_key, [&](std::string_view, ByteSpan value) {
-    if (ByteReader reader(value); reader.read_uint<2>() == node) {
-      uptime = Duration(reader.read_signed_varint());
+    ByteReader reader(value);
+    recorded_node = unpack_node_id(reader.read_uint<2>());
+    record.uptime = Duration(reader.read_signed_varint());
+    while (reader.get_remaining().size() >= 2) {
+      if (const NodeId peer = unpack_node_id(reader.read_uint<2>()); peer != node) {
+        record.peers.insert(peer);
+      }
     }
   });
-  if (!uptime) {
-    uptime = store.get_extents().empty() ? 0s : context.uptime.get_uptime(now) + max_uptime_lag;
-    Bytes value;
-    ByteWriter writer(value);
-    writer.write_uint<2>(node);
-    writer.write_signed_varint(uptime->count());
-    context.metadata.commit_writes({{std::string(node_id_key), std::move(value)}},
-                                   [](const Result<void>&, TimePoint) {});
+  if (recorded_node == node) {
+    return record;
   }
-  return *uptime;
+  record.uptime =
+      store.get_extents().empty() ? 0s : context.uptime.get_uptime(now) + max_uptime_lag;
+  // A renumbering removes the former id from the topology.
+  for (const NodeId peer : context.view.get_topology().list_nodes()) {
+    if (peer != node && peer != recorded_node) {
+      record.peers.insert(peer);
+    }
+  }
+  Bytes value;
+  ByteWriter writer(value);
+  writer.write_uint<2>(pack_node_id(node));
+  writer.write_signed_varint(record.uptime.count());
+  for (const NodeId peer : record.peers) {
+    writer.write_uint<2>(pack_node_id(peer));
+  }
+  context.metadata.commit_writes({{std::string(node_id_key), std::move(value)}},
+                                 [](const Result<void>&, TimePoint) {});
+  return record;
 }
 
 /// Two names can have the same `StreamId`, and a token is valid for only one of them.
@@ -54,7 +71,8 @@ StoreService::StoreService(StorageContext& context, SegmentStore& store, TimePoi
                            InterruptedBroadcasts& broadcasts)
     : context_(context),
       store_(store),
-      node_id_uptime_(update_node_id_record(context, store, now)),
+      node_id_record_(update_node_id_record(context, store, now)),
+      boot_uptime_(context.uptime.get_uptime(now)),
       broadcasts_(broadcasts),
       cache_(context.timers, cache_lifetime) {}
 
@@ -219,6 +237,7 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
                                TimePoint now) const {
   const SegmentId first = from_proto(request.first());
   const auto& extents = store_.get_extents();
+  const bool has_two_regions = context_.has_two_regions();
   response.set_status(pb::STATUS_OK);
   response.set_total_uptime_us(context_.uptime.get_total_uptime(now).count());
   response.set_has_unchanged_node_id(true);
@@ -249,13 +268,18 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
       response.set_newest_age_us(age_us);
     }
     for (const auto& [index, segment] : extent->second.segments) {
-      if (segment.recorded_uptime < node_id_uptime_ || store_.is_adopted(extent->first)) {
+      if (segment.recorded_uptime < node_id_record_.uptime || store_.is_adopted(extent->first)) {
         response.set_has_unchanged_node_id(false);
       }
       pb::ListedSegment& listed = *response.add_segments();
       to_proto(extent->first.get_segment_id(index), listed.mutable_id());
       listed.set_duration_us(segment.duration.count());
       listed.set_size_bytes(segment.range.size_bytes);
+      if (const Duration age = context_.uptime.get_uptime(now) - segment.recorded_uptime;
+          !has_two_regions && segment.recorded_uptime > boot_uptime_ &&
+          age < context_.config.replacement_delay) {
+        listed.set_age_us(age.count());
+      }
       if (segment.media_info) {
         Bytes encoded;
         ByteWriter writer(encoded);
@@ -264,6 +288,7 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
       }
     }
   }
+  add_removed_peers(response);
   if (const auto name = StreamName::parse(request.stream_name());
       name && request.requests_departed_nodes() && first == SegmentId{first.stream}) {
     for (const auto& [id, segments] :
@@ -279,6 +304,17 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
     to_proto(entry->first, {.is_expired = true}, response.add_extents());
   }
   context_.rpc.send_response(caller, std::move(response), {}, now);
+}
+
+void StoreService::add_removed_peers(pb::Response& page) const {
+  if (page.has_unchanged_node_id()) {
+    return;
+  }
+  for (const NodeId peer : node_id_record_.peers) {
+    if (!context_.find_region(peer)) {
+      page.add_removed_peers(pack_node_id(peer));
+    }
+  }
 }
 
 void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory& request,

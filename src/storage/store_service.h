@@ -7,6 +7,14 @@
 
 namespace zephyr::storage {
 
+/// What a store knows about its former node ids.
+struct NodeIdRecord {
+  /// Earlier segments may have been stored under another node id.
+  Duration uptime{};
+  /// The ids that the store has not had.
+  HolderSet peers;
+};
+
 /// Answers the requests that other nodes, and this one, send to the local store.
 class StoreService {
  public:
@@ -44,14 +52,15 @@ class StoreService {
   std::expected<SharedBytes, pb::Status> assemble_segment(const UploadKey& key, size_t offset,
                                                           ByteSpan chunk, TimePoint now);
   void record_ingest_node(StreamId stream, NodeId node, TimePoint now);
+  void add_removed_peers(pb::Response& page) const;
   void erase_upload(const UploadKey& key);
   void finish_load(const SegmentId& id, pb::Status status, const SharedBytes& bytes, TimePoint now);
   void send_chunk(const Reader& reader, const SharedBytes& bytes, TimePoint now) const;
 
   StorageContext& context_;
   SegmentStore& store_;
-  /// Earlier segments may have been stored under another node id.
-  Duration node_id_uptime_;
+  NodeIdRecord node_id_record_;
+  Duration boot_uptime_;
   InterruptedBroadcasts& broadcasts_;
   std::map<UploadKey, Upload> uploads_;
   uint64_t upload_bytes_ = 0;

@@ -118,6 +118,22 @@ TEST_F(HlsListingTest, AcceptsAnIncompleteVersionOnlyOfASegmentThatWasListedAsIn
   }
 }
 
+TEST_F(HlsListingTest, PlaylistRunsWhileEverySegmentOfALaterBroadcastIsWithheld) {
+  std::vector<SegmentInfo> segments = make_segments(4);
+  for (SegmentInfo& segment : segments) {
+    segment.is_stream_recording = true;
+    segment.is_generation_finished = segment.id.index < 3;
+  }
+  segments.back().id.generation = 2;
+  segments.back().is_incomplete = true;
+  core_.set_segments(segments);
+  EXPECT_THAT(read_response(request_playlist()), Not(HasSubstr("#EXT-X-ENDLIST")));
+  EXPECT_THAT(read_response(request_playlist("?generation=1")), HasSubstr("#EXT-X-ENDLIST"));
+  segments[2].is_generation_finished = false;
+  core_.set_segments(segments);
+  EXPECT_THAT(read_response(request_playlist("?generation=1")), Not(HasSubstr("#EXT-X-ENDLIST")));
+}
+
 TEST_F(HlsListingTest, StatesPartialListing) {
   core_.set_listing({.segments = make_segments(3)});
   EXPECT_THAT(read_response(request_playlist()), Not(HasSubstr("Partial")));

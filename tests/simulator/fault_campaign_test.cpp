@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "known_issue.h"
-
 namespace zephyr {
 namespace {
 
@@ -32,16 +30,8 @@ TEST_P(FaultCampaignTest, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultCampaignTest, testing::Range<uint64_t>(1, 25));
 INSTANTIATE_TEST_SUITE_P(RegressionSeeds, FaultCampaignTest,
-                         testing::Values(uint64_t{468}, uint64_t{1402}, uint64_t{7380}));
-
-TEST_F(FaultCampaignTest, KnownIssueListsAfterASiteLossThatFollowsARefill) {
-  const std::string violation = run_fault_campaign(269).violation;
-  if (violation.empty()) {
-    GTEST_SKIP() << "any change of timing can remove this order of events from the seed";
-  }
-  ASSERT_THAT(violation, testing::HasSubstr("could be incomplete"));
-  expect_known_issue([&] { EXPECT_EQ(violation, ""); });
-}
+                         testing::Values(uint64_t{269}, uint64_t{468}, uint64_t{1402},
+                                         uint64_t{7380}));
 
 TEST_F(FaultCampaignTest, RepeatsExactlyForOneSeed) {
   const uint64_t trace_hash = run_fault_campaign(1).trace_hash;

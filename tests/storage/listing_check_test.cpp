@@ -203,6 +203,30 @@ TEST_F(ListingCheckTest, ListsWithoutQuorumWhenHolderIsLostAsItHasRefilledAnEmpt
   EXPECT_TRUE(cluster.check_replay(2, name));
 }
 
+TEST_F(ListingCheckTest, ListsWithoutQuorumWhenHolderIsLostAsItHasRepairedToAnotherStore) {
+  const SegmentId id = record_on_two_pairs();
+  lose_sites(member_sites);
+  cluster.get_node(remote_site).is_disk_stalled = true;
+  cluster.kill_node(0);
+  cluster.get_node(0).disk.restore_snapshot({});
+  cluster.set_full(0, true);
+  cluster.start_node(0);
+  cluster.run_for(1s);
+  cluster.get_node(2).unreachable_site = remote_site;
+  cluster.announce_change();
+  expect_failed_listing(2);
+
+  cluster.get_node(2).unreachable_site.reset();
+  cluster.announce_change();
+  cluster.get_node(remote_site).is_disk_stalled = false;
+  for (int step = 0; step < 2000 && cluster.count_regions(id) < 2; ++step) {
+    cluster.run_for(5ms);
+  }
+  cluster.kill_node(remote_site);
+  ASSERT_FALSE(cluster.get_node(0).disk.has_intact_segment(id));
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
 TEST_F(ListingCheckTest, ListsWhenHolderIsLostAsItHasRefilledManyExtents) {
   std::vector<SegmentId> ids = {record_segment(0, 0)};
   remote_site = cluster.find_holders(ids[0]).back();
@@ -628,7 +652,7 @@ TEST(RenumberedStoreTest, StatesLossOfARemovedStoreIfTheOtherHolderHasKeptItsNod
   EXPECT_THAT(cluster.request_listing(0, {.name = name}).missing_segments, ElementsAre(id));
 }
 
-TEST(RenumberedStoreTest, KnownIssueStatesLossOfARemovedStoreWhoseNodeIdIsReused) {
+TEST(RenumberedStoreTest, StatesLossOfARemovedStoreWhoseNodeIdIsReused) {
   StorageCluster cluster({}, /*region_count=*/1, /*sites_per_region=*/5);
   const StreamName name = make_stream_name("show");
   cluster.upload_segment(2, name, 0, 100);
@@ -643,7 +667,168 @@ TEST(RenumberedStoreTest, KnownIssueStatesLossOfARemovedStoreWhoseNodeIdIsReused
   cluster.run_for(10s);
   const SegmentsListed listing = cluster.request_listing(0, {.name = name});
   ASSERT_EQ(listing.segments.value().size(), 1);
-  expect_known_issue([&] { EXPECT_THAT(listing.missing_segments, ElementsAre(id)); });
+  EXPECT_THAT(listing.missing_segments, ElementsAre(id));
+}
+
+/// One region, whose cell is sites 0 to 2.
+class SoleCopyLossTest : public testing::Test {
+ protected:
+  SegmentId record_segment(size_t site, uint32_t index) {
+    const SegmentId id = cluster.upload_segment(site, name, index, 100);
+    cluster.run_for(200ms);
+    return id;
+  }
+
+  /// Release 0.3.0 neither sends nor keeps `stored_segments`.
+  void drop_stored_segment_marks() {
+    cluster.edit_envelope = [](proto::storage::Envelope& envelope) {
+      if (envelope.request().has_register_extent()) {
+        envelope.mutable_request()
+            ->mutable_register_extent()
+            ->mutable_extent()
+            ->clear_stored_segments();
+      }
+    };
+  }
+
+  /// Restarts `site` without the node id record, which release 0.3.0 does not write.
+  void upgrade_node(size_t site) {
+    cluster.kill_node(site);
+    MemoryKeyValueStore::Entries entries = cluster.get_node(site).metadata.get_snapshot();
+    ASSERT_EQ(entries.erase("storage/1/node_id"), 1);
+    cluster.get_node(site).metadata.restore_snapshot(entries);
+    cluster.start_node(site);
+    cluster.run_for(5s);
+  }
+
+  void remove_last_site() {
+    cluster.topology.sites.pop_back();
+    cluster.kill_node(cluster.topology.sites.size());
+    cluster.run_for(5s);
+  }
+
+  void renumber_last_site(size_t new_site) {
+    remove_last_site();
+    cluster.kill_node(new_site);
+    const StorageCluster::Node& source = cluster.get_node(cluster.topology.sites.size());
+    cluster.get_node(new_site).disk.restore_snapshot(source.disk.get_snapshot());
+    cluster.get_node(new_site).metadata.restore_snapshot(source.metadata.get_snapshot());
+    cluster.start_node(new_site);
+    cluster.run_for(5s);
+  }
+
+  std::vector<SegmentId> list_missing_segments() {
+    const SegmentsListed listing = cluster.request_listing(0, {.name = name});
+    EXPECT_TRUE(listing.segments);
+    return listing.missing_segments;
+  }
+
+  StorageCluster cluster{{}, /*region_count=*/1, /*sites_per_region=*/6};
+  StreamName name = make_stream_name("show");
+};
+
+TEST_F(SoleCopyLossTest, StatesEverySegmentOfARemovedStoreBesideAnUpgradedOne) {
+  record_segment(3, 0);
+  upgrade_node(3);
+  const std::array ids{record_segment(5, 1), record_segment(5, 2)};
+  remove_last_site();
+  EXPECT_THAT(list_missing_segments(), testing::ElementsAreArray(ids));
+}
+
+TEST_F(SoleCopyLossTest, StatesLossOfARemovedStoreBesideARenumberedOne) {
+  record_segment(5, 0);
+  const SegmentId id = record_segment(4, 1);
+  renumber_last_site(3);
+  EXPECT_THAT(list_missing_segments(), IsEmpty());
+  remove_last_site();
+  EXPECT_THAT(list_missing_segments(), ElementsAre(id));
+}
+
+TEST_F(SoleCopyLossTest, StatesUnmarkedLossOfAStoreThatIsRemovedAfterTheUpgrade) {
+  drop_stored_segment_marks();
+  record_segment(5, 0);
+  const SegmentId id = record_segment(4, 1);
+  upgrade_node(5);
+  renumber_last_site(3);
+  EXPECT_THAT(list_missing_segments(), IsEmpty());
+  remove_last_site();
+  EXPECT_THAT(list_missing_segments(), ElementsAre(id));
+}
+
+TEST_F(SoleCopyLossTest, StatesNoLossOfAStoreThatWasRenumberedBeforeTheUpgrade) {
+  drop_stored_segment_marks();
+  record_segment(5, 0);
+  renumber_last_site(3);
+  cluster.edit_envelope = {};
+  upgrade_node(3);
+  EXPECT_THAT(list_missing_segments(), IsEmpty());
+}
+
+TEST_F(SoleCopyLossTest, KnownIssueStatesLossOfAStoreThatWasRemovedBeforeTheUpgrade) {
+  drop_stored_segment_marks();
+  record_segment(3, 0);
+  const SegmentId id = record_segment(5, 1);
+  remove_last_site();
+  cluster.edit_envelope = {};
+  upgrade_node(3);
+  const std::vector<SegmentId> missing_ids = list_missing_segments();
+  expect_known_issue([&] { EXPECT_THAT(missing_ids, ElementsAre(id)); });
+}
+
+TEST_F(SoleCopyLossTest, StatesLossOfAReplacedDiskAfterEveryMemberHasRestarted) {
+  record_segment(3, 0);
+  const SegmentId id = record_segment(4, 1);
+  cluster.wipe_node(4);
+  for (const size_t site : {0, 1, 2}) {
+    cluster.kill_node(site);
+    cluster.start_node(site);
+  }
+  cluster.run_for(5s);
+  EXPECT_THAT(list_missing_segments(), ElementsAre(id));
+}
+
+TEST_F(SoleCopyLossTest, StatesNoLossWhileRetentionDeletesPartsOfAGrowingExtent) {
+  cluster.get_node(3).config = StorageConfig{.retention_age = 5s};
+  cluster.get_node(4).config = StorageConfig{.retention_bytes = 1};
+  for (const size_t site : {3, 4}) {
+    cluster.kill_node(site);
+    cluster.start_node(site);
+  }
+  record_segment(5, 0);
+  record_segment(3, 1);
+  for (uint32_t index = 2; index < 300; ++index) {
+    if (index < 150) {
+      cluster.upload_segment(4, name, index, 100);
+    }
+    cluster.run_for(5ms * (cluster.random() % 100));
+    ASSERT_THAT(list_missing_segments(), IsEmpty()) << index;
+  }
+  EXPECT_EQ(cluster.list_segments(0, name).value().size(), 1);
+}
+
+TEST(RemovedRegionTest, ListingIsPartialOnlyIfARemovedStoreHadASoleCopy) {
+  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/2);
+  const StreamName complete_name = make_stream_name("r0.complete");
+  const StreamName partial_name = make_stream_name("r0.partial");
+  cluster.upload_segment(2, complete_name, 0, 100);
+  cluster.upload_segment(2, partial_name, 0, 100);
+  cluster.run_for(1s);
+  cluster.set_full(0, true);
+  cluster.set_full(1, true);
+  cluster.upload_segment(2, partial_name, 128, 100);
+  cluster.run_for(1s);
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.kill_node(site);
+  }
+  cluster.topology.sites.resize(2);
+  cluster.start_node(0);
+  cluster.start_node(1);
+  cluster.run_for(5s);
+  for (const StreamName& name : {complete_name, partial_name}) {
+    const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+    EXPECT_EQ(listing.segments.value().size(), 1);
+    EXPECT_EQ(listing.is_partial, name == partial_name);
+  }
 }
 
 TEST_P(OneRegionListingTest, StatesSegmentOfADownStore) {

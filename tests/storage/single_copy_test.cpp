@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 // Segments that cannot get their second copy at once, or any copy.
@@ -494,7 +493,7 @@ TEST(OneRegionListingTest, MarksTheSuccessorsOfASegmentThatWaitsForAHungDisk) {
   EXPECT_FALSE(segments.back().is_incomplete);
 }
 
-TEST(OneRegionListingTest, KnownIssueMarksALaterBroadcastWhileASegmentWaitsForAHungDisk) {
+TEST(OneRegionListingTest, MarksALaterBroadcastWhileASegmentWaitsForAHungDisk) {
   StorageCluster cluster{{}, 1, 3};
   const StreamName name = make_stream_name("show");
   cluster.get_node(0).is_disk_stalled = true;
@@ -507,10 +506,36 @@ TEST(OneRegionListingTest, KnownIssueMarksALaterBroadcastWhileASegmentWaitsForAH
   }
   const std::vector<SegmentInfo> segments = cluster.list_segments(2, name).value();
   ASSERT_EQ(segments.size(), 1);
-  expect_known_issue([&] { EXPECT_TRUE(segments.back().is_incomplete); });
+  EXPECT_TRUE(segments.back().is_incomplete);
 
   cluster.run_for(10s);
   EXPECT_EQ(cluster.list_segments(2, name).value().size(), 2);
+}
+
+TEST(OneRegionListingTest, MarksAFinishedBroadcastOnlyIfItWasStoredAfterThePendingSegment) {
+  for (const bool is_stored_later : {true, false}) {
+    SCOPED_TRACE(is_stored_later);
+    StorageCluster cluster{{}, 1, 3};
+    const StreamName name = make_stream_name("show");
+    cluster.get_node(0).is_disk_stalled = true;
+    for (const size_t site : is_stored_later ? std::array{0, 1} : std::array{1, 0}) {
+      Storage& storage = *cluster.get_node(site).storage;
+      EXPECT_FALSE(storage.start_recording({}, name, {site + 1, 1}, {}));
+      storage.record_frame({.media = make_keyframe(0s, 50, 0)}, cluster.now);
+      storage.stop_recording({}, cluster.now);
+      cluster.run_for(1s);
+    }
+    std::vector<SegmentInfo> segments = cluster.list_segments(2, name).value();
+    ASSERT_EQ(segments.size(), 1);
+    EXPECT_EQ(segments.back().is_incomplete, is_stored_later);
+    EXPECT_EQ(segments.back().is_generation_finished, !is_stored_later);
+
+    cluster.run_for(10s);
+    segments = cluster.list_segments(2, name).value();
+    ASSERT_EQ(segments.size(), 2);
+    EXPECT_FALSE(segments.back().is_incomplete);
+    EXPECT_FALSE(segments.back().is_stream_recording);
+  }
 }
 
 TEST(OneRegionListingTest, IsPartialWhileTheOnlyStoreOfASegmentIsDown) {
