@@ -15,6 +15,8 @@ constexpr Duration common_delay_period = 15s;
 constexpr Duration confirmation_period = 100ms;
 /// Differences up to this are jitter.
 constexpr Duration offset_tolerance = 2ms;
+/// Clock rates differ by under 1/20, as leases assume. A faster change is a false kernel timestamp.
+constexpr int max_drift_divisor = 20;
 
 double to_microseconds(Duration duration) {
   return static_cast<double>(duration.count());
@@ -98,6 +100,7 @@ void ClockOffsetEstimator::inherit_bounds(const ClockOffsetBounds& previous, Tim
 void ClockOffsetEstimator::add_sample(const DelaySample& sample, TimePoint now) {
   const Duration elapsed = std::max(now - std::exchange(last_sample_time_, now), Duration::zero());
   const double max_step_us = to_seconds(elapsed) * max_drift_ppm_;
+  unsampled_drift_ = Duration::zero();
   outgoing_.add_sample(sample.outgoing, now);
   incoming_.add_sample(sample.incoming, now);
 
@@ -128,6 +131,14 @@ void ClockOffsetEstimator::add_sample(const DelaySample& sample, TimePoint now) 
   const Duration common_delay =
       std::min(sample.outgoing - get_max_offset(), sample.incoming + get_min_offset());
   common_delay_.add_sample(std::max(common_delay, base_delay), now);
+}
+
+void ClockOffsetEstimator::add_incoming_sample(Duration incoming, Duration elapsed) {
+  const Duration drift = std::min(base_delay_.get_minimum() - incoming - outgoing_.get_max_offset(),
+                                  elapsed / max_drift_divisor);
+  if (drift > offset_tolerance) {
+    unsampled_drift_ = std::max(unsampled_drift_, drift);
+  }
 }
 
 }  // namespace zephyr

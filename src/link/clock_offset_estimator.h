@@ -23,9 +23,16 @@ class ClockOffsetEstimator {
                        const KnownAsymmetry& known_asymmetry, TimePoint now);
 
   void add_sample(const DelaySample& sample, TimePoint now);
+  /// For a report that measures no round trip, like those that queue while the local node is
+  /// paused. `incoming` is as in `DelaySample`, and `elapsed` is the time since the last sample
+  /// arrived. Raises the upper bound until the next sample if the neighbor's clock must have
+  /// gained.
+  void add_incoming_sample(Duration incoming, Duration elapsed);
 
   /// Translates a time of the neighbor to the earliest local time that it can denote.
-  [[nodiscard]] Duration get_max_offset() const { return outgoing_.get_max_offset(); }
+  [[nodiscard]] Duration get_max_offset() const {
+    return outgoing_.get_max_offset() + unsampled_drift_;
+  }
   [[nodiscard]] Duration get_min_offset() const { return -incoming_.get_max_offset(); }
 
   /// The `known_base_delay` for a new session: the delay that both directions have had for the last
@@ -70,6 +77,8 @@ class ClockOffsetEstimator {
   Direction incoming_;
   AsymmetryEstimator asymmetry_;
   Duration link_asymmetry_{};
+  /// The least that the neighbor's clock has gained since the last sample.
+  Duration unsampled_drift_{};
   TimePoint last_sample_time_;
 };
 

@@ -15,6 +15,9 @@ class DelayEstimator {
                  TimePoint now);
 
   void add_sample(const DelaySample& sample, TimePoint now);
+  void add_incoming_sample(Duration incoming, Duration elapsed) {
+    clock_offset_.add_incoming_sample(incoming, elapsed);
+  }
   void set_link_asymmetry(Duration asymmetry) { clock_offset_.set_link_asymmetry(asymmetry); }
 
   [[nodiscard]] const ClockOffsetEstimator& get_clock_offset() const { return clock_offset_; }

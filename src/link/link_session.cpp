@@ -71,6 +71,7 @@ LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& ide
       decoder_(counters),
       assembler_(counters),
       last_report_time_(now - config.idle_report_interval),
+      sample_arrival_time_(now),
       timer_time_(now) {}
 
 bool LinkSession::receive_datagram(const DatagramHeader& header, ByteSpan datagram,
@@ -125,12 +126,16 @@ void LinkSession::handle_report(const Report& report, TimePoint arrival_time, Ti
     const DelaySample delays{sample->arrival_time - sample->send_time,
                              arrival_time - report.send_time};
     delay_.add_sample(delays, now);
+    sample_arrival_time_ = arrival_time;
     queue_sample_ = {.delay = delay_.get_queue_delay(delays),
                      .send_time = sample->send_time,
                      .delayed_send_time = arrival_time - delays.get_round_trip_time()};
     counters_.capacity_reductions +=
         capacity_.add_sample(*sample, get_scheduling_margin(), now) ? 1 : 0;
     capacity_probe_.add_sample(*sample, report.end_sequence, capacity_.get_queue_delay());
+  } else {
+    delay_.add_incoming_sample(arrival_time - report.send_time,
+                               arrival_time - sample_arrival_time_);
   }
 }
 

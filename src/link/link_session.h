@@ -103,6 +103,8 @@ class LinkSession {
   Duration last_backlog_sample_{};
   TimePoint overload_end_ = TimePoint::min();
   TimePoint last_report_time_;
+  /// When the last `DelaySample` arrived.
+  TimePoint sample_arrival_time_;
   ChannelUsage usage_;
   int probe_backoff_ = 1;
   /// Until then a recent packet with little slack keeps the neighbor's feedback prompt.

@@ -144,6 +144,28 @@ TEST_F(DeadlineTranslationTest, IgnoresKernelTimestampThatWallClockStepHasFalsif
   }
 }
 
+TEST_F(DeadlineTranslationTest, FollowsDriftOfTheSenderWhileTheReceiverIsPaused) {
+  start_link({.delay_ms = 20});
+  link->ends[0].drift_ppm = link->ends[1].drift_ppm + 400;
+  link->run_for(3s);
+  link->ends[1].resume_time = link->get_time() + 150s;
+  link->run_for(150s - 200ms);
+  EXPECT_NEAR(measure_error_ms(), 0, 2);
+  EXPECT_NEAR(measure_error_ms(), 0, 2) << "after the pause";
+}
+
+TEST_F(DeadlineTranslationTest, LimitsTheEffectOfAFalseKernelTimestampBetweenSamples) {
+  start_link({.delay_ms = 150});
+  link->ends[1].outgoing_model.set_failed(true);
+  link->run_for(400ms);
+  auto& incoming = link->ends[1].incoming;
+  auto datagram = incoming.extract(std::prev(incoming.end()));
+  link->run_for(datagram.key() - link->get_time());
+  datagram.key() -= 130ms;
+  incoming.insert(std::move(datagram));
+  EXPECT_NEAR(measure_error_ms(), 0, 10);
+}
+
 TEST_F(DeadlineTranslationTest, IsExactAfterPauseBeyondTheRangeOfTruncatedDeadlines) {
   start_link({.delay_ms = 20});
   link->ends[1].resume_time = link->get_time() + 600s;
