@@ -18,3 +18,4 @@ since it was measured, so an estimator that passes the timely frames of one case
 
 **Tests.** `DeadlineTranslationTest.IsExactAfterRestartsDuringOneWayQueueAndLaterSymmetricDelay` has the steps of the reproduction, and had errors of 280 and 580 ms.
 `RebootDuringReverseQueueTest.ErrorFallsToHalfOfTheQueue` stayed at 580 ms. `KnownIssueTimelyFrameDoesNotLookExpired` is an expected failure.
+`tests/e2e/test_link_delay.py` is the reproduction on real relays, and got no frame before the fix.
