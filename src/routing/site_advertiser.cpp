@@ -122,7 +122,13 @@ void SiteAdvertiser::handle_channel_report(NodeId peer, const ChannelReport& rep
   if (channel.is_up != report.is_up) {
     schedule_update(now);
     if (peer.site == local_node_.site) {
-      membership_.handle_channel_state(peer.index, report.is_up, now);
+      const bool has_left =
+          membership_.handle_channel_state(peer.index, report.is_up, now) && !report.is_up;
+      if (has_left && has_failing_link(now)) {
+        departure_confirmation_time_ = now + minority_confirmation_margin;
+      }
+    } else if (channel.is_suspect) {
+      link_failure_time_ = now;
     }
   }
   if (peer.site == local_node_.site) {
@@ -207,7 +213,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   }
   // If the cause is in this host's network, the advertisement would arrive late and replace that of
   // the majority.
-  if (is_alone || is_unconfirmed_minority(now)) {
+  if (is_alone || is_unconfirmed_minority(now) || now < departure_confirmation_time_) {
     return database_.store_provisional_advertisement(std::move(next));
   }
   if (const TimePoint due_time = get_origination_time(previous, next); now < due_time) {
@@ -268,6 +274,15 @@ bool SiteAdvertiser::is_cut_off() const {
            return entry.first.site != local_node_.site && entry.second.is_up &&
                   !entry.second.is_suspect;
          });
+}
+
+bool SiteAdvertiser::has_failing_link(TimePoint now) const {
+  return now < link_failure_time_ + minority_confirmation_margin ||
+         std::ranges::any_of(
+             channels_,
+             [&](const auto& entry) {
+               return entry.first.site != local_node_.site && entry.second.is_suspect;
+             });
 }
 
 bool SiteAdvertiser::is_unconfirmed_minority(TimePoint now) const {

@@ -73,6 +73,8 @@ class SiteAdvertiser {
   [[nodiscard]] bool can_reach_gateway() const;
   /// The node reaches no other site and at most half of its own.
   [[nodiscard]] bool is_cut_off() const;
+  /// A channel to another site is suspect, or has just gone down.
+  [[nodiscard]] bool has_failing_link(TimePoint now) const;
   /// The node has lost most of its site, and the cause may be its own network.
   [[nodiscard]] bool is_unconfirmed_minority(TimePoint now) const;
   /// The node is slow, and has a long round trip to its site's advertiser.
@@ -118,6 +120,10 @@ class SiteAdvertiser {
   /// For each restarted peer, the stamp of its site's advertisement that named the previous boot.
   std::map<NodeId, AdvertisementStamp> outdated_stamps_;
   std::map<SiteId, Link> links_;
+  /// When a suspect channel to another site last went down.
+  TimePoint link_failure_time_ = TimePoint::min();
+  /// The loss of a node during `has_failing_link` is not flooded before this time.
+  TimePoint departure_confirmation_time_ = TimePoint::min();
   TimePoint delay_confirmation_time_ = never;
   TimePoint update_time_;
   TimePoint last_update_;

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "base/metrics_buffer.h"
 #include "known_issue.h"
 #include "simulator/simulated_publisher.h"
@@ -575,6 +577,63 @@ TEST_F(PartialFailureTest, MinorityAdvertisesTheDeathOfTheOtherNodesPromptly) {
   simulation_.run_for(1500ms);
   EXPECT_THAT(list_live_nodes('d'), ElementsAre(5));
 }
+
+/// The parameters are the node count of site `d`, and the number of its first nodes that stop
+/// receiving from all other nodes.
+class InboundFailureTest : public PartialFailureTest,
+                           public testing::WithParamInterface<std::pair<int, int>> {
+ protected:
+  InboundFailureTest() : PartialFailureTest(format_scenario(GetParam().first)) {}
+
+  static std::string format_scenario(int node_count) {
+    return boost::replace_first_copy(std::string(leaf_site), "nodes = 3",
+                                     fmt::format("nodes = {}", node_count));
+  }
+
+  static bool has_inbound_failure(NodeId node) {
+    return node.site == make_node('d').site && node.index < GetParam().second;
+  }
+
+  void cut_paths_from(NodeId source) {
+    for (const NodeId destination : scenario_.list_nodes()) {
+      simulation_.set_path_failed(source, destination,
+                                  !has_inbound_failure(source) && has_inbound_failure(destination));
+    }
+  }
+
+  /// Cuts the paths from `a` earlier by `lead_time`. Returns the nodes with working paths that have
+  /// told their clients to move.
+  std::set<NodeId> run_inbound_failure(Duration lead_time) {
+    add_streams(8, make_node('a'), make_node('d', GetParam().first - 1));
+    publish_frames_for(6s);
+    cut_paths_from(make_node('a'));
+    publish_frames_for(lead_time);
+    for (const NodeId source : scenario_.list_nodes()) {
+      cut_paths_from(source);
+    }
+    publish_frames_for(2s);
+    EXPECT_EQ(publish_frames_for(500ms), 8);
+    std::erase_if(isolated_nodes_, has_inbound_failure);
+    return isolated_nodes_;
+  }
+};
+
+TEST_P(InboundFailureTest, MovesNoClientsOfOtherNodesIfALinkFailsFirst) {
+  EXPECT_THAT(run_inbound_failure(100ms), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(HalfOrMore, InboundFailureTest,
+                         testing::Values(std::pair(2, 1), std::pair(3, 2), std::pair(6, 3)));
+
+using MajorityInboundFailureTest = InboundFailureTest;
+
+TEST_P(MajorityInboundFailureTest, KnownIssueMovesNoClientsOfOtherNodesBehindLongLinks) {
+  set_all_link_delays(80ms);
+  const std::set<NodeId> isolated_nodes = run_inbound_failure(0ms);
+  expect_known_issue([&] { EXPECT_THAT(isolated_nodes, IsEmpty()); });
+}
+
+INSTANTIATE_TEST_SUITE_P(TwoOfThree, MajorityInboundFailureTest, testing::Values(std::pair(3, 2)));
 
 TEST_F(PartialFailureTest, NodeThatAnOldAdvertisementOmitsRestartsItsDeadSite) {
   simulation_.run_until(4s);

@@ -25,7 +25,9 @@ INSTANTIATE_TEST_SUITE_P(RegressionSeeds, PathFaultCampaignTest,
                          testing::Values(std::tuple(PathFault::random_paths, uint64_t{287}),
                                          std::tuple(PathFault::random_paths, uint64_t{244}),
                                          std::tuple(PathFault::split_site, uint64_t{303}),
-                                         std::tuple(PathFault::split_site, uint64_t{974})));
+                                         std::tuple(PathFault::split_site, uint64_t{974}),
+                                         std::tuple(PathFault::isolated_nodes, uint64_t{891}),
+                                         std::tuple(PathFault::isolated_nodes, uint64_t{1245})));
 
 }  // namespace
 }  // namespace zephyr
