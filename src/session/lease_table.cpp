@@ -53,6 +53,19 @@ bool LeaseTable::renew_lease(const EdgeId& edge, const session_proto::Heartbeat&
   return true;
 }
 
+bool LeaseTable::try_accept_request(const EdgeId& edge, const session_proto::Heartbeat& heartbeat,
+                                    const session_proto::Request& request) {
+  Lease& lease = leases_.at(edge);
+  const std::pair position(heartbeat.send_time_us(), heartbeat.sequence());
+  if (request.claim().phase() >= session_proto::PHASE_RELEASED) {
+    lease.release_position = std::max(lease.release_position, position);
+    lease.max_released_request_id = std::max(lease.max_released_request_id, request.id());
+    return true;
+  }
+  return !request.has_claim() || position >= lease.release_position ||
+         request.id() > lease.max_released_request_id;
+}
+
 LeaseTable::Lease& LeaseTable::get_changed_lease(const EdgeId& edge) {
   changed_edges_.insert(edge);
   return leases_.at(edge);

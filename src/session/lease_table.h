@@ -36,6 +36,11 @@ class LeaseTable {
   /// copy of the previous one or the table is full; its requests are then ignored.
   bool renew_lease(const EdgeId& edge, const session_proto::Heartbeat& heartbeat, TimePoint now);
 
+  /// Returns false for a claim that its own release may have overtaken; the edge resends it if it
+  /// is still needed. `edge` is in the table.
+  bool try_accept_request(const EdgeId& edge, const session_proto::Heartbeat& heartbeat,
+                          const session_proto::Request& request);
+
   /// In these three functions, `edge` is in the table.
   session_proto::Answer& add_answer(const EdgeId& edge, uint64_t request_id, uint64_t level);
   void add_refusal(const EdgeId& edge, uint64_t request_id, session_proto::RefusalReason reason);
@@ -74,6 +79,10 @@ class LeaseTable {
     /// To the edge, at the last renewal.
     Duration path_delay{};
     uint64_t last_sequence = 0;
+    /// The send time and sequence of the newest heartbeat with a release. The sequence alone
+    /// restarts when a member rejoins its cell.
+    std::pair<int64_t, uint64_t> release_position{std::numeric_limits<int64_t>::min(), 0};
+    uint64_t max_released_request_id = 0;
     bool has_reclaimed = false;
     /// Unacknowledged, in deadline order; at most one per vote.
     std::deque<Revocation> revocations;

@@ -64,7 +64,9 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
     const EdgeId edge{source, BootId{message.heartbeat().edge_boot_id()}};
     if (leases_.renew_lease(edge, message.heartbeat(), now)) {
       for (const session_proto::Request& request : message.heartbeat().requests()) {
-        handle_request(edge, request, now);
+        if (leases_.try_accept_request(edge, message.heartbeat(), request)) {
+          handle_request(edge, request, now);
+        }
       }
     }
   } else if (is_outdated) {

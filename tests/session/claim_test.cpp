@@ -94,6 +94,35 @@ TEST_F(ClaimTest, RejectsANameWhoseIdCollides) {
   EXPECT_EQ(find_close_reason(publisher), CloseReason::rejected);
 }
 
+TEST_F(ClaimTest, EndsStreamWhoseClaimArrivesAfterItsRelease) {
+  const Bytes other_ticket = cluster_.obtain_ticket(first_edge, "home.other");
+  const PublisherId other = cluster_.claim_stream(first_edge, "home.other", other_ticket, 0);
+  ASSERT_TRUE(cluster_.run_until_accepted(other));
+  uint32_t attempt = 0;
+  for (const auto phase : {session_proto::PHASE_LIVE, session_proto::PHASE_CLAIMED}) {
+    cluster_.set_delay_function([phase](size_t, size_t, const session_proto::Message& message) {
+      const auto has_phase = [&](const auto& request) { return request.claim().phase() == phase; };
+      return std::ranges::any_of(message.heartbeat().requests(), has_phase) ? 120ms : 10ms;
+    });
+    const PublisherId publisher = start_claim(first_edge, ++attempt);
+    cluster_.run_for(50ms);
+    cluster_.close_publisher(publisher, /*ends_stream=*/false);
+    cluster_.run_for(13s);
+    EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::ended) << phase;
+  }
+  EXPECT_TRUE(cluster_.has_lease(other));
+}
+
+TEST_F(ClaimTest, AnswersClaimThatTheReleaseOfAnEarlierRequestHasOvertaken) {
+  const PublisherId earlier = establish_session(first_edge, 0);
+  cluster_.set_delay_function([](size_t, size_t, const session_proto::Message&) { return 50ms; });
+  const PublisherId publisher = start_claim(first_edge, 1);
+  cluster_.run_for(5ms);
+  cluster_.set_delay_function(nullptr);
+  cluster_.close_publisher(earlier, /*ends_stream=*/false);
+  EXPECT_TRUE(cluster_.run_until_accepted(publisher, 100ms));
+}
+
 TEST_F(ClaimTest, TagsEpochWithItsName) {
   const Epoch epoch = cluster_.get_history(establish_session(first_edge, 0)).epoch.value();
   EXPECT_FALSE(has_tag_of_other_name(epoch, StreamName::parse(stream).value()));
