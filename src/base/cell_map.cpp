@@ -86,7 +86,8 @@ Result<void> validate_cell_change(const CellSpec& current, const CellSpec& next,
   return make_error(
       "the cell of region \"{}\" has {}; list those members in the "
       "topology's cells, or raise the version and add or replace exactly one member (a cell has "
-      "at most {} members, and a sole member cannot be replaced)",
+      "at most {} members, and a sole member cannot be replaced); any other change needs a stop "
+      "of every relay",
       current.region, format_cell(current, topology), max_cell_size);
 }
 

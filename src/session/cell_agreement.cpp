@@ -333,6 +333,24 @@ bool CellAgreement::is_retired(const CellState& former) const {
           std::ranges::all_of(context_.cell_states | std::views::values, has_successor));
 }
 
+bool CellAgreement::lacks_recovery_members(const CellSpec& cell) const {
+  const size_t removed_count = count_members(cell, [](NodeId, const CellReport&) { return false; });
+  const auto configured = configured_cells_.find(cell.region);
+  return removed_count > 0 &&
+         cell.members.size() - removed_count <= get_recovery_quorum_size(cell) &&
+         is_cell_member(cell, context_.view.get_local_node()) &&
+         configured != configured_cells_.end() && configured->second.version >= cell.version;
+}
+
+bool CellAgreement::has_running_member(const CellState& cell) const {
+  return std::ranges::any_of(cell.spec.members, [&](NodeId member) {
+    const CellReport* report = exchange_.find_report(member);
+    return report && std::ranges::any_of(report->cells, [&](const CellState& other) {
+             return !other.is_provisional && other.is_same_cell(cell);
+           });
+  });
+}
+
 void CellAgreement::merge_cell(const CellState& remote, TimePoint now) {
   const auto found = context_.cell_states.find(remote.spec.region);
   if (found == context_.cell_states.end() || found->second.region_digest != remote.region_digest) {
@@ -342,7 +360,10 @@ void CellAgreement::merge_cell(const CellState& remote, TimePoint now) {
   if (local.is_provisional && !remote.is_provisional) {
     const CellState* stored = find_newest_former_cell(local);
     const CellState& newest = stored && stored->is_newer_than(remote) ? *stored : remote;
-    if (newest.region_digest == local.region_digest) {
+    if (&newest == &remote && lacks_recovery_members(remote.spec)) {
+      // Adopting it would pass it on to each member that restarts later.
+      add_former_cell(remote);
+    } else if (newest.region_digest == local.region_digest) {
       set_cell(newest, now);
     }
   } else if (local.is_provisional == remote.is_provisional && remote.is_newer_than(local)) {
@@ -423,6 +444,18 @@ size_t CellAgreement::count_members(const CellSpec& cell, const MemberPredicate&
 }
 
 void CellAgreement::try_establish_cell(const CellState& cell, TimePoint now) {
+  // A running member may still have a quorum with one that this node's topology lacks.
+  if (const CellState* former = find_newest_former_cell(cell);
+      former && former->region_digest == cell.region_digest &&
+      lacks_recovery_members(former->spec) && has_running_member(*former)) {
+    if (!std::exchange(has_logged_removed_members_, true)) {
+      spdlog::error(
+          "the running cell of region \"{}\" has {}, and cannot recover with this topology file; "
+          "restart its other members with the same file, or restore the removed nodes",
+          cell.spec.region, format_cell(former->spec, context_.view.get_topology()));
+    }
+    return;
+  }
   const auto has_booted_with_cell = [&](NodeId node) {
     const CellReport* report = exchange_.find_report(node);
     return report && has_cell(*report, cell);

@@ -68,6 +68,11 @@ class CellAgreement {
   void merge_older_release_cell(NodeId source, CellState& remote, TimePoint now);
   /// Whether `cell`, which an older release uses, lacks a member for its first recovery.
   [[nodiscard]] bool is_recovery_blocked(const CellState& cell) const;
+  /// Whether this node is a member of `cell`, and its file, which does not lag behind `cell`, lacks
+  /// a member that its recovery needs.
+  [[nodiscard]] bool lacks_recovery_members(const CellSpec& cell) const;
+  /// Whether the last report of a member has `cell` as established.
+  [[nodiscard]] bool has_running_member(const CellState& cell) const;
   void merge_cell(const CellState& remote, TimePoint now);
   /// Whether `remote` is the file's default cell, and this node has kept another one in its place.
   [[nodiscard]] bool rivals_kept_cell(const CellState& remote) const;
@@ -120,6 +125,7 @@ class CellAgreement {
   bool is_stored_ = true;
   bool is_committing_ = false;
   bool has_logged_other_regions_ = false;
+  bool has_logged_removed_members_ = false;
 };
 
 }  // namespace zephyr

@@ -17,6 +17,14 @@ class CellChangeTest : public SessionFixture {
     }
   }
 
+  /// The file of `node` then has `registrar_a` as the sole member.
+  void restart_without_third_site(size_t node) {
+    cluster_.stop_node(node);
+    std::erase_if(cluster_.get_topology(node).sites,
+                  [](const SiteSpec& site) { return site.id == SiteId{registrar_c}; });
+    restart_with_members({node}, 1, {registrar_a});
+  }
+
   void expect_version(double version) {
     for (const size_t node : all_nodes_) {
       EXPECT_EQ(cluster_.get_metric(node, "registrar_cell_version"), version) << "node " << node;
@@ -128,6 +136,29 @@ TEST_F(CellChangeTest, ARestartAppliesASingleStep) {
   restart_with_members({third_edge}, 2, {registrar_a, registrar_b, third_edge});
   EXPECT_TRUE(keeps_lease_for(publisher, 6s));
   expect_version(2);
+}
+
+TEST_F(CellChangeTest, ConsecutiveRestartsReplaceACellWhoseThirdSiteWasRemoved) {
+  establish_session(first_edge, 0);
+  cluster_.stop_node(registrar_c);
+  restart_without_third_site(registrar_a);
+  cluster_.run_for(10s);
+  restart_without_third_site(registrar_b);
+  ASSERT_TRUE(cluster_.run_until_ready());
+  expect_takeover(second_edge);
+  EXPECT_EQ(cluster_.get_cell(second_edge).members.size(), 1);
+}
+
+TEST_F(CellChangeTest, RestartWithoutARunningMembersSiteLeavesTheCellRunning) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  const Topology complete_topology = cluster_.get_topology(registrar_a);
+  restart_without_third_site(registrar_a);
+  EXPECT_TRUE(keeps_lease_for(publisher, 10s));
+  EXPECT_EQ(cluster_.get_cell(registrar_b).members.size(), 3);
+  cluster_.get_topology(registrar_a) = complete_topology;
+  ASSERT_TRUE(cluster_.reload_members(registrar_a, 1, registrars_));
+  EXPECT_TRUE(keeps_lease_for(publisher, 5s));
+  EXPECT_TRUE(cluster_.run_until_ready());
 }
 
 TEST_F(CellChangeTest, AddsAMemberWhileAnotherIsDown) {
