@@ -11,6 +11,9 @@ authorized viewers were refused on that worker.
 ignores sessions with another name's tag, and evicts the viewers that wait under the wrong name. A name in the directory's records
 was rejected, because frames can overtake a record.
 
+A viewer that resumed on a lower rendition still got the other name's frames, if all viewers of that name at the worker were on lower renditions:
+`open_rendition` compared ids. It now compares names (`ViewerQuotaTest.OpensNoRenditionOfACollidingName`; found by review).
+
 **Fix, replay.** A read or a listing names its stream, and a store, which has each extent's name, omits those of another name. An
 edge shares a fetch only among requests with the same name. A store or an edge of an earlier release does not compare names.
 
@@ -20,8 +23,10 @@ matches one session in 65,536. Sessions at an ingest node of an earlier release 
 
 **Still open.** A colliding name can delay or disturb the other's delivery: it can hold a worker's entry until the broadcast starts, and
 one with another home cell can misdirect a node's watch, or be published itself.
-Admitting both names at a worker would not suffice: a node has one watch per id, at the home cell of one name, so the other viewer would wait
-without an error. The directory would have to watch by name, which was not tried.
+We tried a worker's table with one stream per name, on six relays. With one home cell, the second name's viewer then got its 122 frames.
+With `europe.2a25b54e61ed8bd2` and `asia.3f90a97e02c301af` it got neither a frame nor the present error, because a node has one watch per id, at the
+home cell of the first name. We discarded that change. A complete fix needs a longer id in the directory's records and in frames; that was not tried.
+A collision takes about 2^32 hashes if both names are chosen, and 2^64 for a given name.
 Expected failure: `KnownIssueAdmitsViewerWhileAnotherWaitsForACollidingName`.
 
 **Tests.** `ViewerQuotaTest.ViewerOfCollidingNameGetsNoFrameAndIsEvicted`, `ClaimTest.TagsEpochWithItsName`,

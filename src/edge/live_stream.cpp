@@ -212,11 +212,12 @@ uint64_t LiveStream::find_entry_index(const FramePosition& position) const {
 }
 
 LiveStream* LiveStream::open_rendition(RenditionIndex rendition) {
-  LiveStream* stream = table_.find_stream(get_rendition_id(name_.get_main_id(), rendition));
+  const StreamName name = name_.derive_rendition_name(rendition);
+  LiveStream* stream = table_.find_stream(name.get_id());
   if (stream == nullptr) {
-    return table_.open_stream(name_.derive_rendition_name(rendition)).value_or(nullptr);
+    return table_.open_stream(name).value_or(nullptr);
   }
-  return stream->name_.get_main_id() == name_.get_main_id() ? stream : nullptr;
+  return stream->name_ == name ? stream : nullptr;
 }
 
 const LiveStream* LiveStream::find_rendition(RenditionIndex rendition) const {

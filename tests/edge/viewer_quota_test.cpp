@@ -95,6 +95,23 @@ TEST_F(ViewerQuotaTest, ViewerOfCollidingNameGetsNoFrameAndIsEvicted) {
   EXPECT_FALSE(has_tag_of_other_name(epoch, name.derive_rendition_name(1)));
 }
 
+TEST_F(ViewerQuotaTest, OpensNoRenditionOfACollidingName) {
+  const StreamName name = *StreamName::parse("e2cd405791ee6d82");
+  Client& client = add_client(1);
+  const auto subscribe_to_rendition = [&](const StreamName& requested_name) {
+    auto subscription =
+        quota_.create_subscription(**worker_.table.open_stream(requested_name), client, client,
+                                   {.resume_rendition = 1}, nullptr, worker_.now);
+    worker_.table.report_changes();
+    return subscription;
+  };
+  const auto first = subscribe_to_rendition(name);
+  ASSERT_EQ(first->get_stream().get_name(), name.derive_rendition_name(1));
+  EXPECT_EQ(&subscribe_to_rendition(name)->get_stream(), &first->get_stream());
+  const auto second = subscribe_to_rendition(*StreamName::parse("ffd3356230bef6c1"));
+  EXPECT_NE(&second->get_stream(), &first->get_stream());
+}
+
 TEST_F(ViewerQuotaTest, KnownIssueAdmitsViewerWhileAnotherWaitsForACollidingName) {
   const StreamName name = *StreamName::parse("e2cd405791ee6d82");
   const StreamName colliding_name = *StreamName::parse("ffd3356230bef6c1");
