@@ -7,11 +7,11 @@ Removing it in `TimelineNormalizer` was rejected on paper: those frames arrive b
 the frames before a real pause of a file that ffmpeg copies in real time. A guess would break that commoner case.
 
 **Fix.** `ReorderedJumpFilter` holds the frames of RTMP, SRT and `zephyr publish` from one whose presentation time is a jump, until the decode times show
-which case it is, or for 250 ms.
+which case it is, or for 250 ms. It also corrects the lower renditions, for 18 frames after the jump, since they can reorder more frames than the main one.
 
 **Cost.** The held frames spend that time of their deadline, also before a real pause of a copied file, so a distant viewer can get them as a gap.
 
-**Still open.** The jump stays if the reordering spans over 250 ms, since a longer hold would expire the frames before every real pause. It also stays in
-lower renditions, and for applications of the client library, whose `send_frame` holds no frame; neither has been tried.
+**Still open.** The jump stays if the reordering spans over 250 ms, since a longer hold would expire the frames before every real pause. It also stays
+for applications of the client library, whose `send_frame` holds no frame; that has not been tried.
 
 **Test.** `test_timestamp_jump_is_removed_from_presentation_times_of_b_frames`, `test_publish_command_removes_timestamp_jump_from_b_frames`, `ReorderedJumpFilterTest`.

@@ -40,6 +40,9 @@ class ReorderedJumpFilter {
   std::optional<Duration> video_time_;
   Duration video_offset_{};
   Duration video_interval_{};
+  /// A lower rendition that reorders more frames can have `last_jump_` in this many further ones.
+  int reordered_frame_count_ = 0;
+  Duration last_jump_{};
 };
 
 }  // namespace zephyr

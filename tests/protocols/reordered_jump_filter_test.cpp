@@ -23,6 +23,19 @@ class ReorderedJumpFilterTest : public testing::Test {
     return offsets_ms;
   }
 
+  /// The same for the offsets of a lower rendition, whose main frames are not reordered.
+  std::vector<int64_t> filter_lower_frame(Duration time, Duration offset, Duration arrival_time) {
+    MediaFrame media{.track = Track::video, .decode_time = time};
+    media.lower_renditions =
+        std::make_shared<std::vector<MediaFrame>>(1, MediaFrame{.composition_offset = offset});
+    std::vector<int64_t> offsets_ms;
+    for (const IngestedFrame& frame :
+         filter_.filter_frame({.media = media, .ingest_time = TimePoint(arrival_time)})) {
+      offsets_ms.push_back(frame.media.lower_renditions->front().composition_offset / 1ms);
+    }
+    return offsets_ms;
+  }
+
   ReorderedJumpFilter filter_;
 };
 
@@ -30,6 +43,23 @@ TEST_F(ReorderedJumpFilterTest, RemovesJumpFromFramesThatArePresentedAfterIt) {
   EXPECT_THAT(filter_frame(40ms, 10'120ms, 40ms), IsEmpty());
   EXPECT_THAT(filter_frame(80ms, 40ms, 80ms), IsEmpty());
   EXPECT_THAT(filter_frame(10'120ms, 80ms, 120ms), ElementsAre(120, 40, 80));
+}
+
+TEST_F(ReorderedJumpFilterTest, RemovesJumpFromLowerRendition) {
+  EXPECT_THAT(filter_lower_frame(40ms, 10'120ms, 40ms), IsEmpty());
+  EXPECT_THAT(filter_lower_frame(80ms, 40ms, 80ms), IsEmpty());
+  EXPECT_THAT(filter_lower_frame(10'120ms, 80ms, 120ms), ElementsAre(120, 40, 80));
+}
+
+TEST_F(ReorderedJumpFilterTest, RemovesJumpFromLowerRenditionWithLongerReordering) {
+  EXPECT_THAT(filter_lower_frame(10'040ms, 10'120ms, 40ms), ElementsAre(120));
+  EXPECT_THAT(filter_lower_frame(10'080ms, 10'000ms, 80ms), ElementsAre(0));
+  EXPECT_THAT(filter_lower_frame(10'120ms, 80ms, 120ms), ElementsAre(80));
+}
+
+TEST_F(ReorderedJumpFilterTest, KeepsOffsetsOfLowerRenditionBeforePause) {
+  EXPECT_THAT(filter_lower_frame(40ms, 10'120ms, 40ms), IsEmpty());
+  EXPECT_THAT(filter_lower_frame(10'080ms, 80ms, 10'080ms), ElementsAre(10'120, 80));
 }
 
 TEST_F(ReorderedJumpFilterTest, KeepsOffsetsBeforePause) {
