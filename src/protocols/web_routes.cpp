@@ -50,6 +50,7 @@ void add_web_routes(HttpRouter& router) {
     send_asset(exchange, captures[0]);
   });
   router.add_route(HttpMethod::get, "/live/*", make_stream_page_handler("watch.html"));
+  router.add_route(HttpMethod::get, "/live/*/watch", make_stream_page_handler("watch.html"));
   router.add_route(HttpMethod::get, "/live/*/publish", make_stream_page_handler("publish.html"));
 }
 

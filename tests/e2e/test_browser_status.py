@@ -103,6 +103,17 @@ def start_camera(browser, relay):
     browser.select_element("#toggle").click()
 
 
+def test_start_page_opens_watch_page_of_name_with_flv_suffix(
+    start_relay, browser, publish_stream, wait_for_states, wait_until
+):
+    relay = start_relay()
+    publish_stream(relay.create_publish_url("clip.flv"))
+    browser.get(relay.get_http_url())
+    browser.select_element("#stream").send_keys("clip.flv\n")
+    wait_until(lambda: browser.current_url.endswith("/live/clip.flv/watch"))
+    wait_for_states("LIVE")
+
+
 @pytest.mark.parametrize(
     "query, status",
     [("embed", "The publisher is silent or disconnected"), ("transport=whep", "Waiting for video")],

@@ -25,6 +25,11 @@ export function cloneTemplate(selector: string): HTMLElement {
   return getElement("*", HTMLElement, document.importNode(template.content, true));
 }
 
+/** The path /live/NAME.flv is the HTTP-FLV of NAME, so such a `stream` needs the longer form. */
+export function formatWatchPath(stream: string): string {
+  return `/live/${encodeURIComponent(stream)}${stream.endsWith(".flv") ? "/watch" : ""}`;
+}
+
 /** Returns the stream name of a page at /live/STREAM or below. */
 export function getPageStream(): string {
   // Unlike `decodeURIComponent`, this accepts a malformed escape, so the edge can name the error.

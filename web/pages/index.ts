@@ -1,8 +1,9 @@
 /** The page at an edge's root: opens the watch or publish page of a stream. */
-import { getElement } from "./dom";
+import { formatWatchPath, getElement } from "./dom";
 
 getElement("form", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
-  const stream = encodeURIComponent(getElement("#stream", HTMLInputElement).value.trim());
-  location.assign(`/live/${stream}${event.submitter?.id === "publish" ? "/publish" : ""}`);
+  const stream = getElement("#stream", HTMLInputElement).value.trim();
+  const publishPath = `/live/${encodeURIComponent(stream)}/publish`;
+  location.assign(event.submitter?.id === "publish" ? publishPath : formatWatchPath(stream));
 });

@@ -1,7 +1,7 @@
 /** The page at /live/STREAM/publish: goes live from the camera over WHIP. */
 import { type WebRtcSession, publishWhip, watchForFailure } from "../client/webrtc_session";
 import { BroadcastMonitor } from "./broadcast_monitor";
-import { getElement, getPageStream, getQueryParameter, setText } from "./dom";
+import { formatWatchPath, getElement, getPageStream, getQueryParameter, setText } from "./dom";
 import { explainPublishError } from "./publish_errors";
 
 const stream = getPageStream();
@@ -60,7 +60,7 @@ async function startBroadcast(): Promise<void> {
 
 document.title = `Go live: ${stream} · Zephyr`;
 setText(".stream-name", stream);
-getElement("#watch", HTMLAnchorElement).href = `/live/${encodeURIComponent(stream)}`;
+getElement("#watch", HTMLAnchorElement).href = formatWatchPath(stream);
 tokenInput.value = getQueryParameter("token") ?? "";
 
 button.addEventListener("click", () => {
