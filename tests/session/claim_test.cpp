@@ -123,6 +123,23 @@ TEST_F(ClaimTest, AnswersClaimThatTheReleaseOfAnEarlierRequestHasOvertaken) {
   EXPECT_TRUE(cluster_.run_until_accepted(publisher, 100ms));
 }
 
+TEST_F(ClaimTest, EndsStreamThatWasReleasedDuringALongPauseOfTheRegistrars) {
+  const Bytes other_ticket = cluster_.obtain_ticket(first_edge, "home.other");
+  establish_session(first_edge, 0);
+  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
+    cluster_.pause_node(registrar, 25s);
+  }
+  // Only the first heartbeats wait in the sockets of the registrars; the release is lost.
+  cluster_.run_for(500ms);
+  cluster_.isolate_node(first_edge);
+  cluster_.run_for(25s);
+  cluster_.restore_links();
+  const PublisherId other = cluster_.claim_stream(first_edge, "home.other", other_ticket, 0);
+  cluster_.run_for(12s);
+  EXPECT_TRUE(cluster_.has_lease(other));
+  EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::ended);
+}
+
 TEST_F(ClaimTest, TagsEpochWithItsName) {
   const Epoch epoch = cluster_.get_history(establish_session(first_edge, 0)).epoch.value();
   EXPECT_FALSE(has_tag_of_other_name(epoch, StreamName::parse(stream).value()));
