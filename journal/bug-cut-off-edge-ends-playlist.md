@@ -24,7 +24,14 @@ their last HLS segment until the cell is replaced. `zephyr replay` has every seg
 
 **Restarts.** The note was in memory, so a restart during the partition lost it. Storing it at the cut would miss a node that stops first, so each store
 keeps the broadcasts that it is storing in its metadata, until their end or 12 s without a segment. After a boot they count as interrupted until the quorum is reachable.
-That costs two commits per broadcast and store. A store that was down at a broadcast's end and starts without the quorum reopens its playlist meanwhile.
+That costs two commits per broadcast and store.
+
+A store that was down at a broadcast's end and started without the quorum thus reopened its playlist. Stores now remember each stream's last end for 24 h, in memory, and
+state it in listings without a quorum. It overrides another store's note from before its boot, and that store's segment ages, which exclude its downtime.
+That costs two optional fields in a listing's response, and one map entry for each stream that has ended. The absence of a note overrides nothing, because a store also drops its note when the publisher moves on.
+
+The playlist still reopens if no reachable store remembers the end (`KnownIssueRestartOfEveryStoreReopensNoBroadcastWhoseEndOneMissed`). Ends on disk, which were not tried, would cover a restart.
+If the other store is beyond the partition, no fix is possible: the reachable nodes have the same state as if the broadcast were running.
 
 Independent testing of that change found two regressions. The quorum's return erased the broadcast, so a second cut before its next segment ended the playlist;
 it now stays for another 12 s unless the cell denies it (`OutlastsAShortReturnOfTheCell`). And a small cell's broadcast stayed on disk after its

@@ -1,11 +1,13 @@
-# A paused one-region playlist regains removed entries (open)
+# A paused one-region playlist regains removed entries
 
 **Found by** independent testing of the fixes to listings and playlists.
 
 **Symptom.** A store returns after 40 s, during a pause of the broadcast. The media sequence falls from 5 to 0.
 
-**Cause,** from reading. `advance_playlist_checkpoint` records a removal only if the end advances.
+**Cause.** `advance_playlist_checkpoint` recorded a removal only if the end advanced.
 
-**No fix tried.**
+**Fix.** A removal alone also makes a new checkpoint. Like any other, it needs a quorum of the cell and is kept for at least 10 min.
 
-**Test.** `paused_playlist_regains_entries`.
+**Cost.** One more proposal to the cell for each such removal.
+
+**Tests.** `HlsPlaylistTest.EntriesRemovedDuringAPauseDoNotReturnWithTheirStore`, `tests/e2e/paused_playlist_case.py`.

@@ -130,6 +130,8 @@ struct PlaylistState {
   uint64_t gap_count = 0;
   /// Opaque to the core. Empty if no state exists.
   std::string value;
+  /// A node has read the state from its disk, so later versions may have existed.
+  bool is_restored = false;
 
   bool operator==(const PlaylistState&) const = default;
 };
@@ -242,6 +244,8 @@ struct SegmentInfo {
   std::optional<MediaInfo> media_info;
   /// It lacks frames, or its running generation awaits the upload of an earlier segment.
   bool is_incomplete = false;
+  /// `is_incomplete` is set only because of an earlier segment.
+  bool follows_awaited_upload = false;
 };
 
 struct SegmentsListed {

@@ -134,7 +134,8 @@ void assign_incomplete_ids(std::span<const SegmentInfo> segments,
   for (HlsPlaylistEntry& entry : entries) {
     for (const SegmentId& id : entry.plan.list_segment_ids()) {
       const auto segment = std::ranges::lower_bound(segments, id, {}, &SegmentInfo::id);
-      if (segment != segments.end() && segment->id == id && segment->is_incomplete) {
+      if (segment != segments.end() && segment->id == id && segment->is_incomplete &&
+          !segment->follows_awaited_upload) {
         entry.plan.incomplete_ids.push_back(id);
       }
     }

@@ -27,10 +27,10 @@ bool try_replace_lost_anchor(HlsPlaylistCheckpoint& checkpoint,
                              std::span<const SegmentInfo> segments) {
   HlsPlaylistPin& pin = checkpoint.pin;
   const auto next = std::ranges::lower_bound(segments, checkpoint.end_id, {}, &SegmentInfo::id);
-  // Later entries may have been served after a redirect, or after a checkpoint that is older than
-  // the retention.
+  // Later entries may have been served after a redirect, or after a restored checkpoint that is
+  // older than the retention.
   if (next == segments.end() || pin.anchor_id == checkpoint.end_id ||
-      segments.front().id > pin.anchor_id) {
+      (checkpoint.is_restored && segments.front().id > pin.anchor_id)) {
     return false;
   }
   pin.first_id = pin.anchor_id = checkpoint.end_id = next->id;
@@ -39,6 +39,26 @@ bool try_replace_lost_anchor(HlsPlaylistCheckpoint& checkpoint,
   ++pin.discontinuity_sequence;
   ++checkpoint.gap_count;
   return true;
+}
+
+/// Adds a gap before `first_id`, so that removed entries do not return with their store. Returns
+/// false if `pin` already starts there or has `max_checkpoint_gap_count` later gaps.
+bool try_add_leading_gap(const SegmentId& first_id, HlsPlaylistPin& pin) {
+  const HlsPlaylistGap leading_gap{{.stream = first_id.stream}, first_id};
+  if (first_id <= pin.first_id || std::ranges::count(pin.gaps, leading_gap) > 0) {
+    return false;
+  }
+  std::erase_if(pin.gaps, [&](const HlsPlaylistGap& gap) { return gap.next_id <= first_id; });
+  if (pin.gaps.size() >= max_checkpoint_gap_count) {
+    return false;
+  }
+  pin.gaps.push_back(leading_gap);
+  return true;
+}
+
+void update_gap_digests(std::vector<SegmentInfo> segments, HlsPlaylistPin& pin) {
+  erase_segments_after(pin.anchor_id, segments);
+  pin.gap_digests = format_gap_digests(segments);
 }
 
 }  // namespace
@@ -67,21 +87,26 @@ HlsPlaylistCheckpoint decode_playlist_checkpoint(const HlsPlaylistPin& url_pin,
   }
   pin->gaps = std::move(*gaps);
   pin->gap_digests = get_field("digests");
-  return {std::move(*pin), *end_id, Duration(end_us), state.gap_count};
+  return {std::move(*pin), *end_id, Duration(end_us), state.gap_count, state.is_restored};
 }
 
 std::optional<HlsPlaylistCheckpoint> advance_playlist_checkpoint(HlsPlaylistCheckpoint checkpoint,
                                                                  std::vector<SegmentInfo> segments,
                                                                  const HlsPlayer& player) {
-  if (!contains_anchor(segments, checkpoint.pin) &&
-      !try_replace_lost_anchor(checkpoint, segments)) {
+  const bool has_anchor = contains_anchor(segments, checkpoint.pin);
+  if (!has_anchor && !try_replace_lost_anchor(checkpoint, segments)) {
     return std::nullopt;
   }
   const HlsPlaylistPin& pin = checkpoint.pin;
   remove_late_segments(pin, segments);
   std::optional<HlsPlaylistCheckpoint> next = locate_playlist_end(segments, pin, player);
+  const SegmentId first_id = segments.front().id;
   if (!next || next->end_id <= checkpoint.end_id) {
-    return std::nullopt;
+    if (!has_anchor || !try_add_leading_gap(first_id, checkpoint.pin)) {
+      return std::nullopt;
+    }
+    update_gap_digests(std::move(segments), checkpoint.pin);
+    return checkpoint;
   }
   std::vector<HlsPlaylistGap>& gaps = next->pin.gaps;
   gaps = list_pinned_gaps(
@@ -90,19 +115,14 @@ std::optional<HlsPlaylistCheckpoint> advance_playlist_checkpoint(HlsPlaylistChec
   next->gap_count = checkpoint.gap_count + std::ranges::count_if(gaps, [&](const auto& gap) {
                       return gap.next_id > checkpoint.end_id;
                     });
-  const SegmentId first_id = segments.front().id;
-  // Removed entries do not return with their store.
-  if (first_id > pin.first_id && gaps.size() < max_checkpoint_gap_count) {
-    gaps.push_back({{.stream = first_id.stream}, first_id});
-  }
+  try_add_leading_gap(first_id, next->pin);
   for (const HlsPlaylistGap& gap : pin.gaps) {
     if (gap.next_id > first_id && gap.next_id <= pin.anchor_id &&
         gaps.size() < max_checkpoint_gap_count) {
       gaps.push_back(gap);
     }
   }
-  erase_segments_after(next->pin.anchor_id, segments);
-  next->pin.gap_digests = format_gap_digests(segments);
+  update_gap_digests(std::move(segments), next->pin);
   return next;
 }
 

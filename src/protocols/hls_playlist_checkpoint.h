@@ -17,6 +17,7 @@ struct HlsPlaylistCheckpoint {
   Duration end_time{};
   /// See `PlaylistState`.
   uint64_t gap_count = 0;
+  bool is_restored = false;
 };
 
 PlaylistState encode_playlist_checkpoint(const HlsPlaylistCheckpoint& checkpoint, uint64_t version);
@@ -24,8 +25,8 @@ PlaylistState encode_playlist_checkpoint(const HlsPlaylistCheckpoint& checkpoint
 HlsPlaylistCheckpoint decode_playlist_checkpoint(const HlsPlaylistPin& url_pin,
                                                  const PlaylistState& state);
 
-/// Returns the successor of `checkpoint`, or nothing if `segments` add no entry. They are in id
-/// order, from a listing that started after `checkpoint` was read.
+/// Returns the successor of `checkpoint`, or nothing if `segments` add and remove no entry. They
+/// are in id order, from a listing that started after `checkpoint` was read.
 std::optional<HlsPlaylistCheckpoint> advance_playlist_checkpoint(HlsPlaylistCheckpoint checkpoint,
                                                                  std::vector<SegmentInfo> segments,
                                                                  const HlsPlayer& player = {});

@@ -12,6 +12,8 @@ namespace zephyr {
 struct HlsPlaylistGap {
   SegmentId previous_id;
   SegmentId next_id;
+
+  bool operator==(const HlsPlaylistGap&) const = default;
 };
 
 /// What the first response for a running broadcast decided. The URL that players reload carries

@@ -320,9 +320,13 @@ class PlaylistRequest final : public ReplayRequest {
       return grant_generations.value_or(GenerationRange{}).contains(id.generation) &&
              id.generation == generation_.value_or(id.generation);
     };
+    const std::optional<SegmentId> end_id =
+        pin_ ? std::optional(decode_playlist_checkpoint(*pin_, state_).end_id) : std::nullopt;
     std::erase_if(segments, [&](const SegmentInfo& segment) {
+      // A restarted ingest node reports an awaited upload only once its publisher has reconnected.
+      const bool was_served = segment.follows_awaited_upload && segment.id <= end_id;
       // An upload can replace an incomplete segment, and a running playlist only appends.
-      return segment.is_incomplete && !segment.is_generation_finished;
+      return segment.is_incomplete && !segment.is_generation_finished && !was_served;
     });
     const uint64_t newest_generation = segments.empty() ? 0 : segments.back().id.generation;
     std::erase_if(segments, [&](const SegmentInfo& segment) { return !is_selected(segment.id); });

@@ -10,7 +10,9 @@ namespace {
 constexpr std::string_view key_prefix = "storage/1/running_broadcast/";
 constexpr Duration poll_interval = 1s;
 /// A segment that arrives within this time of its broadcast's end does not reopen it.
-constexpr Duration end_lifetime = 2min;
+constexpr Duration late_segment_timeout = 2min;
+/// For this long, an end overrides the broadcast on the disk of a store that has missed it.
+constexpr Duration end_lifetime = 24h;
 
 }  // namespace
 
@@ -18,8 +20,10 @@ InterruptedBroadcasts::InterruptedBroadcasts(StorageContext& context, TimePoint 
     : context_(context) {
   context.metadata.scan_prefix(key_prefix, [&](std::string_view key, ByteSpan value) {
     if (const auto name = StreamName::parse(key.substr(key_prefix.size()))) {
-      broadcasts_[name->get_id()] = {
-          .name = *name, .generation = ByteReader(value).read_uint<8>(), .has_ended = false};
+      broadcasts_[name->get_id()] = {.name = *name,
+                                     .generation = ByteReader(value).read_uint<8>(),
+                                     .has_ended = false,
+                                     .is_restored = true};
       interrupt_broadcast(broadcasts_.at(name->get_id()), now);
     }
   });
@@ -29,6 +33,7 @@ InterruptedBroadcasts::InterruptedBroadcasts(StorageContext& context, TimePoint 
 void InterruptedBroadcasts::record_segment(const StreamName& name, const SegmentId& id,
                                            NodeId ingest_node, bool reports_end, TimePoint now) {
   if (Broadcast* broadcast = update_broadcast(name, id.generation, /*has_ended=*/false, now)) {
+    broadcast->is_restored = false;
     broadcast->ingest_node = ingest_node;
     broadcast->polled_extent.reset();
     if (!reports_end) {
@@ -70,7 +75,7 @@ void InterruptedBroadcasts::handle_network_change(const PeerTracker::Changes& ch
     return;
   }
   for (const auto& [stream, broadcast] : broadcasts_) {
-    if (!broadcast.ingest_node || !is_reachable(*broadcast.ingest_node)) {
+    if (!broadcast.has_ended && (!broadcast.ingest_node || !is_reachable(*broadcast.ingest_node))) {
       add_broadcast(broadcast.name, broadcast.generation, now);
     }
   }
@@ -81,10 +86,26 @@ std::optional<uint64_t> InterruptedBroadcasts::find_generation(StreamId stream) 
                                                : std::nullopt;
 }
 
+bool InterruptedBroadcasts::is_broadcast_restored(StreamId stream) const {
+  return interrupted_streams_.contains(stream) && broadcasts_.at(stream).is_restored;
+}
+
+std::optional<uint64_t> InterruptedBroadcasts::find_ended_generation(StreamId stream) const {
+  const auto entry = broadcasts_.find(stream);
+  return entry != broadcasts_.end() && entry->second.has_ended
+             ? std::optional(entry->second.generation)
+             : std::nullopt;
+}
+
 InterruptedBroadcasts::Broadcast* InterruptedBroadcasts::update_broadcast(const StreamName& name,
                                                                           uint64_t generation,
                                                                           bool has_ended,
                                                                           TimePoint now) {
+  if (const StreamId stream = name.get_id();
+      find_ended_generation(stream) &&
+      now >= broadcasts_.at(stream).update_time + late_segment_timeout) {
+    erase_broadcast(stream);
+  }
   const auto [entry, is_new] = broadcasts_.try_emplace(name.get_id(), Broadcast{.name = name});
   Broadcast& broadcast = entry->second;
   const auto order =
@@ -95,6 +116,7 @@ InterruptedBroadcasts::Broadcast* InterruptedBroadcasts::update_broadcast(const 
   if (order != 0) {
     broadcast.generation = generation;
     broadcast.has_ended = has_ended;
+    broadcast.is_restored = false;
     save_broadcast(broadcast);
   }
   if (has_ended) {

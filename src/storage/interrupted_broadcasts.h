@@ -24,6 +24,9 @@ class InterruptedBroadcasts {
   void handle_network_change(const PeerTracker::Changes& changes, TimePoint now);
 
   [[nodiscard]] std::optional<uint64_t> find_generation(StreamId stream) const;
+  /// True if no segment of the stream's broadcast has arrived since this node's boot.
+  [[nodiscard]] bool is_broadcast_restored(StreamId stream) const;
+  [[nodiscard]] std::optional<uint64_t> find_ended_generation(StreamId stream) const;
 
  private:
   struct Broadcast {
@@ -35,6 +38,7 @@ class InterruptedBroadcasts {
     std::optional<ExtentId> polled_extent;
     /// If false, the broadcast is on disk.
     bool has_ended = true;
+    bool is_restored = false;
     /// Of the last segment, the end, or the quorum's return.
     TimePoint update_time;
     TimerQueue::TimerId timer;

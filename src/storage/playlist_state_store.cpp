@@ -22,10 +22,11 @@ void to_proto(const PlaylistState& state, pb::PlaylistState* output) {
   output->set_version(state.version);
   output->set_gap_count(state.gap_count);
   output->set_value(state.value);
+  output->set_is_restored(state.is_restored);
 }
 
 PlaylistState from_proto(const pb::PlaylistState& state) {
-  return {state.version(), state.gap_count(), state.value()};
+  return {state.version(), state.gap_count(), state.value(), state.is_restored()};
 }
 
 }  // namespace
@@ -33,7 +34,8 @@ PlaylistState from_proto(const pb::PlaylistState& state) {
 PlaylistStateStore::PlaylistStateStore(StorageContext& context, TimePoint now) : context_(context) {
   for (const std::string_view prefix : {member_key_prefix, edge_key_prefix}) {
     context.metadata.scan_prefix(prefix, [&](std::string_view key, ByteSpan value) {
-      if (const auto state = parse_message<pb::PlaylistState>(value)) {
+      if (auto state = parse_message<pb::PlaylistState>(value)) {
+        state->set_is_restored(true);
         insert_entry(std::string(key), from_proto(*state), now);
       }
     });
@@ -44,7 +46,7 @@ void PlaylistStateStore::exchange_state(const ExchangePlaylistState& request, Ca
                                         TimePoint now) {
   const bool is_read = request.proposal.value.empty();
   if (const PlaylistState state = get_state(std::string(edge_key_prefix) + request.key);
-      is_read && !state.value.empty()) {
+      is_read && !state.value.empty() && !state.is_restored) {
     callback(state);
     return;
   }

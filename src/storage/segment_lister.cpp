@@ -169,11 +169,16 @@ void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Respon
     listing.unsynced_ages[from_proto(segment.id())] = Duration(segment.age_us());
   }
   listing.has_other_name |= page.has_other_name();
-  if (page.has_newest_age_us()) {
+  // A store's ages exclude its downtime, during which a restored generation may have ended.
+  if (page.has_newest_age_us() && !page.is_generation_restored()) {
     listing.newest_age = std::min(listing.newest_age, Duration(page.newest_age_us()));
   }
   if (page.has_recording_generation()) {
-    listing.recording_generations.insert(page.recording_generation());
+    (page.is_generation_restored() ? listing.restored_generations : listing.recording_generations)
+        .insert(page.recording_generation());
+  }
+  if (page.has_ended_generation()) {
+    listing.ended_generations.insert(page.ended_generation());
   }
   if (page.has_pending_segment()) {
     listing.pending_segments.insert(from_proto(page.pending_segment()));
@@ -270,6 +275,11 @@ void SegmentLister::mark_successors_of_unsynced_segments(Listing& listing) {
 }
 
 void SegmentLister::finish_listing(Listing& listing, TimePoint now) {
+  for (const uint64_t generation : listing.restored_generations) {
+    if (!listing.ended_generations.contains(generation)) {
+      listing.recording_generations.insert(generation);
+    }
+  }
   const std::optional<SegmentId> awaited_id = find_awaited_upload(listing);
   merge_incomplete_segments(listing);
   mark_successors_of_unsynced_segments(listing);
@@ -325,8 +335,10 @@ void SegmentLister::finish_listing(Listing& listing, TimePoint now) {
     info.is_stream_recording = generation != generations.end();
     info.is_generation_finished = !info.is_stream_recording || *generation != id.generation;
     // An edge of version 0.3.0 cuts segments in a later range, and reports no unstored one.
-    info.is_incomplete |= !info.is_generation_finished && awaited_id && id > *awaited_id &&
-                          id.index / indexes_per_attempt == awaited_id->index / indexes_per_attempt;
+    info.follows_awaited_upload =
+        !info.is_incomplete && !info.is_generation_finished && awaited_id && id > *awaited_id &&
+        id.index / indexes_per_attempt == awaited_id->index / indexes_per_attempt;
+    info.is_incomplete |= info.follows_awaited_upload;
   }
   send_result(std::move(event));
 }

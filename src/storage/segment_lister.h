@@ -41,6 +41,9 @@ class SegmentLister {
     /// A holder has extents of another name with the same stream id.
     bool has_other_name = false;
     absl::btree_set<uint64_t> recording_generations;
+    /// Running when their stores stopped. They count as recording unless in `ended_generations`.
+    absl::btree_set<uint64_t> restored_generations;
+    absl::btree_set<uint64_t> ended_generations;
     /// Since the newest segment.
     Duration newest_age = Duration::max();
     /// The newest segment that each store is writing.

@@ -105,6 +105,11 @@ struct Storage::Components {
       pb::Response response;
       std::optional<uint64_t> generation = recorder.find_recording_generation(stream);
       if (request.requests_departed_nodes()) {
+        response.set_is_generation_restored(!generation &&
+                                            interrupted_broadcasts.is_broadcast_restored(stream));
+        if (const auto ended_generation = interrupted_broadcasts.find_ended_generation(stream)) {
+          response.set_ended_generation(*ended_generation);
+        }
         generation = std::max(generation, interrupted_broadcasts.find_generation(stream));
         reports.add_absent_stores(response);
         if (is_first_page) {

@@ -1,4 +1,4 @@
-"""A pinned playlist keeps its entries at another edge after a segment has been stored late."""
+"""A pinned playlist keeps its entries and their numbers after late segments and outages."""
 
 import os
 import pathlib
@@ -19,4 +19,17 @@ def test_late_segment_changes_no_entry(zephyr_binary, released_binary, case):
         command += ["--ingest-binary", released_binary.parent / "8b53ca3/zephyr"]
     harness_directory = DIRECTORY.parent / "known_issues/storage"
     environment = {**os.environ, "ZEPHYR": str(zephyr_binary), "PYTHONPATH": str(harness_directory)}
+    subprocess.run(command, env=environment, check=True)
+
+
+@pytest.mark.parametrize("case", ["lost_store", "paused", "restarted_relay"])
+def test_outage_in_one_region_changes_no_entry(zephyr_binary, case):
+    command = ["unshare", "--map-root-user", sys.executable, DIRECTORY / f"{case}_playlist_case.py"]
+    environment = {
+        **os.environ,
+        "ZEPHYR_BINARY": str(zephyr_binary),
+        "PYTHONPATH": str(DIRECTORY.parent / "known_issues/clients"),
+        # DIRECTORY has another module named media_tools.
+        "PYTHONSAFEPATH": "1",
+    }
     subprocess.run(command, env=environment, check=True)

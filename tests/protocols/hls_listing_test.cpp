@@ -165,6 +165,24 @@ TEST_F(HlsListingTest, PinnedPlaylistOmitsLateSegment) {
   }
 }
 
+TEST_F(HlsListingTest, AwaitedUploadRemovesNoServedEntry) {
+  std::vector<SegmentInfo> segments = make_segments(12);
+  for (SegmentInfo& segment : segments) {
+    segment.is_stream_recording = true;
+  }
+  segments.erase(segments.begin() + 4);
+  core_.set_segments({segments.begin(), segments.begin() + 3});
+  const std::string query = request_redirect();
+  core_.set_segments({segments.begin(), segments.end() - 2});
+  const std::string response = read_response(request_playlist(query));
+  for (SegmentInfo& segment : std::span(segments).subspan(4)) {
+    segment.is_incomplete = segment.follows_awaited_upload = true;
+  }
+  core_.set_segments(segments);
+  EXPECT_THAT(read_response(request_playlist(query)),
+              testing::EndsWith(response.substr(response.find("#EXTM3U"))));
+}
+
 TEST_F(HlsListingTest, RunningPlaylistKeepsItsFormatIfMediaInfoAppearsOrDisappears) {
   std::vector<SegmentInfo> segments = make_segments(4);
   segments.back().is_stream_recording = true;

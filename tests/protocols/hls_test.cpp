@@ -405,6 +405,7 @@ TEST(HlsPlaylistTest, CheckpointOlderThanTheRetentionNumbersNoEntry) {
   reload_playlist(pin, state, recording.segments);
   recording.add_frames(20s, true, true);
   recording.segments.erase(recording.segments.begin(), recording.segments.begin() + 8);
+  state.is_restored = true;
   EXPECT_FALSE(
       advance_playlist_checkpoint(decode_playlist_checkpoint(pin, state), recording.segments));
 }
@@ -419,6 +420,42 @@ TEST(HlsPlaylistTest, RemovedEntriesDoNotReturnWithTheirStore) {
   const std::string expected =
       reload_playlist(pin, state, {recording.segments.begin() + 2, recording.segments.end()});
   EXPECT_EQ(reload_playlist(pin, state, recording.segments), expected);
+}
+
+TEST(HlsPlaylistTest, LossOfEveryServedEntryContinuesTheSequenceNumbers) {
+  Recording recording;
+  recording.add_frames(6s, true, true);
+  const HlsPlaylistPin pin = create_playlist_pin(recording.segments).value();
+  recording.add_frames(14s, true, true);
+  recording.start_session();
+  PlaylistState state;
+  ASSERT_EQ(parse_entries(reload_playlist(pin, state, recording.segments)).size(), 9);
+  recording.add_frames(8s, true, true);
+  const std::string playlist =
+      reload_playlist(pin, state, {recording.segments.begin() + 10, recording.segments.end()});
+  EXPECT_THAT(playlist, HasSubstr("MEDIA-SEQUENCE:9\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n"));
+  EXPECT_EQ(reload_playlist(pin, state, recording.segments), playlist);
+}
+
+TEST(HlsPlaylistTest, EntriesRemovedDuringAPauseDoNotReturnWithTheirStore) {
+  for (const Duration duration_after_redirect : {0s, 8s}) {
+    for (const ptrdiff_t first_lost_index : {0, 1}) {
+      Recording recording;
+      recording.start_session();
+      recording.add_frames(16s, true, true);
+      const HlsPlaylistPin pin = create_playlist_pin(recording.segments).value();
+      recording.add_frames(duration_after_redirect, true, true);
+      PlaylistState state;
+      std::vector<SegmentInfo> segments = recording.segments;
+      const auto all_entries = parse_entries(reload_playlist(pin, state, segments));
+      segments.erase(segments.begin() + first_lost_index, segments.begin() + 2);
+      const std::string expected = reload_playlist(pin, state, segments);
+      EXPECT_THAT(parse_entries(expected), testing::IsSubsetOf(all_entries));
+      const uint64_t expected_version = state.version;
+      EXPECT_EQ(reload_playlist(pin, state, recording.segments), expected);
+      EXPECT_EQ(state.version, expected_version);
+    }
+  }
 }
 
 TEST(HlsPlaylistTest, KnownIssuePinnedEntriesOutlastTheSourceOfTheirFiller) {

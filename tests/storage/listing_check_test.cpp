@@ -1306,6 +1306,16 @@ class InterruptedBroadcastTest : public ListingCheckTest {
     rpc.start_call(StorageCluster::get_node_id(3), request, bytes, {}, {}, cluster.now);
   }
 
+  /// Returns the site of the holder, which is down.
+  size_t end_broadcast_without_holder() {
+    const size_t holder_site = cluster.find_holders(record_segment(0, 0)).back();
+    cluster.kill_node(holder_site);
+    cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()),
+                                                cluster.now);
+    cluster.run_for(10s);
+    return holder_site;
+  }
+
   bool is_broadcast_running() {
     return cluster.list_segments(1, name).value().at(0).is_stream_recording;
   }
@@ -1362,12 +1372,31 @@ TEST_F(InterruptedBroadcastTest, CellOfTheOldestReleaseDeniesNoBroadcast) {
   EXPECT_TRUE(is_broadcast_running());
 }
 
-TEST_F(InterruptedBroadcastTest, KnownIssueStoreThatMissedTheEndReopensNoBroadcast) {
-  const size_t holder_site = cluster.find_holders(record_segment(0, 0)).back();
-  cluster.kill_node(holder_site);
-  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
-  cluster.run_for(10s);
+TEST_F(InterruptedBroadcastTest, StoreThatMissedTheEndReopensNoBroadcast) {
+  const size_t holder_site = end_broadcast_without_holder();
   ASSERT_FALSE(is_broadcast_running());
+  set_cell_isolated(true);
+  cluster.start_node(holder_site);
+  cluster.run_for(100s);
+  EXPECT_FALSE(is_broadcast_running());
+}
+
+TEST_F(InterruptedBroadcastTest, StoreThatMissedTheEndReopensNoBroadcastAfterALongDowntime) {
+  const size_t holder_site = end_broadcast_without_holder();
+  cluster.run_for(5min);
+  set_cell_isolated(true);
+  cluster.start_node(holder_site);
+  for (const Duration duration : {2s, 60s}) {
+    cluster.run_for(duration);
+    EXPECT_FALSE(is_broadcast_running());
+  }
+}
+
+TEST_F(InterruptedBroadcastTest, KnownIssueRestartOfEveryStoreReopensNoBroadcastWhoseEndOneMissed) {
+  const size_t holder_site = end_broadcast_without_holder();
+  ASSERT_FALSE(is_broadcast_running());
+  restart_node(0);
+  cluster.run_for(10s);
   set_cell_isolated(true);
   cluster.start_node(holder_site);
   cluster.run_for(100s);

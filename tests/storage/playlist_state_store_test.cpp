@@ -77,15 +77,22 @@ TEST_F(PlaylistStateStoreTest, StateWithGapOutlastsRestartOfEveryNode) {
     cluster.start_node(site);
   }
   EXPECT_EQ(exchange_state(1), "first");
+  EXPECT_TRUE(cluster.get_node(1).playlist_states.at(0).is_restored);
 }
 
 TEST_F(PlaylistStateStoreTest, StateOnDiskFollowsLaterVersions) {
   for (uint64_t version = 1; version <= 40; ++version) {
     exchange_state(0, {version, 1, std::to_string(version)});
   }
+  EXPECT_FALSE(cluster.get_node(0).playlist_states.at(0).is_restored);
+  cluster.set_isolated(0, true);
   cluster.kill_node(0);
   cluster.start_node(0);
   EXPECT_EQ(exchange_state(0), "32");
+  EXPECT_TRUE(cluster.get_node(0).playlist_states.at(0).is_restored);
+  cluster.set_isolated(0, false);
+  EXPECT_EQ(exchange_state(0), "40");
+  EXPECT_FALSE(cluster.get_node(0).playlist_states.at(0).is_restored);
 }
 
 TEST_F(PlaylistStateStoreTest, ErasesUnchangedStateWithoutGap) {

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""With one region, a pinned playlist gains entries at its start when a store returns after 40 s.
+"""With one region, a pinned playlist must regain no entry when a store returns after 40 s.
 
 The broadcast is paused meanwhile. --control has no pause.
 """
@@ -41,6 +41,7 @@ def reload_playlist(directory):
     deployment.start_relay(0)
     poll_playlist(8)
     print(player.history)
+    assert player.entries, player.history
     return bool(player.violations), str(player.violations)
 
 

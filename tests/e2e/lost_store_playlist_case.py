@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""With one region, the loss of the ingest node renumbers a pinned playlist.
+"""With one region, the loss of the ingest node must not renumber a pinned playlist.
 
 The RTMP encoder reconnects to another edge. --control restarts the killed node after 5 s.
 """
@@ -41,6 +41,7 @@ def reload_playlist(directory):
         deployment.start_relay(0)
     poll_playlist(36)
     print([row for row in player.history if row[0] > 9.3])
+    assert player.entries, player.history
     return bool(player.violations), str(player.violations)
 
 
