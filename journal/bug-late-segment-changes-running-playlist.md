@@ -23,12 +23,15 @@ It costs two round trips to the cell and a second planning pass for a reload wit
 `storage/1/edge_playlist/`, written when a playlist gains a gap and at every 16th version after that. Older members refuse the request; if all do, each edge has only its own checkpoint.
 
 Independent testing of the checkpoints found three errors. Cutting the listing at the newest entry's first segment removed the source of a track that started later in that entry, so entries are now cut after planning.
-A checkpoint from the disk whose anchor had expired was taken for the last served entry, and renumbered the playlist; it is now rewritten periodically, and one that precedes every segment causes a new redirect.
+A checkpoint from the disk whose anchor had expired was taken for the last served entry, and renumbered the playlist; it is now rewritten periodically, and a restored one that precedes every segment causes a new redirect.
 Removed entries returned with their store, and now count as a gap.
 
 **Still open.** An edge without a quorum cannot learn what another edge has served (`KnownIssueEdgeWithoutQuorumContinuesPlaylistOfAnotherEdge`). It could only refuse, which would end
 replay after the loss of a cell. The target duration can rise, and an entry whose filler came from a deleted segment gets another source
 (`KnownIssuePinnedEntriesOutlastTheSourceOfTheirFiller`): its former URL names that segment, so keeping the URL would make the entry unplayable.
+
+Removing such entries together with their source was tried. It passes that test, but after a mute of 10 min, the deletion of two segments left 2 of 301 playable entries, so a viewer would skip the
+whole mute. Where the track has not resumed, no entry could stay. Only the URL's query changes, which hls.js ignores when it compares reloads.
 
 A fixed target duration has to cover an entry of 120 s, since later keyframe intervals are unknown. That was tried through a proxy: after a pause of the
 publisher of 2.5 s, ffmpeg did not reload the playlist for 60 s, instead of 2.3 s.
