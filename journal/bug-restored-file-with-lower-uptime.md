@@ -8,7 +8,7 @@
 
 **Fix.** `segments/manifest` lists the salts of the files written in the directory. Other files count their age from the boot.
 
-**Cost.** Such a file, or one written during a rollback, expires `retention_age` after the first boot that finds it. A directory
+**Cost.** Such a file expires `retention_age` after the first boot that finds it. A directory
 without a manifest adopts all its files, as an upgrade requires.
 
 **Test.** `SegmentLogTest.IgnoresUptimesInAFileFromAnotherDirectory`.

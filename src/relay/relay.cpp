@@ -17,6 +17,15 @@ constexpr Duration status_interval = 100ms;
 /// Loads change without a new view version.
 constexpr Duration candidate_load_interval = 500ms;
 
+SegmentLogConfig create_segment_log_config(SegmentLogConfig config,
+                                           const LmdbKeyValueStore& metadata) {
+  config.is_metadata_new = metadata.is_new();
+  metadata.scan_prefix(older_release_key, [&](std::string_view, ByteSpan) {
+    config.was_used_by_older_release = true;
+  });
+  return config;
+}
+
 }  // namespace
 
 Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
@@ -31,11 +40,9 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       site_id_exchange_(create_exchange_config(data_directory), config_.topology,
                         shards_.get_control_socket()),
       metadata_(data_directory / "metadata", damage_report_, create_completion_poster(tasks_)),
-      segments_(open_segment_log(data_directory / "segments",
-                                 {config_.segment_log.min_free_bytes,
-                                  config_.segment_log.max_file_bytes, metadata_.is_new()},
-                                 damage_report_,
-                                 create_completion_poster(storage_thread_.get_tasks()))),
+      segments_(open_segment_log(
+          data_directory / "segments", create_segment_log_config(config_.segment_log, metadata_),
+          damage_report_, create_completion_poster(storage_thread_.get_tasks()))),
       edge_(create_edge_config(), clock_, [this] { shards_.wake_control(); }),
       ports_(add_client_listeners(edge_, config_.listeners, edge_selection_.create_router(ports_))),
       core_(create_core_config(), config_.topology,

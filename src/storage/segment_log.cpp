@@ -185,10 +185,11 @@ class SegmentLog final : public SegmentDisk {
       storage::LogScan scan = scans.front().get();
       scans.pop_front();
       state = {.record_count = scan.records.size(), .remainder = scan.remainder, .salt = scan.salt};
-      if (!manifest && scan.salt) {
+      const bool is_unlisted = scan.salt && scan.salt != find_salt(number);
+      const bool is_foreign = is_unlisted && manifest && !config_.was_used_by_older_release;
+      if (is_unlisted && !is_foreign) {
         adopted_salts[number] = *scan.salt;
       }
-      const bool is_foreign = manifest && scan.salt && scan.salt != find_salt(number);
       for (auto& [record, offset] : scan.records) {
         record.recorded_uptime = is_foreign ? unknown_uptime : record.recorded_uptime;
         if (!record.is_suspect) {

@@ -16,6 +16,8 @@ struct SegmentLogConfig {
   uint64_t max_file_bytes = uint64_t{256} << 20;
   /// The node had no metadata database, so an empty directory is not that of an older release.
   bool is_metadata_new = false;
+  /// A release up to 0.3.0 has run since the last boot. It omits its files from the manifest.
+  bool was_used_by_older_release = false;
 };
 
 /// Opens the `SegmentDisk` of a real node: append-only files in `directory`, written with

@@ -260,6 +260,20 @@ TEST_F(SegmentLogTest, IgnoresUptimesInAFileFromAnotherDirectory) {
   }
 }
 
+TEST_F(SegmentLogTest, KeepsUptimesInAFileFromARollback) {
+  reopen_log();
+  ASSERT_TRUE(write_segment(0));
+  reopen_log();
+  const std::string manifest = read_file(directory / "manifest");
+  ASSERT_TRUE(write_segment(1));
+  log.reset();
+  std::ofstream(directory / "manifest") << manifest;
+  for (const bool is_first_boot : {true, false}) {
+    reopen_log({.min_free_bytes = 0, .was_used_by_older_release = is_first_boot});
+    EXPECT_EQ(uptimes.at(1), -5s);
+  }
+}
+
 TEST_F(SegmentLogTest, ClockWithoutCheckpointResumesAtTheLastFile) {
   MemoryKeyValueStore metadata;
   storage::TimerQueue timers;
