@@ -16,6 +16,6 @@ The longest stall fell from 720 to 350 ms.
 
 **Open.** On a long link, acknowledgements that were in flight can keep arriving until the site's channels are down. The advertiser's input then equals that after the death
 of the other nodes, so only a wait of the link's round trip in every failover could tell them apart. `KnownIssueMovesNoClientsOfOtherNodesBehindLongLinks` is the expected failure.
-With paths that are cut at their senders, links of 20 ms also showed it in 47 of 240 simulated runs, against 180 before.
+With paths that are cut at their senders, links of 20 ms also showed it in 47 of 240 simulated runs, against 176 before.
 
 **Tests.** `InboundFailureTest.MovesNoClientsOfOtherNodesIfALinkFailsFirst`, and seeds 891 and 1245 of `PathFaultCampaignTest`.
