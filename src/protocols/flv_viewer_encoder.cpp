@@ -80,11 +80,17 @@ void FlvViewerEncoder::write_configuration(const StreamFrame& frame, OutputBatch
     write_tag(FlvTagType::video, timestamp_ms_,
               serialize_record(current.video_codec, current.video_record), output);
   }
-  if (tracks_.has_audio && current.audio_codec != Codec::mp3 && !current.audio_record.empty() &&
-      current.audio_record != previous.audio_record) {
-    prepare_audio_record(frame, output);
-    write_tag(FlvTagType::audio, timestamp_ms_,
-              serialize_record(current.audio_codec, current.audio_record), output);
+  if (tracks_.has_audio) {
+    // A repeated AAC record makes ffmpeg's Matroska muxer corrupt the header of its output.
+    const bool is_repeated = audio_configuration_ &&
+                             audio_configuration_->audio_codec == current.audio_codec &&
+                             audio_configuration_->audio_record == current.audio_record;
+    if (!is_repeated && current.audio_codec != Codec::mp3 && !current.audio_record.empty()) {
+      prepare_audio_record(frame, output);
+      write_tag(FlvTagType::audio, timestamp_ms_,
+                serialize_record(current.audio_codec, current.audio_record), output);
+    }
+    audio_configuration_ = frame.configuration;
   }
   if (connection_ != nullptr && frame.frame->epoch > ended_epoch_) {
     connection_->cancel_timer();

@@ -8,9 +8,9 @@ namespace zephyr {
 class Connection;
 
 /// Decides which tags an RTMP or HTTP-FLV viewer gets; subclasses frame them. Codec configuration
-/// precedes the first frame of each session and follows each change, and a gap is an `onGap`
-/// script tag, and the end of a broadcast an `onCuePoint` tag. Frames of codecs that FLV cannot
-/// carry are omitted.
+/// precedes the first frame and follows each change; each session repeats that of the video. A gap
+/// is an `onGap` script tag, and the end of a broadcast an `onCuePoint` tag. Frames of codecs that
+/// FLV cannot carry are omitted.
 class FlvViewerEncoder : public ViewerEncoder {
  public:
   /// How long a viewer's connection waits for a republish after a broadcast's end.
@@ -54,6 +54,8 @@ class FlvViewerEncoder : public ViewerEncoder {
   Connection* connection_;
   bool plays_opus_;
   std::shared_ptr<const CodecConfiguration> configuration_;
+  /// The latest configuration with audio that FLV can carry.
+  std::shared_ptr<const CodecConfiguration> audio_configuration_;
   Epoch epoch_;
   Epoch ended_epoch_;
   uint32_t timestamp_ms_ = 0;

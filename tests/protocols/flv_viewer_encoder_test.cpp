@@ -33,6 +33,8 @@ class FlvViewerEncoderTest : public testing::Test, protected FlvFileEncoder {
     if (type == FlvTagType::script) {
       const AmfValue properties = parse_amf_values(body).value().at(1);
       tags_.push_back(fmt::format("gap {}", get_amf_number(get_amf_property(properties, "first"))));
+    } else if (type == FlvTagType::audio) {
+      ++audio_record_count_;
     }
   }
 
@@ -46,6 +48,7 @@ class FlvViewerEncoderTest : public testing::Test, protected FlvFileEncoder {
   StreamFrameBuilder builder_;
   OutputBatch output_;
   std::vector<std::string> tags_;
+  int audio_record_count_ = 0;
 };
 
 TEST_F(FlvViewerEncoderTest, ReportsVideoAsGapUntilNextKeyframe) {
@@ -81,6 +84,24 @@ TEST_F(FlvViewerEncoderTest, RemovesResetAndJumpOfResumedSession) {
   send_frame(0, {.is_keyframe = true}, {1, 0, 1});
   send_frame(0, {.is_keyframe = true, .decode_time = 1h}, {1, 0, 2});
   EXPECT_THAT(tags_, ElementsAre("video at 900", "video at 1000", "video at 1100"));
+}
+
+TEST_F(FlvViewerEncoderTest, WritesAudioRecordOnlyIfTheFormatChanges) {
+  uint64_t generation = 1;
+  const auto count_session_records = [&](Codec codec, const Bytes& record) {
+    configuration_ = std::make_shared<const CodecConfiguration>(
+        CodecConfiguration{Codec::h264, configuration_->video_record, codec, record});
+    send_frame(0, {.is_keyframe = true}, {++generation});
+    return std::exchange(audio_record_count_, 0);
+  };
+  const Bytes stereo_record{0x11, 0x90};
+  EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 1);
+  EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 0);
+  EXPECT_EQ(count_session_records(Codec::none, {}), 0);
+  EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 0);
+  EXPECT_EQ(count_session_records(Codec::mp3, {}), 0);
+  EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 1);
+  EXPECT_EQ(count_session_records(Codec::aac, {0x11, 0x88}), 1);
 }
 
 }  // namespace

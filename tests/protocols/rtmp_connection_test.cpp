@@ -121,7 +121,6 @@ TEST_F(RtmpConnectionTest, KeepsViewerAcrossRepublishAndClosesOldPublisherWithRe
   new_publisher.send_media(video, 0, make_avc_tag(true, 200));
   new_publisher.send_media(audio, 23, aac_frame_tag);
   expect_body(viewer, avc_header_tag);
-  expect_body(viewer, aac_header_tag);
   const uint32_t video_time_ms = expect_body(viewer, make_avc_tag(true, 200));
   EXPECT_GT(video_time_ms, 5000);
   EXPECT_EQ(expect_body(viewer, aac_frame_tag), video_time_ms + 23);
