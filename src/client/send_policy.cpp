@@ -10,6 +10,7 @@ constexpr Duration overload_margin = 65ms;
 /// Under overload, more frequent keyframes displace more video than they restore.
 constexpr Duration overload_keyframe_interval = 3s;
 /// Backfill and probes pause this long before an expected keyframe, which then finds no queue.
+/// Each pause is limited to a fraction of the keyframe interval, so that neither starves.
 constexpr Duration backfill_pause = 100ms;
 constexpr Duration probe_pause = 350ms;
 
@@ -58,7 +59,8 @@ MessageTraits SendPolicy::create_traits(MessageKind kind, const PathEstimate& pa
 }
 
 bool SendPolicy::is_backfill_paused(TimePoint now) const {
-  return now + backfill_pause >= keyframe_schedule_.predict_next_keyframe(now);
+  const Duration pause = std::min(backfill_pause, get_keyframe_interval() / 4);
+  return now + pause >= keyframe_schedule_.predict_next_keyframe(now);
 }
 
 bool SendPolicy::has_room_for_keyframe(const PathEstimate& path) const {
@@ -73,7 +75,8 @@ bool SendPolicy::permits_keyframe_request(const PathEstimate& path, TimePoint no
 
 std::optional<double> SendPolicy::schedule_probe(const PathEstimate& path, bool is_video_suspended,
                                                  TimePoint now) {
-  if (now + probe_pause >= keyframe_schedule_.predict_next_keyframe(now)) {
+  const Duration pause = std::min(probe_pause, get_keyframe_interval() * 3 / 4);
+  if (now + pause >= keyframe_schedule_.predict_next_keyframe(now)) {
     return std::nullopt;
   }
   return bitrate_.schedule_probe(path, is_video_suspended, now);
