@@ -412,7 +412,14 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
   if (is_ending_ || is_finished_) {
     return {};
   }
-  timeline_.normalize_frame(frame, now);
+  // The limit applies to the normalized decode time, and a refused frame must not change
+  // `timeline_`.
+  TimelineNormalizer next_timeline = timeline_;
+  next_timeline.normalize_frame(frame, now);
+  if (Result<void> result = check_published_headers(frame); !result) {
+    return result;
+  }
+  timeline_ = next_timeline;
   const bool starts_handover = config_.changes_edge_at_keyframe && current_ != nullptr &&
                                current_->handover_time && !hold_start_time_ &&
                                get_message_kind(frame) == MessageKind::keyframe &&

@@ -94,7 +94,8 @@ class Publisher {
 
   /// Sends `frame` on the accepted sessions and records it. Frames before the first acceptance are
   /// ignored. The payload must own its bytes, and keyframes must carry the configuration.
-  /// `is_last_frame` completes the segment without backfill. Fails for an oversized frame.
+  /// `is_last_frame` completes the segment without backfill. Fails for an oversized payload or
+  /// codec record, and for a timestamp beyond `max_timestamp_us`, such as the Unix time.
   /// Jumps and resets of the decode time are removed; see `TimelineNormalizer`.
   Result<void> send_frame(MediaFrame frame, TimePoint now, bool is_last_frame = false);
 

@@ -46,17 +46,23 @@ Codec read_codec(ByteReader& reader) {
   return value <= std::to_underlying(Codec::mp3) ? static_cast<Codec>(value) : Codec::opaque;
 }
 
-/// Bounds a timestamp to 35 years, so that sums and differences of timestamps cannot overflow.
 Duration read_timestamp(ByteReader& reader) {
-  constexpr int64_t limit_us = int64_t{1} << 50;
   const int64_t value_us = reader.read_signed_varint();
-  if (value_us > limit_us || value_us < -limit_us) {
+  if (!check_timestamp(value_us, "timestamp")) {
     reader.invalidate();
   }
   return Duration(value_us);
 }
 
 }  // namespace
+
+Result<void> check_timestamp(int64_t value_us, std::string_view name) {
+  if (value_us > max_timestamp_us || value_us < -max_timestamp_us) {
+    return make_error("{} is {}; its magnitude must not exceed {}", name, value_us,
+                      max_timestamp_us);
+  }
+  return {};
+}
 
 void write_epoch(ByteWriter& writer, const Epoch& epoch) {
   writer.write_varint(epoch.generation);

@@ -97,6 +97,22 @@ Result<std::vector<MediaFrame>> read_lower_renditions(ByteReader& reader, const 
 
 }  // namespace
 
+Result<void> check_published_headers(const MediaFrame& frame) {
+  Result<void> result = check_timestamp(frame.decode_time.count(), "decode_time in microseconds");
+  if (result) {
+    result =
+        check_timestamp(frame.composition_offset.count(), "composition_offset in microseconds");
+  }
+  if (result) {
+    result = check_record_sizes(frame);
+  }
+  const size_t lower_rendition_count = frame.lower_renditions ? frame.lower_renditions->size() : 0;
+  for (size_t index = 0; result && index < lower_rendition_count; ++index) {
+    result = check_published_headers((*frame.lower_renditions)[index]);
+  }
+  return result;
+}
+
 NativeMessage split_native_message(ByteSpan bytes) {
   ByteReader reader(bytes);
   const auto type = static_cast<NativeMessageType>(reader.read_uint<1>());

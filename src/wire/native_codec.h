@@ -98,6 +98,8 @@ struct PublishedFrame {
 
 void append_published_frame(Bytes& output, ChannelId channel, const PublishedFrame& frame);
 Result<PublishedFrame> parse_published_frame(const SharedBytes& body);
+/// Fails if `parse_published_frame` would reject a timestamp or a codec record of any rendition.
+Result<void> check_published_headers(const MediaFrame& frame);
 
 /// Appends the part of a delivered frame's body that precedes the payload. It is the same for
 /// every viewer: the ingest time is on the edge's clock and the channel is in the header.

@@ -2,6 +2,7 @@
 
 #include "client/scripted_edges.h"
 #include "known_issue.h"
+#include "wire/media_codec.h"
 
 namespace zephyr {
 namespace {
@@ -314,6 +315,25 @@ TEST_F(PublisherTest, RefusesOversizedFrame) {
   const auto outcome =
       publisher->send_frame({.payload = SharedBytes(Bytes(max_frame_payload_bytes + 1))}, now);
   EXPECT_THAT(outcome.error().message, HasSubstr("the limit is 8388608"));
+}
+
+TEST_F(PublisherTest, RefusesHeaderThatAnEdgeRejects) {
+  start_live_publisher();
+  constexpr Duration unix_time = 1'800'000'000s;
+  const auto oversized_configuration = std::make_shared<const CodecConfiguration>(
+      CodecConfiguration{Codec::opaque, Bytes(max_codec_record_bytes + 1)});
+  for (const MediaFrame& frame :
+       std::vector<MediaFrame>{{.decode_time = unix_time},
+                               {.decode_time = -unix_time},
+                               {.composition_offset = unix_time},
+                               {.configuration = oversized_configuration}}) {
+    ASSERT_FALSE(publisher->send_frame(frame, now));
+    ASSERT_FALSE(publisher->send_frame(
+        {.lower_renditions = std::make_shared<const std::vector<MediaFrame>>(1, frame)}, now));
+  }
+  // Refused frames do not start the timeline, and a later jump is removed.
+  EXPECT_TRUE(publisher->send_frame({.track = Track::audio}, now));
+  EXPECT_TRUE(publisher->send_frame({.track = Track::audio, .decode_time = unix_time}, now));
 }
 
 TEST_F(PublisherTest, FirstAudioFrameOfEachSessionCarriesConfiguration) {

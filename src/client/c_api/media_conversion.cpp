@@ -1,5 +1,7 @@
 #include "client/c_api/media_conversion.h"
 
+#include "wire/media_codec.h"
+
 namespace zephyr {
 namespace {
 
@@ -8,8 +10,6 @@ static_assert(ZEPHYR_CODEC_MP3 == std::to_underlying(Codec::mp3));
 
 /// The records of all renditions fit into the 128 KiB that the native protocol allows for headers.
 constexpr size_t max_record_bytes = size_t{20} << 10;
-/// An edge accepts timestamps within this distance from 0.
-constexpr int64_t max_timestamp_us = int64_t{1} << 50;
 
 ZephyrBytes to_c_bytes(ByteSpan bytes) {
   return {bytes.data(), bytes.size()};
@@ -26,9 +26,7 @@ Bytes copy_c_bytes(ZephyrBytes bytes, std::string_view name, size_t max_size) {
 }
 
 Duration convert_c_timestamp(int64_t value_us, std::string_view name) {
-  if (value_us > max_timestamp_us || value_us < -max_timestamp_us) {
-    throw_error("{} is {}; its magnitude must not exceed {}", name, value_us, max_timestamp_us);
-  }
+  get_value_or_throw(check_timestamp(value_us, name));
   return Duration(value_us);
 }
 
