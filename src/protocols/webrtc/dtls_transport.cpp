@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "base/byte_codec.h"
 #include "base/openssl_adapters.h"
 
 namespace zephyr {
@@ -57,6 +58,33 @@ Digest compute_fingerprint(const X509* certificate) {
   return digest;
 }
 
+/// Returns a lower bound of the body size of an encrypted record. Until the handshake has selected
+/// a cipher, it is the bound of AES-GCM, which a Finished message exceeds with every cipher.
+size_t get_cipher_overhead(const SSL* connection) {
+  const size_t data_size = DTLS_get_data_mtu(connection);
+  return data_size > 0 ? max_datagram_size - DTLS1_RT_HEADER_LENGTH - data_size
+                       : EVP_GCM_TLS_EXPLICIT_IV_LEN + EVP_GCM_TLS_TAG_LEN;
+}
+
+/// RFC 6347, section 4.1.2.7, discards invalid records, but OpenSSL ends the association at an
+/// encrypted record that is shorter than the cipher's overhead.
+bool has_valid_record_headers(const SSL* connection, ByteSpan datagram) {
+  ByteReader reader(datagram);
+  while (!reader.get_remaining().empty()) {
+    reader.read_bytes(1);  // Content type.
+    const uint64_t version = reader.read_uint<2>();
+    const bool is_encrypted = reader.read_uint<2>() > 0;
+    reader.read_bytes(6);  // Sequence number.
+    const size_t body_size = reader.read_bytes(reader.read_uint<2>()).size();
+    // OpenSSL parses the body of a record with another version as further records.
+    if ((is_encrypted && body_size < get_cipher_overhead(connection)) ||
+        (version != DTLS1_2_VERSION && SSL_is_init_finished(connection) != 0)) {
+      return false;
+    }
+  }
+  return reader.is_valid();
+}
+
 }  // namespace
 
 DtlsContext::DtlsContext() : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) {
@@ -97,6 +125,9 @@ DtlsTransport::DtlsTransport(const DtlsContext& context, bool is_client,
 
 Result<void> DtlsTransport::handle_datagram(ByteSpan datagram) {
   SSL* connection = connection_.get();
+  if (!has_valid_record_headers(connection, datagram)) {
+    return {};
+  }
   // The record buffers take most of a viewer's memory, and are needed only during a call.
   SSL_alloc_buffers(connection);
   const absl::Cleanup buffer_releaser = [this] {
