@@ -1,0 +1,20 @@
+# `onGap` and `onFlowState` tags crash ffprobe 5.1 (open)
+
+**Found by** independent testing of the clients.
+
+**Symptom.** `ffprobe -count_frames` on an HTTP-FLV stream exits with SIGSEGV after the publisher's edge fails. In one run with a gap during
+probing, `ffmpeg -map 0 -c copy out.mp4` failed on the additional data stream.
+
+**Cause.** ffmpeg's demuxer opens a stream for a script tag with an unknown name, and ffprobe 5.1 crashes on a stream that opens after probing.
+
+**Attempts.** One tag inserted into a plain FLV file. ffprobe 9.0 reads every variant.
+
+| Tag | ffprobe 5.1 |
+| --- | --- |
+| `onGap`; also with timestamp 0, or with its name as a long string | Crashes |
+| `onGap` in an AMF3 tag (type 15), which FLV does not define | Passes |
+| `onCuePoint` with timestamp 0 | Passes |
+
+Both passing variants would hide gaps from programs that read the documented script tags, so the tags are unchanged.
+
+**Test.** Expected failure: `gap_tag_crashes_ffprobe`.
