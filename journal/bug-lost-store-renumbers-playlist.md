@@ -8,7 +8,8 @@
 `try_replace_lost_anchor` took every checkpoint that precedes all listed segments for such a one, although a store's loss has the same effect.
 
 **Fix.** A state that was read from a disk has `is_restored`, also when a member passes it on, and only that causes a new pin. Any other continues with the next number.
-An edge with a restored state asks the cell for a later one.
+An edge with a restored state asks the cell for a later one. A starting edge may reach the cell only during its listing, so it reads again before it
+replaces a pin (`HlsListingTest.ReadsTheCheckpointAgainBeforeReplacingAPin`).
 
 **Cost.** One field in `MergePlaylistState`.
 

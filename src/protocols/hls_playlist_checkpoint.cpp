@@ -14,10 +14,6 @@ namespace {
 /// At most 24 kB of a `PlaylistState`.
 constexpr size_t max_checkpoint_gap_count = 256;
 
-bool contains_anchor(std::span<const SegmentInfo> segments, const HlsPlaylistPin& pin) {
-  return std::ranges::binary_search(segments, pin.anchor_id, {}, &SegmentInfo::id);
-}
-
 void erase_segments_after(const SegmentId& id, std::vector<SegmentInfo>& segments) {
   segments.erase(std::ranges::upper_bound(segments, id, {}, &SegmentInfo::id), segments.end());
 }
@@ -62,6 +58,10 @@ void update_gap_digests(std::vector<SegmentInfo> segments, HlsPlaylistPin& pin) 
 }
 
 }  // namespace
+
+bool contains_anchor(std::span<const SegmentInfo> segments, const HlsPlaylistPin& pin) {
+  return std::ranges::binary_search(segments, pin.anchor_id, {}, &SegmentInfo::id);
+}
 
 PlaylistState encode_playlist_checkpoint(const HlsPlaylistCheckpoint& checkpoint,
                                          uint64_t version) {

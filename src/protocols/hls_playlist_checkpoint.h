@@ -20,6 +20,9 @@ struct HlsPlaylistCheckpoint {
   bool is_restored = false;
 };
 
+/// `segments` are in id order.
+bool contains_anchor(std::span<const SegmentInfo> segments, const HlsPlaylistPin& pin);
+
 PlaylistState encode_playlist_checkpoint(const HlsPlaylistCheckpoint& checkpoint, uint64_t version);
 /// Returns the checkpoint of the redirect to `url_pin` if `state` has no valid value.
 HlsPlaylistCheckpoint decode_playlist_checkpoint(const HlsPlaylistPin& url_pin,

@@ -371,19 +371,23 @@ class PlaylistRequest final : public ReplayRequest {
   /// Has the cell accept the new entries of `input` before any response contains them.
   void advance_state(const std::shared_ptr<PlaylistInput>& input) {
     const auto next = std::make_shared<std::optional<HlsPlaylistCheckpoint>>();
-    const auto compute_checkpoint =
-        [input, next, checkpoint = decode_playlist_checkpoint(pin_.value(), state_)] {
-          *next = advance_playlist_checkpoint(checkpoint, input->segments, input->player);
-          return HttpResponse{};
-        };
-    run_planner(
-        input->segments.size(), compute_checkpoint, [this, input, next](const HttpResponse&) {
-          if (const std::optional<HlsPlaylistCheckpoint>& checkpoint = *next) {
-            propose_state(encode_playlist_checkpoint(*checkpoint, state_.version + 1), input);
-          } else {
-            send_playlist(std::move(*input));
-          }
-        });
+    const HlsPlaylistCheckpoint current = decode_playlist_checkpoint(pin_.value(), state_);
+    const bool has_anchor = contains_anchor(input->segments, current.pin);
+    const auto compute_checkpoint = [input, next, current] {
+      *next = advance_playlist_checkpoint(current, input->segments, input->player);
+      return HttpResponse{};
+    };
+    const auto handle_checkpoint = [this, input, next, has_anchor](const HttpResponse&) {
+      if (const std::optional<HlsPlaylistCheckpoint>& checkpoint = *next) {
+        propose_state(encode_playlist_checkpoint(*checkpoint, state_.version + 1), input);
+      } else if (!has_anchor) {
+        // Only reads: an edge that has just started may have reached the cell during the listing.
+        propose_state({}, input);
+      } else {
+        send_playlist(std::move(*input));
+      }
+    };
+    run_planner(input->segments.size(), compute_checkpoint, handle_checkpoint);
   }
 
   void propose_state(const PlaylistState& proposal, const std::shared_ptr<PlaylistInput>& input) {

@@ -76,6 +76,12 @@ class LoopbackCore {
     set_listing({.segments = std::move(segments)});
   }
 
+  /// The next exchange returns no state, as at an edge that does not reach the cell yet.
+  void omit_next_playlist_state() {
+    const std::lock_guard lock(mutex_);
+    omits_next_playlist_state_ = true;
+  }
+
   /// Sets the result of every fetch of `id`. A fetch of another segment gets no answer.
   void set_segment_bytes(const SegmentId& id, Result<SharedBytes> bytes) {
     const std::lock_guard lock(mutex_);
@@ -178,6 +184,10 @@ class LoopbackCore {
   }
 
   void handle_command(WorkerIndex worker, ExchangePlaylistState& command) {
+    if (std::exchange(omits_next_playlist_state_, false)) {
+      server_.post_event(worker, PlaylistStateExchanged{command.request});
+      return;
+    }
     PlaylistState& state = playlist_states_[command.key];
     if (command.proposal.version > state.version) {
       state = command.proposal;
@@ -191,6 +201,7 @@ class LoopbackCore {
   EdgeServer server_;
   std::mutex mutex_;
   bool is_paused_ = false;
+  bool omits_next_playlist_state_ = false;
   SegmentsListed listing_{.segments = std::vector<SegmentInfo>(2)};
   std::map<std::string, PlaylistState> playlist_states_;
   std::map<SegmentId, Result<SharedBytes>> segment_bytes_;

@@ -183,6 +183,18 @@ TEST_F(HlsListingTest, AwaitedUploadRemovesNoServedEntry) {
               testing::EndsWith(response.substr(response.find("#EXTM3U"))));
 }
 
+TEST_F(HlsListingTest, ReadsTheCheckpointAgainBeforeReplacingAPin) {
+  std::vector<SegmentInfo> segments = make_segments(12);
+  segments[2].is_stream_recording = segments.back().is_stream_recording = true;
+  core_.set_segments({segments.begin(), segments.begin() + 3});
+  const std::string query = request_redirect();
+  core_.set_segments(segments);
+  read_response(request_playlist(query));
+  core_.set_segments({segments.begin() + 5, segments.end()});
+  core_.omit_next_playlist_state();
+  EXPECT_THAT(read_response(request_playlist(query)), HasSubstr("MEDIA-SEQUENCE:6\n"));
+}
+
 TEST_F(HlsListingTest, RunningPlaylistKeepsItsFormatIfMediaInfoAppearsOrDisappears) {
   std::vector<SegmentInfo> segments = make_segments(4);
   segments.back().is_stream_recording = true;
