@@ -7,7 +7,7 @@
 **Cause.** A restarted edge cannot tell an awaited upload from a permanent gap until the publisher's next frame, so it serves the segments after the gap.
 That frame then marked them as incomplete, and the playlist dropped them.
 
-**Fix.** A listing distinguishes a segment that only follows an awaited upload from one that lacks frames. A pinned playlist keeps the former up to its checkpoint.
+**Fix.** A listing distinguishes a segment that only follows an awaited upload or disk write from one that lacks frames. A pinned playlist keeps the former up to its checkpoint.
 
 **Cost.** None. As after any [late segment](bug-late-segment-changes-running-playlist.md), the uploads appear only under the original URL.
 

@@ -16,6 +16,10 @@ constexpr size_t max_ranges_per_holder = 8;
 /// One page of full extents.
 constexpr size_t min_range_extent_count = 16;
 
+void mark_successor_of_awaited_upload(SegmentInfo& info) {
+  info.follows_awaited_upload |= !std::exchange(info.is_incomplete, true);
+}
+
 }  // namespace
 
 void SegmentLister::list_segments(const ListSegments& request, TimePoint now) {
@@ -268,7 +272,7 @@ void SegmentLister::mark_successors_of_unsynced_segments(Listing& listing) {
     for (auto entry = listing.segments.rbegin();
          entry != listing.segments.rend() && entry->first > unsynced_id && entry->second.age < age;
          ++entry) {
-      entry->second.info.is_incomplete = true;
+      mark_successor_of_awaited_upload(entry->second.info);
       listing.recording_generations.insert({unsynced_id.generation, entry->first.generation});
     }
   }
@@ -335,10 +339,10 @@ void SegmentLister::finish_listing(Listing& listing, TimePoint now) {
     info.is_stream_recording = generation != generations.end();
     info.is_generation_finished = !info.is_stream_recording || *generation != id.generation;
     // An edge of version 0.3.0 cuts segments in a later range, and reports no unstored one.
-    info.follows_awaited_upload =
-        !info.is_incomplete && !info.is_generation_finished && awaited_id && id > *awaited_id &&
-        id.index / indexes_per_attempt == awaited_id->index / indexes_per_attempt;
-    info.is_incomplete |= info.follows_awaited_upload;
+    if (!info.is_generation_finished && awaited_id && id > *awaited_id &&
+        id.index / indexes_per_attempt == awaited_id->index / indexes_per_attempt) {
+      mark_successor_of_awaited_upload(info);
+    }
   }
   send_result(std::move(event));
 }

@@ -351,6 +351,7 @@ TEST_F(StoredSegmentTest, MarksLaterSegmentsUntilAnAbsentOneIsUploaded) {
   const auto segments = cluster.list_segments(2, name).value();
   ASSERT_EQ(segments.size(), 2);
   EXPECT_TRUE(segments.back().is_incomplete);
+  EXPECT_TRUE(segments.back().follows_awaited_upload);
   stop_session();
   start_session(0, 2);
   EXPECT_TRUE(cluster.list_segments(2, name).value().back().is_incomplete);
@@ -507,6 +508,7 @@ TEST(OneRegionListingTest, MarksALaterBroadcastWhileASegmentWaitsForAHungDisk) {
   const std::vector<SegmentInfo> segments = cluster.list_segments(2, name).value();
   ASSERT_EQ(segments.size(), 1);
   EXPECT_TRUE(segments.back().is_incomplete);
+  EXPECT_TRUE(segments.back().follows_awaited_upload);
 
   cluster.run_for(10s);
   EXPECT_EQ(cluster.list_segments(2, name).value().size(), 2);
