@@ -1,5 +1,6 @@
 """Reloads a pinned HLS playlist as a player does, and compares the responses."""
 
+import http.client
 import re
 import time
 import urllib.error
@@ -24,7 +25,7 @@ class Player:
             with urllib.request.urlopen(http_url + self.path, timeout=4) as response:
                 self.text, url = response.read().decode(), urllib.parse.urlsplit(response.url)
                 marks = [key for key in response.headers if key.startswith("Zephyr")]
-        except OSError as error:
+        except (OSError, http.client.IncompleteRead) as error:
             if isinstance(error, urllib.error.HTTPError):
                 append_change(self.history, error.code)
                 if error.code != 503 and self.entries:
