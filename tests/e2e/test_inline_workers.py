@@ -6,6 +6,11 @@ import pytest
 
 from scenario_tools import assert_promises_held, write_small_scenario
 
+FAULT_EVENTS = [
+    'at_s = 4\ntype = "fail_link"\nsites = ["sin", "fra"]',
+    'at_s = 7\ntype = "switch_publisher"\ngroup = "live"\nold_session = "sending"',
+]
+
 
 def read_inline_iteration_count(node_directory):
     metrics = (node_directory / "metrics.txt").read_text()
@@ -22,18 +27,22 @@ def write_many_streams_scenario(directory, duration_s, events):
 
 
 def test_inline_workers_keep_every_promise_under_faults(run_scenario, tmp_path):
-    events = [
-        'at_s = 4\ntype = "fail_link"\nsites = ["sin", "fra"]',
-        'at_s = 7\ntype = "switch_publisher"\ngroup = "live"\nold_session = "sending"',
-    ]
-    scenario = write_many_streams_scenario(tmp_path, 12, events)
+    scenario = write_many_streams_scenario(tmp_path, 12, FAULT_EVENTS)
 
     report = run_scenario(scenario, "--state-dir", tmp_path / "state", "--set=edge.workers=2")
 
     assert_promises_held(report)
     assert report["segments"]["replayed"] > 0
     assert read_inline_iteration_count(tmp_path / "state/sin-0") > 100
-    assert read_inline_iteration_count(tmp_path / "state/cgk-0") == 0
+
+
+def test_workers_do_not_run_inline_under_light_load(run_scenario, tmp_path):
+    scenario = write_small_scenario(tmp_path, 12, FAULT_EVENTS)
+
+    run_scenario(scenario, "--state-dir", tmp_path / "state", "--set=edge.workers=2")
+
+    for site in ("cgk", "sin", "fra", "lon"):
+        assert read_inline_iteration_count(tmp_path / f"state/{site}-0") == 0, site
 
 
 @pytest.mark.parametrize("setting", ["edge.inline_interval_ms=0", "edge.write_delay_ms=0"])
