@@ -135,25 +135,44 @@ pb::Response read_catalog_page(const StorageContext& context, const SegmentStore
   const auto& deletions = store.get_tombstones().get_released_ids();
   auto extent = extents.lower_bound({from_proto(request.first())});
   auto deletion = deletions.lower_bound({from_proto(request.first())});
+  const auto& tombstones = store.get_tombstones().get_entries();
+  auto tombstone = tombstones.lower_bound({from_proto(request.first())});
   const ExtentRecord record{.holders = {context.view.get_local_node()}};
-  for (size_t count = 0; extent != extents.end() || deletion != deletions.end(); ++count) {
-    const bool is_deletion_next =
-        extent == extents.end() || (deletion != deletions.end() && deletion->first < extent->first);
-    const ExtentId id = is_deletion_next ? deletion->first : extent->first;
+  const auto is_foreign = [&](const StreamName& name) {
+    return !context.cells.has_other_regions(request.region_digest()) &&
+           context.cells.get_home_cell(name).region != request.region();
+  };
+  for (size_t count = 0;; ++count) {
+    std::optional<ExtentId> id;
+    const auto update_lowest_id = [&](auto entry, auto end) {
+      if (entry != end && (!id || entry->first < *id)) {
+        id = entry->first;
+      }
+    };
+    update_lowest_id(extent, extents.end());
+    update_lowest_id(deletion, deletions.end());
+    update_lowest_id(tombstone, tombstones.end());
+    if (!id) {
+      break;
+    }
     if (count == page_extent_count) {
-      to_proto(id.first_segment, response.mutable_next());
+      to_proto(id->first_segment, response.mutable_next());
       return response;
     }
-    deletion = deletions.upper_bound(id);
-    if (is_deletion_next) {
-      to_proto(id, record, response.add_deleted_extents());
-      continue;
+    const bool is_stored = extent != extents.end() && extent->first == *id;
+    const bool is_released = deletion != deletions.end() && deletion->first == *id;
+    const bool has_tombstone = tombstone != tombstones.end() && tombstone->first == *id;
+    if (is_stored ? is_foreign(extent->second.name)
+                  : has_tombstone && is_foreign(tombstone->second.name)) {
+      to_proto(id->first_segment, response.add_foreign_extents());
+    } else if (is_stored) {
+      to_proto(*id, record, response.add_extents());
+    } else if (is_released) {
+      to_proto(*id, record, response.add_deleted_extents());
     }
-    if (context.cells.has_other_regions(request.region_digest()) ||
-        context.cells.get_home_cell(extent->second.name).region == request.region()) {
-      to_proto(id, record, response.add_extents());
-    }
-    ++extent;
+    std::advance(extent, is_stored ? 1 : 0);
+    std::advance(deletion, is_released ? 1 : 0);
+    std::advance(tombstone, has_tombstone ? 1 : 0);
   }
   reports.add_absent_stores(response);
   return response;

@@ -204,6 +204,9 @@ void ExtentIndex::merge_page(const pb::Response& page, TimePoint now) {
   std::vector<KeyValueWrite> writes;
   for (const pb::Extent& extent : page.extents()) {
     const ExtentId id = get_extent_id(from_proto(extent.id()));
+    if (moved_ids_.contains(id)) {
+      continue;
+    }
     if (Entry& entry = entries_[id]; merge_extent(entry, extent, now) != Change::none) {
       writes.push_back(encode_holders(id, entry));
       writes.push_back(encode_marks(id, entry));
@@ -229,6 +232,15 @@ void ExtentIndex::merge_page(const pb::Response& page, TimePoint now) {
   if (!writes.empty()) {
     context_.metadata.commit_writes(std::move(writes), ignore_commit_result);
   }
+  // After a change of regions, holders report repair and expiry only to the new home cell.
+  std::vector<ExtentId> ids;
+  for (const pb::SegmentId& first_segment : page.foreign_extents()) {
+    if (const ExtentId id = get_extent_id(from_proto(first_segment));
+        entries_.contains(id) && moved_ids_.insert(id).second) {
+      ids.push_back(id);
+    }
+  }
+  erase_entries(ids);
 }
 
 void ExtentIndex::schedule_recovery(TimePoint time) {

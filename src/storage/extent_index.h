@@ -90,6 +90,9 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   absl::btree_map<ExtentId, Entry> entries_;
   /// For retained entries, the holders whose catalogs have the extent as deleted.
   absl::btree_map<ExtentId, HolderSet> deleting_holders_;
+  /// The erased entries whose home is another cell. Members that still have them must not restore
+  /// them.
+  absl::btree_set<ExtentId> moved_ids_;
   /// The streams for which `check_overdue_entries` is in progress.
   std::set<StreamId> checked_streams_;
   bool is_recovered_ = false;

@@ -135,6 +135,36 @@ TEST_F(UnreachableSegmentTest, CountsNoHolderThatHasLeftTheTopology) {
   EXPECT_EQ(get_member_count(), 0);
 }
 
+TEST(MovedStreamTest, FormerCellCountsNoExpiredSegmentAfterARegionIsAdded) {
+  // With 1 s, the extents expire before the members read the catalogs.
+  for (const Duration retention_age : {30s, 1s}) {
+    StorageCluster cluster({.retention_age = 30s});
+    for (int index = 0; index < 24; ++index) {
+      cluster.upload_segment(0, make_stream_name(fmt::format("show{}", index)), 0, 100);
+    }
+    cluster.run_for(1s);
+    ASSERT_EQ(cluster.acknowledged_ids.size(), 24);
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      cluster.kill_node(site);
+    }
+    cluster.topology.sites.back().region = "added";
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      cluster.get_node(site).config = {.retention_age = retention_age};
+      cluster.start_node(site);
+    }
+    cluster.run_for(10s);
+    for (int index = 0; index < 24 && retention_age > 10s; ++index) {
+      EXPECT_TRUE(cluster.check_replay(1, make_stream_name(fmt::format("show{}", index))));
+    }
+    cluster.run_for(30s);
+    cluster.kill_node(0);
+    cluster.run_for(5s);
+    for (size_t site = 1; site < cluster.get_site_count(); ++site) {
+      EXPECT_EQ(cluster.get_metric(site, "storage_unreachable_segments"), 0) << "site " << site;
+    }
+  }
+}
+
 TEST_F(UnreachableSegmentTest, ReportsCellWithoutAReachableMember) {
   cluster.kill_node(6);
   cluster.kill_node(7);
