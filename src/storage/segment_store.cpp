@@ -8,6 +8,8 @@ namespace zephyr::storage {
 namespace {
 
 constexpr std::string_view eviction_horizon_key = "storage/1/eviction_horizon";
+/// The `retention_bytes` of the previous boot.
+constexpr std::string_view size_limit_key = "storage/1/size_limit";
 constexpr std::string_view adoption_key_prefix = "storage/1/adoption/";
 /// Beyond this a slow disk refuses writes, and the senders choose another store.
 constexpr uint64_t max_pending_write_bytes = uint64_t{512} << 20;
@@ -28,6 +30,27 @@ bool is_intact_copy(const SharedBytes& bytes, const SegmentId& id, uint32_t chec
   return header && header->id == id && header->checksum == checksum;
 }
 
+/// Discards the saved horizon if `retention_bytes` has risen, because older extents fit again.
+Duration load_eviction_horizon(StorageContext& context) {
+  const uint64_t limit = context.config.retention_bytes;
+  uint64_t previous_limit = 0;
+  context.metadata.scan_prefix(size_limit_key, [&](std::string_view, ByteSpan value) {
+    previous_limit = ByteReader(value).read_uint<8>();
+  });
+  const Duration horizon =
+      limit > previous_limit
+          ? Duration::min()
+          : load_duration(context.metadata, eviction_horizon_key).value_or(Duration::min());
+  if (limit != previous_limit) {
+    Bytes value;
+    ByteWriter(value).write_uint<8>(limit);
+    context.metadata.commit_writes({{std::string(size_limit_key), std::move(value)},
+                                    encode_duration(eviction_horizon_key, horizon)},
+                                   [](const Result<void>&, TimePoint) {});
+  }
+  return horizon;
+}
+
 }  // namespace
 
 SegmentStore::SegmentStore(StorageContext& context, SegmentDisk& disk, ChangeCallback report_change,
@@ -35,8 +58,7 @@ SegmentStore::SegmentStore(StorageContext& context, SegmentDisk& disk, ChangeCal
     : context_(context),
       disk_(disk),
       report_change_(std::move(report_change)),
-      eviction_horizon_(
-          load_duration(context.metadata, eviction_horizon_key).value_or(Duration::min())) {
+      eviction_horizon_(load_eviction_horizon(context)) {
   disk_.set_failure_callback(std::bind_front(&SegmentStore::handle_disk_failure, this));
   scan_disk(now);
   eviction_horizon_ = std::min(eviction_horizon_, context_.uptime.get_uptime(now));
@@ -426,17 +448,23 @@ void SegmentStore::apply_retention(TimePoint now) {
   std::vector<DiskRange> ranges;
   for (int count = 0; count < max_erased_extents_per_step && !extents_by_age_.empty(); ++count) {
     const auto [newest_uptime, id] = *extents_by_age_.begin();
-    if (config.retention_bytes != 0 && stored_bytes_ > config.retention_bytes) {
+    const bool is_evicted = config.retention_bytes != 0 && stored_bytes_ > config.retention_bytes;
+    if (is_evicted) {
       eviction_horizon_ = std::max(eviction_horizon_, newest_uptime);
     } else if (context_.uptime.get_uptime(now) - newest_uptime < config.retention_age) {
       break;
     }
+    SegmentSet erased_segments;
     for (const auto& [index, segment] : extents_.at(id).segments) {
+      erased_segments.set(get_segment_offset(index));
       ranges.push_back(segment.range);
       stored_bytes_ -= segment.range.size_bytes;
       --stored_segment_count_;
     }
     tombstones_.add_tombstone(id, {extents_.at(id).name, newest_uptime});
+    if (is_evicted) {
+      tombstones_.record_eviction(id, erased_segments, newest_uptime);
+    }
     // The same records may be restored from a backup.
     if (adoption_uptimes_.erase(id) != 0) {
       context_.metadata.commit_writes({{format_extent_key(adoption_key_prefix, id), std::nullopt}},

@@ -320,8 +320,15 @@ void StoreService::add_removed_peers(pb::Response& page) const {
 void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory& request,
                                     TimePoint now) const {
   pb::Response response;
-  response.set_status(store_.is_expired(Duration(request.age_us()), now) ? pb::STATUS_EXPIRED
-                                                                         : pb::STATUS_OK);
+  Duration age(request.age_us());
+  const SegmentId newest_id =
+      get_extent_id(from_proto(request.extent())).get_segment_id(request.newest_index());
+  if (const auto evicted_age = store_.get_tombstones().find_evicted_age(newest_id, now);
+      evicted_age && request.has_newest_index()) {
+    response.set_newest_age_us(evicted_age->count());
+    age = std::max(age, *evicted_age);
+  }
+  response.set_status(store_.is_expired(age, now) ? pb::STATUS_EXPIRED : pb::STATUS_OK);
   if (const StoredExtent* extent = store_.find_extent(get_extent_id(from_proto(request.extent())));
       extent != nullptr && store_.is_readable()) {
     for (const auto& [index, segment] : extent->segments) {

@@ -1,0 +1,128 @@
+#include "known_issue.h"
+#include "storage/storage_cluster.h"
+
+namespace zephyr {
+namespace {
+
+/// Three regions with one site each. Each store has capacity for `retained_count` recordings.
+/// Site 0 is the ingest node, and site 1 has the second copies while it runs.
+class StaleHolderTest : public testing::Test {
+ protected:
+  static constexpr size_t retained_count = 6;
+  static constexpr size_t payload_bytes = 10'000;
+  static constexpr uint64_t retention_bytes = retained_count * payload_bytes + payload_bytes / 2;
+
+  std::vector<SegmentId> record_streams(size_t stream_count) {
+    std::vector<SegmentId> ids;
+    while (ids.size() < stream_count) {
+      const auto name = make_stream_name(fmt::format("r0.show{}", cluster.acknowledged_ids.size()));
+      ids.push_back(cluster.upload_segment(0, name, 0, payload_bytes));
+      cluster.run_for(3s);
+      EXPECT_TRUE(cluster.acknowledged_ids.contains(ids.back()));
+    }
+    return ids;
+  }
+
+  /// Counts the `ids` with copies in at least `region_count` regions.
+  [[nodiscard]] size_t count_stored(const std::vector<SegmentId>& ids, size_t region_count) const {
+    return std::ranges::count_if(
+        ids, [&](const SegmentId& id) { return cluster.count_regions(id) >= region_count; });
+  }
+
+  /// Restores site 0 from a backup of evicted recordings. Returns the ids recorded since.
+  std::vector<SegmentId> restore_stale_backup() {
+    cluster.set_full(2, true);
+    cluster.run_for(40s);
+    record_streams(retained_count);
+    StorageCluster::Node& node = cluster.get_node(0);
+    const auto metadata = node.metadata.get_snapshot();
+    const auto segments = node.disk.get_snapshot();
+    std::vector<SegmentId> ids = record_streams(retained_count);
+    cluster.kill_node(0);
+    node.metadata.restore_snapshot(metadata);
+    node.disk.restore_snapshot(segments);
+    cluster.start_node(0);
+    cluster.run_for(60s);
+    return ids;
+  }
+
+  /// Stops site 1, and records until site 0 has evicted `stale_ids`. Returns the newer ids.
+  std::vector<SegmentId> record_during_outage() {
+    cluster.run_for(40s);
+    cluster.set_full(2, true);
+    stale_ids = record_streams(retained_count);
+    cluster.set_full(2, false);
+    cluster.kill_node(1);
+    std::vector<SegmentId> ids = record_streams(retained_count);
+    // Ends just after the uptime checkpoint at 120 s, so that a restart of site 0 keeps its ages.
+    cluster.run_for(41'100ms);
+    return ids;
+  }
+
+  StorageCluster cluster{{.retention_bytes = retention_bytes}, 3, 1};
+  std::vector<SegmentId> stale_ids;
+};
+
+TEST_F(StaleHolderTest, RestoredBackupEvictsNoNewerRecordingAtAPeer) {
+  for (const SegmentId& id : restore_stale_backup()) {
+    EXPECT_TRUE(cluster.get_node(1).disk.has_intact_segment(id));
+  }
+}
+
+TEST_F(StaleHolderTest, ReturningHolderEvictsNoNewerRecordingAtAnyStore) {
+  const std::vector<SegmentId> ids = record_during_outage();
+  // Site 0 reloads its evictions from the disk. Site 2 has never stored `stale_ids`.
+  cluster.kill_node(0);
+  cluster.start_node(0);
+  cluster.start_node(1);
+  cluster.run_for(60s);
+  EXPECT_EQ(count_stored(ids, 2), retained_count);
+  EXPECT_EQ(count_stored(stale_ids, 1), retained_count);
+  EXPECT_LE(cluster.get_metric(1, "storage_repaired_segments_total"), retained_count);
+}
+
+TEST_F(StaleHolderTest, StoreWithRaisedLimitAcceptsTheExtentsThatItHasEvicted) {
+  const std::vector<SegmentId> ids = record_during_outage();
+  cluster.set_full(2, true);
+  cluster.kill_node(0);
+  cluster.get_node(0).config = {.retention_bytes = 2 * retention_bytes};
+  cluster.start_node(0);
+  cluster.start_node(1);
+  cluster.run_for(60s);
+  EXPECT_EQ(count_stored(ids, 2), retained_count);
+  EXPECT_EQ(count_stored(stale_ids, 2), retained_count);
+}
+
+TEST_F(StaleHolderTest, StoreAcceptsALaterSegmentOfAnExtentThatItHasEvicted) {
+  cluster.set_full(2, true);
+  const StreamName name = make_stream_name("r0.backfill");
+  const SegmentId evicted_id = cluster.upload_segment(0, name, 1, payload_bytes);
+  cluster.run_for(3s);
+  record_streams(retained_count);
+  ASSERT_EQ(cluster.count_regions(evicted_id), 0);
+  cluster.set_full(1, true);
+  const SegmentId id = cluster.upload_segment(0, name, 0, payload_bytes);
+  cluster.run_for(37s);
+  // The restart leaves the second copy to repair.
+  cluster.kill_node(0);
+  cluster.start_node(0);
+  cluster.set_full(1, false);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.count_regions(id), 2);
+}
+
+TEST_F(StaleHolderTest, KnownIssueRestoredStoreEvictsItsStaleRecordingsFirst) {
+  const std::vector<SegmentId> ids = restore_stale_backup();
+  expect_known_issue([&] { EXPECT_EQ(count_stored(ids, 2), retained_count); });
+}
+
+TEST_F(StaleHolderTest, KnownIssueEvictsNoNewerRecordingWithoutAnEvictionRecord) {
+  const std::vector<SegmentId> ids = record_during_outage();
+  cluster.wipe_node(0);
+  cluster.start_node(1);
+  cluster.run_for(60s);
+  expect_known_issue([&] { EXPECT_EQ(count_stored(ids, 2), retained_count); });
+}
+
+}  // namespace
+}  // namespace zephyr
