@@ -9,6 +9,9 @@
 **Fix.** The audio record is written only if the codec or the record differs from the viewer's last audio, also across a session without audio.
 All 420 pictures decode after a drain, and 385 after a crash. **Cost:** one shared pointer per viewer.
 
+Independent testing of that fix found two more repetitions, both with SRT publishers: a session announces AAC before it has the record, and the
+record from an ADTS header lacks ffmpeg's extension that states the absence of SBR. The comparison ignores both differences.
+
 **Test.** `WritesAudioRecordOnlyIfTheFormatChanges`. `KeepsViewerAcrossRepublishAndClosesOldPublisherWithReason` now requires the record's absence.
 
 **Open.** A session with another AAC format needs its record, and still triggers the defect, as does a plain FLV file with two records.

@@ -99,6 +99,14 @@ TEST_F(FlvViewerEncoderTest, WritesAudioRecordOnlyIfTheFormatChanges) {
   EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 0);
   EXPECT_EQ(count_session_records(Codec::none, {}), 0);
   EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 0);
+  // An SRT session announces AAC before its first audio frame provides the record.
+  EXPECT_EQ(count_session_records(Codec::aac, {}), 0);
+  EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 0);
+  EXPECT_EQ(count_session_records(Codec::aac, {0x11, 0x90, 0x56, 0xe5, 0x00}), 0);
+  EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 0);
+  // With SBR.
+  EXPECT_EQ(count_session_records(Codec::aac, {0x11, 0x90, 0x56, 0xe5, 0x80}), 1);
+  EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 1);
   EXPECT_EQ(count_session_records(Codec::mp3, {}), 0);
   EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 1);
   EXPECT_EQ(count_session_records(Codec::aac, {0x11, 0x88}), 1);
