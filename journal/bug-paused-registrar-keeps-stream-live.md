@@ -9,6 +9,9 @@ stopped resending its releases, because it relies on that timeout.
 
 **Fix.** A registrar expires its leases before it handles a heartbeat.
 
+Independent testing of that fix showed that a claim in the queued heartbeat still made the edge the holder, under a new lease. The registrar therefore
+also applies the edge timeout on the edge's clock, between the end of its lease and the send time of its next heartbeat.
+
 **Cost.** After a pause of over 5 s, edges claim their running sessions again at that registrar, as after a partition.
 
-**Test.** `ClaimTest.EndsStreamThatWasReleasedDuringALongPauseOfTheRegistrars`.
+**Tests.** `ClaimTest.EndsStreamThatWasReleasedDuringALongPauseOfTheRegistrars`, `ClaimTest.EndsStreamWhoseClaimWasQueuedDuringALongPauseOfTheRegistrars`.

@@ -23,6 +23,22 @@ void move_batch(std::deque<Item>& queue, size_t max_count,
 
 }  // namespace
 
+void LeaseTable::expire_leases_before(const EdgeId& edge, const session_proto::Heartbeat& heartbeat,
+                                      TimePoint now) {
+  const Duration edge_timeout = context_.config.edge_timeout;
+  if (const auto found = leases_.find(edge);
+      found != leases_.end() &&
+      found->second.edge_expiry_us + edge_timeout.count() <= heartbeat.send_time_us()) {
+    Lease& lease = found->second;
+    lease.expiry = now - edge_timeout;
+    for (Revocation& revocation : lease.revocations) {
+      revocation.deadline = now;
+    }
+    next_expiry_ = now;
+  }
+  expire_leases(now);
+}
+
 bool LeaseTable::renew_lease(const EdgeId& edge, const session_proto::Heartbeat& heartbeat,
                              TimePoint now) {
   if (!leases_.contains(edge)) {

@@ -32,6 +32,11 @@ class LeaseTable {
   LeaseTable(SessionContext& context, Callbacks callbacks)
       : context_(context), callbacks_(std::move(callbacks)) {}
 
+  /// As `expire_leases`, but also applies `edge_timeout` on the clock of `edge`: a heartbeat that
+  /// was queued during a local pause yields a local expiry long after the lease has ended there.
+  void expire_leases_before(const EdgeId& edge, const session_proto::Heartbeat& heartbeat,
+                            TimePoint now);
+
   /// Extends the edge's lease and applies its acknowledgement. Returns false if the heartbeat is a
   /// copy of the previous one or the table is full; its requests are then ignored.
   bool renew_lease(const EdgeId& edge, const session_proto::Heartbeat& heartbeat, TimePoint now);

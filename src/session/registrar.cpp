@@ -64,7 +64,7 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
     const EdgeId edge{source, BootId{message.heartbeat().edge_boot_id()}};
     // After a pause of this node, a queued heartbeat must not preserve the votes of an edge that
     // has stopped resending their releases.
-    leases_.expire_leases(now);
+    leases_.expire_leases_before(edge, message.heartbeat(), now);
     if (leases_.renew_lease(edge, message.heartbeat(), now)) {
       for (const session_proto::Request& request : message.heartbeat().requests()) {
         if (leases_.try_accept_request(edge, message.heartbeat(), request)) {

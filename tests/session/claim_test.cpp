@@ -140,6 +140,25 @@ TEST_F(ClaimTest, EndsStreamThatWasReleasedDuringALongPauseOfTheRegistrars) {
   EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::ended);
 }
 
+TEST_F(ClaimTest, EndsStreamWhoseClaimWasQueuedDuringALongPauseOfTheRegistrars) {
+  const Bytes other_ticket = cluster_.obtain_ticket(first_edge, "home.other");
+  start_claim(first_edge, 0);
+  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
+    cluster_.pause_node(registrar, 25s);
+  }
+  // The claim waits in the sockets of the registrars; the release is lost.
+  cluster_.run_for(500ms);
+  cluster_.isolate_node(first_edge);
+  cluster_.run_for(25s);
+  ASSERT_EQ(cluster_.get_state(registrar_a, stream), StreamState::claimed);
+  cluster_.restore_links();
+  const PublisherId other = cluster_.claim_stream(first_edge, "home.other", other_ticket, 0);
+  EXPECT_TRUE(cluster_.run_until_accepted(other, 100ms));
+  cluster_.run_for(12s);
+  EXPECT_TRUE(cluster_.has_lease(other));
+  EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::ended);
+}
+
 TEST_F(ClaimTest, TagsEpochWithItsName) {
   const Epoch epoch = cluster_.get_history(establish_session(first_edge, 0)).epoch.value();
   EXPECT_FALSE(has_tag_of_other_name(epoch, StreamName::parse(stream).value()));
