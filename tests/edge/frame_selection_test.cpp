@@ -1,4 +1,5 @@
 #include "edge/simulated_downlink.h"
+#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -115,6 +116,23 @@ TEST(FastStartTest, IsRefusedIfItWouldDelayAnotherStream) {
     EXPECT_THAT(viewer.gaps, testing::IsEmpty());
     EXPECT_EQ(viewer.count_late({}), 0);
   }
+}
+
+TEST(FastStartTest, KnownIssueKeepsTheNextKeyframeOnAnUnmeasuredPath) {
+  const auto count_timely_keyframes = [](bool uses_fast_start) {
+    SimulatedBroadcast broadcast;
+    // This viewer makes the stream retain its group of pictures.
+    broadcast.add_viewer(100, {.uses_fast_start = true});
+    broadcast.run_for(3800ms);
+    const ShapedViewer& viewer = broadcast.add_viewer(8, {.uses_fast_start = uses_fast_start});
+    broadcast.run_for(1900ms);
+    return std::ranges::count_if(viewer.arrivals, [](const ShapedViewer::Arrival& arrival) {
+      return arrival.entry.frame->media.is_keyframe && arrival.age <= frame_deadline;
+    });
+  };
+  ASSERT_EQ(count_timely_keyframes(false), 1);
+  const auto keyframe_count = count_timely_keyframes(true);
+  expect_known_issue([&] { EXPECT_EQ(keyframe_count, 1); });
 }
 
 /// The stream's keyframe interval is 2 s of that time.

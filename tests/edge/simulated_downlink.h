@@ -53,6 +53,13 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
     arrivals.push_back({entry, transmit_bytes(media.payload.size()) - entry.frame->ingest_time});
   }
 
+  void write_decode_only_frame(const StreamFrame& entry, OutputBatch& /*output*/) override {
+    if (entry.frame->media.is_keyframe) {
+      rendition_ = entry.frame->media.rendition;
+    }
+    transmit_bytes(entry.frame->media.payload.size());
+  }
+
   void write_gap(const Gap& gap, OutputBatch& /*output*/) override {
     cover_sequences(gap.epoch, gap.first, gap.last);
     gaps.push_back(gap);
