@@ -9,7 +9,4 @@ All 72 viewers of the reproduction get frames.
 
 **Cost.** Until its reload, such packets take one more hop, and frames for the new owner are broadcast in the site.
 
-**Open.** The routing graph has only the sites of the local topology, so such a node sends no stream to an added *site*. No fix has been tried;
-`KnownIssueStreamReachesASiteThatTheTopologyOfItsIngestNodeLacks` is the expected failure.
-
 **Test.** `MissedReloadTest.AddedNodeOfTheOwnSiteStopsNoStream`.
