@@ -338,8 +338,15 @@ bool CellAgreement::lacks_recovery_members(const CellSpec& cell) const {
   const auto configured = configured_cells_.find(cell.region);
   return removed_count > 0 &&
          cell.members.size() - removed_count <= get_recovery_quorum_size(cell) &&
-         is_cell_member(cell, context_.view.get_local_node()) &&
          configured != configured_cells_.end() && configured->second.version >= cell.version;
+}
+
+bool CellAgreement::must_replace_cell(const CellState& cell) const {
+  const NodeId node = context_.view.get_local_node();
+  return lacks_recovery_members(cell.spec) &&
+         (is_cell_member(cell.spec, node) ||
+          (is_cell_member(configured_cells_.at(cell.spec.region), node) &&
+           !has_running_member(cell)));
 }
 
 bool CellAgreement::has_running_member(const CellState& cell) const {
@@ -360,7 +367,7 @@ void CellAgreement::merge_cell(const CellState& remote, TimePoint now) {
   if (local.is_provisional && !remote.is_provisional) {
     const CellState* stored = find_newest_former_cell(local);
     const CellState& newest = stored && stored->is_newer_than(remote) ? *stored : remote;
-    if (&newest == &remote && lacks_recovery_members(remote.spec)) {
+    if (&newest == &remote && must_replace_cell(remote)) {
       // Adopting it would pass it on to each member that restarts later.
       add_former_cell(remote);
     } else if (newest.region_digest == local.region_digest) {
@@ -446,8 +453,8 @@ size_t CellAgreement::count_members(const CellSpec& cell, const MemberPredicate&
 void CellAgreement::try_establish_cell(const CellState& cell, TimePoint now) {
   // A running member may still have a quorum with one that this node's topology lacks.
   if (const CellState* former = find_newest_former_cell(cell);
-      former && former->region_digest == cell.region_digest &&
-      lacks_recovery_members(former->spec) && has_running_member(*former)) {
+      former && former->region_digest == cell.region_digest && must_replace_cell(*former) &&
+      has_running_member(*former)) {
     if (!std::exchange(has_logged_removed_members_, true)) {
       spdlog::error(
           "the running cell of region \"{}\" has {}, and cannot recover with this topology file; "

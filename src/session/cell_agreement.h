@@ -68,9 +68,12 @@ class CellAgreement {
   void merge_older_release_cell(NodeId source, CellState& remote, TimePoint now);
   /// Whether `cell`, which an older release uses, lacks a member for its first recovery.
   [[nodiscard]] bool is_recovery_blocked(const CellState& cell) const;
-  /// Whether this node is a member of `cell`, and its file, which does not lag behind `cell`, lacks
-  /// a member that its recovery needs.
+  /// Whether this node's file, which does not lag behind `cell`, lacks a member that a recovery
+  /// needs.
   [[nodiscard]] bool lacks_recovery_members(const CellSpec& cell) const;
+  /// Whether `cell` cannot recover, and this node is a member of it or, once no member runs it, of
+  /// the file's cell.
+  [[nodiscard]] bool must_replace_cell(const CellState& cell) const;
   /// Whether the last report of a member has `cell` as established.
   [[nodiscard]] bool has_running_member(const CellState& cell) const;
   void merge_cell(const CellState& remote, TimePoint now);

@@ -17,12 +17,12 @@ class CellChangeTest : public SessionFixture {
     }
   }
 
-  /// The file of `node` then has `registrar_a` as the sole member.
-  void restart_without_third_site(size_t node) {
+  /// The file of `node` then has a cell of `members`.
+  void restart_without_third_site(size_t node, const std::vector<size_t>& members = {registrar_a}) {
     cluster_.stop_node(node);
     std::erase_if(cluster_.get_topology(node).sites,
                   [](const SiteSpec& site) { return site.id == SiteId{registrar_c}; });
-    restart_with_members({node}, 1, {registrar_a});
+    restart_with_members({node}, 1, members);
   }
 
   void expect_version(double version) {
@@ -147,6 +147,28 @@ TEST_F(CellChangeTest, ConsecutiveRestartsReplaceACellWhoseThirdSiteWasRemoved) 
   ASSERT_TRUE(cluster_.run_until_ready());
   expect_takeover(second_edge);
   EXPECT_EQ(cluster_.get_cell(second_edge).members.size(), 1);
+}
+
+TEST_F(CellChangeTest, ConsecutiveRestartsReplaceARemovedMember) {
+  establish_session(third_edge, 0);
+  cluster_.stop_node(registrar_c);
+  for (const size_t node : {registrar_a, registrar_b, first_edge}) {
+    restart_without_third_site(node, {registrar_a, registrar_b, first_edge});
+    cluster_.run_for(6s);
+  }
+  ASSERT_TRUE(cluster_.run_until_ready());
+  expect_takeover(second_edge);
+}
+
+TEST_F(CellChangeTest, KnownIssueReplacesARemovedMemberByANodeThatRestartsFirst) {
+  establish_session(third_edge, 0);
+  cluster_.stop_node(registrar_c);
+  for (const size_t node : {first_edge, registrar_a, registrar_b}) {
+    restart_without_third_site(node, {registrar_a, registrar_b, first_edge});
+    cluster_.run_for(6s);
+  }
+  const bool is_ready = cluster_.run_until_ready();
+  expect_known_issue([&] { EXPECT_TRUE(is_ready); });
 }
 
 TEST_F(CellChangeTest, RestartWithoutARunningMembersSiteLeavesTheCellRunning) {
