@@ -5,6 +5,7 @@
 #include <random>
 
 #include "cli/flv_test_file.h"
+#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -28,8 +29,8 @@ class ConcatenatedFile : public MemoryFile {
   }
 };
 
-std::vector<MediaFrame> read_frames(const ConcatenatedFile& main_file,
-                                    const ConcatenatedFile& lower_file) {
+template <typename File = ConcatenatedFile>
+std::vector<MediaFrame> read_frames(const File& main_file, const File& lower_file) {
   boost::asio::io_context context;
   std::vector<MediaFrame> frames;
   RenditionInput input(context, main_file.get_path(), std::array{lower_file.get_path()},
@@ -60,6 +61,27 @@ TEST(RenditionInputTest, MatchesFirstPicturesOfPartsWithDifferentLengths) {
 
 TEST(RenditionInputTest, MatchesPartsIfLowerInputHasTheLastPicture) {
   EXPECT_EQ(count_matched_keyframes({25, 40}, {15, 70}), 4);
+}
+
+TEST(RenditionInputTest, KnownIssueKeepsLowerPicturesWithLongerReorderingAcrossAPause) {
+  constexpr size_t picture_count = 50;
+  // A pause reaches the decode times `reorder_depth` pictures after the keyframe that follows it.
+  const auto create_content = [](size_t reorder_depth) {
+    Bytes content = start_h264_file();
+    for (size_t index = 0; index < picture_count; ++index) {
+      const size_t time_ms = index * 40 + (index >= 25 + reorder_depth ? 1000 : 0);
+      append_h264_tag(content, time_ms, make_h264_frame(index % 25 == 0, 10, index));
+    }
+    return content;
+  };
+  const auto count_lower_pictures = [&](size_t reorder_depth) {
+    return std::ranges::count_if(
+        read_frames(MemoryFile(create_content(0)), MemoryFile(create_content(reorder_depth))),
+        [](const MediaFrame& frame) { return !frame.lower_renditions->at(0).payload.empty(); });
+  };
+  ASSERT_EQ(count_lower_pictures(0), picture_count);
+  const auto lower_picture_count = count_lower_pictures(2);
+  expect_known_issue([&] { EXPECT_EQ(lower_picture_count, picture_count); });
 }
 
 TEST(RenditionInputTest, KeepsPicturesInStepForRandomFrameRatesAndPartLengths) {
