@@ -373,6 +373,10 @@ class PlaylistRequest final : public ReplayRequest {
     const auto next = std::make_shared<std::optional<HlsPlaylistCheckpoint>>();
     const HlsPlaylistCheckpoint current = decode_playlist_checkpoint(pin_.value(), state_);
     const bool has_anchor = contains_anchor(input->segments, current.pin);
+    if (!has_anchor && !state_.value.empty() && !std::exchange(has_revalidated_state_, true)) {
+      revalidate_state();
+      return;
+    }
     const auto compute_checkpoint = [input, next, current] {
       *next = advance_playlist_checkpoint(current, input->segments, input->player);
       return HttpResponse{};
@@ -388,6 +392,12 @@ class PlaylistRequest final : public ReplayRequest {
       }
     };
     run_planner(input->segments.size(), compute_checkpoint, handle_checkpoint);
+  }
+
+  /// Other edges may have served entries after `state_`, whose checkpoints the cell has since lost.
+  void revalidate_state() {
+    --proposal_count_;
+    exchange_state({.is_restored = true}, std::bind_front(&PlaylistRequest::adopt_state, this));
   }
 
   void propose_state(const PlaylistState& proposal, const std::shared_ptr<PlaylistInput>& input) {
@@ -459,6 +469,7 @@ class PlaylistRequest final : public ReplayRequest {
   std::optional<uint64_t> generation_;
   std::optional<HlsPlaylistPin> pin_;
   size_t lost_segment_count_ = 0;
+  bool has_revalidated_state_ = false;
   bool is_listing_partial_ = false;
 };
 

@@ -45,8 +45,9 @@ PlaylistStateStore::PlaylistStateStore(StorageContext& context, TimePoint now) :
 void PlaylistStateStore::exchange_state(const ExchangePlaylistState& request, Callback callback,
                                         TimePoint now) {
   const bool is_read = request.proposal.value.empty();
+  // A read with `proposal.is_restored` treats the local state as restored unless a member has it.
   if (const PlaylistState state = get_state(std::string(edge_key_prefix) + request.key);
-      is_read && !state.value.empty() && !state.is_restored) {
+      is_read && !state.value.empty() && !state.is_restored && !request.proposal.is_restored) {
     callback(state);
     return;
   }
@@ -155,7 +156,10 @@ void PlaylistStateStore::try_finish_exchange(Exchange& exchange, TimePoint now) 
           : state.version + (replaces_equal_version ? 1 : 0) > previous.version) {
     set_state(key, state, now);
   }
-  std::exchange(exchange.callback, {})(get_state(key));
+  PlaylistState result = get_state(key);
+  result.is_restored |=
+      exchange.request.proposal.is_restored && (state.version == 0 || result != state);
+  std::exchange(exchange.callback, {})(result);
 }
 
 PlaylistState PlaylistStateStore::get_state(const std::string& key) const {

@@ -410,6 +410,21 @@ TEST(HlsPlaylistTest, CheckpointOlderThanTheRetentionNumbersNoEntry) {
       advance_playlist_checkpoint(decode_playlist_checkpoint(pin, state), recording.segments));
 }
 
+TEST(HlsPlaylistTest, KnownIssueStaleCheckpointNumbersNoEntryIfAnOlderSegmentSurvives) {
+  Recording recording;
+  recording.add_frames(6s, true, true);
+  const HlsPlaylistPin pin = create_playlist_pin(recording.segments).value();
+  recording.add_frames(4s, true, true);
+  PlaylistState state;
+  reload_playlist(pin, state, recording.segments);
+  recording.add_frames(20s, true, true);
+  recording.segments.erase(recording.segments.begin() + 1, recording.segments.begin() + 8);
+  state.is_restored = true;
+  const auto successor =
+      advance_playlist_checkpoint(decode_playlist_checkpoint(pin, state), recording.segments);
+  expect_known_issue([&] { EXPECT_FALSE(successor); });
+}
+
 TEST(HlsPlaylistTest, RemovedEntriesDoNotReturnWithTheirStore) {
   Recording recording;
   recording.start_session();
@@ -435,6 +450,22 @@ TEST(HlsPlaylistTest, LossOfEveryServedEntryContinuesTheSequenceNumbers) {
       reload_playlist(pin, state, {recording.segments.begin() + 10, recording.segments.end()});
   EXPECT_THAT(playlist, HasSubstr("MEDIA-SEQUENCE:9\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n"));
   EXPECT_EQ(reload_playlist(pin, state, recording.segments), playlist);
+}
+
+TEST(HlsPlaylistTest, KnownIssueSecondStoreOutageRestoresNoRemovedEntry) {
+  Recording recording;
+  recording.add_frames(6s, true, true);
+  const HlsPlaylistPin pin = create_playlist_pin(recording.segments).value();
+  recording.add_frames(14s, true, true);
+  recording.start_session();
+  PlaylistState state;
+  reload_playlist(pin, state, recording.segments);
+  recording.add_frames(8s, true, true);
+  const auto boundary = recording.segments.begin() + 10;
+  ASSERT_THAT(reload_playlist(pin, state, {boundary, recording.segments.end()}),
+              HasSubstr("MEDIA-SEQUENCE:9\n"));
+  const std::string playlist = reload_playlist(pin, state, {recording.segments.begin(), boundary});
+  expect_known_issue([&] { EXPECT_THAT(playlist, testing::Not(HasSubstr("MEDIA-SEQUENCE:0\n"))); });
 }
 
 TEST(HlsPlaylistTest, EntriesRemovedDuringAPauseDoNotReturnWithTheirStore) {

@@ -787,6 +787,47 @@ TEST_F(SoleCopyLossTest, StatesLossOfAReplacedDiskAfterEveryMemberHasRestarted) 
   EXPECT_THAT(list_missing_segments(), ElementsAre(id));
 }
 
+TEST_F(SoleCopyLossTest, KnownIssueStatesLossAfterAnotherHolderHasDeletedItsPartOfTheExtent) {
+  cluster.kill_node(3);
+  cluster.get_node(3).config = StorageConfig{.retention_age = 20s};
+  cluster.start_node(3);
+  record_segment(3, 0);
+  const SegmentId id = record_segment(4, 1);
+  record_segment(5, 128);
+  cluster.run_for(40s);
+  ASSERT_EQ(cluster.list_segments(0, name).value().size(), 2);
+  cluster.kill_node(4);
+  const std::vector<SegmentId> missing_ids = list_missing_segments();
+  expect_known_issue([&] { EXPECT_THAT(missing_ids, ElementsAre(id)); });
+}
+
+TEST(AddedRegionLossTest, KnownIssueStatesLossOfASoleCopyAfterARegionIsAdded) {
+  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/5);
+  const auto sites = cluster.topology.sites;
+  const auto restart_deployment = [&](size_t site_count) {
+    for (size_t site = 0; site < cluster.topology.sites.size(); ++site) {
+      cluster.kill_node(site);
+    }
+    cluster.topology.sites = sites;
+    cluster.topology.sites.resize(site_count);
+    for (size_t site = 0; site < site_count; ++site) {
+      cluster.start_node(site);
+    }
+    cluster.run_for(5s);
+  };
+  restart_deployment(5);
+  const StreamName name = make_stream_name("r0.show");
+  cluster.upload_segment(3, name, 0, 100);
+  const SegmentId id = cluster.upload_segment(4, name, 1, 100);
+  cluster.run_for(1s);
+  cluster.wipe_node(4);
+  ASSERT_THAT(cluster.request_listing(0, {.name = name}).missing_segments, ElementsAre(id));
+  restart_deployment(10);
+  const SegmentsListed listing = cluster.request_listing(0, {.name = name});
+  ASSERT_EQ(listing.segments.value().size(), 1);
+  expect_known_issue([&] { EXPECT_THAT(listing.missing_segments, ElementsAre(id)); });
+}
+
 TEST_F(SoleCopyLossTest, StatesNoLossWhileRetentionDeletesPartsOfAGrowingExtent) {
   cluster.get_node(3).config = StorageConfig{.retention_age = 5s};
   cluster.get_node(4).config = StorageConfig{.retention_bytes = 1};

@@ -95,6 +95,20 @@ TEST_F(PlaylistStateStoreTest, StateOnDiskFollowsLaterVersions) {
   EXPECT_FALSE(cluster.get_node(0).playlist_states.at(0).is_restored);
 }
 
+TEST_F(PlaylistStateStoreTest, RevalidationMarksStateThatTheCellHasLost) {
+  exchange_state(0, {1, 0, "first"});
+  exchange_state(1, {2, 0, "second"});
+  EXPECT_EQ(exchange_state(0, {.is_restored = true}), "second");
+  EXPECT_FALSE(cluster.get_node(0).playlist_states.at(0).is_restored);
+  exchange_state(1, {3, 0, "third"});
+  for (const size_t member : {6, 7, 8}) {
+    cluster.kill_node(member);
+    cluster.start_node(member);
+  }
+  EXPECT_EQ(exchange_state(0, {.is_restored = true}), "second");
+  EXPECT_TRUE(cluster.get_node(0).playlist_states.at(0).is_restored);
+}
+
 TEST_F(PlaylistStateStoreTest, ErasesUnchangedStateWithoutGap) {
   exchange_state(0, {1, 0, "first"});
   cluster.run_for(10min);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 // Segments that cannot get their second copy at once, or any copy.
@@ -403,6 +404,20 @@ TEST_F(StoredSegmentTest, FetchOfACompleteSegmentFailsWhileOnlyItsIncompleteVers
   get_storage(2).fetch_segment({RequestId{3}, name, id, /*accepts_incomplete=*/false}, cluster.now);
   cluster.run_for(15s);
   EXPECT_FALSE(results.at(2).has_value());
+}
+
+TEST_F(StoredSegmentTest, KnownIssueListsALostSegmentWithAnIncompleteVersionOnce) {
+  send_frames({0, 2});
+  stop_session();
+  start_session(1, 2);
+  ASSERT_TRUE(get_storage(1).upload_segment({{}, 0, encode_segment({0, 1, 2})}, cluster.now));
+  cluster.run_for(1s);
+  cluster.kill_node(1);
+  cluster.run_for(StorageConfig().replacement_delay + 10s);
+  const SegmentsListed listing = cluster.request_listing(2, {.name = name});
+  const size_t entry_count = listing.segments.value().size() + listing.missing_segments.size();
+  ASSERT_GT(entry_count, 0);
+  expect_known_issue([&] { EXPECT_EQ(entry_count, 1); });
 }
 
 TEST_F(StoredSegmentTest, MarksNoLaterSegmentIfTheHolderOfAnUploadIsDown) {
