@@ -26,7 +26,7 @@ their last HLS segment until the cell is replaced. `zephyr replay` has every seg
 keeps the broadcasts that it is storing in its metadata, until their end or 12 s without a segment. After a boot they count as interrupted until the quorum is reachable.
 That costs two commits per broadcast and store.
 
-A store that was down at a broadcast's end and started without the quorum thus reopened its playlist. Stores now remember each stream's last end for 24 h, in memory, and
+A store that was down at a broadcast's end and started without the quorum thus reopened its playlist. Stores now remember each stream's last end in memory, for 24 h or a shorter `retention_s` so that ends do not outgrow the recordings, and
 state it in listings without a quorum. It overrides another store's note from before its boot, and that store's segment ages, which exclude its downtime.
 That costs two optional fields in a listing's response, and one map entry for each stream that has ended. The absence of a note overrides nothing, because a store also drops its note when the publisher moves on.
 

@@ -11,8 +11,9 @@ constexpr std::string_view key_prefix = "storage/1/running_broadcast/";
 constexpr Duration poll_interval = 1s;
 /// A segment that arrives within this time of its broadcast's end does not reopen it.
 constexpr Duration late_segment_timeout = 2min;
-/// For this long, an end overrides the broadcast on the disk of a store that has missed it.
-constexpr Duration end_lifetime = 24h;
+/// While its recording is retained, and at most for this long, an end overrides the broadcast on
+/// the disk of a store that has missed it.
+constexpr Duration max_end_lifetime = 24h;
 
 }  // namespace
 
@@ -123,6 +124,8 @@ InterruptedBroadcasts::Broadcast* InterruptedBroadcasts::update_broadcast(const 
     interrupted_streams_.erase(name.get_id());
   }
   broadcast.update_time = now;
+  const Duration end_lifetime =
+      std::clamp(context_.config.retention_age, late_segment_timeout, max_end_lifetime);
   schedule_check(broadcast, now + (has_ended ? end_lifetime : get_segment_timeout()));
   return &broadcast;
 }
