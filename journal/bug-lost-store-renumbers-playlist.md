@@ -14,3 +14,5 @@ replaces a pin (`HlsListingTest.ReadsTheCheckpointAgainBeforeReplacingAPin`).
 **Cost.** One field in `MergePlaylistState`.
 
 **Tests.** `HlsPlaylistTest.LossOfEveryServedEntryContinuesTheSequenceNumbers`, `tests/e2e/lost_store_playlist_case.py`.
+
+`CheckpointOlderThanTheRetentionNumbersNoEntry` now marks its state as restored from disk, since other checkpoints continue.

@@ -41,7 +41,7 @@ def reload_playlist(directory):
         deployment.start_relay(0)
     poll_playlist(36)
     print([row for row in player.history if row[0] > 9.3])
-    assert player.entries, player.history
+    assert player.entries and player.history[-1][2:] != (503,), player.history
     return bool(player.violations), str(player.violations)
 
 

@@ -34,7 +34,7 @@ def reload_playlist(directory):
             time.sleep(1)
             deployment.start_relay(0)
         poll_playlist(8)
-    assert player.entries, player.history
+    assert player.entries and player.history[-1][2:] != (503,), player.history
     return bool(player.violations), str(player.violations)
 
 

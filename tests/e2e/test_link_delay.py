@@ -36,4 +36,5 @@ def test_frames_arrive_after_restarts_during_one_way_and_symmetric_delays(
         cluster.apply_fault(type="restart_node", site="b", node=0)
         time.sleep(4)
     viewer = BackgroundViewer(cluster, "b", STREAM)
+    wait_until(lambda: viewer.arrival_times_s, timeout_s=8, description="a frame arrives at b")
     wait_until(lambda: len(viewer.arrival_times_s) >= 30, description="30 frames arrive at b")

@@ -182,7 +182,7 @@ def delay_uplink(address, start_s, delay_s):
 def test_frames_are_played_after_the_uplink_becomes_longer(
     dedicated_cores, start_relay, wait_until, tmp_path
 ):
-    clip = encode_clip(tmp_path / "clip.flv", 6)
+    clip = encode_clip(tmp_path / "clip.flv", 10)
     stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
     relay = start_relay()
     wait_until(lambda: "has recovered" in relay.read_log(), description="the relay accepts claims")
@@ -194,13 +194,16 @@ def test_frames_are_played_after_the_uplink_becomes_longer(
     ):
         def read_video_times_ms():
             viewer.read(FLV_HEADER_BYTES)
-            return list_frame_times_ms(read_tags(viewer), VIDEO)
+            tags = (tag for tag in read_tags(viewer) if not close_event.is_set())
+            return list_frame_times_ms(tags, VIDEO)
 
+        close_event = threading.Event()
         reader = executor.submit(read_video_times_ms)
         with SrtPublisher(address, stream_id) as publisher:
-            publisher.send_stream(stream.read_bytes(), 6)
+            publisher.send_stream(stream.read_bytes(), 10)
+            close_event.set()
         times_ms = reader.result()
-    assert sum(time_ms - times_ms[0] >= 3000 for time_ms in times_ms) >= FRAME_RATE
+    assert sum(3000 <= time_ms - times_ms[0] < 7000 for time_ms in times_ms) >= 2 * FRAME_RATE
 
 
 def test_first_keyframe_outlasts_claim_at_distant_quorum(start_cluster, tmp_path):
