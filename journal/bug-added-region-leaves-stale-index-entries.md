@@ -13,3 +13,14 @@ holders are absent, because the count is then correct.
 **Cost.** In a rebuild, each member receives about 30 bytes per extent of another cell. One response field, which older releases ignore.
 
 **Test.** `MovedStreamTest.FormerCellCountsNoExpiredSegmentAfterARegionIsAdded`.
+
+## Still open
+
+Found by independent testing of the fix. A member that reads no catalog keeps the moved entries. No data is lost.
+
+- The sole member of a cell starts no `CatalogCollector`. Test: `KnownIssueSoleMemberCountsNoExpiredSegment`.
+- If one member starts late, another can recover from a complete quorum. It keeps the entries that its failed rounds marked `is_merged`, and passes
+  them on. Test: `KnownIssueCountsNoExpiredSegmentIfAMemberStartsLate`.
+
+No fix has been tried. The candidates are a collector for a sole member, and resetting `is_merged` in each round. Both change every recovery, and the second
+must not erase an entry that a holder has registered since the boot.

@@ -18,8 +18,20 @@ so the store can accept old copies once more, and evicts them first.
 
 **Tests.** `StaleHolderTest`. On real processes, both cases lose 0 of 20.
 
+## Expiry by age
+
+Found by independent testing of the fix. A peer that deleted the extents by age during the outage, and then filled up, had no record of them:
+15 of 20 recordings were unavailable after one site failed. A store with `retention_bytes` now records those deletions too, at the same cost per extent.
+Test: `ReturningHolderEvictsNoNewerRecordingAfterExpiryByAge`. On real processes, 0 of 20 are unavailable.
+
 ## Still open
 
+- Found by independent testing of the fix: an ingest node that fails during a partition has the only copy of each extent's newest segment. No peer
+  reports an age for it, so the whole extent is copied with the stale age. On real processes, 3 of 20 acknowledged recordings were deleted in every region.
+  Tried: reporting the age if any lower index was evicted. A store then refused the second copy of a new segment
+  (`StoreAcceptsANewSegmentAboveTheIndexesThatItHasEvicted`). Not implemented: subtracting the sender's uptime between the two segments, which omits
+  downtime between them and so can age a new segment too; and an age per segment, which would limit the eviction to the size of the unreplicated segments.
+  Test: `KnownIssueEvictsNoNewerRecordingForAnUnreplicatedSegment`.
 - The stale store itself orders its old extents after some that repair sends to it. It evicts or refuses those, which keep one copy (14 of 20 on real
   processes) and count as `unrepairable_segments`. Tried: lowering the extent's uptime and the horizon in the store at each correction. 3 of 6 recordings
   still had one copy, because peers refill the store before its first verification. It would also let downtime count for `retention_age`.

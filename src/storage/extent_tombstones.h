@@ -20,10 +20,10 @@ class ExtentTombstones {
   explicit ExtentTombstones(StorageContext& context);
 
   void add_tombstone(const ExtentId& id, const Tombstone& tombstone);
-  /// Records that the size limit has deleted `segments`, none of them newer than `newest_uptime`.
+  /// Records that retention has deleted `segments`, none of them newer than `newest_uptime`.
   /// The record is erased with the released id.
   void record_eviction(const ExtentId& id, const SegmentSet& segments, Duration newest_uptime);
-  /// A lower bound of the age of `id`, if the size limit has deleted that segment.
+  /// A lower bound of the age of `id`, if `record_eviction` has recorded that segment.
   [[nodiscard]] std::optional<Duration> find_evicted_age(const SegmentId& id, TimePoint now) const;
   /// Call it when the deletion needs no further report. Ignores an unknown `id`.
   void release_tombstone(const ExtentId& id, TimePoint now);

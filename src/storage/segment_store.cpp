@@ -448,8 +448,7 @@ void SegmentStore::apply_retention(TimePoint now) {
   std::vector<DiskRange> ranges;
   for (int count = 0; count < max_erased_extents_per_step && !extents_by_age_.empty(); ++count) {
     const auto [newest_uptime, id] = *extents_by_age_.begin();
-    const bool is_evicted = config.retention_bytes != 0 && stored_bytes_ > config.retention_bytes;
-    if (is_evicted) {
+    if (config.retention_bytes != 0 && stored_bytes_ > config.retention_bytes) {
       eviction_horizon_ = std::max(eviction_horizon_, newest_uptime);
     } else if (context_.uptime.get_uptime(now) - newest_uptime < config.retention_age) {
       break;
@@ -462,7 +461,8 @@ void SegmentStore::apply_retention(TimePoint now) {
       --stored_segment_count_;
     }
     tombstones_.add_tombstone(id, {extents_.at(id).name, newest_uptime});
-    if (is_evicted) {
+    // Also after expiry by age: a copy with a stale age would evict newer extents.
+    if (config.retention_bytes != 0) {
       tombstones_.record_eviction(id, erased_segments, newest_uptime);
     }
     // The same records may be restored from a backup.

@@ -111,6 +111,66 @@ TEST_F(StaleHolderTest, StoreAcceptsALaterSegmentOfAnExtentThatItHasEvicted) {
   EXPECT_EQ(cluster.count_regions(id), 2);
 }
 
+TEST_F(StaleHolderTest, StoreAcceptsANewSegmentAboveTheIndexesThatItHasEvicted) {
+  cluster.set_full(2, true);
+  const StreamName name = make_stream_name("r0.resumed");
+  const SegmentId evicted_id = cluster.upload_segment(0, name, 0, payload_bytes);
+  cluster.run_for(3s);
+  record_streams(retained_count);
+  ASSERT_EQ(cluster.count_regions(evicted_id), 0);
+  cluster.set_full(1, true);
+  const SegmentId id = cluster.upload_segment(0, name, 1, payload_bytes);
+  cluster.run_for(37s);
+  cluster.kill_node(0);
+  cluster.start_node(0);
+  cluster.set_full(1, false);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.count_regions(id), 2);
+}
+
+TEST_F(StaleHolderTest, ReturningHolderEvictsNoNewerRecordingAfterExpiryByAge) {
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.kill_node(site);
+    cluster.get_node(site).config = {.retention_age = 100s, .retention_bytes = retention_bytes};
+    cluster.start_node(site);
+  }
+  cluster.run_for(40s);
+  cluster.set_full(2, true);
+  stale_ids = record_streams(retained_count);
+  cluster.kill_node(1);
+  cluster.run_for(105s);
+  ASSERT_EQ(cluster.get_metric(0, "storage_stored_segments"), 0);
+  cluster.set_full(2, false);
+  const std::vector<SegmentId> ids = record_streams(retained_count);
+  cluster.start_node(1);
+  cluster.run_for(60s);
+  EXPECT_EQ(count_stored(ids, 2), retained_count);
+}
+
+TEST_F(StaleHolderTest, KnownIssueEvictsNoNewerRecordingForAnUnreplicatedSegment) {
+  cluster.run_for(40s);
+  cluster.set_full(2, true);
+  const StreamName name = make_stream_name("r0.interrupted");
+  const SegmentId replicated_id = cluster.upload_segment(1, name, 0, payload_bytes);
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.count_regions(replicated_id), 2);
+  cluster.set_isolated(1, true);
+  cluster.upload_segment(1, name, 1, payload_bytes);
+  cluster.run_for(3s);
+  cluster.kill_node(1);
+  cluster.set_isolated(1, false);
+  cluster.set_full(2, false);
+  const std::vector<SegmentId> ids = record_streams(retained_count);
+  cluster.run_for(40s);
+  ASSERT_FALSE(cluster.get_node(0).disk.has_intact_segment(replicated_id));
+  ASSERT_EQ(count_stored(ids, 2), retained_count);
+  // Otherwise site 1 replaces the copies that site 0 evicts.
+  cluster.set_full(1, true);
+  cluster.start_node(1);
+  cluster.run_for(60s);
+  expect_known_issue([&] { EXPECT_EQ(count_stored(ids, 2), retained_count); });
+}
+
 TEST_F(StaleHolderTest, KnownIssueRestoredStoreEvictsItsStaleRecordingsFirst) {
   const std::vector<SegmentId> ids = restore_stale_backup();
   expect_known_issue([&] { EXPECT_EQ(count_stored(ids, 2), retained_count); });

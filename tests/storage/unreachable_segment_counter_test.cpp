@@ -1,3 +1,4 @@
+#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 namespace zephyr {
@@ -163,6 +164,61 @@ TEST(MovedStreamTest, FormerCellCountsNoExpiredSegmentAfterARegionIsAdded) {
       EXPECT_EQ(cluster.get_metric(site, "storage_unreachable_segments"), 0) << "site " << site;
     }
   }
+}
+
+TEST(MovedStreamTest, KnownIssueCountsNoExpiredSegmentIfAMemberStartsLate) {
+  constexpr size_t late_site = 4;
+  StorageCluster cluster({.retention_age = 30s}, 2, 5);
+  for (int index = 0; index < 24; ++index) {
+    cluster.upload_segment(0, make_stream_name(fmt::format("show{}", index)), 0, 100);
+  }
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.acknowledged_ids.size(), 24);
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.kill_node(site);
+  }
+  cluster.topology.sites.back().region = "added";
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    if (site != late_site) {
+      cluster.start_node(site);
+      cluster.run_for(130ms);
+    }
+  }
+  cluster.run_for(5s);
+  cluster.start_node(late_site);
+  cluster.run_for(40s);
+  ASSERT_EQ(cluster.get_metric(0, "storage_stored_segments"), 0);
+  cluster.kill_node(0);
+  cluster.run_for(5s);
+  double unreachable_count = 0;
+  for (size_t site = 1; site <= late_site; ++site) {
+    unreachable_count += cluster.get_metric(site, "storage_unreachable_segments");
+  }
+  expect_known_issue([&] { EXPECT_EQ(unreachable_count, 0); });
+}
+
+TEST(MovedStreamTest, KnownIssueSoleMemberCountsNoExpiredSegment) {
+  StorageCluster cluster({.retention_age = 30s}, 1, 2);
+  const std::vector members{StorageCluster::get_node_id(0)};
+  cluster.topology.cells.push_back({.region = "r0", .version = 2, .members = members});
+  cluster.announce_change();
+  cluster.run_for(5s);
+  for (int index = 0; index < 24; ++index) {
+    cluster.upload_segment(1, make_stream_name(fmt::format("show{}", index)), 0, 100);
+  }
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.get_metric(0, "storage_index_entries"), 24);
+  cluster.kill_node(0);
+  cluster.kill_node(1);
+  cluster.topology.sites.back().region = "added";
+  cluster.topology.cells.push_back({.region = "added", .members = members});
+  cluster.start_node(0);
+  cluster.start_node(1);
+  cluster.run_for(40s);
+  ASSERT_EQ(cluster.get_metric(1, "storage_stored_segments"), 0);
+  cluster.kill_node(1);
+  cluster.run_for(5s);
+  expect_known_issue([&] { EXPECT_EQ(cluster.get_metric(0, "storage_unreachable_segments"), 0); });
 }
 
 TEST_F(UnreachableSegmentTest, ReportsCellWithoutAReachableMember) {
