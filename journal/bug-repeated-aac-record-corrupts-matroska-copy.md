@@ -10,7 +10,8 @@
 All 420 pictures decode after a drain, and 385 after a crash. **Cost:** one shared pointer per viewer.
 
 Independent testing of that fix found two more repetitions, both with SRT publishers: a session announces AAC before it has the record, and the
-record from an ADTS header lacks ffmpeg's extension that states the absence of SBR. The comparison ignores both differences.
+record from an ADTS header lacks ffmpeg's extension that states the absence of SBR. The first is fixed. Ignoring the extension fixed the
+second, but was undone: HE-AAC over SRT then lost its SBR after a session with AAC-LC.
 
 **Test.** `WritesAudioRecordOnlyIfTheFormatChanges`. `KeepsViewerAcrossRepublishAndClosesOldPublisherWithReason` now requires the record's absence.
 

@@ -28,17 +28,6 @@ Bytes serialize_record(Codec codec, ByteSpan record) {
   return body;
 }
 
-/// Omits the AAC extension that only states the absence of SBR. ffmpeg's encoder appends it, and a
-/// record from an ADTS header lacks it.
-ByteSpan normalize_audio_record(const CodecConfiguration& configuration) {
-  constexpr std::string_view absent_sbr_extension("\x56\xe5\x00", 3);
-  const ByteSpan record = configuration.audio_record;
-  return configuration.audio_codec == Codec::aac &&
-                 to_string_view(record).ends_with(absent_sbr_extension)
-             ? record.first(record.size() - absent_sbr_extension.size())
-             : record;
-}
-
 }  // namespace
 
 void FlvViewerEncoder::write_frame(const StreamFrame& frame, OutputBatch& output) {
@@ -95,8 +84,7 @@ void FlvViewerEncoder::write_configuration(const StreamFrame& frame, OutputBatch
     // A repeated AAC record makes ffmpeg's Matroska muxer corrupt the header of its output.
     const bool is_repeated = audio_configuration_ &&
                              audio_configuration_->audio_codec == current.audio_codec &&
-                             std::ranges::equal(normalize_audio_record(*audio_configuration_),
-                                                normalize_audio_record(current));
+                             audio_configuration_->audio_record == current.audio_record;
     if (!is_repeated && current.audio_codec != Codec::mp3) {
       prepare_audio_record(frame, output);
       write_tag(FlvTagType::audio, timestamp_ms_,
