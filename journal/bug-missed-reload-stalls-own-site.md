@@ -9,4 +9,10 @@ All 72 viewers of the reproduction get frames.
 
 **Cost.** Until its reload, such packets take one more hop, and frames for the new owner are broadcast in the site.
 
+**Open.** The routing graph has only the sites of the local topology, so such a node sends no stream to an added *site*.
+Independent testing of the overlay showed the reverse too: a registrar that has missed the reload passes on no subscription to a publisher at the added site (2 of 4 streams).
+Tried: the graph also took the advertised links of unknown sites. That delivered the streams to the added site, but was undone: with a majority of such registrars,
+a publisher there was then accepted and reached no other site, instead of failing over.
+`KnownIssueStreamReachesASiteThatTheTopologyOfItsIngestNodeLacks` is the expected failure.
+
 **Test.** `MissedReloadTest.AddedNodeOfTheOwnSiteStopsNoStream`.

@@ -32,41 +32,11 @@ NetworkGraph::NetworkGraph(const RouterConfig& config, SiteId local_site)
 
 void NetworkGraph::set_topology(const Topology& topology) {
   slot_count_ = std::to_underlying(std::ranges::max(topology.sites, {}, &SiteSpec::id).id) + 1U;
-  configured_sites_ = {};
-  for (const SiteSpec& site : topology.sites) {
-    configured_sites_.insert(site.id);
-  }
   edges_.clear();
   for (const LinkSpec& link : topology.links) {
     edges_.push_back({.from = link.first, .to = link.second});
     edges_.push_back({.from = link.second, .to = link.first});
   }
-  index_edges();
-}
-
-void NetworkGraph::add_unconfigured_sites(const AdvertisementMap& advertisements) {
-  if (std::ranges::all_of(advertisements, [&](const auto& entry) {
-        return configured_sites_.contains(entry.first);
-      })) {
-    return;
-  }
-  std::vector<WorkingLink> links = collect_working_links(advertisements);
-  std::erase_if(links, [&](const WorkingLink& link) {
-    return (configured_sites_.contains(link.first) && configured_sites_.contains(link.second)) ||
-           find_edge(link.first, link.second) != nullptr;
-  });
-  for (const WorkingLink& link : links) {
-    slot_count_ =
-        std::max(slot_count_, std::to_underlying(std::max(link.first, link.second)) + 1UZ);
-    edges_.push_back({.from = link.first, .to = link.second, .is_configured = false});
-    edges_.push_back({.from = link.second, .to = link.first, .is_configured = false});
-  }
-  if (!links.empty()) {
-    index_edges();
-  }
-}
-
-void NetworkGraph::index_edges() {
   std::ranges::sort(edges_, {},
                     [](const GraphEdge& edge) { return std::pair(edge.from, edge.to); });
   edge_indexes_.assign(slot_count_ * slot_count_, no_edge);
@@ -112,7 +82,6 @@ void NetworkGraph::apply_advertisements(const AdvertisementMap& advertisements, 
   const double decay =
       std::exp(-to_seconds(now - last_update_.value_or(now)) / to_seconds(peak_load_time_constant));
   last_update_ = now;
-  add_unconfigured_sites(advertisements);
   for (const auto& [site, advertisement] : advertisements) {
     copy_advertised_links(advertisement);
   }
@@ -120,9 +89,7 @@ void NetworkGraph::apply_advertisements(const AdvertisementMap& advertisements, 
     const AdvertisedLink& reverse = advertised_links_[find_edge(edge.to, edge.from)->index];
     const double previous_load_bps = edge.is_usable ? edge.state.load_bps : 0;
     edge.state = advertised_links_[edge.index];
-    edge.is_usable =
-        edge.state.is_up && reverse.is_up &&
-        (configured_sites_.contains(edge.from) || !configured_sites_.contains(edge.to));
+    edge.is_usable = edge.state.is_up && reverse.is_up;
     edge.state.is_withheld |= reverse.is_withheld;
     edge.peak_load_bps = std::max({decay * edge.peak_load_bps, previous_load_bps,
                                    edge.is_usable ? double{edge.state.load_bps} : 0});

@@ -16,16 +16,13 @@ namespace zephyr {
 /// Consecutive sites, both ends included.
 using SitePath = absl::InlinedVector<SiteId, 8>;
 
-/// One direction of a link.
+/// One direction of a configured link.
 struct GraphEdge {
   SiteId from{};
   SiteId to{};
   /// The position in `NetworkGraph::get_edges`.
   uint16_t index = 0;
-  /// False for an advertised link of a site that the local topology lacks.
-  bool is_configured = true;
-  /// Both ends advertise the link as up. False from an unconfigured site to a configured one, so a
-  /// site that a reload has removed carries no transit.
+  /// Both ends advertise the link as up.
   bool is_usable = false;
   /// The sending site's values; a link that either end withholds is withheld in both directions.
   AdvertisedLink state;
@@ -70,7 +67,6 @@ class ShortestPaths {
 };
 
 /// The configured links with their advertised state and their costs, seen from the local site.
-/// A site that the local topology lacks is a destination over its advertised links.
 class NetworkGraph {
  public:
   /// Returns an edge's weight, or nothing to leave the edge out.
@@ -86,7 +82,7 @@ class NetworkGraph {
   [[nodiscard]] SiteId get_local_site() const { return local_site_; }
   [[nodiscard]] std::span<const GraphEdge> get_edges() const { return edges_; }
 
-  /// Null unless the graph has the link. Constant time.
+  /// Null unless the link is configured. Constant time.
   [[nodiscard]] const GraphEdge* find_edge(SiteId from, SiteId to) const {
     const size_t row = std::to_underlying(from);
     const size_t column = std::to_underlying(to);
@@ -103,8 +99,6 @@ class NetworkGraph {
   [[nodiscard]] const SiteSet& get_reachable_sites() const {
     return cheapest_paths_.get_reachable_sites();
   }
-
-  [[nodiscard]] const SiteSet& get_configured_sites() const { return configured_sites_; }
 
   /// The sites in which a node advertises a shed level.
   [[nodiscard]] const SiteSet& get_saturated_sites() const { return saturated_sites_; }
@@ -126,9 +120,6 @@ class NetworkGraph {
   static constexpr uint16_t no_edge = UINT16_MAX;
 
   [[nodiscard]] Duration compute_cost(const GraphEdge& edge) const;
-  /// Their edges stay until the next `set_topology`.
-  void add_unconfigured_sites(const AdvertisementMap& advertisements);
-  void index_edges();
   void copy_advertised_links(const Advertisement& advertisement);
   void sum_loads();
 
@@ -145,7 +136,6 @@ class NetworkGraph {
   std::vector<AdvertisedLink> advertised_links_;
   /// By site id: the advertisement that `advertised_links_` holds.
   std::vector<AdvertisementStamp> applied_stamps_;
-  SiteSet configured_sites_;
   SiteSet saturated_sites_;
   ShortestPaths cheapest_paths_;
   ShortestPaths fastest_paths_;

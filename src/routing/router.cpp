@@ -188,9 +188,6 @@ RoutingSnapshot Router::take_snapshot() const {
   RoutingSnapshot snapshot{.stream_count_by_path_changes =
                                components_->placer.get_path_change_histogram()};
   for (const GraphEdge& edge : graph.get_edges()) {
-    if (!edge.is_configured) {
-      continue;
-    }
     const bool is_target_reachable = graph.get_reachable_sites().contains(edge.to);
     if (!graph.get_reachable_sites().contains(edge.from)) {
       snapshot.links.push_back({.from = edge.from, .to = edge.to, .is_known = is_target_reachable});
@@ -223,9 +220,9 @@ void Router::collect_metrics(MetricsSink& sink) const {
   self.advertiser.collect_metrics(sink);
   self.placer.collect_metrics(sink);
   sink.add_gauge("routing_reachable_sites", "Sites with a path from this one, itself included.",
-                 (self.graph.get_reachable_sites() & self.graph.get_configured_sites()).size());
+                 self.graph.get_reachable_sites().size());
   for (const GraphEdge& edge : self.graph.get_edges()) {
-    if (edge.from != self.local_node.site || !edge.is_configured) {
+    if (edge.from != self.local_node.site) {
       continue;
     }
     const MetricLabels labels{{"neighbor", get_topology().find_site(edge.to)->name}};

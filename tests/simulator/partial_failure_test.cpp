@@ -83,24 +83,6 @@ links = [
 ]
 )";
 
-/// The cell is node 0 of the first three sites, and `d` is linked only to `c`.
-constexpr std::string_view added_site = R"(
-name = "added-site"
-duration_s = 60
-sites = [
-  {name = "a", region = "r", latitude = 0, longitude = 0},
-  {name = "b", region = "r", latitude = 0, longitude = 1},
-  {name = "c", region = "r", latitude = 0, longitude = 2, nodes = 2},
-  {name = "d", region = "r", latitude = 60, longitude = 1},
-]
-links = [
-  {sites = ["a", "b"], delay_ms = 5, capacity_mbps = 1000},
-  {sites = ["a", "c"], delay_ms = 5, capacity_mbps = 1000},
-  {sites = ["b", "c"], delay_ms = 5, capacity_mbps = 1000},
-  {sites = ["c", "d"], delay_ms = 20, capacity_mbps = 1000},
-]
-)";
-
 constexpr NodeId make_node(char site, int index = 0) {
   return {static_cast<SiteId>(site - 'a'), static_cast<NodeIndex>(index)};
 }
@@ -842,7 +824,7 @@ TEST_F(LeafSiteTest, SideOfASplitThatReachesOnlyTheLeafLoses) {
   expect_stable_nodes({2});
 }
 
-TEST_F(PartialFailureTest, StreamReachesASiteThatTheTopologyOfItsIngestNodeLacks) {
+TEST_F(PartialFailureTest, KnownIssueStreamReachesASiteThatTheTopologyOfItsIngestNodeLacks) {
   Topology previous = scenario_.make_topology();
   previous.sites.pop_back();
   previous.links.resize(3);
@@ -850,8 +832,8 @@ TEST_F(PartialFailureTest, StreamReachesASiteThatTheTopologyOfItsIngestNodeLacks
   add_streams(4, make_node('a'), make_node('d'));
   ASSERT_EQ(publish_frames_for(8s), 4);
   add_streams(4, make_node('c', 1), make_node('d'));
-  EXPECT_EQ(publish_frames_for(5s), 8);
-  expect_complete_delivery(3s);
+  const size_t delivered_count = publish_frames_for(5s);
+  expect_known_issue([&] { EXPECT_EQ(delivered_count, 8); });
 }
 
 TEST_F(LeafSiteTest, LargerSideOfASplitWinsIfBothKeepTheirLinks) {
@@ -860,40 +842,6 @@ TEST_F(LeafSiteTest, LargerSideOfASplitWinsIfBothKeepTheirLinks) {
     set_pair_failed(make_node('d', index), make_node('d', 0), true);
   }
   expect_stable_nodes({1, 2});
-}
-
-class AddedSiteTest : public PartialFailureTest {
- protected:
-  AddedSiteTest() : PartialFailureTest(added_site) {}
-
-  void remove_added_site(NodeId node) {
-    Topology previous = scenario_.make_topology();
-    previous.sites.pop_back();
-    previous.links.pop_back();
-    ASSERT_TRUE(simulation_.set_topology(node, previous));
-  }
-};
-
-TEST_F(AddedSiteTest, StreamReachesALinkedSiteThatTheTopologyOfItsIngestNodeLacks) {
-  const NodeId ingest_node = make_node('c', 1);
-  remove_added_site(ingest_node);
-  add_streams(4, make_node('a'), make_node('d'));
-  add_streams(4, ingest_node, make_node('d'));
-  EXPECT_EQ(publish_frames_for(8s), 8);
-  expect_complete_delivery(3s);
-  MetricsBuffer metrics;
-  simulation_.collect_metrics(ingest_node, metrics);
-  EXPECT_EQ(metrics.sum_values("routing_link_up"), 2);
-  EXPECT_EQ(metrics.sum_values("routing_reachable_sites"), 3);
-}
-
-TEST_F(AddedSiteTest, KnownIssueStreamReachesASiteThatTheAdvertiserOfItsOnlyNeighborLacks) {
-  remove_added_site(make_node('c', 0));
-  add_streams(2, make_node('a'), make_node('c'));
-  ASSERT_EQ(publish_frames_for(8s), 2);
-  add_streams(2, make_node('a'), make_node('d'));
-  const size_t delivered_count = publish_frames_for(5s);
-  expect_known_issue([&] { EXPECT_EQ(delivered_count, 4); });
 }
 
 class OverlappingCellTest : public PartialFailureTest {

@@ -94,8 +94,7 @@ json describe_hops(const Topology& topology, RouteSpan tree, const RoutingSnapsh
   for (const RouteEntry& entry : tree) {
     path.resize(entry.depth - tree.front().depth);
     path.push_back(entry.site);
-    // `snapshot` has no links of a site that `topology` lacks.
-    if (path.size() > 1 && topology.find_site(entry.site) != nullptr) {
+    if (path.size() > 1) {
       json hop = describe_link(topology, links[{path[path.size() - 2], entry.site}]);
       const auto best_path = snapshot.best_paths.find(entry.site);
       hop["destination"] = entry.is_destination;
