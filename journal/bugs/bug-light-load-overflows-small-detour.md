@@ -9,4 +9,4 @@ every detour seemed to hold it.
 **Fix.** A change is also advertised if it exceeds both 5% of the network's smallest capacity and a quarter of the load. Cost: more
 advertisements, at the routine interval, in a network whose capacities differ.
 
-**Test.** `TransitFailureTest.LosesNoFrameBesideAnIdlePath`. The rare losses of [local repair](local-repair.md) remain.
+**Test.** `TransitFailureTest.LosesNoFrameBesideAnIdlePath`. The rare losses of [local repair](../local-repair.md) remain.

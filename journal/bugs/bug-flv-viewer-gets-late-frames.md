@@ -1,6 +1,6 @@
 # An FLV viewer gets late frames after an outage of its downlink (open)
 
-A known limit of [frame selection](frame-selection.md). The edge stops writing once acknowledgements are overdue and bytes are unsent. What it wrote
+A known limit of [frame selection](../frame-selection.md). The edge stops writing once acknowledgements are overdue and bytes are unsent. What it wrote
 before that was timely, TCP retransmits it after the outage, and an FLV player checks no deadline.
 
 The only recall is a reset of the connection, about 500 ms into every outage. Common FLV players do not reconnect, so that would end playback in place of

@@ -1,6 +1,6 @@
 # An SRT claim waited for the receive buffer
 
-The expired first keyframe was found by [the audit](audit.md). The discarded file was a lead of independent testing.
+The expired first keyframe was found by [the audit](../audit.md). The discarded file was a lead of independent testing.
 
 **Symptoms.** With a round trip of 340 ms to the quorum, viewers missed the first group of pictures. A file that ffmpeg sent without `-re` was
 discarded whole, although the caller lingered for 1 s.

@@ -6,7 +6,7 @@ Found by independent testing of the live core. When a publisher's path to its re
 and had expired on arrival, and the next one took another.
 
 **Fix.** A registrar renews at once when its path to an edge grows, and the edge answers at once. The stall is 0.9 s. Asking without a renewal gave 0.6 s,
-but [delays takeovers](session-leases.md#a-site-that-stops-receiving).
+but [delays takeovers](../session-leases.md#a-site-that-stops-receiving).
 
 **Cost.** One renewal and one heartbeat for each edge whose path grows by over 100 ms.
 

@@ -1,6 +1,6 @@
 # A starved storage thread moves every recorded publisher
 
-Found by a measurement; see [storage-thread.md](storage-thread.md).
+Found by a measurement; see [storage-thread.md](../storage-thread.md).
 
 **Symptom.** Once `max_queued_bytes` wait for the thread, 4.5 s at 2.4 Gbit/s, every recorded publisher is sent to another edge.
 

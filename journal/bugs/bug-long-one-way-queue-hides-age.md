@@ -1,6 +1,6 @@
 # A long one-way queue made late frames look timely
 
-**Found by** the work on [the clock offset](clock-offset.md). After 10 minutes behind a one-way queue of 200 ms, frames looked 100 ms younger.
+**Found by** the work on [the clock offset](../clock-offset.md). After 10 minutes behind a one-way queue of 200 ms, frames looked 100 ms younger.
 
 **Cause.** The base delay was half the shortest round trip of 5 to 10 minutes, so it took over half of the queue.
 

@@ -1,6 +1,6 @@
 # Chromium cannot seek in open groups of pictures with B-frames (open)
 
-Found while [testing recovery points](recovery-points.md), where an added SEI message and an earlier IDR picture both failed. The first slices remove
+Found while [testing recovery points](../recovery-points.md), where an added SEI message and an earlier IDR picture both failed. The first slices remove
 reference pictures that a seeking decoder lacks, which Chromium makes fatal.
 
 Only generated reference pictures worked there. They cannot go into a replay: a player fetches the same segment after a seek as in sequence, and in

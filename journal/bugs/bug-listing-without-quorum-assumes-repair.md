@@ -1,6 +1,6 @@
 # Without an index quorum, a listing assumed that repair had run
 
-Known from [repaired-losses.md](repaired-losses.md), and reproduced by independent testing of client histories.
+Known from [repaired-losses.md](../repaired-losses.md), and reproduced by independent testing of client histories.
 
 **Symptom.** With the cell down and two holders stopped 25 s apart, a successful listing omitted 3 of 6 acknowledged segments.
 

@@ -1,6 +1,6 @@
 # A rebuilt index called a stream complete without an unread extent
 
-Known from [generation-floor.md](generation-floor.md).
+Known from [generation-floor.md](../generation-floor.md).
 
 **Symptom.** After a restart of a whole cell without its metadata, a stream was listed without the extent whose holders had been down since.
 

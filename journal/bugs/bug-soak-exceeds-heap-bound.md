@@ -14,7 +14,7 @@
 | A shard's message queue | 148; 220 | Its largest batch |
 | `ReplayQueue`'s size estimates | 53; 112 | 16,384 streams |
 
-That is under 2 MiB, most of it each name's epoch, which exclusivity needs. Resident memory follows in [steps of 2 MiB](heap-growth.md#resident-memory),
+That is under 2 MiB, most of it each name's epoch, which exclusivity needs. Resident memory follows in [steps of 2 MiB](../heap-growth.md#resident-memory),
 so we infer that one more step decides the check. The five unprofiled relays of that run grew by 0.9 to 3.1 MiB, within the bound.
 
 **No fix.** Deleting a name's entry earlier would refuse the tickets of its publisher.
