@@ -19,7 +19,7 @@ include(CTest)
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
-foreach(module base wire last_mile client)
+foreach(module base net wire last_mile client)
   add_subdirectory(src/${module})
 endforeach()
 add_library(zephyr::client ALIAS zephyr_client)
@@ -31,8 +31,8 @@ if(ZEPHYR_CLIENT_ONLY)
 endif()
 
 add_subdirectory(web)
-foreach(module link routing site forwarding directory session storage edge protocols relay
-               testbed simulator cli)
+foreach(module auth topology media link routing site forwarding directory session storage edge
+               protocols relay testbed simulator cli)
   add_subdirectory(src/${module})
 endforeach()
 

@@ -25,5 +25,5 @@ zephyr_add_benchmark(recording_benchmark SOURCES storage/recording_benchmark.cpp
                      DEPENDS zephyr_storage)
 
 file(GLOB load_sources CONFIGURE_DEPENDS edge/*.cpp)
-zephyr_add_benchmark(rtmp_load SOURCES ${load_sources} ../tests/protocols/rtmp_client.cpp
+zephyr_add_benchmark(rtmp_load SOURCES ${load_sources} ../tests/protocols/rtmp/rtmp_client.cpp
                      DEPENDS zephyr_protocols zephyr_client zephyr_http_request)

@@ -6,11 +6,11 @@
 #include <CLI/CLI.hpp>
 #include <queue>
 
-#include "base/secret_file.h"
-#include "base/topology_file.h"
+#include "auth/secret_file.h"
 #include "forwarding/test_frames.h"
 #include "relay/shard_pool.h"
 #include "routing/path_split.h"
+#include "topology/topology_file.h"
 
 namespace zephyr {
 namespace {

@@ -6,7 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
-#include "base/udp_socket.h"
+#include "net/udp_socket.h"
 #include "wire/aead.h"
 #include "wire/datagram.h"
 

@@ -34,7 +34,7 @@ endfunction()
 # Builds the sources of tests/NAME as the GoogleTest executable NAME_tests, which links zephyr_NAME
 # and the given targets.
 function(zephyr_add_tests name)
-  file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
   if(BUILD_TESTING AND test_sources)
     add_executable(${name}_tests ${test_sources})
     target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)

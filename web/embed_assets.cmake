@@ -1,5 +1,5 @@
 # Usage: cmake -DASSETS=FILE;... -DOUTPUT=FILE -P embed_assets.cmake
-# Writes the definition of get_web_assets(), which src/protocols/web_assets.h declares.
+# Writes the definition of get_web_assets(), which src/protocols/http/web_assets.h declares.
 set(content_type.css "text/css")
 set(content_type.html "text/html")
 set(content_type.js "text/javascript")
@@ -13,7 +13,7 @@ foreach(path IN LISTS ASSETS)
   string(APPEND entries "  {\"${name}\", \"${content_type${extension}}; charset=utf-8\",\n"
          "   R\"web_asset(${content})web_asset\"},\n")
 endforeach()
-file(WRITE ${OUTPUT} "#include \"protocols/web_assets.h\"
+file(WRITE ${OUTPUT} "#include \"protocols/http/web_assets.h\"
 
 std::span<const zephyr::WebAsset> zephyr::get_web_assets() {
   static const WebAsset assets[] = {\n${entries}  };

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/file_io.h"
-#include "protocols/flv_tag.h"
+#include "protocols/flv/flv_tag.h"
 
 namespace zephyr {
 

@@ -12,7 +12,7 @@
 #include <random>
 
 #include "base/descriptor_limit.h"
-#include "protocols/rtmp_client.h"
+#include "protocols/rtmp/rtmp_client.h"
 #include "viewer_group.h"
 
 namespace zephyr {

@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "base/file_descriptor.h"
-#include "protocols/rtmp_client.h"
+#include "protocols/rtmp/rtmp_client.h"
 #include "viewer_group.h"
 
 namespace zephyr {

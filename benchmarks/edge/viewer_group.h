@@ -4,10 +4,10 @@
 #include <string>
 
 #include "base/frame.h"
-#include "base/socket_address.h"
-#include "base/tls_session.h"
 #include "client/transport.h"
 #include "frame_checker.h"
+#include "net/socket_address.h"
+#include "net/tls_session.h"
 
 namespace zephyr {
 

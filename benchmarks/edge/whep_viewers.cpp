@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "base/file_descriptor.h"
-#include "protocols/whep_client.h"
+#include "protocols/webrtc/whep_client.h"
 #include "viewer_group.h"
 
 namespace zephyr {

@@ -5,13 +5,13 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "base/fault_socket.h"
+#include "auth/publish_token.h"
 #include "base/file_io.h"
-#include "base/http/http_request.h"
-#include "base/publish_token.h"
 #include "client/publisher.h"
 #include "client/tcp_client.h"
 #include "client/viewer.h"
+#include "net/fault_socket.h"
+#include "net/http_request.h"
 #include "testbed/cluster.h"
 #include "testbed/process_usage.h"
 

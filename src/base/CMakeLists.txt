@@ -1,11 +1,8 @@
 # The part that the client library links. It must build for a phone: no server or x86 library.
-set(client_sources clock.cpp digest.cpp openssl_adapters.cpp socket_address.cpp stream_name.cpp
-                   timeline_normalizer.cpp tls_session.cpp address_scope.cpp udp_socket.cpp)
+set(client_sources clock.cpp digest.cpp stream_name.cpp timeline_normalizer.cpp)
 zephyr_add_client_library(client_base SOURCES ${client_sources}
                           DEPENDS absl::flat_hash_map absl::strings fmt::fmt OpenSSL::SSL
                                   Threads::Threads)
-zephyr_add_client_library(http_request SOURCES http/http_request.cpp
-                          DEPENDS zephyr_client_base CURL::libcurl)
 if(ZEPHYR_CLIENT_ONLY)
   return()
 endif()

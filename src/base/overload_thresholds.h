@@ -11,7 +11,7 @@ namespace zephyr::overload {
 inline constexpr double batch_utilization_step = 0.12;
 inline constexpr int max_batch_factor = 4;
 /// It also grows to its maximum between these shares of time spent waiting for a CPU. The wake-ups
-/// of many lightly loaded threads can fill a host; see journal/bug-relays-on-busy-machine.md.
+/// of many lightly loaded threads can fill a host; see journal/bugs/bug-relays-on-busy-machine.md.
 inline constexpr double min_batch_cpu_wait_ratio = 0.02;
 inline constexpr double max_batch_cpu_wait_ratio = 0.08;
 

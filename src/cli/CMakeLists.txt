@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 add_library(zephyr_command_line OBJECT allocator.cpp command_line.cpp)
 target_compile_definitions(zephyr_command_line PRIVATE ZEPHYR_VERSION="${PROJECT_VERSION}")
-target_link_libraries(zephyr_command_line PUBLIC zephyr_base CLI11::CLI11)
+target_link_libraries(zephyr_command_line PUBLIC zephyr_auth zephyr_net CLI11::CLI11)
 # Sanitizers bring their own allocator. journal/transit-cost.md has the gain over glibc's.
 if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
   find_package(mimalloc REQUIRED)

@@ -1,6 +1,6 @@
 #include "cli/client_options.h"
 
-#include "base/socket_address.h"
+#include "net/socket_address.h"
 
 namespace zephyr {
 

@@ -3,8 +3,8 @@
 #include <CLI/CLI.hpp>
 
 #include "base/stream_name.h"
-#include "base/tls_session.h"
 #include "client/edge_discovery.h"
+#include "net/tls_session.h"
 
 namespace zephyr {
 

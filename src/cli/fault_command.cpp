@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
-#include "base/fault_socket.h"
 #include "cli/command_registry.h"
+#include "net/fault_socket.h"
 
 namespace zephyr {
 namespace {

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "protocols/flv_demuxer.h"
+#include "protocols/flv/flv_demuxer.h"
 
 namespace zephyr {
 

@@ -3,7 +3,7 @@
 #include <cstdio>
 #include <filesystem>
 
-#include "protocols/flv_file_encoder.h"
+#include "protocols/flv/flv_file_encoder.h"
 
 namespace zephyr {
 

@@ -1,9 +1,9 @@
+#include "auth/publish_token.h"
+#include "auth/secret_file.h"
 #include "base/file_io.h"
-#include "base/publish_token.h"
-#include "base/secret_file.h"
-#include "base/topology_file.h"
 #include "cli/command_registry.h"
 #include "relay/relay_config.h"
+#include "topology/topology_file.h"
 
 namespace zephyr {
 namespace {

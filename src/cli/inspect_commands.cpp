@@ -2,10 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/http/http_request.h"
-#include "base/secret_file.h"
+#include "auth/secret_file.h"
 #include "base/stream_name.h"
 #include "cli/command_registry.h"
+#include "net/http_request.h"
 
 // `status`, `routes` and `trace`: each prints one document of a node's admin API.
 namespace zephyr {

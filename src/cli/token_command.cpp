@@ -1,6 +1,6 @@
+#include "auth/publish_token.h"
+#include "auth/secret_file.h"
 #include "base/clock.h"
-#include "base/publish_token.h"
-#include "base/secret_file.h"
 #include "cli/command_registry.h"
 #include "relay/token_key_source.h"
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/socket_address.h"
+#include "net/socket_address.h"
 
 namespace zephyr {
 

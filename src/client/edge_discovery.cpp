@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/http/http_request.h"
+#include "net/http_request.h"
 
 namespace zephyr {
 

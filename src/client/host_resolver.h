@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "base/socket_address.h"
+#include "net/socket_address.h"
 
 namespace zephyr {
 

@@ -4,8 +4,8 @@
 #include <functional>
 
 #include "base/clock.h"
-#include "base/udp_socket.h"
 #include "last_mile/direct_channel.h"
+#include "net/udp_socket.h"
 
 namespace zephyr {
 

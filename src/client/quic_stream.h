@@ -4,8 +4,8 @@
 
 #include "base/clock.h"
 #include "base/digest.h"
-#include "base/socket_address.h"
 #include "client/transport.h"
+#include "net/socket_address.h"
 
 namespace zephyr {
 

@@ -6,9 +6,9 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 
-#include "base/congestion_control.h"
 #include "client/tcp_connector.h"
 #include "client/tcp_socket_state.h"
+#include "net/congestion_control.h"
 
 namespace zephyr {
 namespace {

@@ -4,11 +4,11 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "base/clock.h"
-#include "base/tls_session.h"
 #include "client/address_ranking.h"
 #include "client/client.h"
 #include "client/host_resolver.h"
 #include "client/transport_race.h"
+#include "net/tls_session.h"
 
 namespace zephyr {
 

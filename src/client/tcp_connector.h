@@ -7,7 +7,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/socket_address.h"
+#include "net/socket_address.h"
 
 namespace zephyr {
 

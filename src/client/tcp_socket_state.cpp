@@ -8,7 +8,7 @@
 #include <array>
 #include <tuple>
 
-#include "base/congestion_control.h"
+#include "net/congestion_control.h"
 
 namespace zephyr {
 namespace {

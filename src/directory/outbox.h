@@ -4,7 +4,7 @@
 
 #include "base/message_sender.h"
 #include "base/metrics.h"
-#include "base/network_view.h"
+#include "topology/network_view.h"
 #include "wire/directory.pb.h"
 
 namespace zephyr {

@@ -3,9 +3,9 @@
 #include <map>
 #include <optional>
 
-#include "base/cell_map.h"
 #include "directory/watch_entry.h"
 #include "directory/watch_tree.h"
+#include "topology/cell_map.h"
 
 namespace zephyr {
 

@@ -3,7 +3,7 @@
 #include <array>
 #include <optional>
 
-#include "base/network_view.h"
+#include "topology/network_view.h"
 
 namespace zephyr {
 

@@ -1,1 +1,1 @@
-zephyr_add_module(edge DEPENDS zephyr_base Boost::headers)
+zephyr_add_module(edge DEPENDS zephyr_auth zephyr_topology Boost::headers)

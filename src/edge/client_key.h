@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/byte_codec.h"
-#include "base/socket_address.h"
+#include "net/socket_address.h"
 
 namespace zephyr {
 

@@ -8,10 +8,10 @@
 #include <boost/asio/post.hpp>
 #include <cstring>
 
-#include "base/congestion_control.h"
-#include "base/socket_address.h"
 #include "edge/exception_guard.h"
 #include "edge/worker.h"
+#include "net/congestion_control.h"
+#include "net/socket_address.h"
 
 namespace zephyr {
 namespace {

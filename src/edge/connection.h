@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "base/tls_session.h"
 #include "edge/fair_share_index.h"
 #include "edge/read_coalescer.h"
 #include "edge/request_scheduler.h"
@@ -16,6 +15,7 @@
 #include "edge/socket_writer.h"
 #include "edge/tcp_downlink_meter.h"
 #include "edge/write_scheduler.h"
+#include "net/tls_session.h"
 
 namespace zephyr {
 

@@ -4,12 +4,12 @@
 #include <optional>
 #include <string_view>
 
+#include "auth/publish_token.h"
 #include "base/error.h"
-#include "base/publish_token.h"
 #include "base/stream_name.h"
 #include "base/time.h"
-#include "base/tls_session.h"
-#include "base/topology.h"
+#include "net/tls_session.h"
+#include "topology/topology.h"
 
 namespace zephyr {
 

@@ -3,8 +3,8 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
-#include "base/congestion_control.h"
-#include "base/socket_address.h"
+#include "net/congestion_control.h"
+#include "net/socket_address.h"
 
 namespace zephyr {
 namespace {

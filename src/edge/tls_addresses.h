@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/topology.h"
+#include "topology/topology.h"
 
 namespace zephyr {
 

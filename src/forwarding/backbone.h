@@ -7,7 +7,6 @@
 #include "base/frame.h"
 #include "base/message_sender.h"
 #include "base/metrics.h"
-#include "base/network_view.h"
 #include "base/site_set.h"
 #include "base/watermark.h"
 #include "forwarding/backbone_config.h"
@@ -16,6 +15,7 @@
 #include "forwarding/shard_host.h"
 #include "routing/overload_controller.h"
 #include "routing/router.h"
+#include "topology/network_view.h"
 #include "wire/datagram.h"
 
 namespace zephyr {

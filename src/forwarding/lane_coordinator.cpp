@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "link/asymmetry_estimator.h"
-#include "routing/capacity_share.h"
+#include "site/capacity_share.h"
 
 namespace zephyr {
 namespace {

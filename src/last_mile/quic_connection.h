@@ -4,8 +4,8 @@
 #include <map>
 #include <optional>
 
-#include "base/socket_address.h"
 #include "last_mile/quic_certificate.h"
+#include "net/socket_address.h"
 
 struct gnutls_session_int;
 struct ngtcp2_conn;

@@ -2,16 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocols/hls_routes.h"
-#include "protocols/http_connection.h"
-#include "protocols/http_flv.h"
-#include "protocols/native_connection.h"
+#include "protocols/flv/http_flv.h"
+#include "protocols/hls/hls_routes.h"
+#include "protocols/http/http_connection.h"
+#include "protocols/http/web_routes.h"
+#include "protocols/http/websocket_route.h"
+#include "protocols/native/native_connection.h"
 #include "protocols/quic/quic_service.h"
-#include "protocols/rtmp_connection.h"
+#include "protocols/rtmp/rtmp_connection.h"
 #include "protocols/srt/srt_service.h"
-#include "protocols/web_routes.h"
 #include "protocols/webrtc/webrtc_service.h"
-#include "protocols/websocket_route.h"
 
 namespace zephyr {
 namespace {

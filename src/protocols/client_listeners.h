@@ -3,7 +3,7 @@
 #include <string>
 
 #include "edge/edge_server.h"
-#include "protocols/http_router.h"
+#include "protocols/http/http_router.h"
 #include "protocols/srt/srt_config.h"
 #include "protocols/webrtc/webrtc_config.h"
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "edge/worker.h"
-#include "protocols/frame_builder.h"
+#include "media/frame_builder.h"
 #include "protocols/reordered_jump_filter.h"
 
 namespace zephyr {

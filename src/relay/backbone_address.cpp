@@ -3,7 +3,7 @@
 #include <map>
 #include <system_error>
 
-#include "base/udp_socket.h"
+#include "net/udp_socket.h"
 
 namespace zephyr {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/network_view.h"
-#include "base/socket_address.h"
+#include "net/socket_address.h"
+#include "topology/network_view.h"
 
 /// The addresses at which the backbone listens, and those that it can reach from there.
 namespace zephyr {

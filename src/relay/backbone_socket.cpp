@@ -1,7 +1,7 @@
 #include "relay/backbone_socket.h"
 
-#include "base/address_scope.h"
 #include "base/overload_thresholds.h"
+#include "net/address_scope.h"
 
 namespace zephyr {
 namespace {

@@ -5,8 +5,8 @@
 #include "base/clock.h"
 #include "base/loop_monitor.h"
 #include "base/metrics.h"
-#include "base/topology.h"
-#include "base/udp_socket.h"
+#include "net/udp_socket.h"
+#include "topology/topology.h"
 #include "wire/datagram.h"
 
 namespace zephyr {

@@ -12,10 +12,10 @@
 
 #include "base/descriptor_limit.h"
 #include "base/file_io.h"
-#include "base/site_id_file.h"
 #include "relay/admin/dashboard.h"
 #include "relay/config_reloader.h"
 #include "relay/relay.h"
+#include "topology/site_id_file.h"
 
 namespace zephyr {
 namespace {

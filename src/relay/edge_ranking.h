@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "base/network_view.h"
 #include "site/stream_affinity.h"
+#include "topology/network_view.h"
 
 namespace zephyr {
 

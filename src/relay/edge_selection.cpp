@@ -7,8 +7,8 @@
 
 #include "base/digest.h"
 #include "edge/tls_addresses.h"
-#include "protocols/http_admission.h"
-#include "protocols/url_query.h"
+#include "protocols/http/http_admission.h"
+#include "protocols/http/url_query.h"
 
 namespace zephyr {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/synchronized_value.h"
 #include "protocols/client_listeners.h"
-#include "protocols/http_router.h"
+#include "protocols/http/http_router.h"
 #include "relay/edge_ranking.h"
 
 namespace zephyr {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "base/network_view.h"
+#include "topology/network_view.h"
 
 namespace zephyr {
 

@@ -6,9 +6,9 @@
 #include <memory>
 
 #include "base/batch_queue.h"
-#include "base/network_view.h"
 #include "link/channel_measurements.h"
 #include "relay/backbone_socket.h"
+#include "topology/network_view.h"
 
 namespace zephyr {
 

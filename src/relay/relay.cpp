@@ -5,10 +5,10 @@
 #include <boost/asio/post.hpp>
 
 #include "base/digest.h"
-#include "base/site_id_file.h"
 #include "base/thread_priority.h"
 #include "edge/exception_guard.h"
 #include "relay/backbone_address.h"
+#include "topology/site_id_file.h"
 
 namespace zephyr {
 namespace {

@@ -3,10 +3,10 @@
 #include <bit>
 #include <cmath>
 
+#include "auth/secret_file.h"
 #include "base/core_count.h"
-#include "base/secret_file.h"
-#include "base/site_id_file.h"
 #include "relay/backbone_address.h"
+#include "topology/site_id_file.h"
 
 namespace zephyr {
 namespace {

@@ -4,17 +4,17 @@
 #include <string>
 #include <vector>
 
+#include "auth/publish_token.h"
 #include "base/clock.h"
-#include "base/publish_token.h"
-#include "base/site_id_file.h"
-#include "base/socket_address.h"
 #include "edge/edge_config.h"
+#include "net/socket_address.h"
 #include "protocols/client_listeners.h"
 #include "relay/admin/webhook_sender.h"
 #include "relay/core/node_core.h"
 #include "relay/relay_settings.h"
 #include "relay/token_key_source.h"
 #include "storage/segment_log.h"
+#include "topology/site_id_file.h"
 
 namespace zephyr {
 

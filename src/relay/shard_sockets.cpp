@@ -6,8 +6,8 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "base/udp_socket.h"
 #include "forwarding/lane.h"
+#include "net/udp_socket.h"
 
 namespace zephyr {
 namespace {

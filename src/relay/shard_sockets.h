@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
-#include "base/socket_address.h"
+#include "net/socket_address.h"
 
 namespace zephyr {
 

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/error.h"
-#include "base/site_id_file.h"
+#include "topology/site_id_file.h"
 
 namespace zephyr {
 

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "auth/publish_token.h"
+#include "auth/secret_file.h"
 #include "base/file_io.h"
-#include "base/publish_token.h"
-#include "base/secret_file.h"
 
 namespace zephyr {
 namespace {

@@ -3,9 +3,9 @@
 #include <functional>
 #include <map>
 
-#include "base/network_view.h"
 #include "site/priority_histogram.h"
 #include "site/site_membership.h"
+#include "topology/network_view.h"
 #include "wire/link_state.pb.h"
 
 namespace zephyr {

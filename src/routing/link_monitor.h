@@ -4,8 +4,8 @@
 
 #include "base/ewma.h"
 #include "routing/advertisement.h"
-#include "routing/flap_damper.h"
 #include "routing/shed_controller.h"
+#include "site/flap_damper.h"
 #include "site/node_report.h"
 
 namespace zephyr {

@@ -5,9 +5,9 @@
 #include <memory>
 #include <vector>
 
-#include "base/topology.h"
 #include "routing/network_graph.h"
 #include "site/site_membership.h"
+#include "topology/topology.h"
 
 namespace zephyr {
 

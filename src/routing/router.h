@@ -7,13 +7,13 @@
 
 #include "base/message_sender.h"
 #include "base/metrics.h"
-#include "base/network_view.h"
-#include "routing/channel_report.h"
 #include "routing/detour_planner.h"
 #include "routing/placement.h"
 #include "routing/route_snapshot.h"
 #include "routing/router_config.h"
+#include "site/channel_report.h"
 #include "site/node_health.h"
+#include "topology/network_view.h"
 
 namespace zephyr {
 

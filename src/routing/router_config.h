@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "site/flap_damper.h"
 
 namespace zephyr {
 
@@ -16,13 +17,6 @@ enum class PlacementPolicy : uint8_t {
   hysteresis,
   /// Splitting by spare capacity, gated moves, gradual return, flap damping and shedding.
   full,
-};
-
-struct FlapDamperConfig {
-  Duration initial_hold_down = 2s;
-  Duration max_hold_down = 60s;
-  /// Each period of this length in service without a failure halves the next hold-down.
-  Duration decay_interval = 30s;
 };
 
 struct RouterConfig {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "routing/capacity_share.h"
+#include "site/capacity_share.h"
 
 namespace zephyr {
 namespace {

@@ -5,11 +5,11 @@
 
 #include "base/token_bucket.h"
 #include "routing/advertiser_election.h"
-#include "routing/channel_report.h"
 #include "routing/link_monitor.h"
 #include "routing/link_state_database.h"
-#include "routing/slow_node_selector.h"
+#include "site/channel_report.h"
 #include "site/site_membership.h"
+#include "site/slow_node_selector.h"
 
 namespace zephyr {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/cell_map.h"
+#include "topology/cell_map.h"
 #include "wire/session.pb.h"
 
 namespace zephyr {

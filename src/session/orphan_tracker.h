@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
-#include "base/cell_map.h"
+#include "topology/cell_map.h"
 
 namespace zephyr {
 

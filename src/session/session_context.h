@@ -3,12 +3,12 @@
 #include <map>
 #include <random>
 
-#include "base/cell_map.h"
 #include "base/message_sender.h"
-#include "base/network_view.h"
 #include "session/cell_state.h"
 #include "session/session_config.h"
 #include "session/session_listener.h"
+#include "topology/cell_map.h"
+#include "topology/network_view.h"
 #include "wire/cell_codec.h"
 #include "wire/common_codec.h"
 #include "wire/session.pb.h"

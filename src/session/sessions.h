@@ -3,13 +3,13 @@
 #include <memory>
 #include <optional>
 
-#include "base/cell_map.h"
 #include "base/key_value_store.h"
 #include "base/message_sender.h"
 #include "base/metrics.h"
-#include "base/network_view.h"
 #include "session/session_config.h"
 #include "session/session_listener.h"
+#include "topology/cell_map.h"
+#include "topology/network_view.h"
 
 namespace zephyr {
 

@@ -1,6 +1,6 @@
 #include "simulator/safety_checker.h"
 
-#include "testbed/stream_evidence.h"
+#include "testbed/checker/stream_evidence.h"
 #include "wire/segment_format.h"
 
 namespace zephyr {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <span>
 
-#include "base/network_view.h"
 #include "site/node_health.h"
 #include "site/priority_histogram.h"
+#include "topology/network_view.h"
 #include "wire/site.pb.h"
 
 namespace zephyr {

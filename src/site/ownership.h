@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "base/topology.h"
+#include "topology/topology.h"
 
 namespace zephyr {
 

@@ -2,8 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
-#include "base/network_view.h"
 #include "storage/extent.h"
+#include "topology/network_view.h"
 
 namespace zephyr::storage {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/edge_messages.h"
-#include "base/topology.h"
 #include "storage/storage_config.h"
+#include "topology/topology.h"
 #include "wire/segment_format.h"
 
 namespace zephyr {

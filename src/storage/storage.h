@@ -7,9 +7,9 @@
 #include "base/key_value_store.h"
 #include "base/message_sender.h"
 #include "base/metrics.h"
-#include "base/network_view.h"
 #include "storage/segment_disk.h"
 #include "storage/storage_config.h"
+#include "topology/network_view.h"
 
 namespace zephyr {
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "base/cell_map.h"
 #include "storage/recording_mode.h"
 #include "storage/rpc_endpoint.h"
 #include "storage/storage_config.h"
 #include "storage/uptime_clock.h"
+#include "topology/cell_map.h"
 
 namespace zephyr::storage {
 

@@ -3,13 +3,13 @@
 #include <csignal>
 #include <sstream>
 
+#include "auth/secret_file.h"
 #include "base/core_count.h"
 #include "base/executable_paths.h"
 #include "base/file_io.h"
-#include "base/http/http_request.h"
-#include "base/secret_file.h"
-#include "base/topology_file.h"
+#include "net/http_request.h"
 #include "testbed/shutdown_signal.h"
+#include "topology/topology_file.h"
 
 namespace zephyr {
 namespace {

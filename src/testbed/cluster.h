@@ -4,10 +4,10 @@
 #include <memory>
 #include <set>
 
+#include "auth/publish_token.h"
 #include "base/clock.h"
-#include "base/publish_token.h"
 #include "testbed/cluster_layout.h"
-#include "testbed/emulator_process.h"
+#include "testbed/emulator/emulator_process.h"
 #include "testbed/node_disk.h"
 #include "testbed/port_reservation.h"
 

@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
-#include "base/publish_token.h"
+#include "auth/publish_token.h"
 
 namespace zephyr {
 namespace {

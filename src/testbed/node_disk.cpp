@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "base/site_id_file.h"
+#include "topology/site_id_file.h"
 
 namespace zephyr {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/clock.h"
 #include "base/file_io.h"
-#include "base/http/http_request.h"
+#include "net/http_request.h"
 
 namespace zephyr {
 

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "base/file_io.h"
-#include "testbed/checker.h"
+#include "testbed/checker/checker.h"
+#include "testbed/checker/violation_timeline.h"
 #include "testbed/last_mile/last_mile_report.h"
-#include "testbed/violation_timeline.h"
 
 namespace zephyr {
 namespace {

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "base/udp_socket.h"
+#include "net/udp_socket.h"
 
 /// Gives the machines of a run one time base. The first machine answers time queries over UDP.
 /// Nothing but times and a busy flag passes between runners.

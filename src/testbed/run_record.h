@@ -2,10 +2,10 @@
 
 #include <map>
 
+#include "testbed/checker/home_load.h"
+#include "testbed/checker/link_cost.h"
+#include "testbed/emulator/link_emulator.h"
 #include "testbed/history.h"
-#include "testbed/home_load.h"
-#include "testbed/link_cost.h"
-#include "testbed/link_emulator.h"
 #include "testbed/node_traffic.h"
 
 namespace zephyr {

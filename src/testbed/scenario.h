@@ -8,9 +8,9 @@
 
 #include "base/ids.h"
 #include "base/site_set.h"
-#include "base/topology.h"
+#include "testbed/emulator/link_model.h"
 #include "testbed/last_mile/last_mile_model.h"
-#include "testbed/link_model.h"
+#include "topology/topology.h"
 
 /// A validated scenario file; see docs/scenarios.md. Defaults are filled in and names resolved: a
 /// `SiteId` is an index into `Scenario::sites`, and times count from the start of the run.

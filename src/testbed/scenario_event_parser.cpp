@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "base/topology_file.h"
 #include "testbed/scenario_keys.h"
+#include "topology/topology_file.h"
 
 namespace zephyr {
 namespace {

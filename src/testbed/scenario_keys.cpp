@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "base/topology_file.h"
+#include "topology/topology_file.h"
 
 namespace zephyr {
 

@@ -7,10 +7,10 @@
 #include "base/file_io.h"
 #include "base/frame.h"
 #include "base/stream_name.h"
-#include "base/topology_file.h"
 #include "client/transport.h"
 #include "testbed/last_mile/profile_parser.h"
 #include "testbed/scenario_keys.h"
+#include "topology/topology_file.h"
 
 namespace zephyr {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "base/publish_token.h"
+#include "auth/publish_token.h"
 #include "testbed/load/load_generator.h"
 #include "testbed/relay_statistics.h"
 #include "testbed/run_clock.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/socket_address.h"
+#include "net/socket_address.h"
 
 namespace zephyr {
 

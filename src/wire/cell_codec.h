@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/cell_map.h"
+#include "topology/cell_map.h"
 #include "wire/session.pb.h"
 
 namespace zephyr {

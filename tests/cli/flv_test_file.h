@@ -7,7 +7,7 @@
 
 #include "base/byte_codec.h"
 #include "base/file_descriptor.h"
-#include "protocols/flv_tag.h"
+#include "protocols/flv/flv_tag.h"
 #include "protocols/test_media.h"
 
 namespace zephyr {

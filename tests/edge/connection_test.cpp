@@ -9,9 +9,9 @@
 #include <boost/asio/write.hpp>
 #include <future>
 
-#include "base/test_certificate.h"
 #include "edge/loopback_core.h"
 #include "edge/worker.h"
+#include "net/test_certificate.h"
 
 namespace zephyr {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "forwarding/backbone.h"
 #include "forwarding/test_frames.h"
-#include "testbed/link_model.h"
+#include "testbed/emulator/link_model.h"
 
 namespace zephyr {
 

@@ -1,6 +1,6 @@
 #include "fuzz_input.h"
-#include "protocols/flv_demuxer.h"
-#include "protocols/parameter_sets.h"
+#include "media/parameter_sets.h"
+#include "protocols/flv/flv_demuxer.h"
 #include "protocols/webrtc/h264_payload.h"
 
 namespace zephyr {

@@ -1,6 +1,6 @@
 #include "edge/worker.h"
 #include "fuzz_input.h"
-#include "protocols/native_session.h"
+#include "protocols/native/native_session.h"
 
 namespace zephyr {
 

@@ -1,6 +1,6 @@
 #include "fuzz_input.h"
-#include "protocols/amf0.h"
-#include "protocols/rtmp_chunk.h"
+#include "protocols/flv/amf0.h"
+#include "protocols/rtmp/rtmp_chunk.h"
 
 namespace zephyr {
 

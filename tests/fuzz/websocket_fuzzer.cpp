@@ -1,5 +1,5 @@
 #include "fuzz_input.h"
-#include "protocols/websocket_codec.h"
+#include "protocols/http/websocket_codec.h"
 
 namespace zephyr {
 

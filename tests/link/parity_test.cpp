@@ -10,7 +10,7 @@
 #include "link/parity_decoder.h"
 #include "link/parity_policy.h"
 #include "link/reed_solomon.h"
-#include "testbed/link_model.h"
+#include "testbed/emulator/link_model.h"
 
 namespace zephyr {
 namespace {

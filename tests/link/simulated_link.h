@@ -7,7 +7,7 @@
 
 #include "base/loop_monitor.h"
 #include "link/channel.h"
-#include "testbed/link_model.h"
+#include "testbed/emulator/link_model.h"
 
 namespace zephyr {
 

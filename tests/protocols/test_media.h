@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocols/nal_units.h"
+#include "media/nal_units.h"
 
 namespace zephyr {
 

@@ -6,8 +6,8 @@
 #include <future>
 #include <thread>
 
-#include "base/udp_socket.h"
 #include "forwarding/lane.h"
+#include "net/udp_socket.h"
 #include "relay/shard_pool.h"
 #include "relay/shard_sockets.h"
 #include "relay/thread_count_controller.h"

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "testbed/home_load.h"
+#include "testbed/checker/home_load.h"
 
 namespace zephyr {
 namespace {

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "simulator/simulation.h"
-#include "testbed/link_cost.h"
-#include "testbed/pair_latency.h"
+#include "testbed/checker/link_cost.h"
+#include "testbed/checker/pair_latency.h"
 
 namespace zephyr {
 

@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "testbed/checker.h"
+#include "testbed/checker/checker.h"
 
 namespace zephyr {
 

@@ -4,7 +4,7 @@
 
 #include "cli/command_registry.h"
 #include "cli/testbed_commands/descriptions.h"
-#include "testbed/emulator_process.h"
+#include "testbed/emulator/emulator_process.h"
 #include "testbed/scenario_keys.h"
 #include "testbed/shutdown_signal.h"
 

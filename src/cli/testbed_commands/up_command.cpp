@@ -1,10 +1,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/descriptor_limit.h"
-#include "base/fault_socket.h"
 #include "cli/command_registry.h"
 #include "cli/testbed_commands/cluster_options.h"
 #include "cli/testbed_commands/descriptions.h"
+#include "net/fault_socket.h"
 #include "testbed/cluster.h"
 #include "testbed/demo_streams.h"
 #include "testbed/shutdown_signal.h"

@@ -1,9 +1,9 @@
 #include <cstdio>
 
-#include "base/socket_address.h"
 #include "client/c_api/handles.h"
 #include "client/c_api/media_conversion.h"
 #include "client/edge_discovery.h"
+#include "net/socket_address.h"
 
 using namespace zephyr;
 

@@ -4,7 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
-#include "base/address_scope.h"
+#include "net/address_scope.h"
 #include "protocols/quic/quic_service.h"
 #include "protocols/quic/quic_session.h"
 

@@ -4,9 +4,9 @@
 
 #include "base/timer_queue.h"
 #include "base/token_bucket.h"
-#include "base/udp_socket.h"
 #include "edge/worker.h"
 #include "last_mile/quic_acceptor.h"
+#include "net/udp_socket.h"
 
 namespace zephyr {
 

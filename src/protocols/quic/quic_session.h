@@ -2,7 +2,7 @@
 
 #include "last_mile/direct_channel.h"
 #include "last_mile/media_session.h"
-#include "protocols/native_session.h"
+#include "protocols/native/native_session.h"
 #include "protocols/quic/quic_application.h"
 #include "protocols/quic/quic_endpoint.h"
 #include "protocols/quic/quic_tunnel.h"

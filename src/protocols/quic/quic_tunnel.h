@@ -1,7 +1,7 @@
 #pragma once
 
 #include "edge/connection.h"
-#include "protocols/native_carrier.h"
+#include "protocols/native/native_carrier.h"
 
 namespace zephyr {
 

@@ -2,7 +2,7 @@
 
 #include "edge/downlink_estimate.h"
 #include "last_mile/media_sender.h"
-#include "protocols/native_carrier.h"
+#include "protocols/native/native_carrier.h"
 
 namespace zephyr {
 

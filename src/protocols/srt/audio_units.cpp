@@ -4,9 +4,9 @@
 #include <optional>
 
 #include "base/byte_codec.h"
-#include "protocols/aac_program_config.h"
+#include "media/aac_program_config.h"
+#include "media/opus_format.h"
 #include "protocols/counter_unwrapping.h"
-#include "protocols/opus_format.h"
 
 namespace zephyr {
 namespace {

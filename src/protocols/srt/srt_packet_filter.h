@@ -10,8 +10,8 @@
 #include <mutex>
 #include <span>
 
-#include "base/socket_address.h"
 #include "base/time.h"
+#include "net/socket_address.h"
 #include "protocols/srt/srt_timestamp_corrector.h"
 
 namespace zephyr {

@@ -10,7 +10,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "base/file_descriptor.h"
-#include "base/udp_address_acceptor.h"
+#include "net/udp_address_acceptor.h"
 #include "protocols/srt/srt_publisher.h"
 #include "protocols/srt/srt_stream_id.h"
 

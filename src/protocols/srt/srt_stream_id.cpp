@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "protocols/url_query.h"
+#include "protocols/http/url_query.h"
 
 namespace zephyr {
 

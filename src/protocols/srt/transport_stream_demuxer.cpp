@@ -1,7 +1,7 @@
 #include "protocols/srt/transport_stream_demuxer.h"
 
-#include "protocols/nal_units.h"
-#include "protocols/opus_format.h"
+#include "media/nal_units.h"
+#include "media/opus_format.h"
 #include "protocols/srt/audio_units.h"
 #include "protocols/srt/program_map.h"
 

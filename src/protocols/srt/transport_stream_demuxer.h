@@ -7,8 +7,8 @@
 
 #include "base/byte_codec.h"
 #include "base/error.h"
+#include "media/frame_builder.h"
 #include "protocols/counter_unwrapping.h"
-#include "protocols/frame_builder.h"
 
 namespace zephyr {
 

@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "base/socket_address.h"
+#include "net/socket_address.h"
 #include "protocols/webrtc/session_id.h"
 
 namespace zephyr {

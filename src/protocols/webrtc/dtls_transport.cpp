@@ -7,7 +7,7 @@
 #include <array>
 
 #include "base/byte_codec.h"
-#include "base/openssl_adapters.h"
+#include "net/openssl_adapters.h"
 
 namespace zephyr {
 namespace {

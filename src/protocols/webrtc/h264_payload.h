@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "protocols/nal_units.h"
+#include "media/nal_units.h"
 #include "protocols/webrtc/rtp_packet.h"
 
 /// The RTP payload format of H.264 in non-interleaved mode (RFC 6184).

@@ -3,7 +3,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/address_scope.h"
+#include "net/address_scope.h"
 
 namespace zephyr {
 

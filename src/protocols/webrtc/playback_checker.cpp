@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "protocols/opus_format.h"
+#include "media/opus_format.h"
 
 namespace zephyr {
 namespace {

@@ -1,7 +1,7 @@
 #include "protocols/webrtc/rtp_receiver.h"
 
-#include "protocols/libav_codec.h"
-#include "protocols/opus_format.h"
+#include "media/libav_codec.h"
+#include "media/opus_format.h"
 
 namespace zephyr {
 namespace {

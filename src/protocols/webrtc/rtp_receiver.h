@@ -3,7 +3,7 @@
 #include <deque>
 #include <functional>
 
-#include "protocols/frame_builder.h"
+#include "media/frame_builder.h"
 #include "protocols/webrtc/h264_payload.h"
 #include "protocols/webrtc/rtp_reorder_buffer.h"
 #include "protocols/webrtc/rtp_source.h"

@@ -1,8 +1,8 @@
 #include "protocols/webrtc/rtp_sender.h"
 
+#include "media/opus_format.h"
+#include "media/parameter_sets.h"
 #include "protocols/counter_unwrapping.h"
-#include "protocols/opus_format.h"
-#include "protocols/parameter_sets.h"
 #include "protocols/webrtc/h264_payload.h"
 #include "protocols/webrtc/opus_payload.h"
 #include "protocols/webrtc/rtcp_packet.h"

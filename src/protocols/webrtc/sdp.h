@@ -9,7 +9,7 @@
 #include "base/digest.h"
 #include "base/error.h"
 #include "base/frame.h"
-#include "base/socket_address.h"
+#include "net/socket_address.h"
 
 /// The offer and the answer of WHIP (RFC 9725) and WHEP: H.264 and Opus on one bundled transport.
 namespace zephyr {

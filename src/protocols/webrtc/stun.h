@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
-#include "base/socket_address.h"
+#include "net/socket_address.h"
 
 /// The connectivity checks (RFC 8489) that an ICE-lite agent answers.
 namespace zephyr {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "base/socket_address.h"
+#include "net/socket_address.h"
 
 namespace zephyr {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/udp_socket.h"
 #include "edge/worker.h"
+#include "net/udp_socket.h"
 #include "protocols/webrtc/address_table.h"
 #include "protocols/webrtc/dtls_transport.h"
 #include "protocols/webrtc/ice_candidates.h"

@@ -4,8 +4,8 @@
 
 #include <boost/asio/post.hpp>
 
-#include "protocols/http_admission.h"
-#include "protocols/url_query.h"
+#include "protocols/http/http_admission.h"
+#include "protocols/http/url_query.h"
 #include "protocols/webrtc/whep_session.h"
 #include "protocols/webrtc/whip_session.h"
 

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "protocols/http_router.h"
+#include "protocols/http/http_router.h"
 #include "protocols/webrtc/webrtc_endpoint.h"
 
 namespace zephyr {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "edge/edge_server.h"
-#include "protocols/http_router.h"
+#include "protocols/http/http_router.h"
 #include "protocols/webrtc/webrtc_config.h"
 
 namespace zephyr {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocols/http_router.h"
+#include "protocols/http/http_router.h"
 #include "protocols/webrtc/rtcp_packet.h"
 #include "protocols/webrtc/rtp_packet.h"
 #include "protocols/webrtc/sdp.h"

@@ -11,7 +11,7 @@
 #include "base/digest.h"
 #include "base/time.h"
 #include "edge/exception_guard.h"
-#include "protocols/http_request_parser.h"
+#include "protocols/http/http_request_parser.h"
 
 namespace zephyr {
 namespace {

@@ -7,8 +7,8 @@
 #include <string>
 
 #include "base/bytes.h"
-#include "base/socket_address.h"
-#include "base/tls_session.h"
+#include "net/socket_address.h"
+#include "net/tls_session.h"
 
 namespace zephyr {
 

@@ -4,8 +4,8 @@
 
 #include <boost/asio/post.hpp>
 
-#include "base/fault_socket.h"
-#include "protocols/web_assets.h"
+#include "net/fault_socket.h"
+#include "protocols/http/web_assets.h"
 
 namespace zephyr {
 namespace {

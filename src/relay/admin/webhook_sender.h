@@ -6,9 +6,9 @@
 
 #include "base/batch_thread.h"
 #include "base/clock.h"
-#include "base/http/http_request.h"
 #include "base/metrics.h"
 #include "base/synchronized_value.h"
+#include "net/http_request.h"
 #include "relay/core/core_event_sink.h"
 
 namespace zephyr {

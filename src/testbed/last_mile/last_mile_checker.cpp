@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "testbed/checker/stream_evidence.h"
 #include "testbed/element_sums.h"
-#include "testbed/stream_evidence.h"
 
 namespace zephyr {
 namespace {

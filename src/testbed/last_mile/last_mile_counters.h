@@ -1,6 +1,6 @@
 #pragma once
 
-#include "testbed/link_model.h"
+#include "testbed/emulator/link_model.h"
 
 namespace zephyr {
 

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "testbed/link_model.h"
+#include "testbed/emulator/link_model.h"
 
 /// The access link of one client. It is in the library `zephyr_link_model`, for transport tests.
 namespace zephyr {

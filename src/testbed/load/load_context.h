@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/publish_token.h"
+#include "auth/publish_token.h"
 #include "client/client.h"
 #include "testbed/load/load_generator.h"
 #include "testbed/load/workload.h"

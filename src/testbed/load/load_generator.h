@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "base/time.h"
-#include "base/tls_session.h"
+#include "net/tls_session.h"
 #include "testbed/cluster_layout.h"
 #include "testbed/history.h"
 

@@ -1,0 +1,1 @@
+zephyr_add_module(auth DEPENDS zephyr_base)

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "edge/subscription.h"
+#include "protocols/flv/flv_tag.h"
+
+namespace zephyr {
+
+class Connection;
+
+/// Decides which tags an RTMP or HTTP-FLV viewer gets; subclasses frame them. Codec configuration
+/// precedes the first frame and follows each change; each session repeats that of the video. A gap
+/// is an `onGap` script tag, and the end of a broadcast an `onCuePoint` tag. Frames of codecs that
+/// FLV cannot carry are omitted.
+class FlvViewerEncoder : public ViewerEncoder {
+ public:
+  /// How long a viewer's connection waits for a republish after a broadcast's end.
+  static constexpr Duration republish_timeout = 5s;
+
+  /// If `connection` is set, its timer expires after `republish_timeout`; its handler then closes
+  /// it. Without `plays_opus`, Opus audio is omitted.
+  explicit FlvViewerEncoder(Connection* connection = nullptr, bool plays_opus = true)
+      : connection_(connection), plays_opus_(plays_opus) {}
+
+  void write_frame(const StreamFrame& frame, OutputBatch& output) final;
+  void write_gap(const Gap& gap, OutputBatch& output) final;
+  void write_unknown_gap(const UnknownGap& gap, OutputBatch& output) final;
+  void write_padding(size_t byte_count, OutputBatch& output) final;
+  /// Writes an `onFlowState` script tag for `overdue`, and for an `idle` that ends it.
+  void write_flow_state(FlowState state, OutputBatch& output) final;
+  void write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) final;
+
+  /// The tracks of the latest configuration that FLV can carry.
+  [[nodiscard]] FlvTracks get_tracks() const { return tracks_; }
+
+ protected:
+  [[nodiscard]] Connection& get_connection() const { return *connection_; }
+
+  /// Called once, before the tags of `first_frame`.
+  virtual void write_start(const Frame& /*first_frame*/, OutputBatch& /*output*/) {}
+  /// Called before the audio record of `frame` is written.
+  virtual void prepare_audio_record(const StreamFrame& /*frame*/, OutputBatch& /*output*/) {}
+  virtual void write_tag(FlvTagType type, uint32_t timestamp_ms, ByteSpan body,
+                         OutputBatch& output) = 0;
+  /// Writes the tag whose body is `serialize_media_header(frame)` and the payload.
+  virtual void write_media_tag(const StreamFrame& frame, uint32_t timestamp_ms,
+                               OutputBatch& output) = 0;
+
+  static Bytes serialize_media_header(const StreamFrame& frame);
+
+ private:
+  void write_configuration(const StreamFrame& frame, OutputBatch& output);
+  void write_cue_point(const std::string& name, size_t padding_bytes, OutputBatch& output);
+
+  Connection* connection_;
+  bool plays_opus_;
+  std::shared_ptr<const CodecConfiguration> configuration_;
+  /// The latest configuration with audio that FLV can carry.
+  std::shared_ptr<const CodecConfiguration> audio_configuration_;
+  Epoch epoch_;
+  Epoch ended_epoch_;
+  uint32_t timestamp_ms_ = 0;
+  bool carries_video_ = false;
+  bool carries_audio_ = false;
+  bool is_overdue_ = false;
+  bool has_seen_broadcast_ = false;
+  /// Set from a gap to the next keyframe. Players would decode the video between them with errors.
+  std::optional<GapReason> interruption_reason_;
+  FlvTracks tracks_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "edge/subscription.h"
+#include "protocols/native/native_carrier.h"
+#include "wire/native_codec.h"
+
+namespace zephyr {
+
+/// Serializes one subscription as messages on a channel of the native protocol.
+class NativeViewerChannel final : public ViewerEncoder {
+ public:
+  NativeViewerChannel(NativeCarrier& carrier, ChannelId channel)
+      : carrier_(carrier), channel_(channel) {}
+
+  void write_frame(const StreamFrame& entry, OutputBatch& output) override;
+  void write_decode_only_frame(const StreamFrame& entry, OutputBatch& output) override;
+  void write_gap(const Gap& gap, OutputBatch& output) override;
+  void write_unknown_gap(const UnknownGap& gap, OutputBatch& output) override;
+  void write_padding(size_t byte_count, OutputBatch& output) override;
+  void write_flow_state(FlowState state, OutputBatch& output) override;
+  void write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) override;
+
+  std::unique_ptr<Subscription> subscription;
+
+ private:
+  void write_media(NativeMessageType type, const StreamFrame& entry, OutputBatch& output);
+  void write_control(const proto::native::EdgeMessage& message, OutputBatch& output);
+
+  NativeCarrier& carrier_;
+  ChannelId channel_;
+};
+
+}  // namespace zephyr

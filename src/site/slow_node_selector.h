@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "site/flap_damper.h"
+#include "site/site_membership.h"
+
+namespace zephyr {
+
+/// Decides, on a site's advertiser, which live nodes lag too much to own streams. A node is slow
+/// only in comparison with the rest of its site; journal/slow-nodes.md has the reasons.
+class SlowNodeSelector {
+ public:
+  /// `advertised_nodes` are slow in the current advertisement, which may be a predecessor's.
+  /// `path_loss_percents` has the loss between the advertiser and each other node.
+  /// `delayed_node` is the only other node, if the round trip to it is long.
+  NodeSet select_slow_nodes(const std::map<NodeIndex, NodeReport>& reports,
+                            const NodeSet& advertised_nodes, TimePoint now,
+                            const std::map<NodeIndex, uint8_t>& path_loss_percents = {},
+                            std::optional<NodeIndex> delayed_node = {});
+  /// In place of `select_slow_nodes` on the other nodes, so that a successor knows earlier outages.
+  void observe_nodes(const std::map<NodeIndex, NodeReport>& reports, TimePoint now) {
+    nodes_.clear();
+    update_presences(reports, now);
+  }
+
+ private:
+  struct Node {
+    explicit Node(TimePoint now);
+
+    FlapDamper damper;
+    bool is_slow = false;
+  };
+
+  struct Presence {
+    BootId boot_id{};
+    bool is_live = true;
+    /// When the node last returned after an outage of this boot.
+    TimePoint return_time = TimePoint::min();
+    /// That outage was not the first in a short time.
+    bool is_flapping = false;
+  };
+
+  void update_presences(const std::map<NodeIndex, NodeReport>& reports, TimePoint now);
+  /// The reported health of each node, with its loss and repeated outages counted as lag.
+  [[nodiscard]] std::map<NodeIndex, NodeHealth> assess_health(
+      const std::map<NodeIndex, NodeReport>& reports,
+      const std::map<NodeIndex, uint8_t>& path_loss_percents, TimePoint now) const;
+
+  std::map<NodeIndex, Presence> presences_;
+  /// The nodes that have been slow. An entry outlives its node's absence from the reports.
+  std::map<NodeIndex, Node> nodes_;
+};
+
+}  // namespace zephyr

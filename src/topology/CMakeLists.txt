@@ -1,0 +1,1 @@
+zephyr_add_module(topology DEPENDS zephyr_net)

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "base/stream_name.h"
+#include "topology/network_view.h"
+#include "topology/topology.h"
+
+namespace zephyr {
+
+inline constexpr size_t max_cell_size = 7;
+
+/// A majority of the members.
+inline size_t get_quorum_size(const CellSpec& cell) {
+  return cell.members.size() / 2 + 1;
+}
+
+/// The fewest members that intersect every quorum.
+inline size_t get_recovery_quorum_size(const CellSpec& cell) {
+  return cell.members.size() - get_quorum_size(cell) + 1;
+}
+
+bool is_cell_member(const CellSpec& cell, NodeId node);
+
+/// Such as "version 2 and members sin/0, cgk/0".
+std::string format_cell(const CellSpec& cell, const Topology& topology);
+
+/// Whether `next` has the members of `current`, or a higher version and exactly one member added or
+/// replaced. Only such a change keeps quorums intersecting.
+bool is_single_step(const CellSpec& current, const CellSpec& next);
+/// Fails with instructions unless `is_single_step`.
+Result<void> validate_cell_change(const CellSpec& current, const CellSpec& next,
+                                  const Topology& topology);
+
+/// Orders the members by rendezvous hashing, highest rank first; identical on every node.
+std::vector<NodeId> rank_cell_members(const CellSpec& cell, StreamId stream);
+
+/// Maps stream names to registrar cells. A pure function of the topology, never of liveness.
+/// Construction is quadratic in the sites of a region: rebuild only when the topology changes.
+class CellMap {
+ public:
+  /// A region without an entry in `topology.cells` gets a derived cell of version 0: node 0 of the
+  /// five sites nearest to the region's center, or of three if the region has fewer than five
+  /// (borrowing the nearest other sites), or of one if the deployment has fewer than three.
+  explicit CellMap(const Topology& topology);
+
+  /// One cell per region, ordered by region name.
+  [[nodiscard]] std::span<const CellSpec> get_cells() const { return cells_; }
+
+  /// Replaces the cell of `cell.region`, which must exist.
+  void set_cell(const CellSpec& cell);
+
+  /// Identifies the set of regions.
+  [[nodiscard]] uint64_t get_region_digest() const;
+  /// Whether a peer's `region_digest` differs. Releases up to 0.3.0 send 0, which matches.
+  [[nodiscard]] bool has_other_regions(uint64_t region_digest) const {
+    return region_digest != 0 && region_digest != get_region_digest();
+  }
+
+  /// `<region>.<id>` is homed in that region's cell; any other name hashes to a cell.
+  [[nodiscard]] const CellSpec& get_home_cell(const StreamName& name) const;
+
+  /// The bit of `cell` in `NodeStatus::recovered_cell_mask`. Cells beyond the 64th share bits.
+  [[nodiscard]] uint64_t get_cell_mask(const CellSpec& cell) const;
+  /// `member` is live in `view`, and its registrar of `cell` has recovered.
+  [[nodiscard]] bool is_member_recovered(const CellSpec& cell, NodeId member,
+                                         const NetworkView& view) const;
+  /// A quorum of the members is live and recovered in `view`.
+  [[nodiscard]] bool has_quorum(const CellSpec& cell, const NetworkView& view) const;
+  /// `has_quorum` is false, but could be true with the members that `view` does not reach.
+  [[nodiscard]] bool may_have_unreachable_quorum(const CellSpec& cell,
+                                                 const NetworkView& view) const;
+
+  /// The highest-ranked member of the home cell that is live and recovered in `view`.
+  [[nodiscard]] std::optional<NodeId> find_root(const StreamName& name,
+                                                const NetworkView& view) const;
+
+  /// Fails unless `next` has the same regions.
+  [[nodiscard]] Result<void> validate_regions(const CellMap& next) const;
+  /// Fails if `next` has a new member that could not recover from the members that are live in
+  /// `view`, or if those would be no quorum of `next`.
+  [[nodiscard]] Result<void> validate_live_members(const CellSpec& next,
+                                                   const NetworkView& view) const;
+
+ private:
+  std::vector<CellSpec> cells_;
+  /// Parallel to `cells_`.
+  std::vector<uint64_t> region_hashes_;
+};
+
+}  // namespace zephyr

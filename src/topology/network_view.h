@@ -1,0 +1,108 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "topology/topology.h"
+
+namespace zephyr {
+
+/// What a node tells every other node about itself, in its site's link-state advertisement.
+struct NodeStatus {
+  BootId boot_id{};
+  /// All of the node's registrars have finished recovery.
+  bool is_registrar_recovered = false;
+  /// The node's store has free space and a working disk.
+  bool is_store_writable = false;
+  /// False while the edge is full or draining.
+  bool is_accepting_clients = false;
+  /// Edge utilization, 0 to 100.
+  uint8_t edge_load_percent = 0;
+  /// Set by the site, not by the node: it lags, so it is bypassed and gets no new clients.
+  bool is_slow = false;
+  /// The control thread is saturated, and takes no stream of lower `compute_shed_priority`.
+  float shed_level = 0;
+  /// The node is about to exit, or `has_other_regions`.
+  bool is_draining = false;
+  /// Without `is_registrar_recovered`: the `CellMap::get_cell_mask` of each cell in which the
+  /// node's registrar has recovered nevertheless.
+  uint64_t recovered_cell_mask = 0;
+  /// The edge is at its limit of publishers or of connections, so it refuses some new clients.
+  bool is_at_publisher_limit = false;
+  bool is_at_connection_limit = false;
+  /// The node's topology has other regions than the running registrars, so it cannot find the home
+  /// cell of a stream.
+  bool has_other_regions = false;
+
+  /// The site's other nodes take over the node's streams and transit.
+  [[nodiscard]] bool is_bypassed() const { return is_slow || is_draining; }
+
+  bool operator==(const NodeStatus&) const = default;
+};
+
+/// A link that is up in both directions; see `NetworkView::find_base_link_delay`.
+struct WorkingLink {
+  SiteId first{};
+  SiteId second{};
+  Duration base_delay{};
+};
+
+/// One node's current knowledge of the overlay. It may be stale: use it for liveness and for
+/// speed, never for safety.
+class NetworkView {
+ public:
+  virtual ~NetworkView() = default;
+
+  [[nodiscard]] virtual NodeId get_local_node() const = 0;
+  [[nodiscard]] virtual const Topology& get_topology() const = 0;
+
+  /// Rises when the topology, reachability, a link's up/down state or base delay, a site's live
+  /// nodes, or a `NodeStatus` field other than the load and the shed level changes.
+  [[nodiscard]] virtual uint64_t get_version() const = 0;
+
+  /// Empty unless the node is alive and its site is reachable.
+  [[nodiscard]] virtual std::optional<NodeStatus> find_node_status(NodeId node) const = 0;
+
+  /// As `find_node_status`, but also for a node that the local topology lacks, which a message
+  /// reaches through the other nodes of its site.
+  [[nodiscard]] virtual std::optional<NodeStatus> find_advertised_status(NodeId node) const {
+    return find_node_status(node);
+  }
+
+  /// The local node's site has excluded it, so the network takes it for dead.
+  [[nodiscard]] virtual bool is_excluded() const { return false; }
+  /// A lasting queue makes the local node's frames late, and other nodes do not have it.
+  [[nodiscard]] virtual bool is_delayed() const { return false; }
+
+  /// Ascending; empty for an unreachable site. Valid until the version changes.
+  [[nodiscard]] virtual std::span<const NodeIndex> get_live_nodes(SiteId site) const = 0;
+
+  /// The live node that handles `stream` in `site`.
+  [[nodiscard]] virtual std::optional<NodeId> find_stream_owner(SiteId site,
+                                                                StreamId stream) const = 0;
+
+  /// One-way delay of the best path from the local site; empty if `site` is unreachable.
+  [[nodiscard]] virtual std::optional<Duration> find_path_delay(SiteId site) const = 0;
+
+  /// The symmetric, rarely changing propagation delay of a link that is up in both directions.
+  /// Nodes that hold the same advertisements get the same value.
+  [[nodiscard]] virtual std::optional<Duration> find_base_link_delay(SiteId first,
+                                                                     SiteId second) const = 0;
+
+  /// A view with advertisements also lists the links that its own topology lacks, so that nodes
+  /// agree on the result while their topology files differ.
+  [[nodiscard]] virtual std::vector<WorkingLink> list_working_links() const {
+    std::vector<WorkingLink> links;
+    for (const LinkSpec& link : get_topology().links) {
+      if (const std::optional<Duration> delay = find_base_link_delay(link.first, link.second)) {
+        links.push_back({link.first, link.second, *delay});
+      }
+    }
+    return links;
+  }
+};
+
+}  // namespace zephyr

@@ -1,0 +1,279 @@
+#include <gmock/gmock.h>
+
+#include "media/opus_format.h"
+#include "protocols/flv/flv_test_tags.h"
+#include "protocols/hls/hls_transport_stream.h"
+#include "protocols/srt/audio_units.h"
+#include "protocols/srt/program_map.h"
+#include "protocols/srt/srt_stream_id.h"
+#include "protocols/srt/transport_stream_demuxer.h"
+#include "protocols/test_media.h"
+
+namespace zephyr {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr size_t packet_size = TransportStreamDemuxer::packet_size;
+constexpr Duration frame_interval = 40ms;
+constexpr size_t keyframe_period = 5;
+
+/// libavformat writes the transport stream. A last frame is added to complete the one before it.
+Bytes mux_video_frames(size_t frame_count, Duration start_time, size_t frame_size = 1000) {
+  std::vector<MediaFrame> frames;
+  for (size_t index = 0; index <= frame_count; ++index) {
+    frames.push_back(make_h264_frame(index % keyframe_period == 0, frame_size, index));
+    frames.back().decode_time = start_time + frame_interval * index;
+    frames.back().composition_offset = frame_interval * (index % 3);
+  }
+  return *mux_transport_stream(frames);
+}
+
+std::vector<MediaFrame> demux_frames(ByteSpan stream, size_t read_size = 7 * packet_size) {
+  TransportStreamDemuxer demuxer;
+  std::vector<MediaFrame> frames;
+  for (size_t offset = 0; offset < stream.size(); offset += read_size) {
+    const ByteSpan data = stream.subspan(offset, std::min(read_size, stream.size() - offset));
+    std::ranges::transform(demuxer.parse_data(data).value(), std::back_inserter(frames),
+                           &BuiltFrame::media);
+  }
+  return frames;
+}
+
+TEST(TransportStreamTest, MuxerOmitsOnlyTheDamagedFrame) {
+  for (const size_t damaged_index : {1, 4}) {
+    std::vector<MediaFrame> frames;
+    for (size_t index = 0; index < 5; ++index) {
+      frames.push_back(make_h264_frame(true, 100, index));
+      frames.back().decode_time = frame_interval * index;
+    }
+    frames[damaged_index].payload = SharedBytes(Bytes{0x46, 0x4c, 0x56, 1, 5, 0, 0, 0, 9});
+    const Result<Bytes> stream = mux_transport_stream(frames);
+    ASSERT_TRUE(stream) << stream.error().message;
+    // No later packet completes the last frame.
+    EXPECT_EQ(demux_frames(*stream).size(), 3);
+  }
+}
+
+TEST(TransportStreamTest, RestoresFramesAcrossTimestampWrapAtAnyReadSize) {
+  // The muxer adds 10 s.
+  const Duration start_time = convert_ticks(int64_t{1} << 33, 90'000) - 10s - 5 * frame_interval;
+  const Bytes stream =
+      mux_video_frames(12, std::chrono::floor<std::chrono::milliseconds>(start_time));
+  for (const size_t read_size : {size_t{1}, size_t{100}, 7 * packet_size, stream.size()}) {
+    const std::vector<MediaFrame> frames = demux_frames(stream, read_size);
+    ASSERT_EQ(frames.size(), 12);
+    EXPECT_EQ(*frames[0].configuration, *make_h264_frame(true, 10, 0).configuration);
+    for (size_t index = 0; index < frames.size(); ++index) {
+      EXPECT_EQ(frames[index].decode_time - frames[0].decode_time, frame_interval * index);
+      EXPECT_EQ(frames[index].composition_offset, frame_interval * (index % 3));
+      EXPECT_EQ(frames[index].is_keyframe, index % keyframe_period == 0);
+      if (!frames[index].is_keyframe) {
+        EXPECT_EQ(frames[index].payload, make_h264_frame(false, 1000, index).payload);
+      }
+    }
+  }
+}
+
+TEST(TransportStreamTest, SkipsFromLostPacketToNextKeyframeAndIgnoresDuplicate) {
+  const Bytes stream = mux_video_frames(10, 0s, 20 * packet_size);
+  const auto packet = stream.begin() + 35 * packet_size;
+  Bytes with_loss(stream.begin(), packet);
+  with_loss.insert(with_loss.end(), packet + packet_size, stream.end());
+  const std::vector<MediaFrame> frames = demux_frames(with_loss);
+  ASSERT_EQ(frames.size(), 1 + keyframe_period);
+  EXPECT_EQ(frames[1].decode_time - frames[0].decode_time, keyframe_period * frame_interval);
+
+  Bytes with_duplicate(stream.begin(), packet + packet_size);
+  with_duplicate.insert(with_duplicate.end(), packet, stream.end());
+  EXPECT_EQ(demux_frames(with_duplicate).at(1).payload, demux_frames(stream).at(1).payload);
+}
+
+TEST(TransportStreamTest, CountsLostAndSkippedFramesAtNextKeyframe) {
+  const Bytes stream = mux_video_frames(7, 0s, 20 * packet_size);
+  const auto list_lost_frame_counts = [&](size_t lost_packet_index) {
+    Bytes with_loss = stream;
+    const auto packet = with_loss.begin() + lost_packet_index * packet_size;
+    with_loss.erase(packet, packet + packet_size);
+    std::vector<uint64_t> counts;
+    std::ranges::transform(TransportStreamDemuxer().parse_data(with_loss).value(),
+                           std::back_inserter(counts), &BuiltFrame::lost_frame_count);
+    return counts;
+  };
+  EXPECT_THAT(list_lost_frame_counts(35), testing::ElementsAre(0, keyframe_period - 1, 0));
+  EXPECT_THAT(list_lost_frame_counts(10), testing::ElementsAre(keyframe_period, 0));
+}
+
+TEST(TransportStreamTest, CountsLostAndIncompleteFramesAfterTheLastReturnedOne) {
+  const Bytes stream = mux_video_frames(3, 0s, 20 * packet_size);
+  TransportStreamDemuxer demuxer;
+  ASSERT_EQ(demuxer.parse_data(ByteSpan(stream).first(35 * packet_size))->size(), 1);
+  demuxer.handle_loss();
+  ASSERT_EQ(demuxer.parse_data(ByteSpan(stream).subspan(36 * packet_size))->size(), 0);
+  EXPECT_EQ(demuxer.count_unpublished_frames(), 3);
+}
+
+TEST(TransportStreamTest, KeepsFramesAcrossEncoderRestartAtAnyContinuityCounter) {
+  for (size_t packet_count = 1; packet_count <= 32; ++packet_count) {
+    const Bytes stream = mux_video_frames(0, 0s, packet_count * 184);
+    TransportStreamDemuxer demuxer;
+    EXPECT_TRUE(demuxer.parse_data(stream)->empty());
+    Bytes restarted_stream = mux_video_frames(0, 1s, packet_count * 184);
+    for (size_t offset = 0; offset < restarted_stream.size(); offset += packet_size) {
+      // Clears the discontinuity indicator, which few encoders set.
+      if ((restarted_stream[offset + 3] & 0x20) != 0 && restarted_stream[offset + 4] > 0) {
+        restarted_stream[offset + 5] &= 0x7f;
+      }
+    }
+    const MediaFrame first = demuxer.parse_data(restarted_stream)->at(0).media;
+    EXPECT_EQ(demuxer.finish_stream(false)->at(0).media.payload, first.payload) << packet_count;
+  }
+}
+
+TEST(TransportStreamTest, DoesNotFinishTruncatedLastFrame) {
+  const Bytes stream = mux_video_frames(0, 0s, 20 * packet_size);
+  TransportStreamDemuxer demuxer;
+  EXPECT_TRUE(demuxer.parse_data(ByteSpan(stream).first(14 * packet_size))->empty());
+  EXPECT_TRUE(demuxer.finish_stream(false)->empty());
+  EXPECT_EQ(demuxer.count_unpublished_frames(), 1);
+}
+
+TEST(TransportStreamTest, CountsLossInStreamWithoutVideo) {
+  const MediaFrame frame{.track = Track::audio,
+                         .configuration = std::make_shared<CodecConfiguration>(CodecConfiguration{
+                             .audio_codec = Codec::aac, .audio_record = {0x14, 0x08}}),
+                         .payload = SharedBytes(Bytes(240))};
+  const Bytes stream = *mux_transport_stream({&frame, 1});
+  TransportStreamDemuxer demuxer;
+  EXPECT_EQ(demuxer.parse_data(stream)->at(0).lost_frame_count, 0);
+  demuxer.handle_loss();
+  EXPECT_EQ(demuxer.parse_data(stream)->at(0).lost_frame_count, 1);
+}
+
+TEST(TransportStreamTest, AcceptsLargeKeyframeAndNamesLimitAndWrongFormat) {
+  EXPECT_GT(demux_frames(mux_video_frames(1, 0s, 4 << 20)).at(0).payload.size(), 4 << 20);
+  EXPECT_THAT(TransportStreamDemuxer().parse_data(mux_video_frames(0, 0s, 9 << 20)).error().message,
+              HasSubstr("limit of 8388608 bytes"));
+  EXPECT_THAT(TransportStreamDemuxer().parse_data(to_byte_span("FLV")).error().message,
+              HasSubstr("not MPEG-TS"));
+}
+
+TEST(TransportStreamTest, SplitsAudioPacketsIntoTimedUnits) {
+  const std::vector<CodecConfiguration> configurations = {
+      {.audio_codec = Codec::aac, .audio_record = {0x14, 0x08}},
+      {.audio_codec = Codec::opus, .audio_record = to_bytes(create_opus_record(2))}};
+  for (const CodecConfiguration& configuration : configurations) {
+    // 1,024 samples at 16 kHz; the first byte of each Opus packet says 20 ms.
+    const Duration interval = configuration.audio_codec == Codec::aac ? 64ms : 20ms;
+    std::vector<MediaFrame> source(30);
+    for (int index = 0; index < std::ssize(source); ++index) {
+      source[index] = {.track = Track::audio,
+                       .decode_time = index * interval,
+                       .configuration = std::make_shared<CodecConfiguration>(configuration),
+                       .payload = SharedBytes(Bytes(240 + index, 0xfc))};
+    }
+    const std::vector<MediaFrame> frames = demux_frames(*mux_transport_stream(source));
+    ASSERT_EQ(frames.size(), source.size());
+    EXPECT_TRUE(frames[0].is_keyframe);
+    EXPECT_EQ(*frames[0].configuration, configuration);
+    for (size_t index = 0; index < frames.size(); ++index) {
+      EXPECT_EQ(frames[index].payload, source[index].payload);
+      EXPECT_EQ(frames[index].decode_time - frames[0].decode_time, source[index].decode_time);
+    }
+  }
+}
+
+TEST(TransportStreamTest, CarriesOpusPacketsWithoutFrameData) {
+  const auto configuration = std::make_shared<const CodecConfiguration>(CodecConfiguration{
+      .audio_codec = Codec::opus, .audio_record = to_bytes(create_opus_record(2))});
+  // One and two empty frames of 20 ms.
+  for (const Bytes& packet : {Bytes{0xfc}, Bytes{0xfd}}) {
+    std::vector<MediaFrame> source(3);
+    for (int index = 0; index < std::ssize(source); ++index) {
+      source[index] = {.track = Track::audio,
+                       .decode_time = index * get_opus_packet_duration(packet),
+                       .configuration = configuration,
+                       .payload = SharedBytes(packet)};
+    }
+    const std::vector<MediaFrame> frames = demux_frames(mux_transport_stream(source).value());
+    ASSERT_EQ(frames.size(), source.size());
+    EXPECT_EQ(get_opus_packet_duration(frames.back().payload.get_span()),
+              get_opus_packet_duration(packet));
+  }
+}
+
+TEST(TransportStreamTest, WritesParameterSetsBeforeRecoveryPoint) {
+  MediaFrame frame = make_h264_frame(false, 10, 0);
+  frame.is_keyframe = true;
+  frame.configuration = make_h264_frame(true, 10, 0).configuration;
+  const Bytes stream = mux_transport_stream({&frame, 1}).value();
+  EXPECT_THAT(std::string(to_string_view(stream)),
+              testing::AllOf(HasSubstr("\x01\x67\x42\xe0\x1f"), HasSubstr("\x01\x68\xce")));
+}
+
+TEST(AudioUnitsTest, LeavesIncompleteUnitAndConsumesInvalidHeader) {
+  const Bytes bytes = {0x7f, 0xe0, 2, 0xfc, 1, 0x7f, 0xe0, 3, 0xfc};
+  ByteSpan stream = bytes;
+  EXPECT_EQ(read_audio_units(Codec::opus, stream).size(), 1);
+  EXPECT_EQ(stream.size(), 4);
+  stream = bytes;
+  EXPECT_TRUE(read_audio_units(Codec::aac, stream).empty());
+  EXPECT_TRUE(stream.empty());
+}
+
+TEST(TransportStreamTest, MovesProgramConfigElementIntoAacRecord) {
+  // ffmpeg's 5.1(side), with a comment of two bytes.
+  const CodecConfiguration configuration{
+      .audio_codec = Codec::aac, .audio_record = parse_hex("1180 04c848002000c440 02 6869")};
+  std::vector<MediaFrame> source(3);
+  for (int index = 0; index < std::ssize(source); ++index) {
+    source[index] = {.track = Track::audio,
+                     .decode_time = index * 21ms,
+                     .configuration = std::make_shared<CodecConfiguration>(configuration),
+                     .payload = SharedBytes(Bytes(240, 0x21))};
+  }
+  const std::vector<MediaFrame> frames = demux_frames(*mux_transport_stream(source));
+  ASSERT_EQ(frames.size(), source.size());
+  EXPECT_EQ(*frames[0].configuration, configuration);
+  for (size_t index = 0; index < frames.size(); ++index) {
+    EXPECT_EQ(frames[index].payload, source[index].payload);
+    EXPECT_EQ(frames[index].configuration != nullptr, index == 0);
+  }
+}
+
+TEST(ProgramMapTest, NamesUnsupportedAudio) {
+  for (const auto& [entry, name] : {std::pair{"06 e101 f006 0504 42535344", "SMPTE 302M"},
+                                    {"06 e101 f006 0504 44545332", "DTS"},
+                                    {"06 e101 f002 7b00", "DTS"},
+                                    {"82 e101 f000", "DTS"},
+                                    {"83 e101 f000", "TrueHD"}}) {
+    const Bytes body = parse_hex(std::string("e100 f000 1b e100 f000") + entry);
+    ByteReader reader(body);
+    const Result<ProgramTracks> tracks = parse_program_map(reader);
+    ASSERT_FALSE(tracks) << entry;
+    EXPECT_THAT(tracks.error().message, HasSubstr(name));
+  }
+}
+
+TEST(SrtStreamIdTest, AcceptsEveryClientForm) {
+  for (const char* stream_id :
+       {"#!::r=live/show,m=publish,token=a.b", "#!::bmd_uuid=1,token=a.b,flag,r=/live/show",
+        "%23!%3A%3Ar%3Dlive%2Fshow%2Cm%3Dpublish%2Ctoken%3Da.b",
+        "#!::h=example,r=live/show?token=a.b,m=publish", "live/show?token=a.b"}) {
+    const Result<StreamAddress> address = parse_srt_stream_id(stream_id);
+    ASSERT_TRUE(address) << stream_id;
+    EXPECT_EQ(address->name.get_text(), "show");
+    EXPECT_EQ(address->token, "a.b");
+  }
+  EXPECT_EQ(parse_srt_stream_id("live/show")->token, "");
+}
+
+TEST(SrtStreamIdTest, RejectsPlaybackAndMissingResource) {
+  EXPECT_THAT(parse_srt_stream_id("#!::r=live/show,m=request").error().message,
+              HasSubstr("m=publish"));
+  EXPECT_THAT(parse_srt_stream_id("#!::m=publish").error().message, HasSubstr("live/STREAM"));
+  EXPECT_FALSE(parse_srt_stream_id(""));
+}
+
+}  // namespace
+}  // namespace zephyr
