@@ -78,6 +78,7 @@ NodeCoreConfig Relay::create_core_config() const {
   NodeCoreConfig core = config_.core;
   core.session.boot_wall_time_ms =
       std::max<int64_t>(clock_.get_wall_time().time_since_epoch() / 1ms, 0);
+  core.storage.get_wall_time = [clock = clock_](TimePoint) { return clock.get_wall_time(); };
   return core;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 
 #include "base/time.h"
 
@@ -36,6 +37,11 @@ struct StorageConfig {
   uint64_t scrub_bytes_per_second = uint64_t{8} << 20;
   /// The pause between two scrub passes.
   Duration scrub_pause = 6h;
+
+  /// Reads the wall clock, which may step. By default it equals the monotonic time `now`.
+  std::function<WallTime(TimePoint now)> get_wall_time = [](TimePoint now) {
+    return WallTime(now.time_since_epoch());
+  };
 
   /// An index entry outlives its extent by two intervals, so a short retention shortens them.
   [[nodiscard]] Duration get_verification_interval() const {
