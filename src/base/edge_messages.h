@@ -110,6 +110,8 @@ struct ListSegments {
   StreamName name;
   /// The requester has memory for this many; see `SegmentsListed::required_segment_count`.
   size_t max_segment_count = SIZE_MAX;
+  /// If the catalog has no quorum, the answer has what the reachable stores have.
+  bool allows_partial = false;
 };
 
 /// Answered by `SegmentFetched`.
@@ -119,6 +121,8 @@ struct FetchSegment {
   SegmentId id;
   /// The segment's incomplete version is returned if no live store has the complete one.
   bool accepts_incomplete = true;
+  /// If the catalog has no quorum, any intact copy is returned.
+  bool allows_partial = false;
 };
 
 /// What edges have served of one pinned HLS playlist.
@@ -248,6 +252,34 @@ struct SegmentInfo {
   bool follows_awaited_upload = false;
 };
 
+enum class SegmentState : uint8_t {
+  complete,
+  /// It lacks frames. A `FetchSegment` of its incomplete id returns exactly this version.
+  truncated,
+  /// No store has it. A segment that was never stored has no `media_info`.
+  lost,
+  /// Retention has deleted it.
+  deleted,
+};
+
+/// One position of a stream's playlists. Only `state` ever changes.
+struct TimelineEntry {
+  uint64_t position = 0;
+  SegmentState state = SegmentState::complete;
+  /// It arrived after a later segment had a position, or after its broadcast had finished.
+  bool is_late = false;
+  SegmentInfo info;
+};
+
+struct BroadcastInfo {
+  uint64_t generation = 0;
+  /// The ingest node's wall clock, since the Unix epoch. 0 if unknown.
+  Duration start_time{};
+  Duration end_time{};
+  /// It is sealed, and only late entries can follow.
+  bool is_finished = false;
+};
+
 struct SegmentsListed {
   RequestId request{};
   /// In id order.
@@ -265,6 +297,15 @@ struct SegmentsListed {
   bool is_partial = false;
   /// Set if the index has not reported whether a session of this stream runs.
   std::shared_ptr<const StreamName> stream_without_session_state;
+  /// Consecutive positions. Every edge has the same ones, and later listings only append entries or
+  /// remove deleted ones from the front. Omits the segments that wait for an earlier one.
+  std::vector<TimelineEntry> timeline;
+  /// The result of `advance_replay_cursor` for the entries before `timeline`.
+  std::string trim_cursor;
+  /// Ascending.
+  std::vector<BroadcastInfo> broadcasts;
+  /// Every broadcast is finished, and no session runs.
+  bool is_finished = false;
 };
 
 struct SegmentFetched {

@@ -20,6 +20,31 @@ void mark_successor_of_awaited_upload(SegmentInfo& info) {
   info.follows_awaited_upload |= !std::exchange(info.is_incomplete, true);
 }
 
+/// Positions the segments of `event` in id order.
+void fill_timeline(SegmentsListed& event, bool is_running) {
+  auto& timeline = event.timeline;
+  for (const SegmentInfo& info : *event.segments) {
+    if (event.broadcasts.empty() || event.broadcasts.back().generation != info.id.generation) {
+      event.broadcasts.push_back(
+          {.generation = info.id.generation, .is_finished = info.is_generation_finished});
+    }
+    if (info.is_incomplete && info.is_stream_recording) {
+      break;
+    }
+    timeline.push_back(
+        {.state = info.is_incomplete ? SegmentState::truncated : SegmentState::complete,
+         .info = info});
+  }
+  for (const SegmentId& id : event.missing_segments) {
+    timeline.push_back({.state = SegmentState::lost, .info = {id}});
+  }
+  std::ranges::stable_sort(timeline, {}, [](const TimelineEntry& entry) { return entry.info.id; });
+  for (size_t position = 0; position < timeline.size(); ++position) {
+    timeline[position].position = position;
+  }
+  event.is_finished = !is_running;
+}
+
 }  // namespace
 
 void SegmentLister::list_segments(const ListSegments& request, TimePoint now) {
@@ -344,6 +369,7 @@ void SegmentLister::finish_listing(Listing& listing, TimePoint now) {
       mark_successor_of_awaited_upload(info);
     }
   }
+  fill_timeline(event, !event.segments->empty() && event.segments->back().is_stream_recording);
   send_result(std::move(event));
 }
 
