@@ -67,7 +67,9 @@ TcpSample read_tcp_sample(int descriptor) {
           .retransmitted_packets = info.tcpi_total_retrans,
           // The minimum is all ones before the first measurement.
           .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
-          .smoothed_round_trip = Duration(info.tcpi_rtt)};
+          .smoothed_round_trip = Duration(info.tcpi_rtt),
+          .is_receive_window_closed = info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0 &&
+                                      info.tcpi_snd_wnd < info.tcpi_snd_mss};
 }
 
 void TcpDownlinkMeter::record_write(uint64_t total_bytes, TimePoint now) {
@@ -99,6 +101,7 @@ void TcpDownlinkMeter::record_write(uint64_t total_bytes, TimePoint now) {
 void TcpDownlinkMeter::record_sample(const TcpSample& sample, TimePoint now) {
   estimate_.min_round_trip = sample.min_round_trip;
   had_minimal_window_ |= sample.window_packets <= min_window_packets;
+  had_closed_receive_window_ |= sample.is_receive_window_closed;
   const uint64_t delivered_bytes = std::min(sample.delivered_bytes, written_bytes_);
   if (delivered_bytes > delivered_bytes_ || delivered_bytes == written_bytes_) {
     delivered_bytes_ = delivered_bytes;
@@ -150,23 +153,39 @@ void TcpDownlinkMeter::update_rate(const TcpSample& sample, TimePoint now) {
   had_minimal_window_ = sample.window_packets <= min_window_packets;
   rate_weight_ -=
       from_seconds(to_seconds(rate_weight_) * Ewma::compute_weight(elapsed, rate_time_constant));
-  if (was_full) {
+  const bool was_window_closed =
+      std::exchange(had_closed_receive_window_, sample.is_receive_window_closed);
+  const bool has_reader_paused = was_window_closed && elapsed > max_rate_interval;
+  if (!was_full || has_reader_paused) {
+    full_duration_ = {};
+    full_bytes_ = 0;
+  }
+  if (has_reader_paused) {
+    // The intervals since the window closed have measured only the last free bytes of the buffer.
+    estimate_.bytes_per_second = open_window_rate_.bytes_per_second;
+    capacity_expiry_ = open_window_rate_.capacity_expiry;
+  } else if (was_full) {
     capacity_expiry_ = now + capacity_lifetime;
     record_capacity(byte_count, std::min(elapsed, max_rate_interval));
-    return;
+  } else {
+    record_lower_bound(byte_count, elapsed, now);
   }
-  full_duration_ = {};
-  full_bytes_ = 0;
+  if (!was_window_closed) {
+    open_window_rate_ = {estimate_.bytes_per_second, capacity_expiry_};
+  }
+}
+
+void TcpDownlinkMeter::record_lower_bound(uint64_t byte_count, Duration interval, TimePoint now) {
   // Acknowledgements arrive in bunches, which would otherwise raise the estimate step by step.
   const double bunched_bytes =
       std::clamp(estimate_.bytes_per_second * to_seconds(acknowledgement_allowance) / 2,
                  min_bunched_bytes, max_bunched_bytes);
   const double rate = std::max(static_cast<double>(byte_count) - bunched_bytes, 0.0) /
-                      to_seconds(elapsed + jitter_allowance / 2);
+                      to_seconds(interval + jitter_allowance / 2);
   if (now >= capacity_expiry_) {
     estimate_.bytes_per_second = std::max(estimate_.bytes_per_second, rate);
   } else if (rate > estimate_.bytes_per_second) {
-    average_rate(rate, elapsed);
+    average_rate(rate, interval);
   }
 }
 

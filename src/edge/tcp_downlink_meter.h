@@ -16,6 +16,8 @@ struct TcpSample {
   uint32_t retransmitted_packets = 0;
   Duration min_round_trip{};
   Duration smoothed_round_trip{};
+  /// Nothing is in flight, because the peer's receive window has no room for the unsent bytes.
+  bool is_receive_window_closed = false;
 };
 
 /// All fields are 0 if `descriptor` is no TCP socket.
@@ -23,7 +25,8 @@ TcpSample read_tcp_sample(int descriptor);
 
 /// Estimates a TCP connection's downlink from its acknowledgements. An interval throughout which
 /// written bytes were queued measures the capacity; any other gives a lower bound. BBR's own rate
-/// is no substitute, since it never falls while the sender is limited by its media. Sans-I/O.
+/// is no substitute, since it never falls while the sender is limited by its media. A peer that
+/// reads slowly counts as a slow path, but one that pauses leaves the estimate as it was. Sans-I/O.
 class TcpDownlinkMeter {
  public:
   /// True if the next write needs a new sample. A path without a queue is sampled rarely.
@@ -46,11 +49,19 @@ class TcpDownlinkMeter {
     uint64_t total_bytes = 0;
   };
 
+  struct SavedRate {
+    double bytes_per_second = 0;
+    TimePoint capacity_expiry = TimePoint::min();
+  };
+
   /// Returns the newest mark that is not after `time`; its `total_bytes` is 0 if there is none.
   [[nodiscard]] WriteMark find_mark(TimePoint time) const;
   /// Returns when the oldest unacknowledged byte was written, or a later time.
   [[nodiscard]] TimePoint find_oldest_write_time() const;
+  /// Ends the current interval, unless it is too short.
   void update_rate(const TcpSample& sample, TimePoint now);
+  /// The path had idle time in `interval`.
+  void record_lower_bound(uint64_t byte_count, Duration interval, TimePoint now);
   /// The path was full throughout `interval`.
   void record_capacity(uint64_t byte_count, Duration interval);
   void average_rate(double bytes_per_second, Duration interval);
@@ -65,6 +76,8 @@ class TcpDownlinkMeter {
   uint8_t next_mark_index_ = 0;
   /// The congestion window has been at its minimum in the current interval.
   bool had_minimal_window_ = false;
+  /// The receive window has been closed in the current interval.
+  bool had_closed_receive_window_ = false;
   uint32_t retransmitted_packets_ = 0;
   /// Of the latest sample that found new acknowledgements or nothing to acknowledge.
   TimePoint progress_time_;
@@ -77,6 +90,8 @@ class TcpDownlinkMeter {
   Duration full_duration_{};
   uint64_t full_bytes_ = 0;
   TimePoint capacity_expiry_ = TimePoint::min();
+  /// As of the latest interval throughout which the receive window was open.
+  SavedRate open_window_rate_;
   TimePoint loss_expiry_ = TimePoint::min();
   std::array<WriteMark, 12> marks_;
 };

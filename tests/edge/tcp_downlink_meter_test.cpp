@@ -64,5 +64,62 @@ TEST(TcpDownlinkMeterTest, FirstCapacityReplacesSmallerLowerBound) {
   EXPECT_NEAR(meter.get_estimate().bytes_per_second, 450'000, 1);
 }
 
+/// A connection on which a keyframe has shown a lower bound of 1 MB/s.
+class TcpReaderTest : public testing::Test {
+ protected:
+  TcpReaderTest() {
+    meter_.record_sample(sample_, now_);
+    meter_.record_write(201'500, now_);
+    deliver_bytes(201'500, 190ms, /*is_window_closed=*/false);
+    meter_.record_write(300'000, now_);
+  }
+
+  /// Takes a sample every 50 ms, as for a blocked socket. The last one finds `byte_count` bytes.
+  void deliver_bytes(uint64_t byte_count, Duration interval, bool is_window_closed) {
+    const TimePoint end_time = now_ + interval;
+    while ((now_ += 50ms) < end_time) {
+      meter_.record_sample(sample_, now_);
+    }
+    now_ = end_time;
+    sample_.delivered_bytes += byte_count;
+    sample_.is_receive_window_closed = is_window_closed;
+    meter_.record_sample(sample_, now_);
+  }
+
+  TcpDownlinkMeter meter_;
+  TimePoint now_{1h};
+  TcpSample sample_{.window_packets = 18, .min_round_trip = 1ms, .smoothed_round_trip = 1ms};
+};
+
+TEST_F(TcpReaderTest, PauseLeavesEstimateUnchanged) {
+  deliver_bytes(10'000, 50ms, true);
+  deliver_bytes(1'000, 50ms, true);
+  // Zero-window probes fill the rest of the receive buffer, at growing intervals.
+  for (const Duration interval : {210ms, 420ms, 840ms}) {
+    deliver_bytes(1'000, interval, true);
+  }
+  deliver_bytes(84'500, 100ms, false);
+  EXPECT_TRUE(meter_.get_estimate().is_lower_bound);
+  EXPECT_NEAR(meter_.get_estimate().bytes_per_second, 1'000'000, 1);
+}
+
+TEST_F(TcpReaderTest, PauseKeepsCapacityOfSlowPath) {
+  for (int index = 0; index < 5; ++index) {
+    deliver_bytes(10'000, 100ms, false);
+  }
+  deliver_bytes(500, 100ms, true);
+  deliver_bytes(500, 3s, false);
+  EXPECT_FALSE(meter_.get_estimate().is_lower_bound);
+  EXPECT_NEAR(meter_.get_estimate().bytes_per_second, 100'000, 1);
+}
+
+TEST_F(TcpReaderTest, SlowReaderCountsAsSlowPath) {
+  for (int index = 0; index < 5; ++index) {
+    deliver_bytes(10'000, 100ms, true);
+  }
+  EXPECT_FALSE(meter_.get_estimate().is_lower_bound);
+  EXPECT_NEAR(meter_.get_estimate().bytes_per_second, 100'000, 1);
+}
+
 }  // namespace
 }  // namespace zephyr
