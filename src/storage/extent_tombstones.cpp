@@ -1,6 +1,5 @@
 #include "storage/extent_tombstones.h"
 
-#include "wire/common_codec.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -8,7 +7,6 @@ namespace {
 
 constexpr std::string_view key_prefix = "storage/1/tombstone/";
 constexpr std::string_view released_key_prefix = "storage/1/released_tombstone/";
-constexpr std::string_view eviction_key_prefix = "storage/1/evicted_extent/";
 /// Each release erases more ids than it adds, without a large commit after an idle period.
 constexpr size_t max_release_write_count = 16;
 /// Covers a listing that has read the index before the report, and reads the store afterward.
@@ -30,40 +28,6 @@ ExtentTombstones::ExtentTombstones(StorageContext& context) : context_(context) 
     released_ids_[id] = uptime;
     released_ids_by_age_.emplace(uptime, id);
   });
-  context.metadata.scan_prefix(eviction_key_prefix, [this](std::string_view key, ByteSpan value) {
-    ByteReader reader(value);
-    const Duration newest_uptime(reader.read_signed_varint());
-    if (const auto extent = parse_message<pb::Extent>(reader.get_remaining())) {
-      evictions_[parse_extent_key(eviction_key_prefix, key)] = {
-          from_proto(*extent).retained_segments, newest_uptime};
-    }
-  });
-}
-
-void ExtentTombstones::record_eviction(const ExtentId& id, const SegmentSet& segments,
-                                       Duration newest_uptime) {
-  Eviction& eviction = evictions_[id];
-  eviction.segments |= segments;
-  eviction.newest_uptime = std::max(eviction.newest_uptime, newest_uptime);
-  pb::Extent extent;
-  to_proto(id, {.retained_segments = eviction.segments}, &extent);
-  extent.clear_id();
-  Bytes value;
-  ByteWriter writer(value);
-  writer.write_signed_varint(eviction.newest_uptime.count());
-  writer.write_bytes(serialize_message(extent));
-  context_.metadata.commit_writes({{format_extent_key(eviction_key_prefix, id), std::move(value)}},
-                                  [](const Result<void>&, TimePoint) {});
-}
-
-std::optional<Duration> ExtentTombstones::find_evicted_age(const SegmentId& id,
-                                                           TimePoint now) const {
-  const auto eviction = evictions_.find(get_extent_id(id));
-  if (eviction == evictions_.end() ||
-      !eviction->second.segments.test(get_segment_offset(id.index))) {
-    return std::nullopt;
-  }
-  return context_.uptime.get_uptime(now) - eviction->second.newest_uptime;
 }
 
 void ExtentTombstones::add_tombstone(const ExtentId& id, const Tombstone& tombstone) {
@@ -104,9 +68,6 @@ void ExtentTombstones::commit_release(const ExtentId& id, TimePoint now) {
         released_ids_by_age_.extract(released_ids_by_age_.begin()).value().second;
     released_ids_.erase(oldest_id);
     writes.push_back({format_extent_key(released_key_prefix, oldest_id), std::nullopt});
-    if (evictions_.erase(oldest_id) != 0) {
-      writes.push_back({format_extent_key(eviction_key_prefix, oldest_id), std::nullopt});
-    }
   }
   context_.metadata.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
 }

@@ -20,11 +20,6 @@ class ExtentTombstones {
   explicit ExtentTombstones(StorageContext& context);
 
   void add_tombstone(const ExtentId& id, const Tombstone& tombstone);
-  /// Records that retention has deleted `segments`, none of them newer than `newest_uptime`.
-  /// The record is erased with the released id.
-  void record_eviction(const ExtentId& id, const SegmentSet& segments, Duration newest_uptime);
-  /// A lower bound of the age of `id`, if `record_eviction` has recorded that segment.
-  [[nodiscard]] std::optional<Duration> find_evicted_age(const SegmentId& id, TimePoint now) const;
   /// Call it when the deletion needs no further report. Ignores an unknown `id`.
   void release_tombstone(const ExtentId& id, TimePoint now);
 
@@ -36,18 +31,12 @@ class ExtentTombstones {
   }
 
  private:
-  struct Eviction {
-    SegmentSet segments;
-    Duration newest_uptime = Duration::min();
-  };
-
   /// Also erases the oldest released ids.
   void commit_release(const ExtentId& id, TimePoint now);
   void commit_entry(const ExtentId& id, std::optional<Bytes> value);
 
   StorageContext& context_;
   absl::btree_map<ExtentId, Tombstone> entries_;
-  absl::btree_map<ExtentId, Eviction> evictions_;
   absl::btree_map<ExtentId, Duration> released_ids_;
   absl::btree_set<std::pair<Duration, ExtentId>> released_ids_by_age_;
 };

@@ -13,6 +13,8 @@ constexpr uint64_t log_magic = 0x5a4c4f47;  // "ZLOG"
 /// Magic, version and salt; their CRC32C follows.
 constexpr size_t file_header_bytes = 4 + 1 + 8;
 constexpr size_t tag_bytes = 8;
+/// The field precedes the tag. Older releases fill it with zero padding.
+constexpr size_t recording_time_offset = log_header_bytes - tag_bytes - 8;
 
 Bytes compute_tag(ByteSpan fields, uint64_t salt) {
   Bytes key;
@@ -54,14 +56,15 @@ Bytes encode_log_header(const SegmentRecord& record, uint64_t salt) {
   if (record.media_info) {
     write_media_info(writer, *record.media_info);
   }
-  assert(header.size() <= log_header_bytes - tag_bytes);
-  header.resize(log_header_bytes - tag_bytes);
+  assert(header.size() <= recording_time_offset);
+  header.resize(recording_time_offset);
+  writer.write_uint<8>(record.recording_time.value_or(0s).count());
   writer.write_bytes(compute_tag(header, salt));
   return header;
 }
 
 SegmentRecord parse_unverified_log_header(ByteSpan header) {
-  ByteReader reader(header.first(log_header_bytes - tag_bytes));
+  ByteReader reader(header.first(recording_time_offset));
   SegmentRecord record{.id = read_segment_id(reader),
                        .size_bytes = static_cast<uint32_t>(reader.read_uint<4>()),
                        .checksum = static_cast<uint32_t>(reader.read_uint<4>()),
@@ -70,6 +73,10 @@ SegmentRecord parse_unverified_log_header(ByteSpan header) {
   record.name =
       StreamName::parse(to_string_view(reader.read_length_prefixed())).value_or(StreamName());
   record.media_info = parse_media_info(reader.get_remaining());
+  if (const Duration time(ByteReader(header.subspan(recording_time_offset)).read_uint<8>());
+      time != 0s) {
+    record.recording_time = time;
+  }
   return record;
 }
 

@@ -157,7 +157,8 @@ class LogScanner {
                          .size_bytes = static_cast<uint32_t>(segment.size()),
                          .checksum = verified->checksum,
                          .duration = verified->duration,
-                         .recorded_uptime = unknown_uptime};
+                         .recorded_uptime = unknown_uptime,
+                         .is_salvaged = true};
   }
 
   /// A segment ends with its CRC, which only zero padding follows in the record's last block.

@@ -52,7 +52,6 @@ void Repairer::handle_extent_change(const ExtentId& id, ExtentChange change, Tim
       schedule_verification(id, context_.has_two_regions() ? now + write_verification_delay : now);
       states_.at(id).has_new_segments = true;
       states_.at(id).has_all_holders = false;
-      states_.at(id).age_correction = 0s;
       set_released_holders(id, {});
       break;
     case ExtentChange::segment_lost:
@@ -280,7 +279,6 @@ void Repairer::query_holders(const VerificationPtr& verification, TimePoint now)
     }
     ++verification->pending_count;
     const auto handle_reply = [this, verification, holder](const Reply& reply, TimePoint time) {
-      update_age_correction(verification->id, reply.response, time);
       record_inventory(*verification, holder, reply, time);
       if (--verification->pending_count == 0) {
         register_durable_segments(verification, time);
@@ -522,7 +520,6 @@ void Repairer::probe_stores(const VerificationPtr& verification, const std::vect
   verification->pending_count = stores.size();
   for (const NodeId store : stores) {
     const auto handle_reply = [this, verification, store](const Reply& reply, TimePoint time) {
-      update_age_correction(verification->id, reply.response, time);
       if (reply.is_ok()) {
         verification->accepting_stores.insert(store);
       } else if (reply.response.status() == pb::STATUS_EXPIRED) {
@@ -568,12 +565,13 @@ void Repairer::copy_segments(const VerificationPtr& verification, NodeId target,
     ++verification->pending_count;
     const auto send_copy = [this, verification, target, id, finish_copy](
                                pb::Status status, const SharedBytes& bytes, TimePoint time) {
-      if (status != pb::STATUS_OK) {
-        context_.timers.schedule_timer(time, std::bind_front(finish_copy, status));
+      const StoredExtent* extent = store_.find_extent(verification->id);
+      if (status != pb::STATUS_OK || extent == nullptr) {
+        context_.timers.schedule_timer(
+            time, std::bind_front(finish_copy, extent != nullptr ? status : pb::STATUS_NOT_FOUND));
         return;
       }
-      send_segment(context_, target,
-                   {verification->name, id, bytes, get_corrected_age(verification->id, time)},
+      send_segment(context_, target, {verification->name, id, bytes, store_.get_age(*extent, time)},
                    TransferPriority::repair, finish_copy, time);
     };
     store_.load_segment(id, send_copy, now);
@@ -728,33 +726,17 @@ SegmentSet Repairer::get_local_segments(const ExtentId& id) const {
 pb::Request Repairer::create_inventory_request(const ExtentId& id, TimePoint now) const {
   pb::Request request;
   to_proto(id.first_segment, request.mutable_get_inventory()->mutable_extent());
-  request.mutable_get_inventory()->set_age_us(get_corrected_age(id, now).count());
-  if (const StoredExtent* extent = store_.find_extent(id);
-      extent != nullptr && !extent->segments.empty()) {
-    const auto newest = std::ranges::max_element(extent->segments, {}, [](const auto& entry) {
-      return std::pair(entry.second.recorded_uptime, entry.first);
-    });
-    request.mutable_get_inventory()->set_newest_index(newest->first);
+  request.mutable_get_inventory()->set_age_us(get_extent_age(id, now).count());
+  if (const StoredExtent* extent = store_.find_extent(id)) {
+    request.mutable_get_inventory()->set_estimated_age_us(
+        store_.get_age(*extent, now).estimate.count());
+    request.mutable_get_inventory()->set_size_bytes(extent->size_bytes);
   }
   return request;
 }
 
 Duration Repairer::get_extent_age(const ExtentId& id, TimePoint now) const {
   return context_.uptime.get_uptime(now) - states_.at(id).newest_uptime;
-}
-
-Duration Repairer::get_corrected_age(const ExtentId& id, TimePoint now) const {
-  return get_extent_age(id, now) + states_.at(id).age_correction;
-}
-
-void Repairer::update_age_correction(const ExtentId& id, const pb::Response& inventory,
-                                     TimePoint now) {
-  // With `has_new_segments`, the request's `newest_index` may be outdated.
-  if (ExtentState& state = states_.at(id);
-      inventory.has_newest_age_us() && !state.has_new_segments) {
-    state.age_correction = std::max(state.age_correction,
-                                    Duration(inventory.newest_age_us()) - get_extent_age(id, now));
-  }
 }
 
 void Repairer::collect_metrics(MetricsSink& sink) const {

@@ -79,9 +79,6 @@ class Repairer {
     /// At the last verification, the retention of every eligible store excluded these.
     SegmentSet refused_segments;
     Duration newest_uptime{};
-    /// By how much the local age is too low, according to a store that has evicted the newest
-    /// segment. The local uptime excludes downtime and the time since a restored backup.
-    Duration age_correction{};
     /// Of the holders and the index's members.
     Duration longest_retention_age{};
     SegmentSet adopted_segments;
@@ -173,9 +170,6 @@ class Repairer {
   void update_single_region_count(const ExtentId& id);
   [[nodiscard]] pb::Request create_inventory_request(const ExtentId& id, TimePoint now) const;
   [[nodiscard]] Duration get_extent_age(const ExtentId& id, TimePoint now) const;
-  /// The age that is sent to other stores. It includes `age_correction`.
-  [[nodiscard]] Duration get_corrected_age(const ExtentId& id, TimePoint now) const;
-  void update_age_correction(const ExtentId& id, const pb::Response& inventory, TimePoint now);
 
   StorageContext& context_;
   SegmentStore& store_;

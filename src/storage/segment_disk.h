@@ -28,6 +28,10 @@ struct SegmentRecord {
   Duration recorded_uptime{};
   /// Optional in a record header, where it takes the place of padding.
   std::optional<MediaInfo> media_info;
+  /// When the segment was recorded, on the node's `RecordingClock`. Older releases omit it.
+  std::optional<Duration> recording_time;
+  /// Not stored: the header was damaged, so the bytes may be part of another segment's payload.
+  bool is_salvaged = false;
   /// Not stored: a scan found the segment's bytes torn, corrupt or unreadable.
   bool is_suspect = false;
   /// Not stored: a scan found no evidence that the write of the segment has finished.

@@ -7,17 +7,14 @@
 namespace zephyr::storage {
 namespace {
 
-constexpr std::string_view eviction_horizon_key = "storage/1/eviction_horizon";
-/// The `retention_bytes` of the previous boot.
-constexpr std::string_view size_limit_key = "storage/1/size_limit";
+/// The `RecordingClock` minus the `UptimeClock`, at the first boot that had both.
+constexpr std::string_view uptime_offset_key = "storage/1/recording_clock/uptime_offset";
 constexpr std::string_view adoption_key_prefix = "storage/1/adoption/";
 /// Beyond this a slow disk refuses writes, and the senders choose another store.
 constexpr uint64_t max_pending_write_bytes = uint64_t{512} << 20;
 constexpr Duration retention_interval = 1s;
 /// Bounds the work of one retention step on the storage thread.
 constexpr int max_erased_extents_per_step = 256;
-/// The two copies of a segment are written at slightly different times.
-constexpr Duration age_tolerance = 1s;
 /// After a failed read of a suspect copy, which can occupy a failing disk for seconds.
 constexpr Duration suspect_review_delay = 5s;
 /// Replays queue behind these reads after a disk failure.
@@ -30,27 +27,6 @@ bool is_intact_copy(const SharedBytes& bytes, const SegmentId& id, uint32_t chec
   return header && header->id == id && header->checksum == checksum;
 }
 
-/// Discards the saved horizon if `retention_bytes` has risen, because older extents fit again.
-Duration load_eviction_horizon(StorageContext& context) {
-  const uint64_t limit = context.config.retention_bytes;
-  uint64_t previous_limit = 0;
-  context.metadata.scan_prefix(size_limit_key, [&](std::string_view, ByteSpan value) {
-    previous_limit = ByteReader(value).read_uint<8>();
-  });
-  const Duration horizon =
-      limit > previous_limit
-          ? Duration::min()
-          : load_duration(context.metadata, eviction_horizon_key).value_or(Duration::min());
-  if (limit != previous_limit) {
-    Bytes value;
-    ByteWriter(value).write_uint<8>(limit);
-    context.metadata.commit_writes({{std::string(size_limit_key), std::move(value)},
-                                    encode_duration(eviction_horizon_key, horizon)},
-                                   [](const Result<void>&, TimePoint) {});
-  }
-  return horizon;
-}
-
 }  // namespace
 
 SegmentStore::SegmentStore(StorageContext& context, SegmentDisk& disk, ChangeCallback report_change,
@@ -58,10 +34,10 @@ SegmentStore::SegmentStore(StorageContext& context, SegmentDisk& disk, ChangeCal
     : context_(context),
       disk_(disk),
       report_change_(std::move(report_change)),
-      eviction_horizon_(load_eviction_horizon(context)) {
+      clock_(context.config, context.metadata, context.timers, now) {
   disk_.set_failure_callback(std::bind_front(&SegmentStore::handle_disk_failure, this));
   scan_disk(now);
-  eviction_horizon_ = std::min(eviction_horizon_, context_.uptime.get_uptime(now));
+  date_extents(now);
   context_.timers.schedule_timer(now + retention_interval,
                                  [this](TimePoint time) { apply_retention(time); });
   review_suspect({}, now);
@@ -109,6 +85,26 @@ void SegmentStore::scan_disk(TimePoint now) {
       disk_.erase_segments({{location, record.size_bytes}});
     }
   }
+}
+
+void SegmentStore::date_extents(TimePoint now) {
+  const Duration current_offset = clock_.get_time(now) - context_.uptime.get_uptime(now);
+  std::optional<Duration> first_offset = load_duration(context_.metadata, uptime_offset_key);
+  if (!first_offset) {
+    first_offset = current_offset;
+    save_duration(context_.metadata, uptime_offset_key, current_offset);
+  }
+  for (auto& [id, extent] : extents_) {
+    const Duration time = extent.newest_time == Duration::min()
+                              ? extent.newest_uptime + *first_offset
+                              : extent.newest_time;
+    set_newest_time(id, extent, std::min(time, extent.newest_uptime + current_offset));
+  }
+}
+
+void SegmentStore::set_newest_time(const ExtentId& id, StoredExtent& extent, Duration time) {
+  extents_by_time_.erase({std::exchange(extent.newest_time, time), id});
+  extents_by_time_.emplace(time, id);
 }
 
 void SegmentStore::adopt_extents(const absl::btree_set<ExtentId>& ids, TimePoint now) {
@@ -178,8 +174,7 @@ SegmentsByExtent SegmentStore::list_suspect_segments(const StreamName& name,
        segments.size() < max_extent_count;
        ++entry) {
     const SegmentRecord& record = suspects_.at(entry->second);
-    if (!record.may_be_torn && record.name == name &&
-        !is_expired(context_.uptime.get_uptime(now) - record.recorded_uptime, now)) {
+    if (!record.may_be_torn && record.name == name && !is_expired(record, now)) {
       segments[get_extent_id(record.id)].set(get_segment_offset(record.id.index));
     }
   }
@@ -199,8 +194,7 @@ void SegmentStore::review_suspect(DiskLocation first, TimePoint now) {
   const SegmentRecord record = suspect->second;
   const DiskRange range{suspect->first, record.size_bytes};
   const auto next = static_cast<DiskLocation>(std::to_underlying(range.location) + 1);
-  if (find_segment(record.id) != nullptr ||
-      is_expired(context_.uptime.get_uptime(now) - record.recorded_uptime, now)) {
+  if (find_segment(record.id) != nullptr || is_expired(record, now)) {
     disk_.erase_segments({range});
     remove_suspect(range.location);
     schedule_review(next, now + 1ms);
@@ -212,7 +206,9 @@ void SegmentStore::review_suspect(DiskLocation first, TimePoint now) {
                              !pending_writes_.contains(record.id);
     if (is_restored) {
       remove_suspect(range.location);
-      insert_segment(record, range.location);
+      SegmentRecord dated_record = record;
+      dated_record.recording_time = record.recording_time.value_or(clock_.get_time(time));
+      insert_segment(dated_record, range.location);
       report_change_(get_extent_id(record.id), ExtentChange::segment_written, time);
     }
     schedule_review(next, is_restored ? time : time + suspect_review_delay);
@@ -241,7 +237,7 @@ bool SegmentStore::try_join_write(const SegmentId& id, uint32_t checksum, Status
   return true;
 }
 
-void SegmentStore::write_segment(const SegmentRecord& record, SharedBytes bytes,
+void SegmentStore::write_segment(SegmentRecord record, const RecordingAge& age, SharedBytes bytes,
                                  StatusCallback callback, TimePoint now) {
   if (const pb::Status status = check_segment(record.id, record.size_bytes, record.checksum);
       status != pb::STATUS_NOT_FOUND) {
@@ -258,6 +254,8 @@ void SegmentStore::write_segment(const SegmentRecord& record, SharedBytes bytes,
     return;
   }
   context_.uptime.ensure_checkpoint(now);
+  record.recorded_uptime = context_.uptime.get_uptime(now) - age.minimum;
+  record.recording_time = clock_.get_time(now) - age.estimate;
   pending_writes_[record.id] = {record.checksum, {std::move(callback)}};
   pending_write_bytes_ += record.size_bytes;
   disk_.write_segment(record, std::move(bytes),
@@ -311,14 +309,16 @@ void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, Time
     // Retention or another read may have removed this copy in the meantime.
     if (const StoredSegment* current = find_segment(id);
         current != nullptr && current->range.location == expected.range.location) {
-      const StreamName& name = find_extent(get_extent_id(id))->name;
+      const StoredExtent& extent = *find_extent(get_extent_id(id));
+      const StreamName& name = extent.name;
       if (++corrupt_segment_count_ <= max_logged_corruption_count) {
         spdlog::warn("the copy of segment {} of stream {} is corrupt or unreadable",
                      format_segment_id(id), name.get_text());
       }
-      add_suspect({name, id, expected.range.size_bytes, expected.checksum, expected.duration,
-                   expected.recorded_uptime, expected.media_info},
-                  expected.range.location);
+      add_suspect(
+          {name, id, expected.range.size_bytes, expected.checksum, expected.duration,
+           expected.recorded_uptime, expected.media_info, extent.newest_time, expected.is_salvaged},
+          expected.range.location);
       disk_.report_corruption(remove_segment(id));
       report_change_(get_extent_id(id), ExtentChange::segment_lost, time);
     }
@@ -347,10 +347,33 @@ std::optional<SegmentId> SegmentStore::find_pending_segment(StreamId stream) con
   return std::prev(next)->first;
 }
 
-bool SegmentStore::is_expired(Duration age, TimePoint now) const {
-  return age >= context_.config.retention_age ||
-         (context_.config.retention_bytes != 0 &&
-          context_.uptime.get_uptime(now) - age - age_tolerance <= eviction_horizon_);
+bool SegmentStore::is_expired(const SegmentRecord& record, TimePoint now) const {
+  const Duration age = context_.uptime.get_uptime(now) - record.recorded_uptime;
+  return !can_retain(get_extent_id(record.id), {age, age}, record.size_bytes, now);
+}
+
+bool SegmentStore::can_retain(const ExtentId& id, const RecordingAge& age, uint64_t added_bytes,
+                              TimePoint now) const {
+  const uint64_t limit_bytes = context_.config.retention_bytes;
+  if (age.minimum >= context_.config.retention_age) {
+    return false;
+  }
+  if (limit_bytes == 0) {
+    return true;
+  }
+  uint64_t total_bytes = stored_bytes_ + added_bytes;
+  for (const auto& [time, other_id] : extents_by_time_) {
+    if (total_bytes <= limit_bytes || clock_.get_time(now) - time <= age.estimate) {
+      break;
+    }
+    total_bytes -= other_id == id ? 0 : extents_.at(other_id).size_bytes;
+  }
+  return total_bytes <= limit_bytes;
+}
+
+RecordingAge SegmentStore::get_age(const StoredExtent& extent, TimePoint now) const {
+  return {context_.uptime.get_uptime(now) - extent.newest_uptime,
+          clock_.get_time(now) - extent.newest_time};
 }
 
 const StoredExtent* SegmentStore::find_extent(const ExtentId& id) const {
@@ -386,21 +409,24 @@ void SegmentStore::insert_segment(const SegmentRecord& record, DiskLocation loca
   const ExtentId id = get_extent_id(record.id);
   StoredExtent& extent = extents_[id];
   extent.name = record.name;
-  extent.segments[record.id.index] = {{location, record.size_bytes},
-                                      record.checksum,
-                                      record.duration,
-                                      record.recorded_uptime,
-                                      record.media_info};
-  extents_by_age_.erase({extent.newest_uptime, id});
+  extent.segments[record.id.index] = {
+      {location, record.size_bytes}, record.checksum,  record.is_salvaged, record.duration,
+      record.recorded_uptime,        record.media_info};
+  extents_by_uptime_.erase({extent.newest_uptime, id});
   extent.newest_uptime = std::max(extent.newest_uptime, record.recorded_uptime);
-  extents_by_age_.emplace(extent.newest_uptime, id);
+  extents_by_uptime_.emplace(extent.newest_uptime, id);
+  set_newest_time(id, extent,
+                  std::max(extent.newest_time, record.recording_time.value_or(Duration::min())));
+  extent.size_bytes += record.size_bytes;
   highest_generation_ = std::max(highest_generation_, record.id.generation);
   stored_bytes_ += record.size_bytes;
   ++stored_segment_count_;
 }
 
 DiskRange SegmentStore::remove_segment(const SegmentId& id) {
-  const DiskRange range = extents_.at(get_extent_id(id)).segments.extract(id.index).mapped().range;
+  StoredExtent& extent = extents_.at(get_extent_id(id));
+  const DiskRange range = extent.segments.extract(id.index).mapped().range;
+  extent.size_bytes -= range.size_bytes;
   stored_bytes_ -= range.size_bytes;
   --stored_segment_count_;
   return range;
@@ -444,39 +470,31 @@ void SegmentStore::update_readability(TimePoint now) {
 void SegmentStore::apply_retention(TimePoint now) {
   update_readability(now);
   const StorageConfig& config = context_.config;
-  const Duration previous_horizon = eviction_horizon_;
   std::vector<DiskRange> ranges;
-  for (int count = 0; count < max_erased_extents_per_step && !extents_by_age_.empty(); ++count) {
-    const auto [newest_uptime, id] = *extents_by_age_.begin();
-    if (config.retention_bytes != 0 && stored_bytes_ > config.retention_bytes) {
-      eviction_horizon_ = std::max(eviction_horizon_, newest_uptime);
-    } else if (context_.uptime.get_uptime(now) - newest_uptime < config.retention_age) {
+  for (int count = 0; count < max_erased_extents_per_step && !extents_by_uptime_.empty(); ++count) {
+    const bool is_over_limit =
+        config.retention_bytes != 0 && stored_bytes_ > config.retention_bytes;
+    const ExtentId id = (is_over_limit ? extents_by_time_ : extents_by_uptime_).begin()->second;
+    const Duration newest_uptime = extents_.at(id).newest_uptime;
+    if (!is_over_limit && context_.uptime.get_uptime(now) - newest_uptime < config.retention_age) {
       break;
     }
-    SegmentSet erased_segments;
     for (const auto& [index, segment] : extents_.at(id).segments) {
-      erased_segments.set(get_segment_offset(index));
       ranges.push_back(segment.range);
       stored_bytes_ -= segment.range.size_bytes;
       --stored_segment_count_;
     }
     tombstones_.add_tombstone(id, {extents_.at(id).name, newest_uptime});
-    // Also after expiry by age: a copy with a stale age would evict newer extents.
-    if (config.retention_bytes != 0) {
-      tombstones_.record_eviction(id, erased_segments, newest_uptime);
-    }
     // The same records may be restored from a backup.
     if (adoption_uptimes_.erase(id) != 0) {
       context_.metadata.commit_writes({{format_extent_key(adoption_key_prefix, id), std::nullopt}},
                                       [](const Result<void>&, TimePoint) {});
     }
+    extents_by_uptime_.erase({newest_uptime, id});
+    extents_by_time_.erase({extents_.at(id).newest_time, id});
     extents_.erase(id);
-    extents_by_age_.erase(extents_by_age_.begin());
     ++expired_extent_count_;
     report_change_(id, ExtentChange::erased, now);
-  }
-  if (eviction_horizon_ != previous_horizon) {
-    save_duration(context_.metadata, eviction_horizon_key, eviction_horizon_);
   }
   if (!ranges.empty()) {
     disk_.erase_segments(std::move(ranges));

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "storage/extent_tombstones.h"
+#include "storage/recording_clock.h"
 #include "storage/segment_disk.h"
 #include "storage/storage_context.h"
 
@@ -11,6 +12,7 @@ namespace zephyr::storage {
 struct StoredSegment {
   DiskRange range;
   uint32_t checksum = 0;
+  bool is_salvaged = false;
   Duration duration{};
   Duration recorded_uptime{};
   std::optional<MediaInfo> media_info;
@@ -21,6 +23,9 @@ struct StoredExtent {
   /// By segment index. Empty if every copy was corrupt.
   absl::btree_map<uint32_t, StoredSegment> segments;
   Duration newest_uptime = Duration::min();
+  /// On the `RecordingClock`.
+  Duration newest_time = Duration::min();
+  uint64_t size_bytes = 0;
 };
 
 enum class ExtentChange : uint8_t { segment_written, segment_lost, erased };
@@ -43,8 +48,9 @@ class SegmentStore {
 
   /// Reports `STATUS_OK` once `bytes`, which the caller has verified, are synced. The callbacks of
   /// this function and of `load_segment` may run before the function returns.
-  void write_segment(const SegmentRecord& record, SharedBytes bytes, StatusCallback callback,
-                     TimePoint now);
+  /// `age` sets the times of `record`.
+  void write_segment(SegmentRecord record, const RecordingAge& age, SharedBytes bytes,
+                     StatusCallback callback, TimePoint now);
 
   /// Reads and verifies a segment. A corrupt or unreadable copy becomes suspect, and is reported as
   /// `STATUS_NOT_FOUND`.
@@ -68,8 +74,12 @@ class SegmentStore {
                                                        size_t max_extent_count,
                                                        TimePoint now) const;
 
-  /// True if retention deletes an extent whose newest segment has this age.
-  [[nodiscard]] bool is_expired(Duration age, TimePoint now) const;
+  /// True if retention would keep `added_bytes` more of an extent of this age: they fit, or fit in
+  /// place of older extents.
+  [[nodiscard]] bool can_retain(const ExtentId& id, const RecordingAge& age, uint64_t added_bytes,
+                                TimePoint now) const;
+  /// Of the newest segment of `extent`.
+  [[nodiscard]] RecordingAge get_age(const StoredExtent& extent, TimePoint now) const;
 
   [[nodiscard]] bool is_disk_new() const { return disk_.is_new(); }
   [[nodiscard]] DiskLocation get_end_location() const { return disk_.get_end_location(); }
@@ -99,7 +109,11 @@ class SegmentStore {
   void insert_segment(const SegmentRecord& record, DiskLocation location);
   /// Removes the segment from the catalog, not from the disk.
   DiskRange remove_segment(const SegmentId& id);
+  void set_newest_time(const ExtentId& id, StoredExtent& extent, Duration time);
+  [[nodiscard]] bool is_expired(const SegmentRecord& record, TimePoint now) const;
   void scan_disk(TimePoint now);
+  /// Dates the extents whose records have no `recording_time`, and limits the others' times.
+  void date_extents(TimePoint now);
   /// Loads or creates the entries of `adoption_uptimes_` for `ids`, and deletes all others.
   void adopt_extents(const absl::btree_set<ExtentId>& ids, TimePoint now);
   /// Reads every segment in `intervals`, so that the unreadable ones leave the catalog.
@@ -120,13 +134,13 @@ class SegmentStore {
   StorageContext& context_;
   SegmentDisk& disk_;
   ChangeCallback report_change_;
+  RecordingClock clock_;
   ExtentTombstones tombstones_{context_};
   absl::btree_map<ExtentId, StoredExtent> extents_;
-  absl::btree_set<std::pair<Duration, ExtentId>> extents_by_age_;
+  absl::btree_set<std::pair<Duration, ExtentId>> extents_by_uptime_;
+  absl::btree_set<std::pair<Duration, ExtentId>> extents_by_time_;
   /// For the extents with records of unknown age: the uptime of the first boot that found them.
   absl::btree_map<ExtentId, Duration> adoption_uptimes_;
-  /// The newest uptime of the last extent that the size limit deleted.
-  Duration eviction_horizon_;
   /// Copies that failed a read. Each may be the only one and the failure may be transient, so its
   /// bytes stay on the disk until repair has replaced it or retention has ended.
   absl::btree_map<DiskLocation, SegmentRecord> suspects_;

@@ -127,7 +127,8 @@ std::vector<CallId> send_segment(StorageContext& context, NodeId store,
   chunk.set_stream_name(segment.name.get_text());
   chunk.set_size_bytes(size);
   chunk.set_checksum(read_segment_checksum(segment.bytes.get_span()));
-  chunk.set_age_us(segment.age.count());
+  chunk.set_age_us(segment.age.minimum.count());
+  chunk.set_estimated_age_us(segment.age.estimate.count());
   chunk.set_reports_broadcast_end(true);
   const size_t step = store == context.view.get_local_node() ? size : chunk_bytes;
   for (size_t offset = 0; offset < size; offset += step) {

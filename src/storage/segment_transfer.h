@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/stream_name.h"
+#include "storage/recording_clock.h"
 #include "storage/storage_context.h"
 
 /// Moves whole segments to and from stores. Each callback runs once, after its function returns.
@@ -32,8 +33,8 @@ struct OutgoingSegment {
   StreamName name;
   SegmentId id;
   SharedBytes bytes;
-  /// Since the recording; the store's retention counts from it.
-  Duration age{};
+  /// Zero for a new segment.
+  RecordingAge age;
 };
 
 /// Reports `STATUS_OK` once `store` has synced the segment. Returns the calls of its chunks, in

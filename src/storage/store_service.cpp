@@ -60,6 +60,12 @@ NodeIdRecord update_node_id_record(StorageContext& context, const SegmentStore& 
   return record;
 }
 
+/// Of a `WriteChunk` or a `GetInventory`.
+RecordingAge get_age(const auto& request) {
+  return {Duration(request.age_us()),
+          Duration(std::max(request.age_us(), request.estimated_age_us()))};
+}
+
 /// Two names can have the same `StreamId`, and a token is valid for only one of them.
 bool has_other_name(const StoredExtent& extent, const std::string& requested_name) {
   return !requested_name.empty() && extent.name.get_text() != requested_name;
@@ -90,8 +96,8 @@ void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& requ
   if (store_.try_join_write(id, request.checksum(), respond)) {
     return;
   }
-  const Duration age(request.age_us());
-  if (age > 0s && store_.is_expired(age, now)) {
+  const RecordingAge age = get_age(request);
+  if (age.estimate > 0s && !store_.can_retain(get_extent_id(id), age, request.size_bytes(), now)) {
     respond(pb::STATUS_EXPIRED, now);
     return;
   }
@@ -106,18 +112,22 @@ void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& requ
   }
   auto segment = parse_segment(*bytes);
   const auto name = StreamName::parse(request.stream_name());
-  if (!segment || segment->header.id != id || !name || name->get_id() != id.stream || age < 0s) {
+  if (!segment || segment->header.id != id || !name || name->get_id() != id.stream ||
+      age.minimum < 0s) {
     respond(pb::STATUS_INVALID, now);
     return;
   }
-  if (age == 0s) {
+  if (age.estimate == 0s) {
     record_ingest_node(id.stream, caller.node, now);
     broadcasts_.record_segment(*name, id, caller.node, request.reports_broadcast_end(), now);
   }
-  store_.write_segment(
-      {*name, id, request.size_bytes(), segment->header.checksum, segment->header.duration,
-       context_.uptime.get_uptime(now) - age, compute_media_info(std::move(segment->frames))},
-      *bytes, respond, now);
+  store_.write_segment({.name = *name,
+                        .id = id,
+                        .size_bytes = request.size_bytes(),
+                        .checksum = segment->header.checksum,
+                        .duration = segment->header.duration,
+                        .media_info = compute_media_info(std::move(segment->frames))},
+                       age, *bytes, respond, now);
 }
 
 std::expected<SharedBytes, pb::Status> StoreService::assemble_segment(const UploadKey& key,
@@ -275,9 +285,11 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
       to_proto(extent->first.get_segment_id(index), listed.mutable_id());
       listed.set_duration_us(segment.duration.count());
       listed.set_size_bytes(segment.range.size_bytes);
+      listed.set_checksum(segment.checksum);
+      listed.set_is_salvaged(segment.is_salvaged);
       if (const Duration age = context_.uptime.get_uptime(now) - segment.recorded_uptime;
-          !has_two_regions && segment.recorded_uptime > boot_uptime_ &&
-          age < context_.config.replacement_delay) {
+          request.requests_ages() || (!has_two_regions && segment.recorded_uptime > boot_uptime_ &&
+                                      age < context_.config.replacement_delay)) {
         listed.set_age_us(age.count());
       }
       if (segment.media_info) {
@@ -320,17 +332,15 @@ void StoreService::add_removed_peers(pb::Response& page) const {
 void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory& request,
                                     TimePoint now) const {
   pb::Response response;
-  Duration age(request.age_us());
-  const SegmentId newest_id =
-      get_extent_id(from_proto(request.extent())).get_segment_id(request.newest_index());
-  if (const auto evicted_age = store_.get_tombstones().find_evicted_age(newest_id, now);
-      evicted_age && request.has_newest_index()) {
-    response.set_newest_age_us(evicted_age->count());
-    age = std::max(age, *evicted_age);
-  }
-  response.set_status(store_.is_expired(age, now) ? pb::STATUS_EXPIRED : pb::STATUS_OK);
-  if (const StoredExtent* extent = store_.find_extent(get_extent_id(from_proto(request.extent())));
-      extent != nullptr && store_.is_readable()) {
+  const ExtentId id = get_extent_id(from_proto(request.extent()));
+  const StoredExtent* extent = store_.find_extent(id);
+  const uint64_t added_bytes =
+      request.size_bytes() -
+      std::min(request.size_bytes(), extent != nullptr ? extent->size_bytes : 0);
+  response.set_status(store_.can_retain(id, get_age(request), added_bytes, now)
+                          ? pb::STATUS_OK
+                          : pb::STATUS_EXPIRED);
+  if (extent != nullptr && store_.is_readable()) {
     for (const auto& [index, segment] : extent->segments) {
       response.add_segment_indexes(index);
       response.add_segment_checksums(segment.checksum);

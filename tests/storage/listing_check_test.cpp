@@ -971,7 +971,10 @@ TEST_F(ReplacedHolderTest, StatesNoLossAfterDeletionOfAnUnverifiedRepairCopy) {
   ASSERT_TRUE(cluster.get_node(last_site).disk.has_intact_segment(id));
   // Displaces the source of that copy.
   cluster.upload_segment(0, make_stream_name("r2.other"), 0, 10'000);
-  cluster.run_for(3s);
+  cluster.run_for(100ms);
+  // Otherwise site 0 has room for the copy again, and repair returns it.
+  cluster.set_full(0, true);
+  cluster.run_for(2900ms);
   restart_node(last_site, {.retention_bytes = 1});
   cluster.run_for(60s);
   ASSERT_THAT(cluster.find_holders(id), ElementsAre(remote_site));

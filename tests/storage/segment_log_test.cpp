@@ -244,6 +244,15 @@ TEST_F(SegmentLogTest, EndLocationFallsOnlyWhenSyncedRecordsAreLost) {
   EXPECT_GT(log->get_end_location(), empty_end_location);
 }
 
+TEST(LogHeaderTest, HoldsAnOptionalRecordingTime) {
+  SegmentRecord record{.name = make_stream_name(std::string(StreamName::max_length, 'a'))};
+  for (const auto& time : {std::optional<Duration>(500'000h), {-1s}, {}}) {
+    record.recording_time = time;
+    EXPECT_EQ(storage::parse_log_header(storage::encode_log_header(record, 1), 1)->recording_time,
+              time);
+  }
+}
+
 TEST_F(SegmentLogTest, IgnoresUptimesInAFileFromAnotherDirectory) {
   reopen_log();
   ASSERT_TRUE(write_segment(0));

@@ -1,4 +1,3 @@
-#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 namespace zephyr {
@@ -147,7 +146,7 @@ TEST_F(StaleHolderTest, ReturningHolderEvictsNoNewerRecordingAfterExpiryByAge) {
   EXPECT_EQ(count_stored(ids, 2), retained_count);
 }
 
-TEST_F(StaleHolderTest, KnownIssueEvictsNoNewerRecordingForAnUnreplicatedSegment) {
+TEST_F(StaleHolderTest, EvictsNoNewerRecordingForAnUnreplicatedSegment) {
   cluster.run_for(40s);
   cluster.set_full(2, true);
   const StreamName name = make_stream_name("r0.interrupted");
@@ -168,20 +167,84 @@ TEST_F(StaleHolderTest, KnownIssueEvictsNoNewerRecordingForAnUnreplicatedSegment
   cluster.set_full(1, true);
   cluster.start_node(1);
   cluster.run_for(60s);
-  expect_known_issue([&] { EXPECT_EQ(count_stored(ids, 2), retained_count); });
+  EXPECT_EQ(count_stored(ids, 2), retained_count);
 }
 
-TEST_F(StaleHolderTest, KnownIssueRestoredStoreEvictsItsStaleRecordingsFirst) {
+TEST_F(StaleHolderTest, RestoredStoreEvictsItsStaleRecordingsFirst) {
   const std::vector<SegmentId> ids = restore_stale_backup();
-  expect_known_issue([&] { EXPECT_EQ(count_stored(ids, 2), retained_count); });
+  EXPECT_EQ(count_stored(ids, 2), retained_count);
 }
 
-TEST_F(StaleHolderTest, KnownIssueEvictsNoNewerRecordingWithoutAnEvictionRecord) {
+TEST_F(StaleHolderTest, EvictsNoNewerRecordingWithoutAnEvictionRecord) {
   const std::vector<SegmentId> ids = record_during_outage();
   cluster.wipe_node(0);
   cluster.start_node(1);
   cluster.run_for(60s);
-  expect_known_issue([&] { EXPECT_EQ(count_stored(ids, 2), retained_count); });
+  EXPECT_EQ(count_stored(ids, 2), retained_count);
+}
+
+/// A lone relay with capacity for three recordings.
+class RecordingOrderTest : public testing::Test {
+ protected:
+  StorageConfig create_config() {
+    return {.retention_bytes = 35'000, .get_wall_time = [this](TimePoint now) {
+              return WallTime(now.time_since_epoch() + wall_offset);
+            }};
+  }
+
+  void record_stream() {
+    ids.push_back(
+        cluster.upload_segment(0, make_stream_name(fmt::format("show{}", ids.size())), 0, 10'000));
+    cluster.run_for(70s);
+    for (size_t index = 0; index < ids.size(); ++index) {
+      ASSERT_EQ(cluster.count_regions(ids[index]), index + 3 >= ids.size() ? 1 : 0)
+          << "recording " << index << " of " << ids.size();
+    }
+  }
+
+  Duration wall_offset = 10'000h;
+  StorageCluster cluster{create_config(), 1, 1};
+  std::vector<SegmentId> ids;
+};
+
+TEST_F(RecordingOrderTest, EvictsTheOldestRecordingAfterEveryStepOfTheWallClock) {
+  for (const bool is_restarted : {false, true}) {
+    for (const Duration step : {1000h, -3000h, 500h, 500h, -1h}) {
+      record_stream();
+      wall_offset += step;
+      if (is_restarted) {
+        cluster.kill_node(0);
+        cluster.start_node(0);
+        cluster.run_for(5s);
+      }
+    }
+  }
+}
+
+TEST_F(RecordingOrderTest, OrdersRecordsOfAnOlderReleaseByTheirUptime) {
+  for (int count = 0; count < 3; ++count) {
+    record_stream();
+  }
+  StorageCluster::Node& node = cluster.get_node(0);
+  cluster.kill_node(0);
+  auto segments = node.disk.get_snapshot();
+  for (auto& [location, entry] : segments) {
+    entry.record.recording_time.reset();
+  }
+  node.disk.restore_snapshot(segments);
+  auto metadata = node.metadata.get_snapshot();
+  std::erase_if(metadata,
+                [](const auto& entry) { return entry.first.contains("recording_clock"); });
+  node.metadata.restore_snapshot(metadata);
+  // The first boot after the upgrade ends before its first commit.
+  cluster.start_node(0);
+  for (int count = 0; count < 4; ++count) {
+    cluster.kill_node(0);
+    cluster.run_for(10min);
+    cluster.start_node(0);
+    cluster.run_for(5s);
+    record_stream();
+  }
 }
 
 }  // namespace
