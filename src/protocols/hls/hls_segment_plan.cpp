@@ -50,11 +50,6 @@ std::unexpected<Error> make_parameter_error(std::string_view name) {
 
 }  // namespace
 
-bool is_hls_codec(Track track, Codec codec) {
-  return track == Track::video ? codec == Codec::h264 || codec == Codec::hevc || codec == Codec::av1
-                               : codec == Codec::aac || codec == Codec::opus || codec == Codec::mp3;
-}
-
 std::vector<SegmentId> HlsSegmentPlan::list_segment_ids() const {
   std::vector<SegmentId> ids = {first_id};
   while (ids.size() < start_times.size()) {

@@ -5,19 +5,9 @@
 #include <vector>
 
 #include "base/error.h"
-#include "base/media_info.h"
+#include "wire/replay_timeline.h"
 
 namespace zephyr {
-
-/// An HLS segment joins at most this many stored segments.
-inline constexpr size_t max_joined_segment_count = 32;
-/// ffmpeg takes a decode time step of 10 s for a discontinuity, and shifts the track.
-inline constexpr Duration max_video_frame_interval = 9s;
-/// A track that starts within this time of the other is interleaved, not late.
-inline constexpr Duration max_track_skew = 500ms;
-
-/// True if HLS carries `codec` as `track`.
-bool is_hls_codec(Track track, Codec codec);
 
 /// The interval of the playlist's timeline that one track of an HLS segment must cover.
 struct TrackPlan {
@@ -27,14 +17,6 @@ struct TrackPlan {
   SegmentId source;
 
   bool operator==(const TrackPlan&) const = default;
-};
-
-/// An earlier stored segment of the same session, and its timeline position.
-struct ReferenceSegment {
-  SegmentId id;
-  Duration start_time{};
-
-  bool operator==(const ReferenceSegment&) const = default;
 };
 
 /// How to build one HLS segment from consecutive stored segments. The segment's URL carries it, so

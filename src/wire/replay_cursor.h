@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "wire/replay_timeline.h"
+
+/// A replay cursor is the encoded `TimelineState` after a stream's trimmed segments. The catalog
+/// stores it, so that the remaining playlist entries keep their times and sequence numbers. It is
+/// empty before the first trim, typically has 200 bytes, and is at most 4 kB.
+namespace zephyr {
+
+/// Advances `cursor` over `trimmed`, the first remaining segment. Deterministic. An invalid
+/// `cursor` counts as an empty one.
+void advance_replay_cursor(std::string& cursor, const TimelineEntry& trimmed);
+
+std::string encode_replay_cursor(TimelineState state);
+
+/// Returns nothing for an unknown version or invalid values.
+std::optional<TimelineState> parse_replay_cursor(StreamId stream, std::string_view cursor);
+
+}  // namespace zephyr
