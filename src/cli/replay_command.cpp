@@ -16,6 +16,7 @@ namespace {
 struct ReplayOptions {
   ClientOptions client;
   std::filesystem::path output_path;
+  bool allows_partial = false;
 };
 
 class ReplayCommand final : private ReplayListener {
@@ -24,7 +25,8 @@ class ReplayCommand final : private ReplayListener {
       : options_(options),
         tcp_client_(context_, options.client.config, options.client.load_tls_context()),
         reader_(tcp_client_.get_client(), options.client.parse_stream_name(),
-                options.client.resolve_edges(), *this, {.token = options.client.token}) {}
+                options.client.resolve_edges(), *this,
+                {.token = options.client.token, .allows_partial = options.allows_partial}) {}
 
   void run_replay() {
     reader_.start_replay(tcp_client_.get_time());
@@ -100,6 +102,9 @@ void define_replay_command(CLI::App& command) {
   options->client.add_to_command(command);
   command.add_option("-o,--output", options->output_path,
                      "FLV file to write, or - for the standard output; default: list the segments");
+  command.add_flag(
+      "--allow-partial", options->allows_partial,
+      "If no edge can prove the segment list complete, replay what the reachable stores have");
   command.callback([options] { ReplayCommand(*options).run_replay(); });
 }
 

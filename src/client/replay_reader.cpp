@@ -31,10 +31,12 @@ void ReplayReader::send_request(const std::string& address, TimePoint now) {
   if (segments_ && relisting_ != Relisting::requested) {
     message.mutable_fetch_segment()->set_stream(name_.get_text());
     message.mutable_fetch_segment()->set_token(config_.token);
+    message.mutable_fetch_segment()->set_allows_partial(config_.allows_partial);
     to_proto((*segments_)[next_index_].id, message.mutable_fetch_segment()->mutable_key());
   } else {
     message.mutable_list_segments()->set_stream(name_.get_text());
     message.mutable_list_segments()->set_token(config_.token);
+    message.mutable_list_segments()->set_allows_partial(config_.allows_partial);
   }
   channel_->send_control(message);
 }

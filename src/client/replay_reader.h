@@ -15,6 +15,8 @@ struct ReplayConfig {
   /// A listing or a segment is given up once its attempts have failed for this long, and every
   /// healthy edge has been tried.
   Duration retry_period = 10s;
+  /// If no edge can prove its listing complete, replays what the reachable stores have.
+  bool allows_partial = false;
 };
 
 /// A callback must neither call nor destroy the reader.

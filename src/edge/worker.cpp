@@ -478,13 +478,16 @@ struct Worker::Listing {
   Connection* connection = nullptr;
   StreamName name;
   std::function<void(SegmentsListed)> callback;
+  bool allows_partial = false;
   RequestHandle queue_entry;
   RequestHandle storage_request;
 };
 
 RequestHandle Worker::list_segments(Connection* connection, const StreamName& name,
-                                    std::function<void(SegmentsListed)> callback) {
-  const auto listing = std::make_shared<Listing>(connection, name, std::move(callback));
+                                    std::function<void(SegmentsListed)> callback,
+                                    bool allows_partial) {
+  const auto listing =
+      std::make_shared<Listing>(connection, name, std::move(callback), allows_partial);
   enqueue_listing(*listing);
   return listing;
 }
@@ -510,25 +513,25 @@ void Worker::enqueue_listing(Listing& listing) {
   listing.queue_entry = replay_queue_.add_request(
       listing.connection, stream, 0, [this, &listing, stream, handle_answer] {
         const RequestId request{allocate_id()};
-        send_command(
-            ListSegments{request, listing.name, replay_queue_.get_listing_capacity(stream)});
+        send_command(ListSegments{request, listing.name, replay_queue_.get_listing_capacity(stream),
+                                  listing.allows_partial});
         listing.storage_request = add_request(request, handle_answer);
       });
 }
 
-RequestHandle Worker::fetch_segment(const StreamName& name, const SegmentId& id,
-                                    std::function<void(Result<SharedBytes>)> callback,
-                                    bool accepts_incomplete) {
+RequestHandle Worker::fetch_segment(FetchSegment command,
+                                    std::function<void(Result<SharedBytes>)> callback) {
   const RequestId request{allocate_id()};
-  send_command(FetchSegment{request, name, id, accepts_incomplete});
-  return add_request(
-      request, [this, stream = name.get_id(), callback = std::move(callback)](CoreEvent& event) {
-        auto& bytes = std::get<SegmentFetched>(event).bytes;
-        if (bytes) {
-          replay_queue_.record_segment_size(stream, bytes->size());
-        }
-        deliver_result(callback, std::move(bytes));
-      });
+  const StreamId stream = command.name.get_id();
+  command.request = request;
+  send_command(std::move(command));
+  return add_request(request, [this, stream, callback = std::move(callback)](CoreEvent& event) {
+    auto& bytes = std::get<SegmentFetched>(event).bytes;
+    if (bytes) {
+      replay_queue_.record_segment_size(stream, bytes->size());
+    }
+    deliver_result(callback, std::move(bytes));
+  });
 }
 
 RequestHandle Worker::exchange_playlist_state(const StreamName& name, std::string key,

@@ -59,12 +59,12 @@ class Worker {
   /// holds; see `ReplayQueue::add_request`. `callback` runs once, in a later event loop iteration,
   /// and may destroy the handle.
   [[nodiscard]] RequestHandle list_segments(Connection* connection, const StreamName& name,
-                                            std::function<void(SegmentsListed)> callback);
-  /// Adapters call this from a request that `get_replay_queue` has started. `callback` runs as
-  /// above.
-  [[nodiscard]] RequestHandle fetch_segment(const StreamName& name, const SegmentId& id,
-                                            std::function<void(Result<SharedBytes>)> callback,
-                                            bool accepts_incomplete = true);
+                                            std::function<void(SegmentsListed)> callback,
+                                            bool allows_partial = false);
+  /// Adapters call this from a request that `get_replay_queue` has started. Sets `command.request`.
+  /// `callback` runs as above.
+  [[nodiscard]] RequestHandle fetch_segment(FetchSegment command,
+                                            std::function<void(Result<SharedBytes>)> callback);
   /// See `ExchangePlaylistState`. `callback` runs as above.
   [[nodiscard]] RequestHandle exchange_playlist_state(
       const StreamName& name, std::string key, PlaylistState proposal,

@@ -69,7 +69,7 @@ std::optional<SiteIdRecord> run_relay(const RelayArguments& arguments,
     return start_admin_server(control_context, address, uses_tls, reloader.get_admin_credentials(),
                               [&](const AdminRequest& request, AdminResponder respond) {
                                 if (!dashboard.try_handle_request(request, respond)) {
-                                  relay.post_admin_request(request.path, std::move(respond));
+                                  relay.post_admin_request(request, std::move(respond));
                                 }
                               });
   };

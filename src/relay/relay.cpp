@@ -263,18 +263,18 @@ void Relay::update_edge_candidates(TimePoint now) {
   }
 }
 
-void Relay::post_admin_request(const std::string& path, AdminResponder respond) {
-  const auto post_request = [this, path, respond = std::move(respond)](MetricsBuffer metrics) {
-    tasks_.post_task([this, path, respond, metrics = std::move(metrics)](TimePoint now) {
+void Relay::post_admin_request(const AdminRequest& request, AdminResponder respond) {
+  const auto post_request = [this, request, respond = std::move(respond)](MetricsBuffer metrics) {
+    tasks_.post_task([this, request, respond, metrics = std::move(metrics)](TimePoint now) {
       shard_metrics_ = metrics;
       if (const Result<void> result =
-              run_client_task([&] { admin_api_.handle_request(path, respond, now); });
+              run_client_task([&] { admin_api_.handle_request(request, respond, now); });
           !result) {
         respond(make_error_response(500, result.error().message));
       }
     });
   };
-  if (path != "/metrics") {
+  if (request.path != "/metrics") {
     post_request({});
     return;
   }

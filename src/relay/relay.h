@@ -35,7 +35,7 @@ class Relay final : CoreEventSink {
   /// For a reload, on any thread; see `SiteIdExchange::collect_known_ids`.
   [[nodiscard]] SiteIds copy_known_site_ids() const;
 
-  void post_admin_request(const std::string& path, AdminResponder respond);
+  void post_admin_request(const AdminRequest& request, AdminResponder respond);
   /// Applies the topology, the token policy, the certificate, the webhook and the drain timeout of
   /// `config`, or none of them, and then calls `report_result` on the control thread.
   void post_reload(RelayConfig config, std::function<void(const Result<void>&)> report_result);

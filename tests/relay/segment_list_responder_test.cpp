@@ -13,7 +13,7 @@ using nlohmann::json;
 class SegmentListResponderTest : public testing::Test {
  protected:
   /// Lists one stream and answers the listing with `event`.
-  AdminResponse fetch_response(SegmentsListed event) {
+  AdminResponse fetch_response(SegmentsListed event, bool allows_partial = false) {
     const auto promise = std::make_shared<std::promise<AdminResponse>>();
     responder.handle_request(
         name,
@@ -21,7 +21,8 @@ class SegmentListResponderTest : public testing::Test {
           EXPECT_NE(std::this_thread::get_id(), caller);
           promise->set_value(std::move(response));
         },
-        {});
+        {}, allows_partial);
+    EXPECT_EQ(commands.back().allows_partial, allows_partial);
     event.request = commands.back().request;
     responder.handle_listing(std::move(event));
     return promise->get_future().get();
@@ -57,6 +58,12 @@ TEST_F(SegmentListResponderTest, StatesPartialListing) {
 TEST_F(SegmentListResponderTest, FailsWhileSegmentIsUnavailable) {
   EXPECT_EQ(fetch_response({.missing_segments = {{}}, .unavailability = Error{"retry"}}).status,
             503);
+}
+
+TEST_F(SegmentListResponderTest, PartialListingOmitsUnavailableSegment) {
+  const AdminResponse response = fetch_response(
+      {.missing_segments = {{}}, .unavailability = Error{"retry"}}, /*allows_partial=*/true);
+  EXPECT_EQ(json::parse(response.body).at("is_partial"), true);
 }
 
 TEST_F(SegmentListResponderTest, ReadsLongListsOneAtATimeBesideShortOnes) {

@@ -6,14 +6,20 @@ using namespace zephyr;
 
 namespace {
 
+struct ReplayParameters {
+  ZephyrReplayConfig config{};
+  bool allows_partial = false;
+};
+
 class ReplayAdapter final : public CallbackAdapter<ZephyrReplayConfig>, private ReplayListener {
  public:
   using Config = ZephyrReplayConfig;
 
-  ReplayAdapter(Client& client, EdgeList edges, const Config& config)
-      : CallbackAdapter(config),
-        reader_(client, parse_stream_name(config.stream), std::move(edges), *this,
-                {.token = copy_optional_text(config.token)}) {}
+  ReplayAdapter(Client& client, EdgeList edges, const ReplayParameters& parameters)
+      : CallbackAdapter(parameters.config),
+        reader_(client, parse_stream_name(parameters.config.stream), std::move(edges), *this,
+                {.token = copy_optional_text(parameters.config.token),
+                 .allows_partial = parameters.allows_partial}) {}
 
   void start_client(TimePoint now) { reader_.start_replay(now); }
   [[nodiscard]] bool is_partial() const { return is_partial_; }
@@ -50,12 +56,28 @@ class ReplayAdapter final : public CallbackAdapter<ZephyrReplayConfig>, private 
 
 struct ZephyrReplayReader : AdapterHandle<ReplayAdapter> {
   using AdapterHandle::AdapterHandle;
+
+  static ZephyrReplayReader* create_reader(ZephyrClient* client, const ZephyrEdgeList* edges,
+                                           const ZephyrReplayConfig* config, bool allows_partial,
+                                           ZephyrError* error) {
+    return catch_exceptions(error, [&] {
+      const ReplayParameters parameters{*require_pointer(config, "config"), allows_partial};
+      return new ZephyrReplayReader(client, edges, &parameters);
+    });
+  }
 };
 
 ZephyrReplayReader* zephyr_create_replay_reader(ZephyrClient* client, const ZephyrEdgeList* edges,
                                                 const ZephyrReplayConfig* config,
                                                 ZephyrError* error) {
-  return catch_exceptions(error, [&] { return new ZephyrReplayReader(client, edges, config); });
+  return ZephyrReplayReader::create_reader(client, edges, config, /*allows_partial=*/false, error);
+}
+
+ZephyrReplayReader* zephyr_create_partial_replay_reader(ZephyrClient* client,
+                                                        const ZephyrEdgeList* edges,
+                                                        const ZephyrReplayConfig* config,
+                                                        ZephyrError* error) {
+  return ZephyrReplayReader::create_reader(client, edges, config, /*allows_partial=*/true, error);
 }
 
 bool zephyr_is_replay_partial(const ZephyrReplayReader* reader) {

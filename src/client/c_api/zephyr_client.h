@@ -310,6 +310,12 @@ typedef struct {
 ZephyrReplayReader* zephyr_create_replay_reader(ZephyrClient* client, const ZephyrEdgeList* edges,
                                                 const ZephyrReplayConfig* config,
                                                 ZephyrError* error);
+/* The same, but if no edge can prove its listing complete, replays what the reachable stores have.
+ */
+ZephyrReplayReader* zephyr_create_partial_replay_reader(ZephyrClient* client,
+                                                        const ZephyrEdgeList* edges,
+                                                        const ZephyrReplayConfig* config,
+                                                        ZephyrError* error);
 /* From the first callback on: true if no edge could prove its listing complete, because a store
  * that did not answer may have further segments. */
 bool zephyr_is_replay_partial(const ZephyrReplayReader* reader);

@@ -283,7 +283,7 @@ class PlaylistRequest final : public ReplayRequest {
     unprobed_ids_.pop_back();
     enqueue_request(GenerationRange{id.generation, id.generation}, 1, [this, id] {
       storage_request_ = worker_.fetch_segment(
-          name_, id, std::bind_front(&PlaylistRequest::probe_segment, this, id));
+          {.name = name_, .id = id}, std::bind_front(&PlaylistRequest::probe_segment, this, id));
     });
   }
 
@@ -514,8 +514,10 @@ class MediaRequest final : public ReplayRequest {
 
   void fetch_segment(const SegmentId& id) {
     storage_request_ =
-        worker_.fetch_segment(name_, id, std::bind_front(&MediaRequest::handle_segment, this, id),
-                              /*accepts_incomplete=*/std::ranges::count(incomplete_ids_, id) > 0);
+        worker_.fetch_segment({.name = name_,
+                               .id = id,
+                               .accepts_incomplete = std::ranges::count(incomplete_ids_, id) > 0},
+                              std::bind_front(&MediaRequest::handle_segment, this, id));
   }
 
   bool try_hold_bytes(size_t size_bytes) {

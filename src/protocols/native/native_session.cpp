@@ -416,7 +416,8 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
   if (!is_fetch) {
     requests_[channel].queue_entry = worker_.list_segments(
         connection_, *name,
-        std::bind_front(&NativeSession::send_listing, this, channel, *name, listing.token()));
+        std::bind_front(&NativeSession::send_listing, this, channel, *name, listing.token()),
+        listing.allows_partial());
     return {};
   }
   const SegmentId id = from_proto(name->get_id(), fetch.key());
@@ -430,9 +431,10 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
     carrier_.send_message(std::move(reply));
     remove_channel(channel);
   };
+  const FetchSegment command{.name = *name, .id = id, .allows_partial = fetch.allows_partial()};
   RequestHandle entry = worker_.get_replay_queue().add_request(
-      connection_, name->get_id(), 1, [this, channel, name = *name, id, send_segment] {
-        requests_[channel].storage_request = worker_.fetch_segment(name, id, send_segment);
+      connection_, name->get_id(), 1, [this, channel, command, send_segment] {
+        requests_[channel].storage_request = worker_.fetch_segment(command, send_segment);
       });
   requests_[channel].queue_entry = std::move(entry);
   return {};

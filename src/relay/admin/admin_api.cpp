@@ -1,5 +1,6 @@
 #include "relay/admin/admin_api.h"
 
+#include "protocols/http/url_query.h"
 #include "relay/admin/admin_json.h"
 #include "relay/admin/prometheus_sink.h"
 
@@ -7,7 +8,9 @@ namespace zephyr {
 
 using nlohmann::json;
 
-void AdminApi::handle_request(std::string_view path, const AdminResponder& respond, TimePoint now) {
+void AdminApi::handle_request(const AdminRequest& request, const AdminResponder& respond,
+                              TimePoint now) {
+  const std::string_view path = request.path;
   constexpr std::string_view streams_prefix = "/v1/streams/";
   if (path == "/healthz") {
     respond(make_json_response({{"healthy", core_.is_healthy()}}, core_.is_healthy() ? 200 : 503));
@@ -30,14 +33,14 @@ void AdminApi::handle_request(std::string_view path, const AdminResponder& respo
   } else if (path == "/v1/stream-statistics") {
     respond(make_json_response(describe_stream_statistics(core_, now)));
   } else if (path.starts_with(streams_prefix)) {
-    handle_stream_request(path.substr(streams_prefix.size()), respond, now);
+    handle_stream_request(path.substr(streams_prefix.size()), request.target, respond, now);
   } else {
     respond(make_error_response(404, "unknown path"));
   }
 }
 
-void AdminApi::handle_stream_request(std::string_view path, const AdminResponder& respond,
-                                     TimePoint now) {
+void AdminApi::handle_stream_request(std::string_view path, std::string_view target,
+                                     const AdminResponder& respond, TimePoint now) {
   const std::string_view name_text = path.substr(0, path.find('/'));
   const std::string_view resource = path.substr(name_text.size());
   const Result<StreamName> name = StreamName::parse(name_text);
@@ -52,7 +55,8 @@ void AdminApi::handle_stream_request(std::string_view path, const AdminResponder
         },
         now);
   } else if (resource == "/segments") {
-    segment_lists_.handle_request(*name, respond, now);
+    segment_lists_.handle_request(*name, respond, now,
+                                  find_query_parameter(target, "partial") == "1");
   } else if (!resource.empty()) {
     respond(make_error_response(404, "unknown path"));
   } else if (const json stream = describe_stream(core_, *name); !stream.empty()) {

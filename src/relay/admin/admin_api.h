@@ -23,7 +23,7 @@ class AdminApi {
         tracer_(core),
         collect_metrics_(std::move(collect_metrics)) {}
 
-  void handle_request(std::string_view path, const AdminResponder& respond, TimePoint now);
+  void handle_request(const AdminRequest& request, const AdminResponder& respond, TimePoint now);
   /// Moves from `event`.
   void handle_segments_listed(SegmentsListed& event) {
     segment_lists_.handle_listing(std::move(event));
@@ -32,7 +32,8 @@ class AdminApi {
   StreamTracer& get_tracer() { return tracer_; }
 
  private:
-  void handle_stream_request(std::string_view path, const AdminResponder& respond, TimePoint now);
+  void handle_stream_request(std::string_view path, std::string_view target,
+                             const AdminResponder& respond, TimePoint now);
 
   NodeCore& core_;
   const PeerResolver& peer_resolver_;

@@ -102,7 +102,8 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
 
   void handle_request() {
     const AdminRequest request{request_.method() == http::verb::post,
-                               request_.target().substr(0, request_.target().find('?'))};
+                               request_.target().substr(0, request_.target().find('?')),
+                               request_.target()};
     const bool is_public = !request.is_post && (request.path == "/healthz" || request.path == "/" ||
                                                 request.path.starts_with(admin_asset_prefix));
     const Bytes& token = listener_->credentials.token;

@@ -20,6 +20,8 @@ struct AdminRequest {
   bool is_post = false;
   /// Without the query.
   std::string path;
+  /// With the query.
+  std::string target;
 };
 
 struct AdminResponse {

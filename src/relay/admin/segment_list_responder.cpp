@@ -19,8 +19,8 @@ void append_id(std::string& list, const SegmentId& id) {
 }
 
 /// Writes the text directly, because a JSON tree takes ten times the memory and the time.
-AdminResponse create_response(const SegmentsListed& event) {
-  if (!event.segments || event.unavailability) {
+AdminResponse create_response(const SegmentsListed& event, bool allows_partial) {
+  if (!event.segments || (event.unavailability && !allows_partial)) {
     return make_error_response(
         503, event.segments ? event.unavailability->message : event.segments.error().message);
   }
@@ -42,14 +42,14 @@ AdminResponse create_response(const SegmentsListed& event) {
               "\n",
               durable_list, single_region_list,
               lost_list.empty() ? "" : fmt::format(R"(,"lost_segments":[{}])", lost_list),
-              event.is_partial ? R"(,"is_partial":true)" : "")};
+              event.is_partial || event.unavailability ? R"(,"is_partial":true)" : "")};
 }
 
 }  // namespace
 
 void SegmentListResponder::handle_request(const StreamName& name, AdminResponder respond,
-                                          TimePoint now) {
-  start_listing({name, std::move(respond), now});
+                                          TimePoint now, bool allows_partial) {
+  start_listing({name, std::move(respond), now, allows_partial});
 }
 
 void SegmentListResponder::handle_listing(SegmentsListed event) {
@@ -58,8 +58,8 @@ void SegmentListResponder::handle_listing(SegmentsListed event) {
     is_long_listing_active_ = false;
   }
   if (event.required_segment_count == 0) {
-    boost::asio::post(thread_, [respond = std::move(request.respond), event = std::move(event)] {
-      respond(create_response(event));
+    boost::asio::post(thread_, [request = std::move(request), event = std::move(event)] {
+      request.respond(create_response(event, request.allows_partial));
     });
   } else if (waiting_long_requests_.size() < max_waiting_long_requests) {
     request.is_long = true;
@@ -75,7 +75,8 @@ void SegmentListResponder::handle_listing(SegmentsListed event) {
 
 void SegmentListResponder::start_listing(Request&& request) {
   const ListSegments command{RequestId{next_request_++}, request.name,
-                             request.is_long ? SIZE_MAX : max_short_segment_count};
+                             request.is_long ? SIZE_MAX : max_short_segment_count,
+                             request.allows_partial};
   const TimePoint time = request.arrival_time;
   active_requests_.emplace(command.request, std::move(request));
   send_command_(command, time);

@@ -20,7 +20,8 @@ class SegmentListResponder {
   SegmentListResponder(RequestId first_request, CommandSender send_command)
       : send_command_(std::move(send_command)), next_request_(std::to_underlying(first_request)) {}
 
-  void handle_request(const StreamName& name, AdminResponder respond, TimePoint now);
+  void handle_request(const StreamName& name, AdminResponder respond, TimePoint now,
+                      bool allows_partial = false);
   void handle_listing(SegmentsListed event);
 
  private:
@@ -28,6 +29,7 @@ class SegmentListResponder {
     StreamName name;
     AdminResponder respond;
     TimePoint arrival_time;
+    bool allows_partial = false;
     bool is_long = false;
   };
 
