@@ -193,6 +193,7 @@ LaneTable::Lane* LaneTable::find_or_open_lane(LaneId id, TimePoint now) {
   ChannelIdentity identity = identity_;
   identity.neighbor = id.neighbor;
   identity.lane = id.index;
+  identity.neighbor_label = context_.routes->get_topology().format_node(id.neighbor);
   // A reopened channel restarts its sequence numbers, so it must not derive the same keys.
   identity.local_boot_id = derive_session_boot_id(identity_.local_boot_id, generation_);
   Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>());

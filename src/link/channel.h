@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/digest.h"
@@ -22,6 +23,8 @@ struct ChannelIdentity {
   /// The same on every node: `derive_key(cluster_secret, "link")`.
   Digest link_secret{};
   LaneIndex lane = 0;
+  /// For log messages, such as "sin/0".
+  std::string neighbor_label;
 };
 
 /// What the owner needs of a channel besides its packets.

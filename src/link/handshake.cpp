@@ -1,5 +1,7 @@
 #include "link/handshake.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/byte_codec.h"
 #include "wire/aead.h"
 
@@ -30,10 +32,20 @@ std::optional<Duration> select_base_delay(std::optional<Duration> local_delay, B
   return std::min(Duration(header->truncated_sequence), local_delay.value_or(Duration::max()));
 }
 
-/// Versions before 0.3.1 reject a hello with a `KnownAsymmetry`, and their nonces are no multiples
-/// of 4.
-bool accepts_asymmetry(uint64_t nonce) {
-  return nonce != 0 && nonce % 4 == 0;
+/// Release 0.3.1 rejects a hello with further fields, so the low bits of a nonce tell which format
+/// its sender reads. Releases 0.2.0 and 0.3.0 set bit 0 or bit 1.
+constexpr int nonce_format_bits = 3;
+constexpr uint64_t nonce_format_mask = (1 << nonce_format_bits) - 1;
+constexpr uint64_t versioned_nonce_format = 0;
+constexpr uint64_t release_0_3_1_nonce_format = 4;
+
+/// The sender of `nonce` writes and reads a protocol version in its answers to other hellos.
+bool is_versioned_nonce(uint64_t nonce) {
+  return (nonce & nonce_format_mask) == versioned_nonce_format;
+}
+
+bool is_supported_nonce(uint64_t nonce) {
+  return is_versioned_nonce(nonce) || (nonce & nonce_format_mask) == release_0_3_1_nonce_format;
 }
 
 /// Negates the values, which converts them to those of the receiving end.
@@ -85,8 +97,9 @@ void Handshake::renew_nonce(TimePoint now) {
   writer.write_uint<8>(std::to_underlying(identity_.local_boot_id));
   writer.write_uint<8>(unused_nonce_);
   write_time(writer, now);
-  // Even, which announces key rotation, and valid for `accepts_asymmetry`.
-  unused_nonce_ = ByteReader(compute_tag(input, identity_.neighbor)).read_uint<8>() << 3 | 4;
+  // 0 stands for no nonce.
+  const uint64_t value = ByteReader(compute_tag(input, identity_.neighbor)).read_uint<8>() | 1;
+  unused_nonce_ = value << nonce_format_bits | versioned_nonce_format;
 }
 
 Digest Handshake::compute_tag(ByteSpan content, NodeId destination) const {
@@ -108,7 +121,14 @@ Digest Handshake::derive_session_key(NodeId sender, const Hello& sender_hello,
 
 Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datagram,
                                                                   TimePoint arrival_time) {
-  ByteReader reader(datagram);
+  const ByteSpan content =
+      datagram.first(std::max(datagram.size(), aead_tag_bytes) - aead_tag_bytes);
+  const Digest expected_tag = compute_tag(content, identity_.local_node);
+  if (!is_equal_secret(datagram.subspan(content.size()),
+                       ByteSpan(expected_tag).first(aead_tag_bytes))) {
+    return make_error("the hello's tag does not match the cluster secret and this node's id");
+  }
+  ByteReader reader(content);
   reader.read_bytes(datagram_header_bytes);
   const Hello hello{.requests_reply = reader.read_uint<1>() != 0,
                     .boot_id = static_cast<BootId>(reader.read_uint<8>()),
@@ -117,16 +137,21 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
                     .echoed_nonce = reader.read_uint<8>(),
                     .echoed_send_time = read_time(reader),
                     .echoed_arrival_time = read_time(reader)};
-  const bool has_asymmetry =
-      accepts_asymmetry(hello.nonce) && accepts_asymmetry(hello.echoed_nonce);
-  const KnownAsymmetry received =
-      has_asymmetry ? read_asymmetry(reader, arrival_time) : KnownAsymmetry{};
-  const ByteSpan tag = reader.get_remaining();
-  const Digest expected_tag =
-      compute_tag(datagram.first(datagram.size() - tag.size()), identity_.local_node);
-  if (!is_equal_secret(tag, ByteSpan(expected_tag).first(aead_tag_bytes))) {
-    return make_error("the hello's tag does not match the cluster secret and this node's id");
+  if (!is_supported_nonce(hello.nonce)) {
+    if (!std::exchange(has_logged_refusal_, true)) {
+      spdlog::error(
+          "refusing the relay {}, which runs release 0.3.0 or older; upgrade it to 0.3.1 or later",
+          identity_.neighbor_label);
+    }
+    return make_error("the neighbor's release is not supported");
   }
+  // Only an answer has further fields. A later version may append more.
+  const bool is_answer = hello.echoed_nonce != 0;
+  const KnownAsymmetry received =
+      is_answer ? read_asymmetry(reader, arrival_time) : KnownAsymmetry{};
+  const ProtocolVersion neighbor_version = is_answer && is_versioned_nonce(hello.nonce)
+                                               ? static_cast<ProtocolVersion>(reader.read_uint<1>())
+                                               : ProtocolVersion::release_0_3_1;
 
   Hello reply{.requests_reply = !session_,
               .boot_id = identity_.local_boot_id,
@@ -143,12 +168,13 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
     confirmation_deadline_ = arrival_time + confirmation_timeout;
     next_hello_time_ = arrival_time;
     pending_reply_.reset();
+    has_logged_refusal_ = false;
     renew_nonce(arrival_time);
     return SessionParameters{
         .neighbor_boot_id = hello.boot_id,
         .send_key = derive_session_key(identity_.local_node, reply, hello),
         .receive_key = derive_session_key(identity_.neighbor, hello, reply),
-        .rotates_keys = hello.nonce % 2 == 0,
+        .neighbor_version = neighbor_version,
         .first_sample = {.outgoing = hello.echoed_arrival_time - hello.echoed_send_time,
                          .incoming = arrival_time - hello.send_time},
         .known_base_delay = select_base_delay(known_base_delay_, datagram),
@@ -182,8 +208,11 @@ void Handshake::send_hello(Hello hello, TimePoint now) {
   writer.write_uint<8>(hello.echoed_nonce);
   write_time(writer, hello.echoed_send_time);
   write_time(writer, hello.echoed_arrival_time);
-  if (accepts_asymmetry(hello.echoed_nonce)) {
+  if (hello.echoed_nonce != 0) {
     write_asymmetry(writer, known_asymmetry_, now);
+    if (is_versioned_nonce(hello.echoed_nonce)) {
+      writer.write_uint<1>(std::to_underlying(ProtocolVersion::current));
+    }
   }
   const Digest tag = compute_tag(content, identity_.neighbor);
   writer.write_bytes(ByteSpan(tag).first(aead_tag_bytes));

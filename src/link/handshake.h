@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "link/channel.h"
 #include "link/delay_estimator.h"
+#include "topology/protocol_version.h"
 
 namespace zephyr {
 
@@ -12,8 +13,7 @@ struct SessionParameters {
   BootId neighbor_boot_id{};
   Digest send_key{};
   Digest receive_key{};
-  /// The neighbor follows a `KeySchedule`; version 0.2 keeps its first keys.
-  bool rotates_keys = false;
+  ProtocolVersion neighbor_version = ProtocolVersion::current;
   DelaySample first_sample;
   /// The lower one of the two ends' values; see `ClockOffsetEstimator`.
   std::optional<Duration> known_base_delay;
@@ -27,7 +27,8 @@ class Handshake {
  public:
   Handshake(const ChannelIdentity& identity, DatagramSink& sink, TimePoint now);
 
-  /// Returns the parameters of a new session, nothing for a hello that starts none, or an error.
+  /// Returns the parameters of a new session, nothing for a hello that starts none, or an error
+  /// for a forged hello or one of an unsupported release.
   Result<std::optional<SessionParameters>> receive_hello(ByteSpan datagram, TimePoint arrival_time);
 
   /// Hellos carry both values, so that a neighbor that has restarted learns them.
@@ -71,6 +72,7 @@ class Handshake {
   /// The hello that identifies the current session.
   std::optional<Hello> session_;
   bool is_confirmed_ = false;
+  bool has_logged_refusal_ = false;
   TimePoint confirmation_deadline_;
   std::optional<Hello> pending_reply_;
   TimePoint next_hello_time_;

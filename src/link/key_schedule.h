@@ -12,13 +12,12 @@ namespace zephyr {
 /// ends change keys without a message.
 class KeySchedule {
  public:
-  /// Without `key_lifetime_bits`, `first_key` covers every sequence number.
-  KeySchedule(const Digest& first_key, std::optional<int> key_lifetime_bits)
+  KeySchedule(const Digest& first_key, int key_lifetime_bits)
       : first_key_(first_key), key_lifetime_bits_(key_lifetime_bits) {}
 
   /// Valid until the next call.
   const Aead& get_cipher(uint64_t sequence) {
-    const uint64_t index = key_lifetime_bits_ ? sequence >> *key_lifetime_bits_ : 0;
+    const uint64_t index = sequence >> key_lifetime_bits_;
     Key& key = keys_[index % keys_.size()];
     if (!key.cipher || key.index != index) [[unlikely]] {
       key.index = index;
@@ -35,7 +34,7 @@ class KeySchedule {
   };
 
   Digest first_key_;
-  std::optional<int> key_lifetime_bits_;
+  int key_lifetime_bits_;
   /// Reordered datagrams alternate between two consecutive keys.
   std::array<Key, 2> keys_;
 };

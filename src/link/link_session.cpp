@@ -33,11 +33,6 @@ constexpr double thin_channel_bps = 6e6;
 constexpr Duration urgent_slack = 100ms;
 constexpr Duration urgency_duration = 1s;
 
-std::optional<int> find_key_lifetime_bits(const ChannelConfig& config,
-                                          const SessionParameters& parameters) {
-  return parameters.rotates_keys ? std::optional(config.key_lifetime_bits) : std::nullopt;
-}
-
 double compute_train_phase(const ChannelIdentity& identity) {
   return to_unit_interval(uint64_t{pack_node_id(identity.local_node)} << 32 |
                           uint64_t{pack_node_id(identity.neighbor)} << 8 | identity.lane);
@@ -57,7 +52,7 @@ LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& ide
                          const SessionParameters& parameters, TimePoint now)
     : config_(config),
       counters_(counters),
-      receive_keys_(parameters.receive_key, find_key_lifetime_bits(config, parameters)),
+      receive_keys_(parameters.receive_key, config.key_lifetime_bits),
       delay_(config.max_clock_drift_ppm, parameters.first_sample, parameters.known_base_delay,
              parameters.known_asymmetry, now),
       queue_sample_{.delay = delay_.get_queue_delay(parameters.first_sample),
@@ -65,7 +60,7 @@ LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& ide
                     .delayed_send_time = now - delay_.get_round_trip_time()},
       capacity_probe_(compute_train_phase(identity), now),
       sender_({config, identity, sink, queue, counters, delay_},
-              {parameters.send_key, find_key_lifetime_bits(config, parameters)}, now),
+              {parameters.send_key, config.key_lifetime_bits}, now),
       failure_detector_(config, now),
       report_writer_(config),
       decoder_(counters),

@@ -15,6 +15,31 @@ constexpr Duration flood_batch_delay = 10ms;
 /// An advertisement of 128 nodes and 254 links takes under 16 KB, so this many fit one message.
 constexpr int max_advertisements_per_message = 16;
 
+/// The version of the boot of `status` in `advertisement`, if that lists the boot.
+std::optional<ProtocolVersion> find_protocol_version(const Advertisement& advertisement,
+                                                     NodeIndex index, const NodeStatus& status) {
+  const auto node = advertisement.nodes.find(index);
+  return node != advertisement.nodes.end() && node->second.boot_id == status.boot_id
+             ? std::optional(node->second.protocol_version)
+             : std::nullopt;
+}
+
+/// Raises each node's protocol version in `target` to that of the same boot in `source`.
+void merge_protocol_versions(Advertisement& target, const Advertisement& source) {
+  for (auto& [index, status] : target.nodes) {
+    const auto version = find_protocol_version(source, index, status);
+    status.protocol_version =
+        std::max(version.value_or(ProtocolVersion{}), status.protocol_version);
+  }
+}
+
+bool has_higher_protocol_version(const Advertisement& copy, const Advertisement& stored) {
+  return std::ranges::any_of(copy.nodes, [&](const auto& node) {
+    const auto version = find_protocol_version(stored, node.first, node.second);
+    return version && *version < node.second.protocol_version;
+  });
+}
+
 }  // namespace
 
 LinkStateDatabase::LinkStateDatabase(const RouterConfig& config, NodeId local_node,
@@ -148,7 +173,11 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
     return DatabaseChange::none;
   }
   Advertisement& stored = advertisements_.try_emplace(site, Advertisement{site}).first->second;
-  if (advertisement.stamp <= stored.stamp) {
+  // Release 0.3.1 forwards an advertisement without its protocol versions. A complete copy replaces
+  // such a one, and is flooded like a newer advertisement.
+  merge_protocol_versions(advertisement, stored);
+  if (advertisement.stamp < stored.stamp || (advertisement.stamp == stored.stamp &&
+                                             !has_higher_protocol_version(advertisement, stored))) {
     const auto pending = pending_floods_.find(site);
     if (advertisement.stamp == stored.stamp && pending != pending_floods_.end() &&
         source.site != local_node_.site) {

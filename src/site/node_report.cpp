@@ -68,6 +68,9 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_is_at_publisher_limit(status.is_at_publisher_limit);
   output->set_is_at_connection_limit(status.is_at_connection_limit);
   output->set_has_other_regions(status.has_other_regions);
+  output->set_protocol_version(std::to_underlying(status.protocol_version));
+  output->set_configuration_version(status.configuration_version);
+  output->set_founding_digest(status.founding_digest);
 }
 
 NodeStatus from_proto(const proto::site::NodeStatus& status) {
@@ -82,7 +85,12 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .recovered_cell_mask = status.recovered_cell_mask(),
           .is_at_publisher_limit = status.is_at_publisher_limit(),
           .is_at_connection_limit = status.is_at_connection_limit(),
-          .has_other_regions = status.has_other_regions()};
+          .has_other_regions = status.has_other_regions(),
+          .protocol_version = static_cast<ProtocolVersion>(
+              std::clamp<uint32_t>(status.protocol_version(),
+                                   std::to_underlying(ProtocolVersion::release_0_3_1), UINT8_MAX)),
+          .configuration_version = status.configuration_version(),
+          .founding_digest = status.founding_digest()};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {

@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "topology/protocol_version.h"
 #include "topology/topology.h"
 
 namespace zephyr {
@@ -36,6 +37,12 @@ struct NodeStatus {
   /// The node's topology has other regions than the running registrars, so it cannot find the home
   /// cell of a stream.
   bool has_other_regions = false;
+  /// See `NetworkView::find_protocol_version`.
+  ProtocolVersion protocol_version = ProtocolVersion::current;
+  /// The version of the configuration that the node has stored and applied.
+  uint64_t configuration_version = 0;
+  /// Identifies the topology file of a node that has neither founded nor joined a deployment.
+  uint64_t founding_digest = 0;
 
   /// The site's other nodes take over the node's streams and transit.
   [[nodiscard]] bool is_bypassed() const { return is_slow || is_draining; }
@@ -70,6 +77,22 @@ class NetworkView {
   /// reaches through the other nodes of its site.
   [[nodiscard]] virtual std::optional<NodeStatus> find_advertised_status(NodeId node) const {
     return find_node_status(node);
+  }
+
+  /// The version of `node`'s current boot; empty unless the node is alive and its site is
+  /// reachable. Release 0.3.1 removes the versions from the advertisements that it writes or
+  /// forwards, so a node that is known only through such relays counts as `release_0_3_1`. The
+  /// result is never too high, and never falls during one boot of `node`.
+  [[nodiscard]] std::optional<ProtocolVersion> find_protocol_version(NodeId node) const {
+    if (node == get_local_node()) {
+      return ProtocolVersion::current;
+    }
+    return find_advertised_status(node).transform(
+        [](const NodeStatus& status) { return status.protocol_version; });
+  }
+  /// `node` is alive and understands the messages of `version`.
+  [[nodiscard]] bool supports_protocol_version(NodeId node, ProtocolVersion version) const {
+    return find_protocol_version(node) >= version;
   }
 
   /// The local node's site has excluded it, so the network takes it for dead.

@@ -92,6 +92,11 @@ class RestartableDeployment:
     def start_relays(self, sites=None, settings=(), binary=None, **popen_options):
         """Return once the relays are healthy."""
         sites = sites or self.sites
+        self.launch_relays(sites, settings, binary, **popen_options)
+        for site in sites:
+            self.wait_until(lambda: self.is_healthy(site), 60, f"{site} is healthy")
+
+    def launch_relays(self, sites, settings=(), binary=None, **popen_options):
         for site in sites:
             node_settings = [
                 f"node.name={site}/0",
@@ -111,8 +116,6 @@ class RestartableDeployment:
                     stderr=log,
                     **popen_options,
                 )
-        for site in sites:
-            self.wait_until(lambda: self.is_healthy(site), 60, f"{site} is healthy")
 
     def is_healthy(self, site):
         assert self.processes[site].poll() is None, f"{site} exited: {self.read_log(site)}"

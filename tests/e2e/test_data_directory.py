@@ -2,6 +2,8 @@
 
 import subprocess
 
+import pytest
+from releases import RELEASE_PATHS, find_release
 from restartable_deployment import deployment, encode_short_clip  # noqa: F401
 
 pytest_plugins = ["relay_launcher"]
@@ -14,9 +16,11 @@ def list_shared_paths(paths):
     return [path for path in paths if path.stat().st_mode & 0o077]
 
 
+@pytest.mark.parametrize("version", RELEASE_PATHS)
 def test_directories_of_an_earlier_release_replay_whole(
-    deployment, earlier_binary, tmp_path  # noqa: F811
+    deployment, version, tmp_path  # noqa: F811
 ):
+    earlier_binary = find_release(version)
     clip = encode_short_clip(tmp_path / "clip.flv", 4)
     deployment.write_topology(REGIONS)
     # Two boots leave log files with and without summaries.

@@ -8,6 +8,7 @@ import shutil
 import subprocess
 
 import pytest
+from releases import find_release
 from restartable_deployment import deployment, encode_short_clip  # noqa: F401
 
 SEED = int(os.environ.get("ZEPHYR_DAMAGE_SEED", 1))
@@ -180,11 +181,11 @@ def test_one_node_replays_in_order_after_metadata_damage(deployment, short_clip)
 
 
 def test_one_node_survives_damaged_metadata_of_the_last_release(
-    deployment, short_clip, released_binary  # noqa: F811
+    deployment, short_clip  # noqa: F811
 ):
     """That release stored no checksum."""
     deployment.write_topology({"north": ["n1"]})
-    deployment.start_relays(binary=released_binary)
+    deployment.start_relays(binary=find_release("0.2.0"))
     for _ in range(2):
         earlier = deployment.publish_clip("n1", STREAMS, short_clip, "--no-record")
     deployment.kill_relays()

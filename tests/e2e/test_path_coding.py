@@ -2,6 +2,7 @@
 
 import re
 
+from releases import find_release
 from scenario_tools import assert_promises_held
 
 # Three paths from src to dst, each with one link that loses in long bursts.
@@ -30,7 +31,7 @@ events = [
 """
 
 
-def test_codes_only_across_upgraded_sites(run_scenario, released_binary, tmp_path):
+def test_codes_across_both_releases(run_scenario, tmp_path):
     def read_metric(site, name):
         text = (tmp_path / f"state/{site}-0/metrics.txt").read_text()
         return float(re.search(rf"^zephyr_{name} (\S+)$", text, re.MULTILINE)[1])
@@ -39,7 +40,7 @@ def test_codes_only_across_upgraded_sites(run_scenario, released_binary, tmp_pat
     path.write_text(SCENARIO)
 
     report = run_scenario(
-        path, "--upgrade-from", released_binary, "--state-dir", tmp_path / "state"
+        path, "--upgrade-from", find_release(), "--state-dir", tmp_path / "state"
     )
 
     assert_promises_held(report)

@@ -7,6 +7,7 @@ import socket
 
 import pytest
 from network_clients import ADMIN_URL, STREAM, assert_flv_plays, play_whep, publish_clip
+from releases import find_release
 from scenario_tools import SOURCE_DIRECTORY
 
 pytest_plugins = ["network_fixtures"]
@@ -45,12 +46,10 @@ def test_link_follows_mtu_changes(path, start_sites, wait_until):
         wait_until(lambda: path.second.read_metric(ADMIN_URL, "channel_datagram_bytes") == [size])
 
 
-def test_released_relay_receives_video_at_small_mtu(
-    path, start_sites, zephyr_binary, released_binary
-):
+def test_released_relay_receives_video_at_small_mtu(path, start_sites, zephyr_binary):
     path.set_first_link_mtu(1280)
     path.drop_icmp_and_fragments()
-    start_sites(IPV4_HOSTS, binaries=(released_binary, zephyr_binary))
+    start_sites(IPV4_HOSTS, binaries=(find_release(), zephyr_binary))
     assert_flv_plays(path.first)
 
 

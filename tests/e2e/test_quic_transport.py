@@ -9,6 +9,7 @@ import pytest
 
 from media_tools import FFMPEG
 from network_clients import ADMIN_URL, STREAM, publish_clip, watch_until_first_picture
+from releases import find_release
 from test_tls import write_certificate
 
 pytest_plugins = ["network_fixtures"]
@@ -180,8 +181,9 @@ def test_tls_client_uses_only_the_quic_certificate_that_its_edge_names(
 
 
 def test_clients_and_edges_of_the_release_interoperate(
-    zephyr_binary, released_binary, network, noise_clip, tmp_path, wait_until
+    zephyr_binary, network, noise_clip, tmp_path, wait_until
 ):
+    released_binary = find_release("0.2.0")
     for edge, client in [(released_binary, zephyr_binary), (zephyr_binary, released_binary)]:
         host, directory = network.add_host(), tmp_path / str(edge == zephyr_binary)
         subprocess.check_call([edge, "init", directory])

@@ -10,6 +10,7 @@ import pytest
 from http_tools import read_metrics
 from media_tools import FFMPEG, decode_track, decode_video, encode_file
 from network_clients import ADMIN_URL, STREAM
+from releases import find_release
 from test_webrtc import PeerPage
 
 pytest_plugins = ["network_fixtures"]
@@ -67,8 +68,9 @@ def remove_incomplete_tag(data):
 
 @pytest.mark.usefixtures("dedicated_cores")
 def test_each_viewer_gets_the_rendition_of_its_downlink(
-    zephyr_binary, released_binary, network, start_lone_relay, wait_until, tmp_path
+    zephyr_binary, network, start_lone_relay, wait_until, tmp_path
 ):
+    old_client = find_release("0.2.0")
     top = encode_file(tmp_path / "top.flv", f"{SOURCE} -f lavfi -i sine {TOP_OPTIONS}")
     low = encode_file(tmp_path / "low.flv", f"{SOURCE} {LOW_OPTIONS}")
     edge = network.add_host()
@@ -88,7 +90,7 @@ def test_each_viewer_gets_the_rendition_of_its_downlink(
     viewers = [
         edge.start_process(build_watch_command(zephyr_binary, "fast", "127.0.0.1")),
         start_slow_client(lambda address: build_watch_command(zephyr_binary, "native", address)),
-        start_slow_client(lambda address: build_watch_command(released_binary, "old", address)),
+        start_slow_client(lambda address: build_watch_command(old_client, "old", address)),
         start_slow_client(
             lambda address: build_ffmpeg_command("rtmp.flv", f"rtmp://{address}/live/{STREAM}")
         ),
@@ -131,11 +133,11 @@ def test_each_viewer_gets_the_rendition_of_its_downlink(
 
 
 def test_released_relay_gets_only_the_top_rendition(
-    zephyr_binary, released_binary, start_relay, start_process, wait_until, tmp_path
+    zephyr_binary, start_relay, start_process, wait_until, tmp_path
 ):
     top = encode_file(tmp_path / "top.flv", f"{SOURCE} -f lavfi -i sine {TOP_OPTIONS} -t 2")
     low = encode_file(tmp_path / "low.flv", f"{SOURCE} {LOW_OPTIONS} -t 2")
-    relay = start_relay("auth.anonymous_publish=true", binary=released_binary)
+    relay = start_relay("auth.anonymous_publish=true", binary=find_release("0.2.0"))
     edge = f"--edge={relay.get_address('native')}"
     viewer = start_process([zephyr_binary, "watch", STREAM, edge, "-o", tmp_path / "live.flv"])
     wait_until(lambda: read_metrics(relay.get_http_url("admin"))["edge_viewers"] == 1)
@@ -195,14 +197,12 @@ def test_lower_rendition_crosses_sites_and_follows_takeover(run_scenario, tmp_pa
     report_known_deadline_issue(report)
 
 
-def test_slow_viewers_get_audio_and_video_across_a_released_relay(
-    run_scenario, released_binary, tmp_path
-):
+def test_slow_viewers_get_audio_and_video_across_a_released_relay(run_scenario, tmp_path):
     events = [
         f'at_s = {at_s}\ntype = "restart_node"\nsite = "{site}"\nnode = 0\ngraceful = true'
         for at_s, site in [(0.5, "source"), (4, "edge")]
     ]
-    arguments = ["--upgrade-from", released_binary]
+    arguments = ["--upgrade-from", find_release()]
     report, _ = run_slow_viewers(run_scenario, tmp_path, events, *arguments, start_s=8)
     slow_viewers = report["last_mile"]["viewers"]["slow"]
     for track in ("audio", "video"):

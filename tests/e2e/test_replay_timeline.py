@@ -11,6 +11,7 @@ import urllib.request
 import pytest
 from http_tools import count_durable_segments, fetch_status, fetch_url, read_metrics
 from media_tools import FFMPEG, decode_track, decode_video, encode_clip
+from releases import find_release
 from replay_tools import (
     TOLERANCE_S,
     copy_to_mp4,
@@ -426,31 +427,23 @@ def test_every_segment_of_long_groups_of_pictures_starts_with_keyframe(
         assert len(decode_video(path)) >= 125
 
 
-def test_recordings_of_last_release_replay_whole(
-    start_cluster, browser, released_binary, wait_until, tmp_path
-):
+def test_recordings_of_oldest_release_replay_whole(start_cluster, browser, wait_until, tmp_path):
     names = ["jump", "reset", "reset_within_segment", "long_gop", "encoder_pause", "late_audio"]
-    cluster = start_cluster("small", "--upgrade-from", released_binary)
+    cluster = start_cluster("small", "--upgrade-from", find_release("0.2.0"))
     published = {name: publish_case(cluster, name, CASES[name], tmp_path) for name in names}
     wait_until(lambda: count_durable_segments(cluster.get_node("fra"), names[-1]) == 6)
 
-    def upgrade_site(site):
-        def is_healthy():
-            try:
-                return fetch_status(cluster.get_node(site)["admin_url"] + "/healthz") == 200
-            except OSError:
-                return False
+    def is_healthy(site):
+        try:
+            return fetch_status(cluster.get_node(site)["admin_url"] + "/healthz") == 200
+        except OSError:
+            return False
 
-        cluster.apply_fault(type="restart_site", site=site)
-        wait_until(is_healthy, description=f"{site} is healthy")
-
-    # This edge holds no copy, so the stores that answer it are still the release.
-    upgrade_site("cgk")
-    url = cluster.get_replay_url("cgk", "long_gop")
-    wait_for_end(wait_until, url, 25)
-    assert sorted(decode_video(url)) == sorted(published["long_gop"][1])
-    for site in ("sin", "fra", "lon"):
-        upgrade_site(site)
+    sites = ("cgk", "sin", "fra", "lon")
+    for fault in ("kill_site", "restart_site"):
+        for site in sites:
+            cluster.apply_fault(type=fault, site=site)
+    wait_until(lambda: all(map(is_healthy, sites)), description="every site is healthy")
     for name in names:
         check_replay(cluster, browser, name, CASES[name], published[name], tmp_path, wait_until)
         path = replay_to_flv(cluster, name, tmp_path / "replay.flv")

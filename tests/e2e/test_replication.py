@@ -9,6 +9,7 @@ import subprocess
 import pytest
 from http_tools import count_durable_segments, fetch_json, fetch_status, read_metrics
 from media_tools import FFMPEG, decode_video, encode_clip
+from releases import find_release
 from webhook_receiver import WebhookReceiver
 
 STREAM = "east.show"
@@ -100,21 +101,20 @@ def test_replay_survives_permanent_loss_of_one_holder_after_another(
         assert decode_video(cluster.get_replay_url(sites[-1], STREAM)) == expected_frames, holder
 
 
-def test_upgrade_reveals_recording_that_last_release_hides(
-    start_mesh, source_file, released_binary, wait_until
-):
+def test_upgrade_reveals_recording_that_oldest_release_hides(start_mesh, source_file, wait_until):
     cluster = start_mesh(
         {"east": 3, "west": 3},
         "record.replacement_delay_s=2",
-        up_arguments=["--upgrade-from", released_binary],
+        up_arguments=["--upgrade-from", find_release("0.2.0")],
     )
     sites = [node["site"] for node in cluster.list_nodes()]
     publish_file(cluster.create_publish_url("east0", STREAM), source_file)
     for region in ("west", "east"):
         lose_holder(cluster, sites, region, wait_until)
     replay_url = cluster.get_replay_url(sites[-1], STREAM)
-    for site in reversed(sites):
-        cluster.apply_fault(type="restart_site", site=site)
+    for fault in ("kill_site", "restart_site"):
+        for site in reversed(sites):
+            cluster.apply_fault(type=fault, site=site)
 
     def is_replay_served():
         with contextlib.suppress(OSError):

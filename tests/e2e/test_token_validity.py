@@ -11,6 +11,7 @@ import pytest
 from http_tools import fetch_json, fetch_url
 from media_tools import encode_clip
 from native_client import NativeClient, native
+from releases import find_release
 from site_deployment import SiteDeployment, find_free_backbone_address, format_topology
 
 pytest_plugins = ["relay_launcher"]
@@ -135,15 +136,13 @@ def test_expired_token_resumes_only_a_running_broadcast(start_relay, wait_until,
         claim_stream("first", ticket, 3)
 
 
-def test_expired_token_starts_no_broadcast_at_an_older_registrar(
-    launcher, earlier_binary, released_binary, tmp_path
-):
+def test_expired_token_starts_no_broadcast_at_an_older_registrar(launcher, tmp_path):
     deployment = SiteDeployment(launcher, tmp_path)
     sites = {name: ("europe", [find_free_backbone_address()]) for name in ("fra", "lon")}
     cell = '[[cells]]\nregion = "europe"\nversion = 1\nmembers = ["fra/0"]\n'
     deployment.write_topology(format_topology(sites, [("fra", "lon")]) + cell)
     (offset_path := tmp_path / "offset").write_text("0")
-    deployment.start_node("fra", binary=earlier_binary)
+    deployment.start_node("fra", binary=find_release())
     edge = deployment.start_node("lon", f"clock.wall_offset_file={offset_path}")
     deployment.wait_until_connected()
     token = edge.create_token(STREAM).encode()
@@ -159,12 +158,9 @@ def test_expired_token_starts_no_broadcast_at_an_older_registrar(
     sessions = [send_request(native.CLAIM, native.ACCEPTED, ticket, 1)]
     offset_path.write_text(str(TWO_DAYS_MS))
 
-    # Release 0.2.0 cannot check that the broadcast is running, so it gets no such claim.
-    can_resume = earlier_binary != released_binary
-    with pytest.raises(ConnectionError, match="not running" if can_resume else "unavailable"):
+    with pytest.raises(ConnectionError, match="not running"):
         send_request(native.CLAIM, native.ACCEPTED, unused_ticket, 1)
-    if can_resume:
-        sessions.append(send_request(native.CLAIM, native.ACCEPTED, ticket, 2))
+    sessions.append(send_request(native.CLAIM, native.ACCEPTED, ticket, 2))
 
 
 def test_publisher_and_viewer_fail_over_with_expired_tokens(

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import shutil
-import time
 import tomllib
 import urllib.error
 import urllib.request
@@ -11,6 +10,7 @@ import urllib.request
 import pytest
 from http_tools import count_durable_segments, fetch_json, read_metrics
 from media_tools import decode_video
+from releases import find_release
 from site_deployment import SiteDeployment, find_free_backbone_address, format_topology
 
 pytest_plugins = ["relay_launcher"]
@@ -91,9 +91,7 @@ def test_other_sites_keep_their_identity_when_sites_leave_and_join(
     assert decode_video(f"{relays['mad'].get_http_url()}/replay/{STREAM}/index.m3u8?token={token}")
 
 
-def test_upgraded_node_restarts_its_dead_site_beside_older_neighbors(
-    deployment, earlier_binary, wait_until
-):
+def test_upgraded_node_restarts_its_dead_site_beside_older_neighbors(deployment, wait_until):
     node_counts = {"fra": 1, "lon": 1, "mad": 1, "ams": 2}
     sites = {
         name: ("europe", [find_free_backbone_address() for _ in range(node_count)])
@@ -102,7 +100,7 @@ def test_upgraded_node_restarts_its_dead_site_beside_older_neighbors(
     cell = '[[cells]]\nregion = "europe"\nversion = 1\nmembers = ["fra/0", "lon/0", "mad/0"]\n'
     deployment.write_topology(format_topology(sites, itertools.combinations(sites, 2)) + cell)
     for name in ("fra", "lon", "mad"):
-        deployment.start_node(name, binary=earlier_binary)
+        deployment.start_node(name, binary=find_release())
     start_nodes(deployment, "ams/0", "ams/1")
     for name in ("ams/1", "ams/0"):
         deployment.relays.pop(name).process.kill()
@@ -119,15 +117,15 @@ def test_upgraded_node_restarts_its_dead_site_beside_older_neighbors(
     wait_until(lambda: set(list_live_nodes()) == expected_nodes, timeout_s=20)
 
 
-def test_site_is_removed_after_an_upgrade(deployment, write_mesh, released_binary):
+def test_site_is_removed_after_an_upgrade(deployment, write_mesh):
     names = ("sin", "cgk", "fra", "lon")
     write_mesh(*names)
     for name in names:
-        deployment.start_node(name, binary=released_binary)
+        deployment.start_node(name, binary=find_release("0.2.0"))
     deployment.wait_until_connected()
-    for name in reversed(names):
+    for name in names:
         deployment.stop_node(name)
-        start_nodes(deployment, name)
+    start_nodes(deployment, *reversed(names))
     for name in names:
         deployment.stop_node(name)
     write_mesh("sin", "fra", "lon")
@@ -139,11 +137,11 @@ def test_site_is_removed_after_an_upgrade(deployment, write_mesh, released_binar
 
 
 def test_upgraded_edge_ends_a_playlist_only_with_its_broadcast(
-    deployment, write_mesh, released_binary, publish_stream, wait_until
+    deployment, write_mesh, publish_stream, wait_until
 ):
     write_mesh("sin", "cgk", "fra", "lon")
     for name in ("sin", "fra", "lon"):
-        deployment.start_node(name, binary=released_binary)
+        deployment.start_node(name, binary=find_release())
     start_nodes(deployment, "cgk")
     edge = deployment.relays["cgk"]
     publisher = publish_stream(deployment.relays["fra"].create_publish_url(STREAM))
@@ -166,28 +164,6 @@ def test_upgraded_edge_ends_a_playlist_only_with_its_broadcast(
     check_live_playback(edge)
     publisher.terminate()
     wait_until(lambda: b"#EXT-X-ENDLIST" in fetch_playlist(), timeout_s=60)
-
-
-class SiteIdMismatchError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=SiteIdMismatchError, reason="0.2.0 takes ids from positions")
-def test_site_is_removed_while_oldest_release_runs(deployment, write_mesh, released_binary):
-    write_mesh("sin", "cgk", "fra", "lon")
-    deployment.start_node("sin", binary=released_binary)
-    start_nodes(deployment, "cgk", "fra", "lon")
-    deployment.stop_node("cgk")
-    write_mesh("sin", "fra", "lon")
-    deployment.reload_nodes()
-
-    network_url = deployment.relays["sin"].get_http_url("admin") + "/v1/network"
-    deadline = time.monotonic() + 20
-    while time.monotonic() < deadline:
-        for site in fetch_json(network_url)["sites"]:
-            if not site["nodes"][0]["alive"]:
-                raise SiteIdMismatchError(f"sin does not reach {site['name']}")
-        time.sleep(0.1)
 
 
 def test_damaged_site_ids_are_replaced_by_those_of_the_peers(deployment, write_mesh, wait_until):

@@ -1,11 +1,12 @@
-"""A live upgrade from each earlier release, node by node."""
+"""A live upgrade from the previous release, node by node, and the refusal of older relays."""
 
 import os
 import time
 
 import pytest
-from http_tools import fetch_status
+from http_tools import fetch_json, fetch_status
 from media_tools import decode_video, encode_clip
+from releases import find_release
 from restartable_deployment import deployment, encode_short_clip, ports  # noqa: F401
 from scenario_tools import assert_promises_held, write_small_scenario
 
@@ -14,7 +15,12 @@ RESTART_INTERVAL_S = 5
 NODES = [("sin", 0), ("fra", 1), ("cgk", 0), ("sin", 1), ("lon", 0), ("fra", 0)]
 
 
-def test_rolling_upgrade_keeps_every_promise(run_scenario, earlier_binary, tmp_path):
+@pytest.fixture
+def previous_binary():
+    return find_release()
+
+
+def test_rolling_upgrade_keeps_every_promise(run_scenario, previous_binary, tmp_path):
     events = [
         f'at_s = {3 + RESTART_INTERVAL_S * index}\ntype = "restart_node"\nsite = "{site}"\n'
         f"node = {node}\ngraceful = true"
@@ -32,7 +38,7 @@ def test_rolling_upgrade_keeps_every_promise(run_scenario, earlier_binary, tmp_p
         text = text.replace(f'\nname = "{site}"\n', f'\nname = "{site}"\nnodes = 2\n')
     path.write_text(text)
 
-    report = run_scenario(path, "--upgrade-from", earlier_binary)
+    report = run_scenario(path, "--upgrade-from", previous_binary)
 
     assert_promises_held(report)
     assert report["edge_failover_stall_ms"] == 0, "a graceful restart must excuse nothing"
@@ -40,8 +46,7 @@ def test_rolling_upgrade_keeps_every_promise(run_scenario, earlier_binary, tmp_p
 
 
 def test_released_clients_work_across_both_versions(
-    start_cluster, start_process, zephyr_binary, earlier_binary, released_binary, wait_until,
-    tmp_path
+    start_cluster, start_process, zephyr_binary, previous_binary, wait_until, tmp_path
 ):
     def get_executable(site):
         return os.readlink(f"/proc/{cluster.get_node(site)['pid']}/exe")
@@ -52,25 +57,23 @@ def test_released_clients_work_across_both_versions(
         except OSError:
             return False
 
-    cluster = start_cluster("small", "--upgrade-from", earlier_binary)
+    cluster = start_cluster("small", "--upgrade-from", previous_binary)
     for site in ("sin", "lon"):
         cluster.apply_fault(type="restart_site", site=site)
         wait_until(lambda: is_healthy(site), description=f"{site} is healthy")
     assert get_executable("sin") == str(zephyr_binary.resolve())
-    assert get_executable("fra") == str(earlier_binary.resolve())
+    assert get_executable("fra") == str(previous_binary.resolve())
 
     def start_client(command, site, *arguments):
         edge = cluster.get_node(site)["native_address"]
-        return start_process([earlier_binary, command, STREAM, "--edge", edge, *arguments])
+        return start_process([previous_binary, command, STREAM, "--edge", edge, *arguments])
 
     clip = encode_clip(tmp_path / "clip.flv", "testsrc2", "160x90", 6)
     viewers = {s: start_client("watch", s, "-o", tmp_path / f"{s}.flv") for s in ("fra", "lon")}
     publisher = start_client("publish", "sin", clip, "--token", cluster.create_token(STREAM))
     assert publisher.wait(timeout=60) == 0
 
-    # Recordings have needed a token since 0.3.0.
     replay_options = ["--token", cluster.run_command("token", "--replay", STREAM).strip()]
-    replay_options = [] if earlier_binary == released_binary else replay_options
     expected_frames = decode_video(clip)
     for site, viewer in viewers.items():
         assert viewer.wait(timeout=60) == 0
@@ -83,9 +86,8 @@ def test_released_clients_work_across_both_versions(
         assert decode_video(replay_path) == expected_frames
 
 
-@pytest.mark.parametrize("earlier_binary", ["8b53ca3/zephyr"], ids=["0.3.0"], indirect=True)
 def test_rolling_upgrade_of_one_region_keeps_recording(
-    deployment, start_process, zephyr_binary, earlier_binary, wait_until, tmp_path  # noqa: F811
+    deployment, start_process, zephyr_binary, previous_binary, wait_until, tmp_path  # noqa: F811
 ):
     def build_command(binary, command, sites, *arguments):
         edges = [f"--edge={deployment.get_address(site, ports.NATIVE_PORT)}" for site in sites]
@@ -104,9 +106,9 @@ def test_rolling_upgrade_of_one_region_keeps_recording(
 
     clip = encode_short_clip(tmp_path / "clip.flv", 16)
     deployment.write_topology({"europe": ["a", "b", "c"]})
-    deployment.start_relays(binary=earlier_binary)
+    deployment.start_relays(binary=previous_binary)
     upgrade_relay("b")
-    # The publisher moves from 0.3.0 to this release, and at the restart of "b" back to 0.3.0.
+    # The publisher moves from the previous release to this one, and back at the restart of "b".
     log_path = tmp_path / "publisher.log"
     with log_path.open("w") as log:
         publisher = start_process(build_command(zephyr_binary, "publish", "abc", clip), stderr=log)
@@ -119,9 +121,19 @@ def test_rolling_upgrade_of_one_region_keeps_recording(
     expected_frames = decode_video(clip)
     wait_until(lambda: replay_frames(zephyr_binary, "a")[-1] == expected_frames[-1])
     frames = replay_frames(zephyr_binary, "a")
-    assert frames == [frame for frame in expected_frames if frame in frames]
-    # An edge of 0.3.0 confirms no frame, so leaving it can cost a group of pictures.
-    assert len(frames) >= len(expected_frames) - 30
-    assert replay_frames(earlier_binary, "c") == frames
+    assert frames == expected_frames
+    assert replay_frames(previous_binary, "c") == frames
     upgrade_relay("c")
     assert replay_frames(zephyr_binary, "c") == frames
+
+
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
+def test_relay_of_an_unsupported_release_is_refused(deployment, wait_until, version):  # noqa: F811
+    deployment.write_topology({"europe": ["a", "b"]}, cells={"europe": ["a"]})
+    deployment.launch_relays(["b"], binary=find_release(version))
+    deployment.start_relays(["a"])
+
+    message = "refusing the relay b/0, which runs release 0.3.0 or older"
+    wait_until(lambda: message in deployment.read_log("a"))
+    sites = fetch_json(deployment.get_admin_url("a") + "/v1/network")["sites"]
+    assert {site["name"]: site["nodes"][0]["alive"] for site in sites} == {"a": True, "b": False}

@@ -2,7 +2,9 @@
 
 #include <random>
 
+#include "base/byte_codec.h"
 #include "link/channel_fixture.h"
+#include "link/handshake.h"
 #include "link/key_schedule.h"
 
 namespace zephyr {
@@ -41,13 +43,13 @@ TEST_F(ChannelTest, DeliversAcrossKeyChangesDespiteReordering) {
   EXPECT_EQ(get_receiver().get_counters().rejected_datagrams, 0);
 }
 
-TEST(KeyScheduleTest, ChangesTheKeyAfterItsLifetimeUnlessTheNeighborCannot) {
-  const auto seal_zeros = [](std::optional<int> lifetime_bits, uint64_t sequence) {
+TEST(KeyScheduleTest, ChangesTheKeyAfterItsLifetime) {
+  const auto seal_zeros = [](int lifetime_bits, uint64_t sequence) {
     Bytes datagram(16 + aead_tag_bytes);
     KeySchedule(Digest{}, lifetime_bits).get_cipher(sequence).seal_datagram(0, datagram, 0);
     return datagram;
   };
-  EXPECT_EQ(seal_zeros(4, 15), seal_zeros(std::nullopt, 1000));
+  EXPECT_EQ(seal_zeros(4, 15), seal_zeros(10, 1000));
   EXPECT_NE(seal_zeros(4, 16), seal_zeros(4, 15));
   EXPECT_NE(seal_zeros(4, 48), seal_zeros(4, 16));
 }
@@ -96,6 +98,67 @@ TEST_F(ChannelTest, IgnoresReplayedReflectedAndCorruptedDatagrams) {
   expect_exactly_once_delivery();
   EXPECT_EQ(get_receiver().get_counters().sessions, session_count);
   EXPECT_GT(get_receiver().get_counters().rejected_datagrams, 6000);
+}
+
+/// Collects the datagrams of a `Handshake`.
+struct HelloSink final : DatagramSink {
+  MutableByteSpan allocate_datagram(NodeId /*destination*/, size_t size) override {
+    return datagrams.emplace_back(size);
+  }
+
+  std::vector<Bytes> datagrams;
+};
+
+class HandshakeVersionTest : public ::testing::Test {
+ protected:
+  static constexpr NodeId local_node{SiteId{0}, 0};
+  static constexpr NodeId neighbor{SiteId{1}, 0};
+  static constexpr size_t nonce_offset = datagram_header_bytes + 9;
+
+  /// Answers the first hello of `handshake_` with `nonce` and with `further_fields`.
+  Result<std::optional<SessionParameters>> answer_hello(uint64_t nonce,
+                                                        const Bytes& further_fields) {
+    handshake_.advance_time(now_);
+    const ByteSpan echoed_nonce = ByteSpan(sink_.datagrams.front()).subspan(nonce_offset, 8);
+    Bytes hello(datagram_header_bytes);
+    write_datagram_header({DatagramType::hello, neighbor}, hello);
+    ByteWriter writer(hello);
+    writer.write_uint<1>(1);
+    for (const uint64_t value :
+         {uint64_t{7}, nonce, uint64_t{0}, ByteReader(echoed_nonce).read_uint<8>(), uint64_t{0},
+          uint64_t{0}}) {
+      writer.write_uint<8>(value);
+    }
+    writer.write_bytes(further_fields);
+    Bytes tag_input = hello;
+    ByteWriter(tag_input).write_uint<2>(pack_node_id(local_node));
+    const Digest tag = compute_hmac_sha256(Digest{}, tag_input);
+    writer.write_bytes(ByteSpan(tag).first(aead_tag_bytes));
+    return handshake_.receive_hello(hello, now_);
+  }
+
+  TimePoint now_{1h};
+  HelloSink sink_;
+  Handshake handshake_{{.local_node = local_node, .neighbor = neighbor}, sink_, now_};
+};
+
+TEST_F(HandshakeVersionTest, RefusesNoncesOfUnsupportedReleasesWithoutAnAnswer) {
+  for (const uint64_t nonce : {9, 10, 11, 13, 14, 15}) {
+    EXPECT_FALSE(answer_hello(nonce, {}).has_value()) << nonce;
+  }
+  handshake_.advance_time(now_);
+  EXPECT_FALSE(handshake_.has_session());
+  EXPECT_EQ(sink_.datagrams.size(), 1);
+}
+
+TEST_F(HandshakeVersionTest, AcceptsTheOldestSupportedRelease) {
+  EXPECT_EQ(answer_hello(12, {0, 0, 0}).value().value().neighbor_version,
+            ProtocolVersion::release_0_3_1);
+}
+
+TEST_F(HandshakeVersionTest, ReadsTheVersionOfALaterReleaseAndIgnoresItsFields) {
+  EXPECT_EQ(answer_hello(8, {0, 0, 0, 9, 1, 2, 3}).value().value().neighbor_version,
+            ProtocolVersion{9});
 }
 
 TEST_F(ChannelTest, StaysDownWithDifferentSecret) {

@@ -32,6 +32,42 @@ TEST(LinkStateTest, EveryNodeLearnsNodesAndDelays) {
             std::nullopt);
 }
 
+TEST(LinkStateTest, RestoresProtocolVersionsThatAnOlderRelayHasRemoved) {
+  RouterNetwork network = make_chain();
+  const auto find_version = [&](NodeId observer) {
+    return network.get_router(observer).find_protocol_version(to_node(2));
+  };
+  EXPECT_EQ(find_version(to_node(0)), ProtocolVersion::current);
+  const BootId first_boot = network.get_router(to_node(0)).find_node_status(to_node(2))->boot_id;
+  // Site 1 receives an advertisement of site 2, and floods it to site 0.
+  const auto advertise = [&](uint64_t sequence, BootId boot_id, bool has_version) {
+    proto::link_state::Update update;
+    update.set_version(1);
+    to_proto({.site = to_site(2),
+              .stamp = {sequence, BootId{UINT64_MAX}},
+              .nodes = {{0, {.boot_id = boot_id}}},
+              .links = {{to_site(1), {.is_up = true}}},
+              .configured_node_count = 1},
+             update.add_advertisements());
+    if (!has_version) {
+      update.mutable_advertisements(0)
+          ->mutable_nodes(0)
+          ->mutable_status()
+          ->clear_protocol_version();
+    }
+    network.get_router(to_node(1))
+        .handle_message(to_node(2), Service::link_state, serialize_message(update), network.now);
+    network.run_for(50ms);
+  };
+  network.pause_node(to_node(2), 1s);
+  advertise(1000, first_boot, false);
+  EXPECT_EQ(find_version(to_node(0)), ProtocolVersion::current);
+  advertise(1001, BootId{77}, false);
+  EXPECT_EQ(find_version(to_node(0)), ProtocolVersion::release_0_3_1);
+  advertise(1001, BootId{77}, true);
+  EXPECT_EQ(find_version(to_node(0)), ProtocolVersion::current);
+}
+
 TEST(LinkStateTest, OneSiteDeploymentOwnsEveryStream) {
   RouterNetwork network({1}, {});
   EXPECT_EQ(network.get_router(to_node(0)).find_stream_owner(to_site(0), StreamId{7}), to_node(0));

@@ -22,7 +22,6 @@ from overlay_harness import HEADER, Viewer, decode_fields, encode_fields, encode
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 ZEPHYR = os.path.abspath(os.environ.get("ZEPHYR_BINARY", "build/release/zephyr"))
-PREVIOUS_ZEPHYR = os.path.abspath("build/released/8b53ca3/zephyr")
 IS_CONTROL = "--control" in sys.argv
 CLONE_NEWNET, TUNSETIFF, TUN_FLAGS = 0x40000000, 0x400454CA, 0x1001
 libc = ctypes.CDLL(None, use_errno=True)
@@ -44,8 +43,7 @@ def create_namespace():
 class Cluster:
     """`sites` maps names to (region, node_count), and `links` pairs to (delay_ms, mbps)."""
 
-    def __init__(self, directory, sites, links, settings=(), topology_suffix="", previous_nodes=()):
-        self.previous_nodes = previous_nodes
+    def __init__(self, directory, sites, links, settings=(), topology_suffix=""):
         self.directory, self.sites, self.links, self.settings = directory, sites, links, settings
         self.nodes = [f"{name}/{index}" for name in sites for index in range(sites[name][1])]
         self.topology_suffix, self.processes, self.namespaces = topology_suffix, {}, {}
@@ -153,7 +151,7 @@ class Cluster:
         with open(f"{self.get_data_directory(node)}.log", "ab") as log:
             self.start_process(
                 node,
-                PREVIOUS_ZEPHYR if node in self.previous_nodes else ZEPHYR,
+                ZEPHYR,
                 "relay",
                 "--data-dir",
                 self.get_data_directory(node),

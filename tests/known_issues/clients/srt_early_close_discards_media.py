@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """The media of an SRT caller that closes before its edge has read the ticket is not recorded.
 
-Two of the three registrars, which run 0.3.0, are paused for 2 s while the caller sends a file of
-0.5 s.
+Two of the three registrars, which have just recovered, are paused for 2 s while the caller sends a
+file of 0.5 s.
 --control pauses none.
 """
 
@@ -21,7 +21,7 @@ def count_recorded_pictures(directory):
     for index in (1, 2):
         deployment.relays[index].kill()
         deployment.relays[index].wait()
-        deployment.start_relay(index, "build/released/8b53ca3/zephyr")
+        deployment.start_relay(index)
         wait_until(lambda: deployment.is_healthy(index), f"relay {index} is healthy", 30)
     source = create_source(directory / "source.ts", PICTURE_COUNT / 30)
     paused_relays = [] if IS_CONTROL else [deployment.relays[1], deployment.relays[2]]
