@@ -6,12 +6,6 @@
 namespace zephyr {
 namespace {
 
-/// For each publisher; about 3 s of video and audio.
-constexpr size_t max_held_bytes = size_t{2} << 20;
-/// For a publisher that cannot send its frames again: 100 Mbit/s for the longest lapse that a
-/// session survives, while all publishers together hold less than `max_total_held_bytes`.
-constexpr size_t max_recording_held_bytes = size_t{256} << 20;
-constexpr size_t max_total_held_bytes = size_t{1} << 30;
 /// How long a closed publisher's viewers wait for the leases, which take a few round trips.
 constexpr Duration max_close_delay = 2s;
 /// Limits the cost of checking the leases of every publisher that has held frames.
@@ -32,7 +26,7 @@ void NodeCore::handle_commands(WorkerIndex worker, std::span<EdgeCommand> comman
   }
 }
 
-void NodeCore::prefetch_publishers(std::span<const EdgeCommand> commands) const {
+void NodeCore::prefetch_publishers(std::span<const EdgeCommand> commands) {
   prefetch_bytes(commands.data(), commands.size_bytes());
   absl::InlinedVector<const PublishFrame*, prefetch_group_size> frames;
   for (const EdgeCommand& command : commands) {
@@ -43,9 +37,9 @@ void NodeCore::prefetch_publishers(std::span<const EdgeCommand> commands) const 
   }
   absl::InlinedVector<StreamId, prefetch_group_size> streams;
   for (const PublishFrame* const frame : frames) {
-    if (const auto entry = publishers_.find(frame->publisher); entry != publishers_.end()) {
-      prefetch_object(entry->second);
-      streams.push_back(entry->second.name.get_id());
+    if (const PublisherEntry* const publisher = publishers_.find_publisher(frame->publisher)) {
+      prefetch_object(*publisher);
+      streams.push_back(publisher->name.get_id());
     }
   }
   backbone_.prefetch_ingest_streams(streams);
@@ -76,12 +70,12 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const FetchReferenceFrame
 }
 
 void NodeCore::execute_command(WorkerIndex worker, const RequestTicket& command, TimePoint now) {
-  publishers_[command.publisher] = {.worker = worker, .name = command.name};
+  publishers_.add_publisher(command.publisher, {.worker = worker, .name = command.name});
   sessions_.request_ticket(command, now);
 }
 
 void NodeCore::execute_command(WorkerIndex worker, const ClaimStream& command, TimePoint now) {
-  publishers_[command.publisher] = {worker, command.name, command.options};
+  publishers_.add_publisher(command.publisher, {worker, command.name, command.options});
   sessions_.claim_stream(command, now);
 }
 
@@ -90,19 +84,20 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, PublishFrame& command, Ti
     hold_frame(std::move(command), now);
     return;
   }
-  Publisher& publisher = publishers_.at(command.publisher);
+  PublisherEntry& publisher = publishers_.get_publisher(command.publisher);
   publisher.end_sequence = command.sequence + 1;
-  admit_held_frames(publisher, now);
+  if (publisher.awaits_lease()) {
+    admit_held_frames(command.publisher, now);
+  }
   admit_frame(publisher, command, now);
 }
 
-void NodeCore::admit_held_frames(Publisher& publisher, TimePoint now) {
+void NodeCore::admit_held_frames(PublisherId id, TimePoint now) {
   // The lease proves that no higher session has been accepted by now, which covers earlier frames.
-  for (PublishFrame& frame : std::exchange(publisher.held_frames, {})) {
+  PublisherEntry& publisher = publishers_.get_publisher(id);
+  for (PublishFrame& frame : publishers_.take_held_frames(id)) {
     admit_frame(publisher, frame, now);
   }
-  publisher.held_arrival_times = std::vector<TimePoint>();
-  total_held_bytes_ -= std::exchange(publisher.held_bytes, 0);
 }
 
 void NodeCore::resume_held_publishers(TimePoint now) {
@@ -110,45 +105,32 @@ void NodeCore::resume_held_publishers(TimePoint now) {
     return;
   }
   next_lease_check_time_ = now + lease_check_interval;
-  std::erase_if(held_publishers_, [&](PublisherId publisher) {
-    const bool is_leased = sessions_.find_leased_epoch(publisher, now).has_value();
-    if (is_leased) {
-      admit_held_frames(publishers_.at(publisher), now);
+  for (const PublisherId id : publishers_.list_lapsed_publishers()) {
+    if (sessions_.find_leased_epoch(id, now)) {
+      admit_held_frames(id, now);
     }
-    return is_leased;
-  });
+  }
 }
 
 void NodeCore::hold_frame(PublishFrame&& frame, TimePoint now) {
-  const auto entry = publishers_.find(frame.publisher);
-  if (entry != publishers_.end() && entry->second.epoch) {
-    Publisher& publisher = entry->second;
-    held_publishers_.insert(frame.publisher);
-    record_unsent_frame(publisher, frame.sequence);
-    const size_t size = sizeof(frame) + frame.media.count_payload_bytes();
-    const bool is_extended =
-        publisher.needs_held_frames() && total_held_bytes_ + size <= max_total_held_bytes;
-    if (publisher.held_bytes + size <= (is_extended ? max_recording_held_bytes : max_held_bytes)) {
-      total_held_bytes_ += size;
-      publisher.held_bytes += size;
-      publisher.held_frames.push_back(std::move(frame));
-      publisher.held_arrival_times.push_back(now);
-      return;
-    }
+  PublisherEntry* const publisher = publishers_.find_accepted_publisher(frame.publisher);
+  if (publisher == nullptr) {
+    ++unleased_frame_count_;
+    return;
   }
-  ++unleased_frame_count_;
+  record_unsent_frame(*publisher, frame.sequence);
+  unleased_frame_count_ += publishers_.try_hold_frame(std::move(frame), now) ? 0 : 1;
 }
 
 void NodeCore::query_closed_epochs(TimePoint now) {
   for (const PublisherId id : std::exchange(unqueried_publishers_, {})) {
-    const Publisher& publisher = closed_publishers_.at(id);
-    sessions_.query_epoch(id, publisher.name, *publisher.epoch, now);
+    const PublisherEntry& publisher = closed_publishers_.at(id);
+    sessions_.query_epoch(id, publisher.name, publisher.epoch, now);
   }
 }
 
 void NodeCore::handle_epoch_confirmed(PublisherId id, TimePoint end_time, TimePoint now) {
-  Publisher publisher = std::move(closed_publishers_.extract(id).mapped());
-  total_held_bytes_ -= publisher.held_bytes;
+  PublisherEntry publisher = std::move(closed_publishers_.extract(id).mapped());
   for (size_t index = 0; index < publisher.held_frames.size(); ++index) {
     PublishFrame& frame = publisher.held_frames[index];
     frame.media.lower_renditions.reset();
@@ -161,7 +143,7 @@ void NodeCore::handle_epoch_confirmed(PublisherId id, TimePoint end_time, TimePo
   storage_.stop_recording(id, /*ends_stream=*/false);
 }
 
-void NodeCore::record_frame(Publisher& publisher, PublishFrame& frame, TimePoint now) {
+void NodeCore::record_frame(PublisherEntry& publisher, PublishFrame& frame, TimePoint now) {
   // A client's segments keep its own times, so that they equal the ones that it uploads.
   if (!publisher.options.has_client_segments) {
     publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
@@ -175,7 +157,7 @@ void NodeCore::record_frame(Publisher& publisher, PublishFrame& frame, TimePoint
   }
 }
 
-void NodeCore::admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint now) {
+void NodeCore::admit_frame(PublisherEntry& publisher, PublishFrame& frame, TimePoint now) {
   const StreamId stream = publisher.name.get_id();
   const auto lower_renditions = std::move(frame.media.lower_renditions);
   record_frame(publisher, frame, now);
@@ -201,37 +183,36 @@ void NodeCore::admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint 
   send_frame(publisher, stream, frame, std::move(frame.media), now);
 }
 
-void NodeCore::send_frame(const Publisher& publisher, StreamId stream, const PublishFrame& command,
-                          MediaFrame&& media, TimePoint now) {
+void NodeCore::send_frame(const PublisherEntry& publisher, StreamId stream,
+                          const PublishFrame& command, MediaFrame&& media, TimePoint now) {
   if (media.is_keyframe) {
     directory_.handle_keyframe(stream, WatchLevel::ingest);
   }
   const FramePtr admitted_frame = make_slab_shared(
-      Frame{stream, *publisher.epoch, command.sequence, command.ingest_time, std::move(media)});
+      Frame{stream, publisher.epoch, command.sequence, command.ingest_time, std::move(media)});
   reference_frame_repair_.handle_ingested_frame(admitted_frame);
   backbone_.send_frame(admitted_frame, publisher.options.prefers_low_delay, now);
 }
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, const DropFrame& command, TimePoint now) {
-  const auto entry = publishers_.find(command.publisher);
-  if (entry == publishers_.end() || !entry->second.epoch) {
+  if (publishers_.find_accepted_publisher(command.publisher) == nullptr) {
     return;
   }
-  Publisher& publisher = entry->second;
+  PublisherEntry& publisher = publishers_.get_publisher(command.publisher);
   // A watermark must not skip the earlier frames that wait for the lease.
-  if (!publisher.held_frames.empty() || !sessions_.find_leased_epoch(command.publisher, now)) {
+  if (publisher.awaits_lease() || !sessions_.find_leased_epoch(command.publisher, now)) {
     record_unsent_frame(publisher, command.sequence);
     return;
   }
   publisher.end_sequence = command.sequence + 1;
   for (const StreamId stream : publisher.list_streams()) {
-    backbone_.skip_frames(stream, *publisher.epoch, publisher.end_sequence, now);
+    backbone_.skip_frames(stream, publisher.epoch, publisher.end_sequence, now);
   }
 }
 
-void NodeCore::record_unsent_frame(Publisher& publisher, FrameSequence sequence) {
+void NodeCore::record_unsent_frame(PublisherEntry& publisher, FrameSequence sequence) {
   for (const StreamId stream : publisher.list_streams()) {
-    backbone_.record_held_frame(stream, *publisher.epoch);
+    backbone_.record_held_frame(stream, publisher.epoch);
   }
   publisher.end_sequence = sequence + 1;
 }
@@ -239,13 +220,14 @@ void NodeCore::record_unsent_frame(Publisher& publisher, FrameSequence sequence)
 void NodeCore::execute_command(WorkerIndex /*worker*/, const UploadSegment& command,
                                TimePoint now) {
   if (sessions_.find_leased_epoch(command.publisher, now) &&
-      publishers_.at(command.publisher).options.record) {
+      publishers_.get_publisher(command.publisher).options.record) {
     storage_.upload_segment(command);
   }
 }
 
 void NodeCore::handle_recording_failure(PublisherClosed event, TimePoint now) {
-  if (publishers_.contains(event.publisher) && !pending_closes_.contains(event.publisher)) {
+  if (const PublisherEntry* const publisher = publishers_.find_publisher(event.publisher);
+      publisher != nullptr && !publisher->has_left()) {
     sessions_.close_publisher({event.publisher}, now);
     handle_publisher_closed(std::move(event), now);
   }
@@ -253,56 +235,50 @@ void NodeCore::handle_recording_failure(PublisherClosed event, TimePoint now) {
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, const ClosePublisher& command,
                                TimePoint now) {
-  const auto entry = publishers_.find(command.publisher);
-  if (entry == publishers_.end()) {
+  PublisherEntry* const publisher = publishers_.find_publisher(command.publisher);
+  if (publisher == nullptr) {
     return;
   }
-  Publisher& publisher = entry->second;
-  publisher.end_sequence = publisher.end_sequence + command.lost_frame_count;
-  if (!publisher.held_frames.empty()) {
-    pending_closes_.emplace(command.publisher, PendingClose{command, now + max_close_delay});
-  } else {
+  publisher->end_sequence = publisher->end_sequence + command.lost_frame_count;
+  if (publisher->state == PublisherEntryState::lapsed) {
+    publishers_.defer_close(command, now + max_close_delay);
+  } else if (!publisher->awaits_lease()) {
     close_publisher(command, now);
   }
 }
 
 void NodeCore::close_all_publishers(TimePoint now) {
-  std::map<PublisherId, WorkerIndex> workers;
-  for (const auto& [id, publisher] : publishers_) {
-    if (!pending_closes_.contains(id)) {
-      workers.emplace(id, publisher.worker);
+  for (const PublisherId id : publishers_.list_publishers()) {
+    const PublisherEntry& publisher = publishers_.get_publisher(id);
+    if (publisher.state == PublisherEntryState::recording_only) {
+      close_publisher(publisher.close_command, now);
+    } else if (!publisher.has_left()) {
+      post_publisher_event(id, PublisherClosed{id, CloseReason::unavailable,
+                                               "this edge is stopping; connect to another edge"});
+      execute_command(publisher.worker, ClosePublisher{id}, now);
     }
-  }
-  for (auto entry = pending_closes_.begin(); entry != pending_closes_.end();) {
-    if (const auto [command, deadline] = (entry++)->second; deadline == never) {
-      close_publisher(command, now);
-    }
-  }
-  for (const auto& [id, worker] : workers) {
-    post_publisher_event(id, PublisherClosed{id, CloseReason::unavailable,
-                                             "this edge is stopping; connect to another edge"});
-    execute_command(worker, ClosePublisher{id}, now);
   }
 }
 
 void NodeCore::complete_pending_closes(TimePoint now) {
-  for (auto entry = pending_closes_.begin(); entry != pending_closes_.end();) {
-    // Closing erases the entry.
-    const auto [command, deadline] = (entry++)->second;
-    const Publisher& publisher = publishers_.at(command.publisher);
-    if (publisher.held_frames.empty() || (now >= deadline && !publisher.needs_held_frames())) {
-      close_publisher(command, now);
-    } else if (now >= deadline) {
+  for (const PublisherId id : publishers_.list_closing_publishers()) {
+    const PublisherEntry& publisher = publishers_.get_publisher(id);
+    const bool is_due =
+        publisher.state == PublisherEntryState::closing && now >= publisher.close_deadline;
+    if (publisher.state == PublisherEntryState::closable ||
+        (is_due && !publisher.needs_held_frames())) {
+      close_publisher(publisher.close_command, now);
+    } else if (is_due) {
       // The frames have expired for viewers. They are recorded if the session resumes.
-      pending_closes_.at(command.publisher).deadline = never;
+      publishers_.end_live_session(id);
       for (const StreamId stream : publisher.list_streams()) {
-        backbone_.finish_sending(stream, {*publisher.epoch, publisher.end_sequence, true}, now);
+        backbone_.finish_sending(stream, {publisher.epoch, publisher.end_sequence, true}, now);
       }
     }
   }
 }
 
-void NodeCore::close_publisher(const ClosePublisher& command, TimePoint now) {
+void NodeCore::close_publisher(ClosePublisher command, TimePoint now) {
   sessions_.close_publisher(command, now);
   release_publisher(
       command.publisher,
@@ -338,8 +314,7 @@ void NodeCore::handle_ticket_issued(TicketIssued event, TimePoint /*now*/) {
 }
 
 void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoint now) {
-  Publisher& publisher = publishers_.at(id);
-  publisher.epoch = epoch;
+  PublisherEntry& publisher = publishers_.accept_publisher(id, epoch);
   if (publisher.options.has_client_segments) {
     publisher.timeline = TimelineNormalizer(max_native_forward_step);
   }
@@ -354,9 +329,9 @@ void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoi
 }
 
 void NodeCore::start_stream(PublisherId id, StreamId stream, TimePoint now) {
-  const Publisher& publisher = publishers_.at(id);
-  accepted_publishers_[stream] = id;
-  backbone_.start_sending(stream, *publisher.epoch, now);
+  const PublisherEntry& publisher = publishers_.get_publisher(id);
+  publishers_.set_stream_source(stream, id);
+  backbone_.start_sending(stream, publisher.epoch, now);
   if (!publisher.options.accepts_keyframe_requests) {
     reference_frame_repair_.start_session(stream, now);
   }
@@ -376,46 +351,36 @@ void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
 }
 
 void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, TimePoint now) {
-  held_publishers_.erase(id);
-  pending_closes_.erase(id);
-  auto entry = publishers_.extract(id);
-  if (!entry || !entry.mapped().epoch) {
+  std::optional<PublisherEntry> publisher = publishers_.remove_publisher(id);
+  if (!publisher || publisher->state == PublisherEntryState::claiming) {
     return;
   }
-  const bool keeps_frames =
-      entry.mapped().needs_held_frames() && !entry.mapped().held_frames.empty();
-  events_.handle_publication_event({cause, entry.mapped().name, *entry.mapped().epoch});
-  if (entry.mapped().options.record) {
+  const bool keeps_frames = publisher->needs_held_frames() && !publisher->held_frames.empty();
+  events_.handle_publication_event({cause, publisher->name, publisher->epoch});
+  if (publisher->options.record) {
     storage_.stop_recording(id, cause == PublicationEventType::ended, keeps_frames);
   }
   const bool is_final =
       cause == PublicationEventType::ended || cause == PublicationEventType::disconnected;
-  for (const StreamId stream : entry.mapped().list_streams()) {
-    backbone_.finish_sending(stream, {*entry.mapped().epoch, entry.mapped().end_sequence, is_final},
-                             now);
-    const auto accepted = accepted_publishers_.find(stream);
-    if (accepted != accepted_publishers_.end() && accepted->second == id) {
-      accepted_publishers_.erase(accepted);
-    }
+  for (const StreamId stream : publisher->list_streams()) {
+    backbone_.finish_sending(stream, {publisher->epoch, publisher->end_sequence, is_final}, now);
   }
   if (keeps_frames) {
-    closed_publishers_.emplace(id, std::move(entry.mapped()));
+    closed_publishers_.emplace(id, std::move(*publisher));
     unqueried_publishers_.push_back(id);
   } else {
-    unleased_frame_count_ += entry.mapped().held_frames.size();
-    total_held_bytes_ -= entry.mapped().held_bytes;
+    unleased_frame_count_ += publisher->held_frames.size();
   }
 }
 
 bool NodeCore::try_request_publisher_keyframe(StreamId stream, TimePoint now) {
-  const auto accepted = accepted_publishers_.find(stream);
-  if (accepted != accepted_publishers_.end() &&
-      publishers_.at(accepted->second).options.accepts_keyframe_requests) {
+  const std::optional<PublisherId> source = publishers_.find_stream_source(stream);
+  if (source && publishers_.get_publisher(*source).options.accepts_keyframe_requests) {
     if (!backbone_.try_admit_keyframe(stream, now)) {
       return false;
     }
-    post_publisher_event(accepted->second, KeyframeRequested{accepted->second});
-  } else if (accepted != accepted_publishers_.end()) {
+    post_publisher_event(*source, KeyframeRequested{*source});
+  } else if (source) {
     reference_frame_repair_.extend_session(stream, now);
   }
   return true;
@@ -457,10 +422,10 @@ void NodeCore::handle_playlist_state(PlaylistStateExchanged event) {
   post_reply(request, std::move(event));
 }
 
-void NodeCore::post_publisher_event(PublisherId publisher, CoreEvent event) {
-  if (const auto position = publishers_.find(publisher);
-      position != publishers_.end() && !pending_closes_.contains(publisher)) {
-    events_.post_event(position->second.worker, std::move(event));
+void NodeCore::post_publisher_event(PublisherId id, CoreEvent event) {
+  if (const PublisherEntry* const publisher = publishers_.find_publisher(id);
+      publisher != nullptr && !publisher->has_left()) {
+    events_.post_event(publisher->worker, std::move(event));
   }
 }
 

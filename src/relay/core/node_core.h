@@ -3,16 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
-#include <ranges>
-#include <set>
 
-#include "base/timeline_normalizer.h"
 #include "directory/directory.h"
 #include "forwarding/backbone.h"
 #include "forwarding/reference_frame_repair.h"
-#include "relay/core/configuration_repeater.h"
 #include "relay/core/core_event_sink.h"
-#include "relay/core/rendition_splitter.h"
+#include "relay/core/publisher_table.h"
 #include "relay/core/session_state_lookup.h"
 #include "relay/core/storage_client.h"
 #include "relay/core/worker_fan_out.h"
@@ -76,7 +72,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void start_drain() { status_.is_draining = true; }
   /// Tells each publisher to use another edge, and closes its session as a lost connection would.
   void close_all_publishers(TimePoint now);
-  [[nodiscard]] bool has_publishers() const { return !publishers_.empty(); }
+  [[nodiscard]] bool has_publishers() const { return !publishers_.is_empty(); }
   /// See `OverloadController::record_load`.
   void record_load(const NodeLoad& load, TimePoint now) { backbone_.record_load(load, now); }
 
@@ -99,44 +95,6 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  struct Publisher {
-    WorkerIndex worker = 0;
-    StreamName name;
-    PublishOptions options;
-    /// Set once the claim is accepted.
-    std::optional<Epoch> epoch;
-    /// Frames that arrived while the leases had lapsed, and their memory in bytes.
-    std::vector<PublishFrame> held_frames;
-    size_t held_bytes = 0;
-    /// Parallel to `held_frames`. An ingest time can be an estimate.
-    std::vector<TimePoint> held_arrival_times;
-    /// After the last frame, whether it was admitted, held or dropped.
-    FrameSequence end_sequence;
-    TimelineNormalizer timeline;
-    ConfigurationRepeater configuration_repeater;
-    /// Null until a frame has had lower renditions.
-    std::unique_ptr<RenditionSplitter> splitter;
-
-    /// False if the publisher uploads its segments again, or has no recording.
-    [[nodiscard]] bool needs_held_frames() const {
-      return options.record && !options.has_client_segments;
-    }
-
-    /// The streams of the session's renditions; the first is the published one.
-    [[nodiscard]] auto list_streams() const {
-      return std::views::iota(RenditionIndex{0},
-                              splitter ? splitter->get_rendition_count() : RenditionIndex{1}) |
-             std::views::transform(std::bind_front(get_rendition_id, name.get_id()));
-    }
-  };
-
-  /// The close of a publisher whose held frames still wait for the leases.
-  struct PendingClose {
-    ClosePublisher command;
-    /// `never` once the viewers know the session's end, and only the recording waits.
-    TimePoint deadline;
-  };
-
   void execute_command(WorkerIndex worker, const SetViewerCount& command, TimePoint now);
   void execute_command(WorkerIndex worker, const RequestKeyframe& command, TimePoint now);
   void execute_command(WorkerIndex worker, const FetchReferenceFrames& command, TimePoint now);
@@ -151,26 +109,26 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void execute_command(WorkerIndex worker, const ExchangePlaylistState& command, TimePoint now);
   void execute_command(WorkerIndex worker, const CancelRequest& command, TimePoint now);
 
-  void prefetch_publishers(std::span<const EdgeCommand> commands) const;
+  void prefetch_publishers(std::span<const EdgeCommand> commands);
   void hold_frame(PublishFrame&& frame, TimePoint now);
   /// Normalizes the times of `frame`, and passes it to the recording.
-  void record_frame(Publisher& publisher, PublishFrame& frame, TimePoint now);
+  void record_frame(PublisherEntry& publisher, PublishFrame& frame, TimePoint now);
   void query_closed_epochs(TimePoint now);
-  void admit_held_frames(Publisher& publisher, TimePoint now);
+  void admit_held_frames(PublisherId id, TimePoint now);
   /// Admits the held frames of the publishers whose leases have been renewed.
   void resume_held_publishers(TimePoint now);
   /// Viewers then see the stream as overdue, not idle, until a gap covers `sequence`.
-  void record_unsent_frame(Publisher& publisher, FrameSequence sequence);
-  void admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint now);
+  void record_unsent_frame(PublisherEntry& publisher, FrameSequence sequence);
+  void admit_frame(PublisherEntry& publisher, PublishFrame& frame, TimePoint now);
   /// Sends `media` as the frame of `stream` that `command` stands for.
-  void send_frame(const Publisher& publisher, StreamId stream, const PublishFrame& command,
+  void send_frame(const PublisherEntry& publisher, StreamId stream, const PublishFrame& command,
                   MediaFrame&& media, TimePoint now);
   /// Makes the session of `id` the source of `stream`, which is one of its renditions.
   void start_stream(PublisherId id, StreamId stream, TimePoint now);
-  void post_publisher_event(PublisherId publisher, CoreEvent event);
+  void post_publisher_event(PublisherId id, CoreEvent event);
   void post_reply(RequestId request, CoreEvent event);
   void complete_pending_closes(TimePoint now);
-  void close_publisher(const ClosePublisher& command, TimePoint now);
+  void close_publisher(ClosePublisher command, TimePoint now);
   void release_publisher(PublisherId publisher, PublicationEventType cause, TimePoint now);
 
   // BackboneListener
@@ -199,7 +157,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void handle_ticket_issued(TicketIssued event, TimePoint now) override;
   void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint now) override;
   [[nodiscard]] FrameSequence get_end_sequence(PublisherId publisher) const override {
-    return publishers_.at(publisher).end_sequence;
+    return publishers_.get_publisher(publisher).end_sequence;
   }
   [[nodiscard]] uint64_t get_highest_recorded_generation() const override {
     return storage_.get_highest_generation();
@@ -231,17 +189,11 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
 
   CoreEventSink& events_;
   WorkerFanOut fan_out_;
-  absl::flat_hash_map<PublisherId, Publisher> publishers_;
-  absl::flat_hash_map<StreamId, PublisherId> accepted_publishers_;
-  /// Subsets of `publishers_`; ordered, so that simulations are deterministic.
-  std::set<PublisherId> held_publishers_;
+  PublisherTable publishers_;
   /// Not in `publishers_`. Their held frames wait for `handle_epoch_confirmed`.
-  std::map<PublisherId, Publisher> closed_publishers_;
+  std::map<PublisherId, PublisherEntry> closed_publishers_;
   /// Those of `closed_publishers_` whose query has not started.
   std::vector<PublisherId> unqueried_publishers_;
-  /// The sum of `Publisher::held_bytes`.
-  size_t total_held_bytes_ = 0;
-  std::map<PublisherId, PendingClose> pending_closes_;
   TimePoint next_lease_check_time_ = TimePoint::min();
   absl::flat_hash_map<RequestId, WorkerIndex> request_workers_;
   NodeStatus status_{.is_accepting_clients = true};

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <ranges>
+#include <set>
+
+#include "base/edge_messages.h"
+#include "base/timeline_normalizer.h"
+#include "relay/core/configuration_repeater.h"
+#include "relay/core/rendition_splitter.h"
+
+namespace zephyr {
+
+/// ```
+/// claiming -> accepted <-> lapsed -> closing -> recording_only
+///                                       `-> closable <-'
+/// ```
+/// A publisher can leave the table in any state.
+enum class PublisherEntryState : uint8_t {
+  /// The ticket or the claim is outstanding.
+  claiming,
+  accepted,
+  /// A frame has arrived without a lease, and the leases have not been renewed since.
+  lapsed,
+  /// The client has left during a lapse. Its viewers wait until `PublisherEntry::close_deadline`.
+  closing,
+  /// The viewers know the session's end, and only the recording waits for the leases.
+  recording_only,
+  /// The client has left, and the held frames have been admitted.
+  closable,
+};
+
+struct PublisherEntry {
+  WorkerIndex worker = 0;
+  StreamName name;
+  PublishOptions options;
+  /// Only `PublisherTable` changes it.
+  PublisherEntryState state = PublisherEntryState::claiming;
+  /// Valid unless `state` is `claiming`.
+  Epoch epoch;
+  /// Frames that arrived while the leases had lapsed, and their memory in bytes.
+  std::vector<PublishFrame> held_frames;
+  size_t held_bytes = 0;
+  /// Parallel to `held_frames`. An ingest time can be an estimate.
+  std::vector<TimePoint> held_arrival_times;
+  /// Valid if `has_left`.
+  ClosePublisher close_command;
+  TimePoint close_deadline;
+  /// After the last frame, whether it was admitted, held or dropped.
+  FrameSequence end_sequence;
+  TimelineNormalizer timeline;
+  ConfigurationRepeater configuration_repeater;
+  /// Null until a frame has had lower renditions.
+  std::unique_ptr<RenditionSplitter> splitter;
+
+  [[nodiscard]] bool has_left() const { return state >= PublisherEntryState::closing; }
+  [[nodiscard]] bool awaits_lease() const {
+    return state >= PublisherEntryState::lapsed && state != PublisherEntryState::closable;
+  }
+  /// False if the publisher uploads its segments again, or has no recording.
+  [[nodiscard]] bool needs_held_frames() const {
+    return options.record && !options.has_client_segments;
+  }
+
+  /// The streams of the session's renditions; the first is the published one.
+  [[nodiscard]] auto list_streams() const {
+    return std::views::iota(RenditionIndex{0},
+                            splitter ? splitter->get_rendition_count() : RenditionIndex{1}) |
+           std::views::transform(std::bind_front(get_rendition_id, name.get_id()));
+  }
+};
+
+/// The publishers of one node, their states, and the frames that wait for their leases.
+class PublisherTable {
+ public:
+  /// Replaces an entry in the state `claiming`.
+  void add_publisher(PublisherId id, PublisherEntry publisher);
+  /// Returns the entry with its held frames, which no longer count against the limits.
+  std::optional<PublisherEntry> remove_publisher(PublisherId id);
+
+  [[nodiscard]] PublisherEntry* find_publisher(PublisherId id);
+  /// Null also in the state `claiming`.
+  [[nodiscard]] PublisherEntry* find_accepted_publisher(PublisherId id);
+  [[nodiscard]] PublisherEntry& get_publisher(PublisherId id) { return publishers_.at(id); }
+  [[nodiscard]] const PublisherEntry& get_publisher(PublisherId id) const {
+    return publishers_.at(id);
+  }
+  [[nodiscard]] bool is_empty() const { return publishers_.empty(); }
+
+  /// The lists are ascending, so that simulations are deterministic.
+  [[nodiscard]] std::vector<PublisherId> list_publishers() const;
+  /// Those for which `PublisherEntry::awaits_lease` holds.
+  [[nodiscard]] std::vector<PublisherId> list_lapsed_publishers() const {
+    return {lapsed_ids_.begin(), lapsed_ids_.end()};
+  }
+  /// Those for which `PublisherEntry::has_left` holds.
+  [[nodiscard]] std::vector<PublisherId> list_closing_publishers() const {
+    return {closing_ids_.begin(), closing_ids_.end()};
+  }
+
+  PublisherEntry& accept_publisher(PublisherId id, const Epoch& epoch);
+  /// Starts or continues a lapse. Returns false if a memory limit drops `frame`.
+  bool try_hold_frame(PublishFrame&& frame, TimePoint now);
+  /// Ends a lapse. Requires `PublisherEntry::awaits_lease`.
+  std::vector<PublishFrame> take_held_frames(PublisherId id);
+  /// Moves a publisher from `lapsed` to `closing`.
+  void defer_close(const ClosePublisher& command, TimePoint deadline);
+  /// Moves a publisher from `closing` to `recording_only`.
+  void end_live_session(PublisherId id);
+
+  /// Makes `id` the publisher of `stream`, which is one of its renditions.
+  void set_stream_source(StreamId stream, PublisherId id) { stream_sources_[stream] = id; }
+  [[nodiscard]] std::optional<PublisherId> find_stream_source(StreamId stream) const;
+
+ private:
+  absl::flat_hash_map<PublisherId, PublisherEntry> publishers_;
+  absl::flat_hash_map<StreamId, PublisherId> stream_sources_;
+  std::set<PublisherId> lapsed_ids_;
+  std::set<PublisherId> closing_ids_;
+  /// The sum of `PublisherEntry::held_bytes`.
+  size_t total_held_bytes_ = 0;
+};
+
+}  // namespace zephyr
