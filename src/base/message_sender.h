@@ -15,7 +15,8 @@ enum class Service : uint8_t {
   session,
   admin,
   storage,
-  reference_frames
+  reference_frames,
+  configuration
 };
 
 /// In order of priority.

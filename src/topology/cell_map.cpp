@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cassert>
 #include <cmath>
-#include <numeric>
+#include <ranges>
 #include <set>
 
 #include "base/byte_codec.h"
@@ -125,7 +125,11 @@ void CellMap::set_cell(const CellSpec& cell) {
 }
 
 uint64_t CellMap::get_region_digest() const {
-  return std::accumulate(region_hashes_.begin(), region_hashes_.end(), uint64_t{0});
+  uint64_t digest = 0;
+  for (size_t index = 0; index < cells_.size(); ++index) {
+    digest += cells_[index].is_hash_target ? region_hashes_[index] : 0;
+  }
+  return digest;
 }
 
 const CellSpec& CellMap::get_home_cell(const StreamName& name) const {
@@ -136,10 +140,15 @@ const CellSpec& CellMap::get_home_cell(const StreamName& name) const {
       return *cell;
     }
   }
-  const auto highest = std::ranges::max_element(region_hashes_, {}, [&](uint64_t region_hash) {
-    return mix_bits(std::to_underlying(name.get_main_id()) ^ region_hash);
-  });
-  return cells_[highest - region_hashes_.begin()];
+  return get_hashed_cell(name);
+}
+
+const CellSpec& CellMap::get_hashed_cell(const StreamName& name) const {
+  const auto compute_score = [&](size_t index) {
+    return std::pair(cells_[index].is_hash_target,
+                     mix_bits(std::to_underlying(name.get_main_id()) ^ region_hashes_[index]));
+  };
+  return cells_[std::ranges::max(std::views::iota(size_t{0}, cells_.size()), {}, compute_score)];
 }
 
 uint64_t CellMap::get_cell_mask(const CellSpec& cell) const {

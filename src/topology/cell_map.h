@@ -53,15 +53,17 @@ class CellMap {
   /// Replaces the cell of `cell.region`, which must exist.
   void set_cell(const CellSpec& cell);
 
-  /// Identifies the set of regions.
+  /// Identifies the set of hash targets.
   [[nodiscard]] uint64_t get_region_digest() const;
   /// Whether a peer's `region_digest` differs. Releases up to 0.3.0 send 0, which matches.
   [[nodiscard]] bool has_other_regions(uint64_t region_digest) const {
     return region_digest != 0 && region_digest != get_region_digest();
   }
 
-  /// `<region>.<id>` is homed in that region's cell; any other name hashes to a cell.
+  /// `<region>.<id>` is homed in that region's cell; any other name in `get_hashed_cell`.
   [[nodiscard]] const CellSpec& get_home_cell(const StreamName& name) const;
+  /// The hash target of `name`, which was its home before its region was added.
+  [[nodiscard]] const CellSpec& get_hashed_cell(const StreamName& name) const;
 
   /// The bit of `cell` in `NodeStatus::recovered_cell_mask`. Cells beyond the 64th share bits.
   [[nodiscard]] uint64_t get_cell_mask(const CellSpec& cell) const;

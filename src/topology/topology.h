@@ -28,6 +28,8 @@ struct SiteSpec {
   double longitude = 0;
   /// Indexed by `NodeIndex`.
   std::vector<NodeSpec> nodes;
+  /// The site takes no new clients, and routes avoid it.
+  bool is_drained = false;
 
   [[nodiscard]] std::vector<NodeId> list_nodes() const;
 
@@ -39,8 +41,20 @@ struct LinkSpec {
   SiteId second{};
   /// Per direction, shared by the nodes of the sending site.
   double capacity_mbps = 0;
+  /// Routes use the link only if there is no other path.
+  bool is_drained = false;
 
   bool operator==(const LinkSpec&) const = default;
+};
+
+/// Where the members of a cell that has never voted get their entries.
+enum class CellPhase : uint8_t {
+  /// From each other.
+  active,
+  /// From the hash targets, which were the home of the region's names before it was added.
+  importing,
+  /// Nowhere for certain: the operator has declared the quorum of the previous members lost.
+  rebuilding,
 };
 
 /// The configured registrars of a region. `version` rises with each change of `members`.
@@ -48,6 +62,11 @@ struct CellSpec {
   std::string region;
   uint32_t version = 1;
   std::vector<NodeId> members;
+  /// Rises when `members` are replaced without their quorum. Takes precedence over `version`.
+  uint32_t term = 0;
+  /// Names without a region prefix hash to the cell. False if the region was added later.
+  bool is_hash_target = true;
+  CellPhase phase = CellPhase::active;
 
   bool operator==(const CellSpec&) const = default;
 };
@@ -58,6 +77,10 @@ struct Topology {
   std::vector<LinkSpec> links;
   /// A region without an entry gets a cell derived from `sites`.
   std::vector<CellSpec> cells;
+  /// Rises with each committed change. 0 while the node has only its file, and must not vote.
+  uint64_t version = 1;
+
+  [[nodiscard]] bool is_provisional() const { return version == 0; }
 
   /// These return null for an unknown site, node or link.
   [[nodiscard]] const SiteSpec* find_site(SiteId id) const;
