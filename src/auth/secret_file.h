@@ -16,8 +16,8 @@ inline constexpr size_t min_secret_size = 32;
 /// Returns the secret without its decoration: byte order mark, encoding, comments and quotes.
 Bytes read_secret_file(const std::filesystem::path& path);
 
-/// Refuses a decorated file. Version 0.2.0 takes the decoration for part of the secret, so to
-/// ignore it would cut an upgraded node off from the others.
+/// Refuses a decorated file. Version 0.2.0 took the decoration for part of the secret, so to
+/// ignore it would change the secret of an upgraded deployment.
 Bytes read_cluster_secret_file(const std::filesystem::path& path);
 
 /// Returns the secret, followed for a decorated file by the key that version 0.2.0 reads from it,

@@ -295,8 +295,6 @@ struct SegmentsListed {
   bool has_index_quorum = false;
   /// A silent store may have the only copy of unexpired segments that the listing omits.
   bool is_partial = false;
-  /// Set if the index has not reported whether a session of this stream runs.
-  std::shared_ptr<const StreamName> stream_without_session_state;
   /// Consecutive positions. Every edge has the same ones, and later listings only append entries or
   /// remove deleted ones from the front. Omits the segments that wait for an earlier one.
   std::vector<TimelineEntry> timeline;

@@ -80,8 +80,6 @@ struct Publisher::Session final : ChannelListener {
   bool supports_dropped_frames = false;
   bool accepts_renditions = false;
   bool confirms_stored_segments = false;
-  /// An edge of version 0.3.0 or older in one region. It stores uploads, but confirms none.
-  bool has_edge_segments = false;
   /// Frames keep their positions after a drop, because the edge stores incomplete segments.
   bool marks_every_frame = false;
   bool is_abandoned = false;
@@ -271,11 +269,8 @@ void Publisher::handle_accepted(Session& session, const proto::native::Accepted&
   was_accepted_ = true;
   is_configuration_due_ = true;
   session.confirms_stored_segments = accepted.confirms_stored_segments();
-  has_two_regions_ |= accepted.is_recording();
-  session.has_edge_segments = !has_two_regions_ && !accepted.has_confirms_stored_segments();
-  // Segments are kept across an edge that does not record, but not across one that cuts its own.
-  is_recording_ = !session.has_edge_segments &&
-                  (is_recording_ || accepted.is_recording() || session.confirms_stored_segments);
+  // Segments are kept across an edge that does not record.
+  is_recording_ |= accepted.is_recording() || session.confirms_stored_segments;
   if (!is_recording_) {
     backlog_.skip_edge_segments(session.attempt);
   } else if (session.confirms_stored_segments) {
@@ -709,9 +704,6 @@ void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
       entry->upload_time = now + config_.acknowledgement_timeout;
       listener_.handle_segment_sent(session.attempt, session.get_segment_id(chunk.index),
                                     entry->frames, now);
-    }
-    if (session.has_edge_segments) {
-      backlog_.remove_segment(chunk.index);
     }
   }
 }

@@ -218,8 +218,6 @@ class Publisher {
   bool was_accepted_ = false;
   /// Segments are cut and kept.
   bool is_recording_ = false;
-  /// An edge has announced acknowledgements.
-  bool has_two_regions_ = false;
   bool is_ending_ = false;
   bool is_finished_ = false;
 };

@@ -155,13 +155,7 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
 void Viewer::handle_gap(const proto::native::GapReport& gap, TimePoint now) {
   const Epoch epoch = from_proto(gap.epoch());
   const GapReason reason = parse_gap_reason(gap.reason());
-  // If the session continues after a gap that may be an estimate, its next frame reveals the loss.
-  if (!gap.is_exact() && reason == GapReason::failover && !sequencer_.lacks_first_keyframe() &&
-      sequencer_.get_position()->epoch == epoch) {
-    sequencer_.add_unknown_gap(epoch, reason, now);
-  } else {
-    sequencer_.add_gap(epoch, {gap.first()}, {gap.last()}, reason, gap.is_disposable(), now);
-  }
+  sequencer_.add_gap(epoch, {gap.first()}, {gap.last()}, reason, gap.is_disposable(), now);
 }
 
 void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now) {

@@ -7,8 +7,7 @@
 
 namespace zephyr {
 
-/// Set in the ids of the messages that a `StoragePort` sends, and in no others. Older relays choose
-/// this bit at random, so it selects the receiving thread but not the service.
+/// Set in the ids of the messages that a `StoragePort` sends, and in no others.
 inline constexpr uint64_t storage_port_id_flag = uint64_t{1} << 63;
 
 /// An overlay packet without its per-hop header.

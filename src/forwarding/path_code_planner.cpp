@@ -153,8 +153,7 @@ PerPath<CodePath> PathCodePlanner::compute_disjoint_paths(SiteId decoder) const 
   const NetworkGraph& graph = routes_->get_graph();
   std::vector<bool> is_taken(graph.get_edges().size());
   const auto can_carry_code = [&](const GraphEdge& edge) {
-    return edge.state.burst_duration && !edge.is_draining &&
-           !graph.get_saturated_sites().contains(edge.from);
+    return !edge.is_draining && !graph.get_saturated_sites().contains(edge.from);
   };
   const auto get_weight = [&](const GraphEdge& edge) {
     // The reverse direction tells of the receiving site.
@@ -200,7 +199,7 @@ PerPath<CodePath> PathCodePlanner::compute_disjoint_paths(SiteId decoder) const 
 }
 
 Duration PathCodePlanner::get_burst_duration(const GraphEdge& edge) const {
-  return std::max(edge.state.burst_duration.value_or(0ms), config_.forwarding.min_burst_duration);
+  return std::max(edge.state.burst_duration, config_.forwarding.min_burst_duration);
 }
 
 Duration PathCodePlanner::compute_retransmission_delay(const GraphEdge& edge) const {

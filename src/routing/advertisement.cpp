@@ -168,10 +168,8 @@ void to_proto(const Advertisement& advertisement, proto::link_state::Advertiseme
     link->set_base_delay_us(state.base_delay.count());
     link->set_jitter_us(state.jitter.count());
     link->set_loss_ratio(state.loss_ratio);
-    if (state.burst_duration) {
-      link->set_burst_duration_us(state.burst_duration->count());
-      link->set_burst_loss_ratio(state.burst_loss_ratio);
-    }
+    link->set_burst_duration_us(state.burst_duration.count());
+    link->set_burst_loss_ratio(state.burst_loss_ratio);
     link->set_load_bps(state.load_bps);
     link->set_capacity_bps(state.capacity_bps);
     link->set_shed_level(state.shed_level);
@@ -210,9 +208,7 @@ std::optional<Advertisement> from_proto(const proto::link_state::Advertisement& 
         .base_delay = Duration{link.base_delay_us()},
         .jitter = Duration{link.jitter_us()},
         .loss_ratio = link.loss_ratio(),
-        .burst_duration = link.has_burst_duration_us()
-                              ? std::optional(Duration{link.burst_duration_us()})
-                              : std::nullopt,
+        .burst_duration = Duration{link.burst_duration_us()},
         .burst_loss_ratio = link.burst_loss_ratio(),
         .load_bps = link.load_bps(),
         .capacity_bps = link.capacity_bps(),

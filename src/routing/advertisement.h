@@ -20,9 +20,8 @@ struct AdvertisedLink {
   Duration base_delay{};
   Duration jitter{};
   float loss_ratio = 0;
-  /// The mean duration of long loss bursts, or 0 if there are none. Empty if a node of the site, or
-  /// one that has relayed the advertisement, does not support path coding.
-  std::optional<Duration> burst_duration;
+  /// The mean duration of long loss bursts, or 0 if there are none.
+  Duration burst_duration{};
   /// The share of the time in such bursts, including those that are outages to `loss_ratio`.
   float burst_loss_ratio = 0;
   float load_bps = 0;

@@ -44,7 +44,7 @@ AdvertiserElection::AdvertiserElection(const RouterConfig& config, NodeId local_
       membership_(membership),
       database_(database) {}
 
-std::optional<NodeIndex> AdvertiserElection::elect_advertiser(bool was_site_down, TimePoint now) {
+std::optional<NodeIndex> AdvertiserElection::elect_advertiser(TimePoint now) {
   const Advertisement* current = database_.find_flooded_advertisement(local_node_.site);
   const bool is_flooded = current != nullptr;
   if (is_flooded && std::exchange(stamp_, current->stamp) != current->stamp) {
@@ -57,7 +57,7 @@ std::optional<NodeIndex> AdvertiserElection::elect_advertiser(bool was_site_down
                          std::ranges::none_of(membership_.get_reports(), [&](const auto& report) {
                            return report.second.status.boot_id == incumbent;
                          });
-  const bool replaces_rival = has_rival && should_replace(*current, was_site_down, now);
+  const bool replaces_rival = has_rival && should_replace(*current, now);
   const bool can_take_over =
       replaces_rival || (is_flooded && incumbent != boot_id_ && !avoided_nodes[local_node_.index] &&
                          reaches_more_nodes(*current));
@@ -86,14 +86,12 @@ TimePoint AdvertiserElection::get_next_wakeup(TimePoint now) const {
                   exclusion_time_ > now ? exclusion_time_ : never);
 }
 
-bool AdvertiserElection::should_replace(const Advertisement& current, bool was_site_down,
-                                        TimePoint now) const {
+bool AdvertiserElection::should_replace(const Advertisement& current, TimePoint now) const {
   const bool shares_node = std::ranges::any_of(
       current.nodes, [&](const auto& node) { return has_report(node.first, node.second); });
   // The advertisement may be that of nodes which have all died since.
   if (!shares_node &&
-      (was_site_down ||
-       now > stamp_time_ + config_.advertisement_refresh_interval + refresh_margin ||
+      (now > stamp_time_ + config_.advertisement_refresh_interval + refresh_margin ||
        !is_confirmed_by_neighbors(current))) {
     return true;
   }

@@ -19,8 +19,8 @@ class AdvertiserElection {
                      const SiteMembership& membership, const LinkStateDatabase& database);
 
   /// Returns the node that should advertise the site; empty while `is_omitted`. The membership
-  /// must hold the local report. `was_site_down` is evidence that the advertised nodes are dead.
-  std::optional<NodeIndex> elect_advertiser(bool was_site_down, TimePoint now);
+  /// must hold the local report.
+  std::optional<NodeIndex> elect_advertiser(TimePoint now);
   void set_site_count(size_t site_count) { site_count_ = site_count; }
   /// For a node that has left the site.
   void reset_timers();
@@ -35,8 +35,7 @@ class AdvertiserElection {
 
  private:
   /// The local node is omitted from `current`, and has no channel to its writer.
-  [[nodiscard]] bool should_replace(const Advertisement& current, bool was_site_down,
-                                    TimePoint now) const;
+  [[nodiscard]] bool should_replace(const Advertisement& current, TimePoint now) const;
   /// The local node reaches every node of `current`, and one that its writer does not reach.
   [[nodiscard]] bool reaches_more_nodes(const Advertisement& current) const;
   /// Links that both ends advertise as up join the local site to one that a reporting node reaches.

@@ -42,14 +42,9 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   load_bps_.add_sample(sample.load_bps, Ewma::compute_weight(elapsed, load_time_constant));
   update_capacity(sample, configured_capacity_bps, elapsed);
   link_.is_up = sample.is_up;
-  if (link_.burst_duration && sample.burst_duration) {
-    update_beyond_threshold(*link_.burst_duration, *sample.burst_duration,
-                            *link_.burst_duration / 8);
-    update_beyond_threshold<float>(link_.burst_loss_ratio, sample.burst_loss_ratio,
-                                   link_.burst_loss_ratio / 8);
-  } else {
-    link_.burst_duration = sample.burst_duration;
-  }
+  update_beyond_threshold(link_.burst_duration, sample.burst_duration, link_.burst_duration / 8);
+  update_beyond_threshold<float>(link_.burst_loss_ratio, sample.burst_loss_ratio,
+                                 link_.burst_loss_ratio / 8);
   if (sample.is_up) {
     link_.is_lossy =
         sample.loss_ratio > (link_.is_lossy ? config_.lossy_exit_ratio : config_.lossy_enter_ratio);

@@ -176,15 +176,11 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   if (!is_joined_) {
     return DatabaseChange::none;
   }
-  has_been_listed_ |= is_local_boot_listed(database_.find_flooded_advertisement(local_node_.site));
-  // Neighbors of version 0.3.0 confirm a dead site's advertisement once any of its nodes returns.
-  // This applies once per boot, since a live advertiser answers with a newer advertisement.
-  const bool was_site_down = !has_been_listed_ && is_site_restarting(report);
   const bool was_omitted = report.is_omitted;
   membership_.publish_report(std::move(report), advertiser_.value_or(local_node_.index), now);
   gateways_ = membership_.collect_gateways();
   const std::optional<NodeIndex> previous_advertiser =
-      std::exchange(advertiser_, election_.elect_advertiser(was_site_down, now));
+      std::exchange(advertiser_, election_.elect_advertiser(now));
   // The next report tells the site of an omission, and goes to the new advertiser.
   schedule_update(advertiser_ != previous_advertiser || election_.is_omitted() != was_omitted
                       ? now
@@ -408,7 +404,6 @@ TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
 void SiteAdvertiser::record_origination(const Advertisement* previous, const Advertisement& next,
                                         TimePoint now) {
   last_origination_ = now;
-  has_been_listed_ = true;
   charge_origination(load_budget_, get_load_interval(), now);
   // A change of the load carries the current costs along, for which it does not pay.
   if (previous != nullptr && (has_link_state_difference(*previous, next) ||

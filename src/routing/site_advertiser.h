@@ -130,8 +130,6 @@ class SiteAdvertiser {
   /// After a start or a pause, the node waits until this time for its channels to come up.
   TimePoint grace_end_;
   bool is_joined_ = false;
-  /// A flooded advertisement has named this boot.
-  bool has_been_listed_ = false;
   std::optional<TimePoint> last_origination_;
   TokenBucket load_budget_;
   /// For the costs and states of links. Queues change those, and flooding them adds to the queues.

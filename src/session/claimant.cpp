@@ -333,10 +333,7 @@ void Claimant::retry_abstaining_members(Request& request) {
 void Claimant::handle_refusal(Cell& cell, size_t member_index,
                               const session_proto::Refusal& refusal, TimePoint now) {
   const auto found = requests_.find(refusal.request_id());
-  // `REFUSAL_ENDED` confirms a query: the registrar knows no higher epoch.
-  if (found != requests_.end() && found->second.stage != Stage::releasing &&
-      (found->second.stage != Stage::querying ||
-       refusal.reason() != session_proto::REFUSAL_ENDED)) {
+  if (found != requests_.end() && found->second.stage != Stage::releasing) {
     if (refusal.reason() == session_proto::REFUSAL_UNKNOWN_BROADCAST) {
       found->second.abstaining_members.set(member_index);
       retry_abstaining_members(found->second);

@@ -67,7 +67,6 @@ void RegistrarChannel::schedule_retransmissions() {
 void RegistrarChannel::flush_heartbeats(const CellSpec& cell, bool is_heartbeat_due,
                                         RequestWriter write_request, TimePoint now) {
   bool must_send = std::exchange(needs_acknowledgement_, false) || is_heartbeat_due;
-  bool has_withheld_claim = false;
   while (std::exchange(must_send, false) || has_sendable_request()) {
     session_proto::Message message;
     session_proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
@@ -85,19 +84,8 @@ void RegistrarChannel::flush_heartbeats(const CellSpec& cell, bool is_heartbeat_
       const uint64_t request_id =
           unsent_requests_.extract(std::prev(unsent_requests_.end())).value();
       in_flight_requests_.emplace(request_id, now);
-      session_proto::Request& request = *heartbeat.add_requests();
-      write_request(request_id, request);
-      if (request.claim().is_resume_only() && !context_->supports_resume_only(registrar_)) {
-        heartbeat.mutable_requests()->RemoveLast();
-        has_withheld_claim = true;
-      }
+      write_request(request_id, *heartbeat.add_requests());
     }
-    context_->send_message(registrar_, cell, message, now);
-  }
-  if (has_withheld_claim) {
-    // Every release after 0.2.0 replies, and then gets the claim's retransmission.
-    session_proto::Message message;
-    message.mutable_survey_request();
     context_->send_message(registrar_, cell, message, now);
   }
 }

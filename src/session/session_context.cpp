@@ -2,13 +2,6 @@
 
 namespace zephyr {
 
-bool SessionContext::supports_resume_only(NodeId node) const {
-  const std::optional<NodeStatus> status = view.find_node_status(node);
-  const auto boot = upgraded_boots.find(node);
-  return node == view.get_local_node() ||
-         (status && boot != upgraded_boots.end() && boot->second == status->boot_id);
-}
-
 bool SessionContext::can_reach_quorum(const CellSpec& cell) const {
   const auto is_reachable = [&](NodeId member) {
     return view.find_node_status(member).has_value();

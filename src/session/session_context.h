@@ -63,11 +63,7 @@ struct SessionContext {
   uint64_t deleted_generation = 0;
   /// Of the local registrars' entries.
   uint64_t highest_generation = 0;
-  /// By node: its last boot that has sent a message which release 0.2.0 lacks.
-  std::map<NodeId, BootId> upgraded_boots;
 
-  /// The live boot of `node` is known to obey `Claim::is_resume_only`, which 0.2.0 ignores.
-  [[nodiscard]] bool supports_resume_only(NodeId node) const;
   /// A majority of the members is in the network view; they may not be voting yet.
   [[nodiscard]] bool can_reach_quorum(const CellSpec& cell) const;
 

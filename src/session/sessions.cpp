@@ -134,13 +134,7 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
     return;
   }
   floor_->raise_floor(message->generation_floor(), message->deleted_generation());
-  if (message->has_survey_reply()) {
-    if (const auto status = context_->view.find_node_status(source)) {
-      context_->upgraded_boots[source] = status->boot_id;
-    }
-  }
   if (message->has_cell_report()) {
-    context_->upgraded_boots[source] = BootId{message->cell_report().boot_id()};
     compare_regions();
     if (first_isolation_check_ == never) {
       update_isolation(now);

@@ -21,9 +21,7 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
   double delay_s = 0;
   double jitter_s = 0;
   for (const LinkSample& sample : samples) {
-    result.burst_duration = result.burst_duration && sample.burst_duration
-                                ? std::max(result.burst_duration, sample.burst_duration)
-                                : std::nullopt;
+    result.burst_duration = std::max(result.burst_duration, sample.burst_duration);
     result.burst_loss_ratio = std::max(result.burst_loss_ratio, sample.burst_loss_ratio);
     if (!sample.is_up) {
       continue;
@@ -109,10 +107,8 @@ void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
     link->set_min_round_trip_us(sample.min_round_trip.count());
     link->set_jitter_us(sample.jitter.count());
     link->set_loss_ratio(static_cast<float>(sample.loss_ratio));
-    if (sample.burst_duration) {
-      link->set_burst_duration_us(sample.burst_duration->count());
-      link->set_burst_loss_ratio(static_cast<float>(sample.burst_loss_ratio));
-    }
+    link->set_burst_duration_us(sample.burst_duration.count());
+    link->set_burst_loss_ratio(static_cast<float>(sample.burst_loss_ratio));
     link->set_load_bps(static_cast<float>(sample.load_bps));
     link->set_delivered_bps(static_cast<float>(sample.delivered_bps));
     link->set_demand_ratio(static_cast<float>(sample.demand_ratio));
@@ -141,9 +137,7 @@ std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
         .min_round_trip = Duration{link.min_round_trip_us()},
         .jitter = Duration{link.jitter_us()},
         .loss_ratio = link.loss_ratio(),
-        .burst_duration = link.has_burst_duration_us()
-                              ? std::optional(Duration{link.burst_duration_us()})
-                              : std::nullopt,
+        .burst_duration = Duration{link.burst_duration_us()},
         .burst_loss_ratio = link.burst_loss_ratio(),
         .load_bps = link.load_bps(),
         .delivered_bps = link.delivered_bps(),

@@ -19,7 +19,7 @@ struct LinkSample {
   Duration jitter{};
   double loss_ratio = 0;
   /// See `AdvertisedLink::burst_duration`.
-  std::optional<Duration> burst_duration = Duration{};
+  Duration burst_duration{};
   double burst_loss_ratio = 0;
   double load_bps = 0;
   double delivered_bps = 0;

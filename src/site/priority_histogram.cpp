@@ -10,8 +10,8 @@
 namespace zephyr {
 namespace {
 
-/// The share of the load that is assumed to be missing from a histogram: that of new streams and of
-/// relays of version 0.2. It halves with each doubling of the audience, as under Zipf's law.
+/// The share of the load that is assumed to be missing from a histogram: that of new streams.
+/// It halves with each doubling of the audience, as under Zipf's law.
 constexpr double unreported_share = 0.02;
 
 size_t get_bucket(double priority) {

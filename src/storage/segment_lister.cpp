@@ -353,10 +353,6 @@ void SegmentLister::finish_listing(Listing& listing, TimePoint now) {
   if (!check.awaited_stores.empty()) {
     event.unavailability = describe_hiding_stores(listing, check.awaited_stores);
   }
-  if (listing.locations->lacks_session_state && listing.locations->live_generation == 0 &&
-      !listing.segments.empty()) {
-    event.stream_without_session_state = std::make_shared<const StreamName>(listing.request.name);
-  }
   event.segments->reserve(listing.segments.size());
   for (const auto& [id, listed] : listing.segments) {
     SegmentInfo& info = event.segments->emplace_back(listed.info);

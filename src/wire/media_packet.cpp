@@ -62,17 +62,10 @@ std::optional<Watermark> parse_watermark(const SharedBytes& body) {
   Watermark watermark{read_epoch(reader), {read_bounded_varint(reader)}};
   watermark.end = watermark.first_skipped + read_bounded_varint(reader);
   watermark.skip_reason = static_cast<GapReason>(reader.read_uint<1>());
-  // The previous release reads and writes no field after the flag of a closed session. It sends an
-  // empty range only at a session's end.
-  if (!reader.get_remaining().empty() && reader.read_uint<1>() != 0) {
-    watermark.state = SessionState::closed;
-  } else if (watermark.end == watermark.first_skipped) {
-    watermark.state = SessionState::interrupted;
-  }
-  if (!reader.get_remaining().empty()) {
-    watermark.state = static_cast<SessionState>(reader.read_uint<1>());
-    watermark.silence = Duration(read_bounded_varint(reader));
-  }
+  // Repeats whether the state is `closed`.
+  reader.read_uint<1>();
+  watermark.state = static_cast<SessionState>(reader.read_uint<1>());
+  watermark.silence = Duration(read_bounded_varint(reader));
   const bool is_valid = reader.is_valid() && watermark.skip_reason <= GapReason::overload &&
                         watermark.state <= SessionState::closed;
   return is_valid ? std::optional(watermark) : std::nullopt;

@@ -57,7 +57,7 @@ void write_route_header(ByteWriter& writer, RouteSpan route, const ExcludedLinks
 void write_coded_route_header(ByteWriter& writer, RouteSpan route, const CodeTag& tag);
 void write_site_owner_header(ByteWriter& writer);
 void write_nodes_header(ByteWriter& writer, std::span<const NodeIndex> nodes);
-/// Mode `nodes` with `is_relayed`. An older receiver also takes the packet, and discards it.
+/// Mode `nodes` with `is_relayed`.
 void write_relay_header(ByteWriter& writer, NodeIndex node);
 
 /// Invalidates `reader` for another version or a malformed header.

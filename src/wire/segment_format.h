@@ -22,7 +22,7 @@ inline constexpr uint32_t indexes_per_attempt = uint32_t{1} << 21;
 
 /// The live frames of an incomplete segment are stored under its id with these bits in the index,
 /// which leaves the id itself to the publisher's upload. An edge would reach such an index only
-/// after 24 days of an attempt above 1,791. Version 0.3.0 derives its floor from the generations.
+/// after 24 days of an attempt above 1,791.
 inline constexpr uint32_t incomplete_index_bits = 0xe0100000;
 inline constexpr uint32_t incomplete_index_mask = 0xf0100000;
 /// The marker occupies bit 20, so that bit of the segment's own index moves to bit 27.

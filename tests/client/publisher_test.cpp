@@ -1,7 +1,6 @@
 #include "client/publisher.h"
 
 #include "client/scripted_edges.h"
-#include "known_issue.h"
 #include "wire/media_codec.h"
 
 namespace zephyr {
@@ -38,9 +37,7 @@ class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
     send_control(address, [&](auto& message) {
       to_proto(Epoch{1, 7, claim.attempt()}, message.mutable_accepted()->mutable_epoch());
       message.mutable_accepted()->set_is_recording(is_recording);
-      if (!is_older_edge) {
-        message.mutable_accepted()->set_confirms_stored_segments(confirms_stored_segments);
-      }
+      message.mutable_accepted()->set_confirms_stored_segments(confirms_stored_segments);
     });
   }
 
@@ -102,8 +99,6 @@ class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
   size_t acknowledgement_count = 0;
   bool is_recording = true;
   bool confirms_stored_segments = false;
-  /// Version 0.3.0 omits `confirms_stored_segments`.
-  bool is_older_edge = false;
   const std::shared_ptr<const CodecConfiguration> configuration =
       std::make_shared<const CodecConfiguration>(Codec::h264, Bytes{1}, Codec::aac, Bytes{2});
 
@@ -293,21 +288,6 @@ TEST_F(PublisherTest, NumbersSegmentsAfterThoseThatAnEdgeHasCut) {
   accept_claim("b");
   send_frames(1);
   EXPECT_EQ(edges["b"].frames.at(0).segment.value().index, 2 * indexes_per_attempt);
-}
-
-TEST_F(PublisherTest, UploadsOnlyEarlierFramesOnceToEdgeThatCutsSegments) {
-  start_one_region_publisher();
-  send_frames(frames_per_segment);
-  reset_connection("a");
-  send_control("b", [](auto& message) {
-    to_proto(Epoch{1, 7, 2}, message.mutable_accepted()->mutable_epoch());
-  });
-  send_frames(2 * frames_per_segment + 1);
-  publisher->end_broadcast(now);
-  advance_time(1s);
-  ASSERT_THAT(edges["b"].segments, ElementsAre(Key(0)));
-  EXPECT_EQ(edges["b"].segments[0], encode_expected_segment(0));
-  EXPECT_TRUE(edges["b"].requests.back().close().ends_stream());
 }
 
 TEST_F(PublisherTest, RefusesOversizedFrame) {
@@ -607,13 +587,11 @@ TEST_F(PublisherTest, OneRegionFramesNameTheFirstUnstoredSegment) {
   EXPECT_EQ(edges["a"].frames.back().segment.value().first_unstored_index, 2);
 }
 
-TEST_F(PublisherTest, OneRegionRecordsTheFirstFrameAfterAnOlderEdge) {
+TEST_F(PublisherTest, OneRegionRecordsTheFirstFrameAfterAnEdgeThatDoesNotRecord) {
   is_recording = false;
-  is_older_edge = true;
   start_live_publisher();
   send_configured_keyframe();
   send_frames(5);
-  is_older_edge = false;
   confirms_stored_segments = true;
   reset_connection("a");
   accept_claim("b");
@@ -622,21 +600,6 @@ TEST_F(PublisherTest, OneRegionRecordsTheFirstFrameAfterAnOlderEdge) {
   ASSERT_TRUE(frame.segment);
   EXPECT_EQ(frame.segment.value().index, 2 * indexes_per_attempt);
   EXPECT_THAT(frame.media.configuration, testing::Pointee(*configuration));
-}
-
-TEST_F(PublisherTest, KnownIssueOneRegionGetsTheFramesSentToASupersededOlderEdge) {
-  is_recording = false;
-  is_older_edge = true;
-  start_live_publisher();
-  send_frames(5);
-  start_draining("a");
-  send_frames(5);
-  send_closed("a", CloseReason::superseded);
-  is_older_edge = false;
-  confirms_stored_segments = true;
-  accept_claim("b");
-  send_frames(5);
-  expect_known_issue([&] { EXPECT_FALSE(edges["b"].segments.empty()); });
 }
 
 TEST_F(PublisherTest, OneRegionBroadcastEndsOnceEverySegmentIsStored) {

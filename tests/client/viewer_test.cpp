@@ -448,22 +448,6 @@ TEST_F(ViewerTest, ReportsOneUnknownGapOfTheCurrentSessionFromTwoEdges) {
   EXPECT_THAT(events, ElementsAre("1:0", "1:unknown", "2:0"));
 }
 
-TEST_F(ViewerTest, TakesNoNumbersFromAnEstimateOfAnOlderEdge) {
-  start_viewer({"a"});
-  send_frame("a", {0, true});
-  for (const bool is_exact : {true, false}) {
-    send_control("a", [&](auto& message) {
-      proto::native::GapReport& gap = *message.mutable_gap();
-      to_proto(Epoch{1}, gap.mutable_epoch());
-      gap.set_last(is_exact ? 2 : 900);
-      gap.set_reason(std::to_underlying(GapReason::failover));
-      gap.set_is_exact(is_exact);
-    });
-  }
-  send_frame("a", {0, true, 2});
-  EXPECT_THAT(events, ElementsAre("1:0", "1:1-2", "1:unknown", "2:0"));
-}
-
 TEST_F(ViewerTest, ReportsOverdueFramesWithoutItsEdge) {
   start_viewer({"a"});
   send_frame("a", {.is_keyframe = true, .age = 100ms});

@@ -100,16 +100,10 @@ TEST(MediaPacketTest, ParsesAWatermarkInEveryState) {
   }
 }
 
-TEST(MediaPacketTest, ParsesThePreviousReleasesGapNoticesButNoPrefixOfThem) {
-  for (const auto& [watermark, omitted_byte_count] :
-       {std::pair{Watermark{second_epoch, {300}, {307}, GapReason::overload}, 3},
-        {{second_epoch, {300}, {300}, GapReason::expired, SessionState::interrupted}, 3},
-        {{second_epoch, {300}, {300}, GapReason::expired, SessionState::closed}, 2}}) {
-    const SharedBytes body = encode_watermark(watermark);
-    EXPECT_EQ(parse_watermark(body.get_slice(0, body.size() - omitted_byte_count)), watermark);
-    for (size_t size = 0; size < body.size() - 3; ++size) {
-      EXPECT_FALSE(parse_watermark(body.get_slice(0, size))) << size;
-    }
+TEST(MediaPacketTest, RejectsATruncatedWatermark) {
+  const SharedBytes body = encode_watermark({second_epoch, {300}, {307}, GapReason::overload});
+  for (size_t size = 0; size < body.size(); ++size) {
+    EXPECT_FALSE(parse_watermark(body.get_slice(0, size))) << size;
   }
 }
 

@@ -404,10 +404,6 @@ void NodeCore::handle_segment_outcome(const StreamName& name, const Epoch& epoch
 }
 
 void NodeCore::handle_segments_listed(SegmentsListed event) {
-  if (event.stream_without_session_state) {
-    session_state_lookup_.add_listing(std::move(event));
-    return;
-  }
   const RequestId request = event.request;
   post_reply(request, std::move(event));
 }

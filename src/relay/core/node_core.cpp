@@ -32,9 +32,6 @@ void NodeCore::advance_time(TimePoint now) {
   }
   directory_.advance_time(now);
   storage_.advance_time(now);
-  for (SegmentsListed& listing : session_state_lookup_.take_finished_listings(now)) {
-    handle_segments_listed(std::move(listing));
-  }
   reference_frame_repair_.advance_time(now);
 
   status_.shed_level = backbone_.get_overload().get_shed_level();
@@ -59,8 +56,7 @@ void NodeCore::advance_time(TimePoint now) {
 
 TimePoint NodeCore::get_next_wakeup() const {
   return std::min({backbone_.get_next_wakeup(), sessions_.get_next_wakeup(),
-                   directory_.get_next_wakeup(), storage_.get_next_wakeup(),
-                   session_state_lookup_.get_next_wakeup()});
+                   directory_.get_next_wakeup(), storage_.get_next_wakeup()});
 }
 
 Result<void> NodeCore::set_topology(Topology topology, TimePoint now) {

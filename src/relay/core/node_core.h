@@ -9,7 +9,6 @@
 #include "forwarding/reference_frame_repair.h"
 #include "relay/core/core_event_sink.h"
 #include "relay/core/publisher_table.h"
-#include "relay/core/session_state_lookup.h"
 #include "relay/core/storage_client.h"
 #include "relay/core/worker_fan_out.h"
 #include "session/sessions.h"
@@ -203,7 +202,6 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   Backbone backbone_;
   ReferenceFrameRepair reference_frame_repair_{backbone_};
   Directory directory_;
-  SessionStateLookup session_state_lookup_{directory_, fan_out_};
   Sessions sessions_;
   StorageClient storage_;
 };

@@ -31,8 +31,6 @@ class WorkerFanOut {
   uint32_t set_viewer_count(StreamId stream, WorkerIndex worker, uint32_t viewer_count,
                             bool has_resumed_viewer, TimePoint now);
 
-  /// Keeps the state of a stream that is watched without viewers, until `release_stream`.
-  void add_stream(StreamId stream) { streams_.try_emplace(stream); }
   /// The events of a stream are kept from `set_viewer_count` until this call.
   void release_stream(StreamId stream) { streams_.erase(stream); }
 
