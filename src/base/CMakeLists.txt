@@ -1,5 +1,6 @@
 # The part that the client library links. It must build for a phone: no server or x86 library.
-set(client_sources clock.cpp digest.cpp stream_name.cpp timeline_normalizer.cpp)
+set(client_sources clock.cpp digest.cpp publisher_timeline.cpp stream_name.cpp
+                   timeline_normalizer.cpp)
 zephyr_add_client_library(client_base SOURCES ${client_sources}
                           DEPENDS absl::flat_hash_map absl::strings fmt::fmt OpenSSL::SSL
                                   Threads::Threads)

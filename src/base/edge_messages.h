@@ -51,6 +51,8 @@ struct PublishOptions {
   bool prefers_low_delay = false;
   /// The publisher can keep its segments until `SegmentAcknowledged::has_single_copy`.
   bool accepts_stored_segments = false;
+  /// The frames have passed a `PublisherTimeline`; otherwise the core has one for the session.
+  bool has_timeline = false;
 };
 
 /// Answered by `ClaimAccepted` or `PublisherClosed`. The edge has verified the publish token.

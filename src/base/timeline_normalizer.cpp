@@ -67,7 +67,7 @@ void TimelineNormalizer::normalize_frame(MediaFrame& frame, TimePoint arrival_ti
 
 Duration TimelineNormalizer::select_offset(const TrackState& track, Duration other_offset,
                                            Duration input_time, Duration elapsed) const {
-  const Duration max_time = clock_time_ + lead_ + max_forward_step_;
+  const Duration max_time = get_max_time();
   const Duration own_time = input_time + track.offset;
   const bool is_continuous = (input_time >= track.input_time - max_backward_step ||
                               reverts_forward_step(track, input_time)) &&

@@ -10,7 +10,8 @@ namespace zephyr {
 
 /// Makes one publisher's decode times continuous. Each track's times rise strictly. A jump or a
 /// reset is replaced by the time that really passed, with one offset for both tracks. Times that
-/// are already continuous, including those after a pause, stay unchanged.
+/// are already continuous, including those after a pause, stay unchanged. It is a part of
+/// `PublisherTimeline`; by itself it serves the readers of recordings.
 class TimelineNormalizer {
  public:
   TimelineNormalizer() = default;
@@ -19,6 +20,13 @@ class TimelineNormalizer {
 
   /// Rewrites `frame.decode_time`. Takes every frame, in publish order.
   void normalize_frame(MediaFrame& frame, TimePoint arrival_time);
+
+  /// The greatest normalized time; empty before the first frame.
+  [[nodiscard]] std::optional<Duration> get_newest_time() const {
+    return last_arrival_time_ ? std::optional(newest_time_) : std::nullopt;
+  }
+  /// At the last arrival, a later normalized time would have been a jump.
+  [[nodiscard]] Duration get_max_time() const { return clock_time_ + lead_ + max_forward_step_; }
 
  private:
   struct TrackState {

@@ -8,7 +8,6 @@
 #include "cli/retry_log.h"
 #include "client/publisher.h"
 #include "client/tcp_client.h"
-#include "protocols/reordered_jump_filter.h"
 
 namespace zephyr {
 namespace {
@@ -45,7 +44,8 @@ class PublishCommand final : private PublisherListener {
                    {.token = options.client.token,
                     .record = options.record,
                     .accepts_keyframe_requests = false,
-                    .changes_edge_at_keyframe = true}) {}
+                    .changes_edge_at_keyframe = true,
+                    .has_timeline = input_.is_regular_file()}) {}
 
   void run_broadcast() {
     signals_.async_wait([this](const boost::system::error_code& /*error*/, int /*signal*/) {
@@ -91,46 +91,27 @@ class PublishCommand final : private PublisherListener {
     }
   }
 
+  /// `handle_frame` or `end_broadcast` follows. A file is read ahead until a hold has ended.
   void request_frame() {
-    is_frame_requested_ = true;
-    queue_frames({});
+    if (auto frame = file_timeline_.take_frame(has_input_ended_ ? never : TimePoint())) {
+      handle_frame(std::move(frame->media));
+    } else if (has_input_ended_) {
+      end_broadcast();
+    } else {
+      input_.read_frame();
+    }
   }
 
   void handle_input(std::optional<MediaFrame> frame) {
-    is_reading_ = false;
     has_input_ended_ = !frame;
-    const TimePoint time = input_.is_regular_file() ? TimePoint() : tcp_client_.get_time();
-    queue_frames(frame ? jump_filter_.filter_frame({{}, std::move(*frame), time})
-                       : jump_filter_.release_frames());
-    if (jump_filter_.get_held_frame_count() == 1 && !input_.is_regular_file()) {
-      hold_timer_.expires_after(ReorderedJumpFilter::max_hold_time);
-      hold_timer_.async_wait([this](const boost::system::error_code& error) {
-        if (!error) {
-          queue_frames(jump_filter_.release_frames());
-        }
-      });
-    }
-  }
-
-  /// Then handles the next frame, or reads one, if one is requested.
-  void queue_frames(std::vector<IngestedFrame> frames) {
-    for (IngestedFrame& frame : frames) {
-      timeline_.normalize_frame(frame.media, frame.ingest_time);
-      queued_frames_.push_back(std::move(frame.media));
-    }
-    if (!is_frame_requested_) {
+    if (frame && !input_.is_regular_file()) {
+      handle_frame(std::move(*frame));
       return;
     }
-    if (!queued_frames_.empty()) {
-      is_frame_requested_ = false;
-      MediaFrame frame = std::move(queued_frames_.front());
-      queued_frames_.pop_front();
-      handle_frame(std::move(frame));
-    } else if (has_input_ended_) {
-      end_broadcast();
-    } else if (!std::exchange(is_reading_, true)) {
-      input_.read_frame();
+    if (frame) {
+      file_timeline_.add_frame({std::move(*frame)});
     }
+    request_frame();
   }
 
   /// The claim waits for the first frame, so that invalid input cannot supersede a live session.
@@ -248,13 +229,10 @@ class PublishCommand final : private PublisherListener {
   boost::asio::signal_set signals_{context_, SIGINT, SIGTERM};
   boost::asio::steady_timer timeout_timer_{context_};
   boost::asio::steady_timer pacing_timer_{context_};
-  boost::asio::steady_timer hold_timer_{context_};
   TcpClient tcp_client_;
   RenditionInput input_;
-  TimelineNormalizer timeline_ =
-      input_.is_regular_file() ? TimelineNormalizer(max_file_pause) : TimelineNormalizer();
-  ReorderedJumpFilter jump_filter_{timeline_};
-  std::deque<MediaFrame> queued_frames_;
+  /// For a file, which is paced by its normalized times. For a pipe, `publisher_` has the timeline.
+  PublisherTimeline file_timeline_{max_file_pause};
   Publisher publisher_;
   RetryLog retry_log_;
   std::string edge_address_;
@@ -267,8 +245,6 @@ class PublishCommand final : private PublisherListener {
   uint64_t frame_count_ = 0;
   std::set<uint32_t> acknowledged_indexes_;
   uint64_t discarded_segment_count_ = 0;
-  bool is_frame_requested_ = false;
-  bool is_reading_ = false;
   bool has_input_ended_ = false;
   bool is_ending_ = false;
   Result<void> result_;

@@ -17,6 +17,8 @@ constexpr size_t max_queued_lower_frame_count = 4096;
 constexpr Duration time_tolerance = 2ms;
 /// A picture of a lower rendition goes with the main input's next one, up to this much later.
 constexpr Duration max_picture_delay = 250ms;
+/// A smaller fall of the decode times is jitter.
+constexpr Duration min_reset_step = 500ms;
 
 }  // namespace
 
@@ -54,28 +56,31 @@ void RenditionInput::handle_source_frame(Source& source, std::optional<MediaFram
   source.is_reading = false;
   source.has_ended = !frame;
   const bool is_main = &source == &sources_.front();
-  if (!frame && !is_main && !source.first_decode_time) {
+  if (!frame && !is_main && !source.has_video) {
     throw_error("the rendition {} has no video of a supported codec", source.name);
   }
-  // Only the main input may be moved for its audio, so resets are matched by the files' own times.
-  const Duration file_time =
-      frame ? frame->decode_time - source.input->get_time_offset() : Duration::zero();
-  if (frame && frame->track == Track::video && !source.first_decode_time) {
-    source.first_decode_time = file_time;
-    source.first_composition_offset = frame->composition_offset;
-  }
   if (frame && frame->track == Track::video) {
-    const Duration input_time = file_time - *source.first_decode_time;
-    MediaFrame normalized{.decode_time = input_time};
-    source.video_timeline.normalize_frame(normalized, TimePoint());
-    const Duration offset = normalized.decode_time - input_time;
-    const bool follows_reset =
-        offset - std::exchange(source.timeline_offset, offset) > max_picture_delay;
-    source.frames.push_back({std::move(*frame), normalized.decode_time, follows_reset});
+    // Only the main input may be moved for its audio, so resets are matched by the files' times.
+    const Duration file_time = frame->decode_time - source.input->get_time_offset();
+    source.append_picture(std::move(*frame), file_time);
   } else if (frame && is_main) {
     source.frames.push_back({std::move(*frame)});
   }
   advance_inputs();
+}
+
+void RenditionInput::Source::append_picture(MediaFrame frame, Duration file_time) {
+  if (!std::exchange(has_video, true)) {
+    last_file_time = file_time;
+    first_composition_offset = frame.composition_offset;
+  }
+  const Duration step = file_time - std::exchange(last_file_time, file_time);
+  const bool follows_reset = step < -min_reset_step;
+  if (step > 0s && step <= max_picture_delay) {
+    frame_interval = step;
+  }
+  last_elapsed_time += follows_reset ? std::max(frame_interval, time_tolerance) : step;
+  frames.push_back({std::move(frame), last_elapsed_time, follows_reset});
 }
 
 void RenditionInput::advance_inputs() {
@@ -105,6 +110,10 @@ void RenditionInput::advance_inputs() {
   if (main.frames.empty()) {
     handle_frame_(std::nullopt);
     return;
+  }
+  if (needs_pictures) {
+    main.newest_picture_time =
+        std::max(main.newest_picture_time, main.get_picture_time(main.frames.front()));
   }
   MediaFrame frame = std::move(main.frames.front().media);
   main.frames.pop_front();
@@ -150,8 +159,11 @@ bool RenditionInput::align_source(Source& source, Duration time) {
     // The main input's part can end up to `picture_interval` after that of `source`.
     const Duration max_delay =
         max_picture_delay + (follows_reset ? source.picture_interval : Duration::zero());
-    if (elapsed_time + source.time_correction >= time - max_delay &&
-        (frame.is_keyframe || !source.needs_keyframe)) {
+    // With longer reordering, a pause reaches the decode times of `source` later than `time`.
+    const Duration newest_time =
+        std::max({elapsed_time + source.time_correction, source.newest_picture_time,
+                  source.get_picture_time(source.frames.front())});
+    if (newest_time >= time - max_delay && (frame.is_keyframe || !source.needs_keyframe)) {
       source.is_lagging = source.needs_keyframe = false;
       return true;
     }
@@ -170,19 +182,26 @@ MediaFrame RenditionInput::take_lower_frame(Source& source, Duration time) {
   if (source.frames.empty()) {
     return {};
   }
+  const Source& main = sources_.front();
   const QueuedFrame& next = source.frames.front();
+  const Duration picture_time = source.get_picture_time(next);
+  // With shorter reordering, a pause reaches the decode times of `source` earlier than `time`.
+  const bool is_due = next.elapsed_time + source.time_correction <= time + time_tolerance ||
+                      picture_time <= main.newest_picture_time + time_tolerance;
   // `align_source` discards a frame whose reset does not follow in the main input.
-  if (next.follows_reset || next.elapsed_time + source.time_correction > time + time_tolerance) {
+  if (next.follows_reset || !is_due) {
     return {.is_disposable = true};
   }
   source.picture_interval =
       next.elapsed_time - std::exchange(source.last_picture_time, next.elapsed_time);
+  source.newest_picture_time = std::max(source.newest_picture_time, picture_time);
   MediaFrame frame = std::move(source.frames.front().media);
   source.frames.pop_front();
-  // An encoder with fewer B-frames presents each picture sooner after its decode time.
-  frame.composition_offset +=
-      std::max(sources_.front().first_composition_offset - source.first_composition_offset,
-               Duration::zero());
+  // The frame gets the main one's decode time, and is presented with the same picture of the main
+  // input, unless its own reordering takes longer.
+  const Duration reordering_delay =
+      std::max(main.first_composition_offset, source.first_composition_offset);
+  frame.composition_offset = std::max(picture_time + reordering_delay - time, Duration::zero());
   return frame;
 }
 

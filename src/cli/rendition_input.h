@@ -2,13 +2,13 @@
 
 #include <deque>
 
-#include "base/timeline_normalizer.h"
 #include "cli/flv_input.h"
 
 namespace zephyr {
 
 /// Reads a main FLV input, and attaches to each of its video frames the same picture from the
-/// inputs of the lower renditions. Pictures are matched by their time since the input's first one.
+/// inputs of the lower renditions. Pictures are matched by their time since the input's first one;
+/// jumps and resets stay in the frames, for `PublisherTimeline`.
 /// All inputs are read ahead, since their common writer blocks when any of its pipes is full.
 class RenditionInput {
  public:
@@ -36,10 +36,13 @@ class RenditionInput {
     std::string name;
     std::optional<FlvInput> input;
     std::deque<QueuedFrame> frames;
-    /// Forward steps stay, since they are equal in all inputs.
-    TimelineNormalizer video_timeline{std::chrono::years(1)};
-    /// What `video_timeline` added to the last frame's decode time.
-    Duration timeline_offset{};
+    /// Of the last video frame that was read: its time in the file, its `elapsed_time`, and the
+    /// last step that was no pause.
+    Duration last_file_time{};
+    Duration last_elapsed_time{};
+    Duration frame_interval{};
+    /// The greatest `get_picture_time` of the frames that have left `frames`.
+    Duration newest_picture_time = Duration::min();
     /// Added to `elapsed_time`, since the inputs' parts between resets differ in length.
     Duration time_correction{};
     /// The `time` for which `match_reset` last succeeded.
@@ -47,14 +50,21 @@ class RenditionInput {
     /// The `elapsed_time` of the last frame that was taken, and its step from the one before.
     Duration last_picture_time{};
     Duration picture_interval{};
-    /// Of the first video frame.
-    std::optional<Duration> first_decode_time;
     Duration first_composition_offset{};
+    bool has_video = false;
     bool is_reading = false;
     bool has_ended = false;
     /// The main input no longer waits for this one.
     bool is_lagging = false;
     bool needs_keyframe = false;
+
+    void append_picture(MediaFrame frame, Duration file_time);
+    /// The presentation time of `frame` since that of the first picture. Unlike a decode time, it
+    /// does not depend on how the encoder reorders frames.
+    [[nodiscard]] Duration get_picture_time(const QueuedFrame& frame) const {
+      return frame.elapsed_time + time_correction + frame.media.composition_offset -
+             first_composition_offset;
+    }
   };
 
   void handle_source_frame(Source& source, std::optional<MediaFrame> frame);

@@ -117,6 +117,8 @@ Publisher::Publisher(Client& client, StreamName name, EdgeList edges, PublisherL
       handover_timer_(client, std::bind_front(&Publisher::start_handover, this)),
       claim_timer_(client, std::bind_front(&Publisher::send_delayed_claim, this)),
       hold_timer_(client, std::bind_front(&Publisher::handle_hold_timeout, this)),
+      timeline_timer_(
+          client, [this](TimePoint now) { release_timeline_frames(now, TimelineRelease::due); }),
       backlog_(config_.segments),
       policy_({config_.max_bitrate_bps, config_.uplink_allowance, config_.max_send_backlog}) {}
 
@@ -142,6 +144,7 @@ void Publisher::switch_edge(EdgeList edges, HandoverMode mode, TimePoint now) {
 }
 
 void Publisher::end_broadcast(TimePoint now) {
+  release_timeline_frames(now, TimelineRelease::all);
   release_held_frames(now);
   is_ending_ = true;
   upload_position_ = {};
@@ -210,6 +213,7 @@ void Publisher::send_claim(Session& session) {
   claim.set_accepts_keyframe_requests(config_.accepts_keyframe_requests);
   claim.set_prefers_low_delay(config_.prefers_low_delay);
   claim.set_accepts_stored_segments(true);
+  claim.set_has_timeline(true);
   session.channel.send_control(message);
 }
 
@@ -391,10 +395,24 @@ void Publisher::finish_broadcast(const Result<void>& result) {
   accept_timer_.cancel_expiry();
   backfill_timer_.cancel_expiry();
   hold_timer_.cancel_expiry();
+  timeline_ = {};
   listener_.handle_finish(result);
 }
 
 Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last_frame) {
+  if (Result<void> result = check_frame(frame); !result || is_ending_ || is_finished_) {
+    return result;
+  }
+  if (config_.has_timeline) {
+    submit_frame({std::move(frame), now, is_last_frame}, now);
+    return {};
+  }
+  timeline_.add_frame({std::move(frame), now});
+  release_timeline_frames(now, is_last_frame ? TimelineRelease::last_frame : TimelineRelease::due);
+  return {};
+}
+
+Result<void> Publisher::check_frame(MediaFrame frame) const {
   const size_t size_bytes = frame.count_payload_bytes();
   if (size_bytes > max_frame_payload_bytes) {
     return make_error("frame payload has {} bytes; the limit is {}", size_bytes,
@@ -404,33 +422,41 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
     return make_error("frame has {} lower renditions; the limit is {}",
                       frame.lower_renditions->size(), max_rendition_count - 1);
   }
-  if (is_ending_ || is_finished_) {
-    return {};
+  // Once the timeline has started, it removes a jump beyond the limit.
+  frame.decode_time = timeline_.get_newest_time().value_or(frame.decode_time);
+  return check_published_headers(frame);
+}
+
+void Publisher::release_timeline_frames(TimePoint now, TimelineRelease release) {
+  const TimePoint release_time = release == TimelineRelease::due ? now : never;
+  std::optional<TimelineFrame> frame = timeline_.take_frame(release_time);
+  while (frame) {
+    std::optional<TimelineFrame> next_frame = timeline_.take_frame(release_time);
+    submit_frame({std::move(frame->media), frame->arrival_time,
+                  release == TimelineRelease::last_frame && !next_frame},
+                 now);
+    frame = std::move(next_frame);
   }
-  // The limit applies to the normalized decode time, and a refused frame must not change
-  // `timeline_`.
-  TimelineNormalizer next_timeline = timeline_;
-  next_timeline.normalize_frame(frame, now);
-  if (Result<void> result = check_published_headers(frame); !result) {
-    return result;
+  if (const std::optional<TimePoint> time = timeline_.get_release_time()) {
+    timeline_timer_.set_expiry(*time);
   }
-  timeline_ = next_timeline;
+}
+
+void Publisher::submit_frame(InputFrame input, TimePoint now) {
   const bool starts_handover = config_.changes_edge_at_keyframe && current_ != nullptr &&
                                current_->handover_time && !hold_start_time_ &&
-                               get_message_kind(frame) == MessageKind::keyframe &&
+                               get_message_kind(input.media) == MessageKind::keyframe &&
                                selector_.has_healthy_alternative(now) && !awaits_next_edge(now);
   if (starts_handover) {
     hold_start_time_ = now;
     hold_timer_.set_expiry(now + max_hold_duration);
     start_handover(now);
   }
-  InputFrame input{std::move(frame), now, is_last_frame};
   if (hold_start_time_) {
     held_frames_.push_back(std::move(input));
   } else {
     process_frame(std::move(input), now);
   }
-  return {};
 }
 
 void Publisher::process_frame(InputFrame input, TimePoint now) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/timeline_normalizer.h"
+#include "base/publisher_timeline.h"
 #include "client/edge_selector.h"
 #include "client/publisher_status.h"
 #include "client/segment_backlog.h"
@@ -18,6 +18,8 @@ struct PublisherConfig {
   bool changes_edge_at_keyframe = false;
   /// A co-host feed: links prefer parity to retransmission.
   bool prefers_low_delay = false;
+  /// The application runs a `PublisherTimeline` itself, as it must to pace a file by its times.
+  bool has_timeline = false;
   /// The encoder's highest bitrate, over all tracks. If not 0, the listener gets targets up to it.
   uint64_t max_bitrate_bps = 0;
 
@@ -65,8 +67,8 @@ class PublisherListener {
   /// The remaining calls are for logs and histories.
   virtual void handle_attempt_start(Attempt, const std::string& /*address*/, TimePoint /*now*/) {}
   virtual void handle_attempt_end(Attempt, const Error& /*cause*/) {}
-  /// The frame of the running `send_frame` has a sequence number, even if it is dropped later. With
-  /// `changes_edge_at_keyframe`, the call may follow the `send_frame`.
+  /// The frame of the running `send_frame` has a sequence number, even if it is dropped later. For
+  /// a frame that was held for a handover or a timestamp jump, the call follows the `send_frame`.
   virtual void handle_frame_sent(Attempt) {}
   /// `send_time` is that of the segment's last frame or last backfill chunk.
   virtual void handle_segment_sent(Attempt, const SegmentId&, const SegmentBuilder&,
@@ -96,7 +98,8 @@ class Publisher {
   /// ignored. The payload must own its bytes, and keyframes must carry the configuration.
   /// `is_last_frame` completes the segment without backfill. Fails for an oversized payload or
   /// codec record, and for a timestamp beyond `max_timestamp_us`, such as the Unix time.
-  /// Jumps and resets of the decode time are removed; see `TimelineNormalizer`.
+  /// Jumps and resets of the timestamps are removed, for which B-frames before one can be held for
+  /// up to 250 ms; see `PublisherTimeline`.
   Result<void> send_frame(MediaFrame frame, TimePoint now, bool is_last_frame = false);
 
   /// Starts a session at the best of `edges`, as after a change of network.
@@ -127,6 +130,14 @@ class Publisher {
     /// Of its `send_frame`.
     TimePoint time;
     bool is_last = false;
+  };
+
+  /// Which frames leave `timeline_`.
+  enum class TimelineRelease : uint8_t {
+    due,
+    all,
+    /// All, and the newest one is `InputFrame::is_last`.
+    last_frame,
   };
 
   void start_session(const std::string& address, TimePoint now);
@@ -160,6 +171,10 @@ class Publisher {
   /// Gives audio an empty frame for each lower rendition of the video, so that a session that
   /// resumes between keyframes has all renditions from its first frame.
   void attach_rendition_count(MediaFrame& frame);
+  Result<void> check_frame(MediaFrame frame) const;
+  void release_timeline_frames(TimePoint now, TimelineRelease release);
+  /// Processes `input`, or holds it for a handover, which it may start.
+  void submit_frame(InputFrame input, TimePoint now);
   void process_frame(InputFrame input, TimePoint now);
   void send_live_frame(Session& session, const InputFrame& input,
                        std::optional<SegmentPosition> position, TimePoint now);
@@ -188,11 +203,12 @@ class Publisher {
   ClientTimer handover_timer_;
   ClientTimer claim_timer_;
   ClientTimer hold_timer_;
+  ClientTimer timeline_timer_;
   /// Set while the frames of a handover wait for the new session's acceptance.
   std::optional<TimePoint> hold_start_time_;
   std::vector<InputFrame> held_frames_;
   SegmentBacklog backlog_;
-  TimelineNormalizer timeline_;
+  PublisherTimeline timeline_;
   SendPolicy policy_;
   PublisherStatus status_;
   TimePoint last_drop_time_ = TimePoint::min();

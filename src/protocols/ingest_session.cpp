@@ -99,8 +99,9 @@ void IngestSession::check_sender_progress() {
 void IngestSession::claim_stream() {
   confirmation_time_ = never;
   is_claiming_ = true;
-  publication_->claim_stream(std::move(ticket_), 0,
-                             {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr});
+  publication_->claim_stream(
+      std::move(ticket_), 0,
+      {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr, .has_timeline = true});
 }
 
 Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_time) {
@@ -108,57 +109,61 @@ Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_tim
   const FrameSequence sequence =
       next_sequence_ + frame.lost_frame_count + std::exchange(unreported_frame_count_, 0);
   next_sequence_ = sequence + 1;
-  if (publication_->is_accepted()) {
-    filter_frame({sequence, std::move(media), ingest_time});
-    return {};
+  if (!publication_->is_accepted()) {
+    if (!callbacks_.read_sender_progress && ingest_time >= confirmation_time_) {
+      claim_stream();
+    }
+    pending_bytes_ += sizeof(TimelineFrame) + media.payload.size();
+    if (media.configuration) {
+      pending_bytes_ +=
+          media.configuration->video_record.size() + media.configuration->audio_record.size();
+    }
+    if (pending_bytes_ > max_pending_bytes) {
+      return make_error(
+          "more than {} bytes of media arrived before the claim was accepted; send in real time",
+          max_pending_bytes);
+    }
   }
-  if (!callbacks_.read_sender_progress && ingest_time >= confirmation_time_) {
-    claim_stream();
-  }
-  pending_bytes_ += sizeof(IngestedFrame) + media.payload.size();
-  if (media.configuration) {
-    pending_bytes_ +=
-        media.configuration->video_record.size() + media.configuration->audio_record.size();
-  }
-  if (pending_bytes_ > max_pending_bytes) {
-    return make_error(
-        "more than {} bytes of media arrived before the claim was accepted; send in real time",
-        max_pending_bytes);
-  }
-  pending_frames_.push_back({sequence, std::move(media), ingest_time});
+  timeline_.add_frame({std::move(media), ingest_time, sequence});
+  release_frames(ingest_time);
   check_sender_progress();
   return {};
 }
 
 void IngestSession::skip_frames(uint64_t frame_count) {
   unreported_frame_count_ += frame_count;
-  if (unreported_frame_count_ > 0 && publication_->is_accepted() &&
-      jump_filter_.get_held_frame_count() == 0) {
+  if (unreported_frame_count_ > 0 && publication_->is_accepted() && !timeline_.get_release_time()) {
     next_sequence_ = next_sequence_ + std::exchange(unreported_frame_count_, 0);
     publication_->drop_frame(next_sequence_ - 1);
   }
 }
 
-void IngestSession::filter_frame(IngestedFrame frame) {
-  forward_frames(jump_filter_.filter_frame(std::move(frame)));
-  if (jump_filter_.get_held_frame_count() == 1) {
-    hold_timer_.expires_after(ReorderedJumpFilter::max_hold_time);
-    hold_timer_.async_wait([weak_self = weak_from_this()](const auto& error) {
+void IngestSession::release_frames(TimePoint now) {
+  while (std::optional<TimelineFrame> frame = timeline_.take_frame(now)) {
+    if (publication_->is_accepted()) {
+      forward_frame(std::move(*frame));
+    } else {
+      pending_frames_.push_back(std::move(*frame));
+    }
+  }
+  if (const std::optional<TimePoint> release_time = timeline_.get_release_time()) {
+    // After a pause of the edge, the frames that end the hold may still be unread.
+    hold_timer_.expires_after(*release_time - now);
+    hold_timer_.async_wait([weak_self = weak_from_this(), release_time](const auto& error) {
       if (const auto self = weak_self.lock(); self && !error) {
-        self->forward_frames(self->jump_filter_.release_frames());
+        self->release_frames(*release_time);
       }
     });
   }
 }
 
-void IngestSession::forward_frames(std::vector<IngestedFrame> frames) {
-  for (IngestedFrame& frame : frames) {
-    publication_->publish_frame(frame.sequence, frame.ingest_time, std::move(frame.media));
-  }
+void IngestSession::forward_frame(TimelineFrame frame) {
+  publication_->publish_frame(frame.sequence, frame.arrival_time, std::move(frame.media));
 }
 
 void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
   lost_frame_count += std::exchange(unreported_frame_count_, 0);
+  release_frames(never);
   std::optional<SenderProgress> progress;
   if (ends_stream && !pending_frames_.empty()) {
     check_sender_progress();
@@ -173,7 +178,6 @@ void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
   } else if (!pending_end_) {
     // Without the round trip, a claim could take the stream from a newer publisher.
     discard_pending_frames("the publisher left before its claim was accepted");
-    forward_frames(jump_filter_.release_frames());
     publication_->close_publisher(ends_stream, lost_frame_count);
   }
 }
@@ -190,7 +194,7 @@ void IngestSession::handle_closed(const PublisherClosed& event) {
   is_claiming_ = false;
   confirmation_time_ = never;
   awaits_ticket_ = false;
-  jump_filter_ = {};
+  timeline_ = {};
   if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
     discard_pending_frames(event.detail);
   } else {
@@ -200,11 +204,10 @@ void IngestSession::handle_closed(const PublisherClosed& event) {
 
 void IngestSession::handle_claim_accepted(const ClaimAccepted& /*event*/) {
   is_claiming_ = false;
-  for (IngestedFrame& frame : std::exchange(pending_frames_, {})) {
-    filter_frame(std::move(frame));
+  for (TimelineFrame& frame : std::exchange(pending_frames_, {})) {
+    forward_frame(std::move(frame));
   }
   if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
-    forward_frames(jump_filter_.release_frames());
     publication_->close_publisher(/*ends_stream=*/true, end->lost_frame_count);
   } else if (ping_state_ == PingState::answered) {
     callbacks_.confirm_start();

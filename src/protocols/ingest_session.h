@@ -4,9 +4,9 @@
 #include <functional>
 #include <vector>
 
+#include "base/publisher_timeline.h"
 #include "edge/worker.h"
 #include "media/frame_builder.h"
-#include "protocols/reordered_jump_filter.h"
 
 namespace zephyr {
 
@@ -83,9 +83,9 @@ class IngestSession final : private PublicationListener,
   /// Claims the stream if `read_sender_progress` shows the round trip, and media waits or is due.
   void check_sender_progress();
   void claim_stream();
-  /// These require an accepted claim.
-  void filter_frame(IngestedFrame frame);
-  void forward_frames(std::vector<IngestedFrame> frames);
+  /// Publishes the frames that `timeline_` releases at `now`, or queues them for the acceptance.
+  void release_frames(TimePoint now);
+  void forward_frame(TimelineFrame frame);
   void discard_pending_frames(std::string_view reason);
 
   void handle_ticket(const TicketIssued& event) override;
@@ -97,7 +97,7 @@ class IngestSession final : private PublicationListener,
   Callbacks callbacks_;
   std::unique_ptr<Publication> publication_;
   Bytes ticket_;
-  ReorderedJumpFilter jump_filter_;
+  PublisherTimeline timeline_;
   boost::asio::steady_timer hold_timer_;
   boost::asio::steady_timer progress_timer_;
   /// The ticket's round trip to the quorum predicts that of the claim.
@@ -107,7 +107,8 @@ class IngestSession final : private PublicationListener,
   PingState ping_state_ = PingState::unused;
   /// When the client was told to start; `never` before that, and after the claim or the close.
   TimePoint confirmation_time_ = never;
-  std::vector<IngestedFrame> pending_frames_;
+  /// Frames that have left `timeline_` before the acceptance.
+  std::vector<TimelineFrame> pending_frames_;
   size_t pending_bytes_ = 0;
   FrameSequence next_sequence_;
   /// Skipped frames that follow pending or held ones, and have no sequence numbers yet.

@@ -25,9 +25,9 @@ inline void append_test_tag(Bytes& file, FlvTagType type, size_t time_ms, const 
 }
 
 inline void append_h264_tag(Bytes& file, size_t time_ms, const MediaFrame& frame) {
-  append_test_tag(file, FlvTagType::video, time_ms,
-                  {static_cast<uint8_t>(frame.is_keyframe ? 0x17 : 0x27), 1, 0, 0, 0},
-                  frame.payload.get_span());
+  Bytes header = {static_cast<uint8_t>(frame.is_keyframe ? 0x17 : 0x27), 1};
+  ByteWriter(header).write_uint<3>(frame.composition_offset / 1ms);
+  append_test_tag(file, FlvTagType::video, time_ms, header, frame.payload.get_span());
 }
 
 /// Returns a file header and a sequence header.

@@ -5,7 +5,6 @@
 #include <random>
 
 #include "cli/flv_test_file.h"
-#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -63,25 +62,72 @@ TEST(RenditionInputTest, MatchesPartsIfLowerInputHasTheLastPicture) {
   EXPECT_EQ(count_matched_keyframes({25, 40}, {15, 70}), 4);
 }
 
-TEST(RenditionInputTest, KnownIssueKeepsLowerPicturesWithLongerReorderingAcrossAPause) {
-  constexpr size_t picture_count = 50;
-  // A pause reaches the decode times `reorder_depth` pictures after the keyframe that follows it.
-  const auto create_content = [](size_t reorder_depth) {
+/// 50 pictures, of which those from `pause_index` on follow a pause of `pause`. With a
+/// `reorder_depth`, the pause reaches the decode times that many frames after the presentation
+/// times, and each group of pictures has B-frames.
+class PausedFile : public MemoryFile {
+ public:
+  static constexpr int picture_count = 50;
+  static constexpr int keyframe_period = 25;
+  static constexpr Duration interval = 40ms;
+
+  PausedFile(int reorder_depth, int pause_index, Duration pause)
+      : MemoryFile(create_content(reorder_depth, pause_index, pause)) {}
+
+  /// The presentation order of the frame at `index` in decode order.
+  static int get_picture_index(int index, int reorder_depth) {
+    constexpr std::array pyramid_offsets{3, 0, -2, -1};
+    const int position = index % keyframe_period;
+    return reorder_depth == 0 || position == 0 ? index
+                                               : index + pyramid_offsets[(position - 1) % 4];
+  }
+
+ private:
+  static Bytes create_content(int reorder_depth, int pause_index, Duration pause) {
+    const auto get_time = [&](int index) {
+      return (index + reorder_depth) * interval + (index >= pause_index ? pause : 0s);
+    };
     Bytes content = start_h264_file();
-    for (size_t index = 0; index < picture_count; ++index) {
-      const size_t time_ms = index * 40 + (index >= 25 + reorder_depth ? 1000 : 0);
-      append_h264_tag(content, time_ms, make_h264_frame(index % 25 == 0, 10, index));
+    for (int index = 0; index < picture_count; ++index) {
+      const Duration decode_time = get_time(index - reorder_depth);
+      MediaFrame frame = make_h264_frame(index % keyframe_period == 0, 10, index);
+      frame.composition_offset = get_time(get_picture_index(index, reorder_depth)) - decode_time;
+      append_h264_tag(content, decode_time / 1ms, frame);
     }
     return content;
-  };
-  const auto count_lower_pictures = [&](size_t reorder_depth) {
-    return std::ranges::count_if(
-        read_frames(MemoryFile(create_content(0)), MemoryFile(create_content(reorder_depth))),
-        [](const MediaFrame& frame) { return !frame.lower_renditions->at(0).payload.empty(); });
-  };
-  ASSERT_EQ(count_lower_pictures(0), picture_count);
-  const auto lower_picture_count = count_lower_pictures(2);
-  expect_known_issue([&] { EXPECT_EQ(lower_picture_count, picture_count); });
+  }
+};
+
+TEST(RenditionInputTest, KeepsLowerPicturesWithLongerReorderingAcrossAPause) {
+  for (const Duration pause : {400ms, 1000ms}) {
+    for (int pause_index = 20; pause_index <= 30; ++pause_index) {
+      const std::vector<MediaFrame> frames =
+          read_frames(PausedFile(0, pause_index, pause), PausedFile(2, pause_index, pause));
+      ASSERT_EQ(frames.size(), PausedFile::picture_count);
+      for (const MediaFrame& frame : frames) {
+        const MediaFrame& lower = frame.lower_renditions->at(0);
+        ASSERT_FALSE(lower.payload.empty()) << "pause at picture " << pause_index;
+        ASSERT_EQ(lower.is_keyframe, frame.is_keyframe);
+      }
+    }
+  }
+}
+
+TEST(RenditionInputTest, PresentsLowerPicturesWithShorterReorderingInStepAcrossAPause) {
+  for (int pause_index = 20; pause_index <= 30; ++pause_index) {
+    const std::vector<MediaFrame> frames =
+        read_frames(PausedFile(2, pause_index, 10s), PausedFile(0, pause_index, 10s));
+    std::vector<Duration> main_times;
+    std::vector<Duration> lower_times;
+    for (const MediaFrame& frame : frames) {
+      const MediaFrame& lower = frame.lower_renditions->at(0);
+      main_times.push_back(frame.decode_time + frame.composition_offset);
+      lower_times.push_back(frame.decode_time + lower.composition_offset);
+      ASSERT_EQ(lower.is_keyframe, frame.is_keyframe);
+    }
+    std::ranges::sort(main_times);
+    EXPECT_EQ(lower_times, main_times) << "pause at picture " << pause_index;
+  }
 }
 
 TEST(RenditionInputTest, KeepsPicturesInStepForRandomFrameRatesAndPartLengths) {

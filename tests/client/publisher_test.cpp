@@ -316,6 +316,39 @@ TEST_F(PublisherTest, RefusesHeaderThatAnEdgeRejects) {
   EXPECT_TRUE(publisher->send_frame({.track = Track::audio, .decode_time = unix_time}, now));
 }
 
+class ReorderedJumpTest : public PublisherTest {
+ protected:
+  /// The last frame is presented after a jump of 10 s.
+  void SetUp() override {
+    start_live_publisher();
+    send_frames(2);
+    ASSERT_TRUE(publisher->send_frame({.decode_time = 200ms, .composition_offset = 10'200ms}, now));
+    advance_time(frame_interval);
+    ASSERT_EQ(edges["a"].frames.size(), 2);
+  }
+};
+
+TEST_F(ReorderedJumpTest, RemovesJumpFromPresentationTimes) {
+  ASSERT_TRUE(publisher->send_frame({.decode_time = 10'300ms}, now, /*is_last_frame=*/true));
+  advance_time();
+  ASSERT_EQ(edges["a"].frames.size(), 4);
+  EXPECT_EQ(edges["a"].frames[2].media.composition_offset, 200ms);
+  EXPECT_FALSE(edges["a"].frames[2].segment.value().is_last_frame);
+  EXPECT_EQ(edges["a"].frames[3].media.decode_time, 300ms);
+  EXPECT_TRUE(edges["a"].frames[3].segment.value().is_last_frame);
+}
+
+TEST_F(ReorderedJumpTest, SendsHeldFrameDuringAPause) {
+  advance_time(PublisherTimeline::max_hold_time);
+  EXPECT_EQ(edges["a"].frames.at(2).media.composition_offset, 10'200ms);
+}
+
+TEST_F(ReorderedJumpTest, SendsHeldFrameAtTheEndOfTheBroadcast) {
+  publisher->end_broadcast(now);
+  advance_time();
+  EXPECT_EQ(edges["a"].frames.size(), 3);
+}
+
 TEST_F(PublisherTest, FirstAudioFrameOfEachSessionCarriesConfiguration) {
   start_live_publisher();
   send_configured_keyframe();

@@ -74,7 +74,7 @@ def encode_jump(path, jump_s):
 
 @pytest.mark.parametrize(
     "delay_s",
-    [0, pytest.param(0.5, marks=pytest.mark.xfail(strict=True, reason="exceeds max_hold_time"))],
+    [0, pytest.param(0.5, marks=pytest.mark.xfail(strict=True, reason="starts like a pause"))],
 )
 def test_timestamp_jump_is_removed_from_presentation_times_of_b_frames(
     start_relay, tmp_path, delay_s

@@ -247,7 +247,8 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
                           .has_client_segments = true,
                           .accepts_keyframe_requests = claim.accepts_keyframe_requests(),
                           .prefers_low_delay = claim.prefers_low_delay(),
-                          .accepts_stored_segments = claim.accepts_stored_segments()});
+                          .accepts_stored_segments = claim.accepts_stored_segments(),
+                          .has_timeline = claim.has_timeline()});
       return {};
     }
     case ClientMessage::kListSegments:

@@ -145,15 +145,15 @@ void NodeCore::handle_epoch_confirmed(PublisherId id, TimePoint end_time, TimePo
 
 void NodeCore::record_frame(PublisherEntry& publisher, PublishFrame& frame, TimePoint now) {
   // A client's segments keep its own times, so that they equal the ones that it uploads.
-  if (!publisher.options.has_client_segments) {
-    publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
+  if (publisher.timeline && !publisher.options.has_client_segments) {
+    publisher.timeline->normalize_frame(frame.media, frame.ingest_time);
   }
   if (publisher.options.record &&
       (publisher.options.has_client_segments || !frame.media.is_placeholder())) {
     storage_.record_frame(frame, now);
   }
-  if (publisher.options.has_client_segments) {
-    publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
+  if (publisher.timeline && publisher.options.has_client_segments) {
+    publisher.timeline->normalize_frame(frame.media, frame.ingest_time);
   }
 }
 
@@ -315,8 +315,8 @@ void NodeCore::handle_ticket_issued(TicketIssued event, TimePoint /*now*/) {
 
 void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoint now) {
   PublisherEntry& publisher = publishers_.accept_publisher(id, epoch);
-  if (publisher.options.has_client_segments) {
-    publisher.timeline = TimelineNormalizer(max_native_forward_step);
+  if (!publisher.options.has_timeline) {
+    publisher.timeline = std::make_unique<PublisherTimeline>(max_native_forward_step);
   }
   start_stream(id, publisher.name.get_id(), now);
   const RecordingMode mode = storage_.start_recording(id, publisher.name, epoch, publisher.options);

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/edge_messages.h"
-#include "base/timeline_normalizer.h"
+#include "base/publisher_timeline.h"
 #include "relay/core/configuration_repeater.h"
 #include "relay/core/rendition_splitter.h"
 
@@ -49,7 +49,8 @@ struct PublisherEntry {
   TimePoint close_deadline;
   /// After the last frame, whether it was admitted, held or dropped.
   FrameSequence end_sequence;
-  TimelineNormalizer timeline;
+  /// Null with `PublishOptions::has_timeline`.
+  std::unique_ptr<PublisherTimeline> timeline;
   ConfigurationRepeater configuration_repeater;
   /// Null until a frame has had lower renditions.
   std::unique_ptr<RenditionSplitter> splitter;

@@ -97,10 +97,20 @@ TEST_F(RtmpConnectionTest, RelaysFramesAcrossChunkAndTimestampLimits) {
     publisher.send_media(video, timestamp_ms, tag);
     EXPECT_EQ(expect_body(viewer, tag), timestamp_ms++);
   }
-  for (const uint32_t step_ms :
-       {1U << 29, 1U << 29, 1U << 29, 1U << 29, 1U << 29, 1U << 29, 1U << 29, 1U << 29}) {
-    publisher.send_media(audio, timestamp_ms += step_ms, aac_frame_tag);
-    EXPECT_EQ(expect_body(viewer, aac_frame_tag), timestamp_ms);
+}
+
+TEST_F(RtmpConnectionTest, RelaysTimestampsAcrossTheirSignBitAndTheirWrap) {
+  for (uint32_t timestamp_ms : {0x7fff'fff0U, 0xffff'fff0U}) {
+    start_server({.worker_count = 2});
+    RtmpClient viewer = start_viewer();
+    RtmpClient publisher = start_publisher();
+    publisher.send_media(video, timestamp_ms, make_avc_tag(true));
+    expect_stream_start(viewer);
+    EXPECT_EQ(expect_body(viewer, make_avc_tag(true)), timestamp_ms);
+    for (int count = 0; count < 8; ++count) {
+      publisher.send_media(audio, timestamp_ms += 5, aac_frame_tag);
+      EXPECT_EQ(expect_body(viewer, aac_frame_tag), timestamp_ms);
+    }
   }
 }
 
