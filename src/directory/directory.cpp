@@ -110,6 +110,9 @@ void Directory::handle_watch(NodeId source, BootId boot_id, const proto::directo
   for (const Watcher& watcher : entry->watchers) {
     new_sites -= watcher.interest.sites;
   }
+  if (watch.has_known_record()) {
+    handle_watcher_record(*entry, from_proto(watch.known_record()), now);
+  }
   const EntryAddress address{source, *sender_level, boot_id};
   auto* watcher = std::ranges::find(entry->watchers, address, &Watcher::address);
   if (watcher == entry->watchers.end()) {
@@ -146,6 +149,21 @@ void Directory::handle_watch(NodeId source, BootId boot_id, const proto::directo
         ++graft_count_;
       }
     }
+  }
+}
+
+void Directory::handle_watcher_record(WatchEntry& entry, const StreamRecord& record,
+                                      TimePoint now) {
+  if (record.epoch <= std::max(entry.record.epoch, entry.lost_epoch)) {
+    return;
+  }
+  if (entry.level == WatchLevel::site) {
+    merge_record(entry, record, false, now);
+    entry.may_parent_lack_record = true;
+  } else if (entry.level == WatchLevel::root && parent_selector_.has_sole_registrar(entry.name)) {
+    // A member of a larger cell recovers the entry from the others.
+    entry.lost_epoch = record.epoch;
+    entry.lost_session_end = now + lost_session_timeout;
   }
 }
 

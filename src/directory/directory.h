@@ -42,6 +42,10 @@ class Directory {
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
   [[nodiscard]] const WatchEntry* find_entry(StreamId stream, WatchLevel level) const;
+  /// Without a quorum of the home cell of `name`, its records may be outdated.
+  [[nodiscard]] bool has_home_quorum(const StreamName& name) const {
+    return parent_selector_.has_home_quorum(name);
+  }
   [[nodiscard]] size_t get_entry_count() const { return entries_.size(); }
   /// Entries received from other sites as a stream's root site or ingest site.
   [[nodiscard]] const HomeLoadMeter& get_home_load() const { return home_load_; }
@@ -65,6 +69,8 @@ class Directory {
 
   void handle_watch(NodeId source, BootId boot_id, const proto::directory::Watch& watch,
                     TimePoint now);
+  /// Passes `record` toward the root, which ends its session if no registrar knows it.
+  void handle_watcher_record(WatchEntry& entry, const StreamRecord& record, TimePoint now);
   void send_expedited_watch(WatchEntry& site_entry, TimePoint now);
   void handle_record(NodeId source, const proto::directory::Record& message, TimePoint now);
   void count_arrival(NodeId source, const WatchEntry& entry, TimePoint now);

@@ -1,5 +1,6 @@
 #include "directory/directory.h"
 #include "directory/watch_timing.h"
+#include "wire/common_codec.h"
 
 // Derives a directory entry's outputs: its report to its parent, and the media plane's state.
 namespace zephyr {
@@ -55,6 +56,13 @@ void Directory::update_entry(WatchEntry& entry, TimePoint now) {
   } else if (entry.level == WatchLevel::site) {
     wakeup = std::min(wakeup, update_site_media(entry, interest, now));
   } else if (entry.level == WatchLevel::root) {
+    if (entry.lost_session_end <= now) {
+      entry.lost_session_end = never;
+      if (entry.lost_epoch > entry.record.epoch) {
+        merge_record(entry, {entry.lost_epoch, StreamState::ended}, false, now);
+      }
+    }
+    wakeup = std::min(wakeup, entry.lost_session_end);
     update_parent(entry, now);
   } else if (entry.level == WatchLevel::ingest) {
     wakeup = std::min(wakeup, update_ingest(entry, interest, now));
@@ -197,6 +205,7 @@ void Directory::update_parent(WatchEntry& entry, TimePoint now) {
         {now + parent_linger, entry.name, entry.level, *entry.parent, next_generation_++});
   }
   entry.parent = parent;
+  entry.may_parent_lack_record = entry.level < WatchLevel::root;
   entry.may_report_to_ingest_site =
       !parent || !entry.has_location || parent->node.site == entry.record.ingest_node.site;
   entry.is_root_site = parent && parent->level == WatchLevel::root;
@@ -253,6 +262,9 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
   watch.set_is_expedited(entry.level == WatchLevel::node && now < entry.expedite_end);
   watch.set_needs_location(interest.needs_location);
   watch.set_record_digest(compute_record_digest(entry.record));
+  if (std::exchange(entry.may_parent_lack_record, false) && is_running(entry.record.state)) {
+    to_proto(StreamRecord{entry.record.epoch, entry.record.state}, watch.mutable_known_record());
+  }
   if (entry.level == WatchLevel::root) {
     if (const std::optional<NodeId> standby = parent_selector_.select_standby(entry)) {
       copy_interest(entry, interest, {*standby, WatchLevel::standby}, now);

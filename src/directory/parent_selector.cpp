@@ -39,7 +39,7 @@ std::optional<ParentChoice> ParentSelector::select_parent(const WatchEntry& entr
     case WatchLevel::site:
       return select_site_parent(entry.name);
     case WatchLevel::root:
-      if (entry.record.state == StreamState::claimed || entry.record.state == StreamState::live) {
+      if (is_running(entry.record.state)) {
         return choose_node(entry.record.ingest_node, WatchLevel::ingest, ingest_report_interval);
       }
       break;

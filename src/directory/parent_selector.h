@@ -34,6 +34,9 @@ class ParentSelector {
   [[nodiscard]] bool has_home_quorum(const StreamName& name) const {
     return !cell_map_.may_have_unreachable_quorum(cell_map_.get_home_cell(name), view_);
   }
+  [[nodiscard]] bool has_sole_registrar(const StreamName& name) const {
+    return cell_map_.get_home_cell(name).members.size() == 1;
+  }
   [[nodiscard]] bool is_root_site(const StreamName& name) const;
 
  private:

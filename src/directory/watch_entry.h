@@ -74,6 +74,8 @@ struct WatchEntry {
   /// `record.ingest_node` is meaningful only if `has_location`.
   StreamRecord record;
   bool has_location = false;
+  /// `parent` is new, or `record` came from a watcher, so the next report carries `record`.
+  bool may_parent_lack_record = false;
   /// The local site is the stream's root site or its ingest site; for statistics only.
   bool is_root_site = false;
   bool is_ingest_site = false;
@@ -102,9 +104,17 @@ struct WatchEntry {
   /// Sites above must not graft them.
   SiteSet unreported_grafts;
 
+  /// Root level: a running session that only watchers know, and the time at which it has ended.
+  Epoch lost_epoch;
+  TimePoint lost_session_end = never;
+
   /// Ingest level: destinations that no watcher names any more.
   std::vector<SiteExpiry> departed_sites;
 };
+
+constexpr bool is_running(StreamState state) {
+  return state == StreamState::claimed || state == StreamState::live;
+}
 
 /// Identifies a record's epoch, state and end sequence.
 inline uint32_t compute_record_digest(const StreamRecord& record) {

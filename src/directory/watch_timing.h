@@ -13,6 +13,9 @@ inline constexpr Duration lazy_report_delay = 1s;
 /// Refreshes and lazy reports are due at multiples of this interval, so that they share batches.
 inline constexpr Duration lazy_report_granularity = 200ms;
 
+/// A sole registrar that has lost a session's entry waits this long for the edge to claim it again.
+inline constexpr Duration lost_session_timeout = 10s;
+
 /// A viewer who returns within this time finds the stream still flowing.
 inline constexpr Duration viewer_linger = 2s;
 /// A former parent keeps the watch this long, so that a change of parent interrupts nothing.

@@ -9,11 +9,10 @@ constexpr size_t max_scan_size = 4096;
 
 }  // namespace
 
-void OrphanTracker::add_orphan(StreamId stream, TimePoint now) {
-  if (orphans_.empty()) {
-    next_scan_ = now + timeout_;
-  }
-  orphans_[stream] = {.deadline = now + timeout_};
+void OrphanTracker::add_orphan(StreamId stream, TimePoint start_time) {
+  const TimePoint deadline = start_time + timeout_;
+  next_scan_ = orphans_.empty() ? deadline : std::min(next_scan_, deadline);
+  orphans_[stream] = {.deadline = deadline};
 }
 
 size_t OrphanTracker::record_report(StreamId stream, NodeId reporter, TimePoint now) {

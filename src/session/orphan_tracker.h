@@ -13,9 +13,10 @@ class OrphanTracker {
  public:
   explicit OrphanTracker(Duration timeout) : timeout_(timeout) {}
 
-  /// Starts the stream's timeout, or starts it again.
-  void add_orphan(StreamId stream, TimePoint now);
-  void remove_orphan(StreamId stream) { orphans_.erase(stream); }
+  /// Starts the stream's timeout at `start_time`, or starts it again.
+  void add_orphan(StreamId stream, TimePoint start_time);
+  /// Returns false if `stream` was no orphan.
+  bool remove_orphan(StreamId stream) { return orphans_.erase(stream) > 0; }
   [[nodiscard]] bool is_empty() const { return orphans_.empty(); }
 
   /// Records that the timeout has passed at `reporter`. Returns the number of members that have

@@ -187,13 +187,16 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   const Epoch epoch = from_proto(claim.epoch());
   const NodeId ingest_node = requester.edge.node;
   if (claim.phase() >= session_proto::PHASE_RELEASED) {
+    const bool has_ended = claim.phase() == session_proto::PHASE_ENDED;
     const auto holder = holders_.find(stream);
     if (holder != holders_.end() && holder->second.requester == requester) {
       holders_.erase(holder);
       orphans_.add_orphan(stream, now);
     }
+    if (has_ended && epoch == entry.record.epoch) {
+      orphans_.remove_orphan(stream);
+    }
     const FrameSequence end_sequence{claim.end_sequence()};
-    const bool has_ended = claim.phase() == session_proto::PHASE_ENDED;
     if ((has_ended || end_sequence.value > 0) && !may_be_deleted(entry, epoch)) {
       merge_record(
           entry,
@@ -331,10 +334,12 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
         leases_.add_refusal(edge, request_id, reason);
       }
     }
-    if (record.state == StreamState::ended) {
-      orphans_.remove_orphan(stream);
-    } else {
+    if (record.state != StreamState::ended) {
       orphans_.add_orphan(stream, now);
+    } else if (orphans_.remove_orphan(stream) && !is_new_epoch && is_voting() &&
+               context_.cell_map.find_root(entry.name, context_.view) ==
+                   context_.view.get_local_node()) {
+      context_.listener.handle_orphan_end(entry.name, record.epoch);
     }
   }
   if (is_voting() && (record.state == StreamState::ended || record.end_sequence.value > 0)) {
@@ -419,7 +424,8 @@ void Registrar::remove_edge(const EdgeId& edge, TimePoint now) {
   absl::erase_if(reservations_, [&](const auto& item) { return item.second.edge == edge; });
   for (auto holder = holders_.begin(); holder != holders_.end();) {
     if (holder->second.requester.edge == edge) {
-      orphans_.add_orphan(holder->first, now);
+      // The session has had no holder since the end of the edge's lease.
+      orphans_.add_orphan(holder->first, now - context_.config.edge_timeout);
       holders_.erase(holder++);
     } else {
       ++holder;

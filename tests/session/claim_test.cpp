@@ -229,9 +229,9 @@ TEST_F(ClaimTest, EndsTheStreamAndThenSendsNothing) {
 TEST_F(ClaimTest, EndsTheSessionOfADeadEdgeByQuorum) {
   establish_session(first_edge, 0);
   cluster_.stop_node(first_edge);
-  cluster_.run_for(14s);
+  cluster_.run_for(10s);
   EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::live);
-  cluster_.run_for(4s);
+  cluster_.run_for(2s);
   for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
     EXPECT_EQ(cluster_.get_state(registrar, stream), StreamState::ended);
   }

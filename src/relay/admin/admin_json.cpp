@@ -167,16 +167,23 @@ json describe_stream_statistics(const NodeCore& core, TimePoint now) {
 
 json describe_stream(const NodeCore& core, const StreamName& name) {
   const Topology& topology = core.get_backbone().get_network_view().get_topology();
+  // Only a quorum ends a session, so without one a session that was running may be dead.
+  const auto describe_current_record = [&](StreamRecord record, bool has_location) {
+    if (is_running(record.state) && !core.get_directory().has_home_quorum(name)) {
+      record.state = StreamState::unknown;
+    }
+    return describe_record(topology, record, has_location);
+  };
   json stream = json::object();
   if (const std::optional<StreamRecord> record = core.get_sessions().find_record(name.get_id())) {
-    stream["registrar"] = describe_record(topology, *record, true);
+    stream["registrar"] = describe_current_record(*record, true);
   }
   for (size_t level = 0; level < level_names.size(); ++level) {
     const WatchEntry* entry =
         core.get_directory().find_entry(name.get_id(), static_cast<WatchLevel>(level));
     if (entry != nullptr) {
       stream["watches"][level_names.at(level)] = {
-          {"record", describe_record(topology, entry->record, entry->has_location)},
+          {"record", describe_current_record(entry->record, entry->has_location)},
           {"sites", describe_sites(topology, entry->reported.sites)},
           {"receivers", entry->receivers},
           {"audience", entry->reported.audience},

@@ -6,7 +6,7 @@ namespace zephyr {
 
 enum class PublicationEventType : uint8_t {
   started,
-  /// The publisher ended the broadcast.
+  /// The publisher ended the broadcast, or its registrars did for lack of a session.
   ended,
   /// The publisher's connection was lost.
   disconnected,

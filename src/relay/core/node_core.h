@@ -169,6 +169,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void handle_publisher_closed(PublisherClosed event, TimePoint now) override;
   void handle_record_change(const StreamName& name, const StreamRecord& record,
                             TimePoint now) override;
+  void handle_orphan_end(const StreamName& name, const Epoch& epoch) override {
+    events_.handle_publication_event({PublicationEventType::ended, name, epoch});
+  }
   void handle_isolation_change(bool is_isolated, TimePoint now) override;
 
   // StorageClient::Listener
