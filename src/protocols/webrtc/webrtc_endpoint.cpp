@@ -36,9 +36,11 @@ void WebrtcEndpoint::process_datagrams() {
   queue_.pop_all(datagrams);
   for (ReceivedDatagram& datagram : datagrams) {
     WebrtcSession* session = find_session(datagram.session);
-    if (session == nullptr || !session->handle_datagram(datagram)) {
-      statistics_.invalid_datagrams.add();
+    const bool is_valid = session != nullptr && session->handle_datagram(datagram);
+    if (datagram.is_speculative) {
+      continue;
     }
+    statistics_.invalid_datagrams.add(is_valid ? 0 : 1);
     worker_.get_statistics().received_bytes.add(std::ssize(datagram.bytes));
   }
 }

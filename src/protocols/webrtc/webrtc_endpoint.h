@@ -29,6 +29,8 @@ struct ReceivedDatagram {
   AddressPair addresses;
   TimePoint arrival_time;
   Bytes bytes;
+  /// The source's port is unknown, so each session of its host gets a copy to authenticate.
+  bool is_speculative = false;
 };
 
 /// webrtc_service.cpp describes each.

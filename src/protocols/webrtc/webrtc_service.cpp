@@ -28,7 +28,7 @@ constexpr MetricDescription counter_descriptions[] = {
     {&WebrtcStatistics::parity_packets, "webrtc_parity_packets_total",
      "FlexFEC packets sent to WHEP viewers."},
     {&WebrtcStatistics::invalid_datagrams, "webrtc_invalid_datagrams_total",
-     "Datagrams of no session, or that failed authentication."},
+     "Datagrams from an unknown address, or that failed authentication."},
     {&WebrtcStatistics::unsent_datagrams, "webrtc_unsent_datagrams_total",
      "Datagrams that the kernel refused, usually because the send buffer was full."},
 };
@@ -126,11 +126,25 @@ class WebrtcService final : public EdgeService {
     const std::optional<WebrtcSessionId> id = request
                                                   ? parse_session_id(request->local_username)
                                                   : context_.addresses.find_session(train.source);
-    if (id && get_worker_index(*id) < batches_.size() && bytes.size() <= max_datagram_size) {
-      batches_[get_worker_index(*id)].push_back(
-          {*id, {train.source, train.local_address}, arrival_time, to_bytes(bytes)});
-    } else {
-      endpoints_.back()->get_statistics().invalid_datagrams.add();
+    const auto queue_datagram = [&](WebrtcSessionId session, bool is_speculative) {
+      batches_[get_worker_index(session)].push_back({session,
+                                                     {train.source, train.local_address},
+                                                     arrival_time,
+                                                     to_bytes(bytes),
+                                                     is_speculative});
+    };
+    const bool has_valid_size = !bytes.empty() && bytes.size() <= max_datagram_size;
+    if (has_valid_size && id && get_worker_index(*id) < batches_.size()) {
+      queue_datagram(*id, /*is_speculative=*/false);
+      return;
+    }
+    endpoints_.back()->get_statistics().invalid_datagrams.add();
+    // A peer does not notice that a NAT has changed its port, and its next check is seconds away.
+    if (has_valid_size && classify_datagram(bytes) == DatagramKind::srtp) {
+      for (const WebrtcSessionId session :
+           context_.addresses.select_rebinding_candidates(train.source)) {
+        queue_datagram(session, /*is_speculative=*/true);
+      }
     }
   }
 

@@ -151,6 +151,11 @@ bool WebrtcSession::handle_srtp(ReceivedDatagram& datagram) {
     return false;
   }
   expiry_time_ = datagram.arrival_time + get_worker().get_config().unresponsive_peer_timeout;
+  // A packet is authentic only once, so its source is the peer's current address.
+  if (datagram.addresses.remote != selected_pair_.remote) {
+    remember_address(datagram.addresses.remote);
+    selected_pair_ = datagram.addresses;
+  }
   if (is_rtcp_packet(*packet)) {
     handle_rtcp(parse_rtcp_packets(*packet, get_local_ssrc(Track::video)), datagram.arrival_time);
   } else {

@@ -27,7 +27,7 @@ struct WebrtcRequest {
 /// The ICE-lite, DTLS and SRTP state of one WHIP or WHEP peer, on its worker's thread.
 class WebrtcSession : public std::enable_shared_from_this<WebrtcSession> {
  public:
-  /// The oldest of a peer's checked addresses is forgotten beyond this count.
+  /// The oldest of a peer's addresses is forgotten beyond this count.
   static constexpr size_t max_address_count = 8;
   /// A closed session stays this long, so that its peer can ask for the reason.
   static constexpr Duration linger_time = 10s;

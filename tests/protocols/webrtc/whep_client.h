@@ -69,6 +69,12 @@ class WhepClient {
     socket_.flush_datagrams();
   }
 
+  /// Continues from a new port, as after a NAT rebinding, and sends no further connectivity check.
+  void change_port() {
+    socket_ = UdpSocket(get_value_or_throw(SocketAddress::resolve("127.0.0.1:0")));
+    next_check_time_ = never;
+  }
+
   void close_connection() {
     dtls_.send_close_notification();
     socket_.flush_datagrams();
