@@ -23,7 +23,8 @@ class AdminServerTest : public testing::Test {
     if (request.path == "/throw") {
       throw std::length_error("thrown by the handler");
     }
-    respond({});
+    respond(request.path == "/healthz" ? AdminResponse{.status = 503, .body = "starting"}
+                                       : AdminResponse{});
   }
 
   /// Returns everything up to the end of the connection.
@@ -55,6 +56,12 @@ TEST_F(AdminServerTest, LimitsChunkHeaderAndTrailer) {
   }
   fetch_response(header + "0\r\nX: " + std::string(70'000, 'a') + "\r\n\r\n");
   EXPECT_THAT(fetch_response("GET / HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(AdminServerTest, HeadGetsTheHeaderOfGet) {
+  const std::string header = fetch_response("HEAD /healthz HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(header, StartsWith("HTTP/1.1 503"));
+  EXPECT_EQ(header + "starting", fetch_response("GET /healthz HTTP/1.1\r\n\r\n"));
 }
 
 TEST_F(AdminServerTest, ExceptionClosesOnlyItsConnection) {

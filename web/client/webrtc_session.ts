@@ -37,7 +37,9 @@ async function negotiateSession(
   const authorization: Record<string, string> = token ? { Authorization: `Bearer ${token}` } : {};
   try {
     await peerConnection.setLocalDescription();
-    const url = new URL(`/live/${encodeURIComponent(stream)}/${protocol}`, edgeUrl);
+    const url = new URL(
+      `${edgeUrl.replace(/\/$/, "")}/live/${encodeURIComponent(stream)}/${protocol}`,
+    );
     // A full edge redirects to another origin, and browsers drop the Authorization header there.
     url.searchParams.set("token", token ?? "");
     if (grant) {
@@ -57,7 +59,9 @@ async function negotiateSession(
       throw new Error(body);
     }
     await peerConnection.setRemoteDescription({ type: "answer", sdp: body });
-    const resourceUrl = new URL(response.headers.get("Location") ?? "", response.url);
+    // Location lacks the path of a proxy that does not state it to the edge.
+    const resourceName = response.headers.get("Location")?.split("/").at(-1) ?? "";
+    const resourceUrl = new URL(`${protocol}/${resourceName}`, response.url);
     let latestGrant = response.headers.get("Zephyr-Grant") ?? undefined;
     const fetchResource = async () => {
       const reply = await fetch(resourceUrl, {

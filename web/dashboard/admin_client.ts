@@ -59,7 +59,7 @@ export async function requestJson<Reply>(path: string, method = "GET"): Promise<
       "the admin token has a character that no token has; paste it again",
     );
   }
-  const response = await fetch(path, {
+  const response = await fetch(`.${path}`, {
     method,
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),

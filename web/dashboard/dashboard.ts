@@ -2,7 +2,7 @@
 import { ActivityTimer } from "../pages/activity_timer";
 import {
   describeError,
-  formatWatchPath,
+  formatWatchUrl,
   getElement,
   getQueryParameter,
   setQueryParameter,
@@ -123,7 +123,7 @@ function updatePlayer(): void {
   const nodes = network?.sites.find((site) => site.name === siteSelect.value)?.nodes ?? [];
   const edgeUrl = nodes.find((node) => node.alive && node.http_url.startsWith("http"))?.http_url;
   const stream = getQueryParameter("stream");
-  const url = stream && edgeUrl ? `${edgeUrl}${formatWatchPath(stream)}?embed&stats` : "";
+  const url = stream && edgeUrl ? `${formatWatchUrl(stream, edgeUrl)}?embed&stats` : "";
   const lacksEdge = stream && siteSelect.value && !edgeUrl;
   setText("#player-notice", lacksEdge ? `Site ${siteSelect.value} has no edge to watch at.` : "");
   playerFrame.hidden = !url;

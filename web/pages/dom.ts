@@ -25,19 +25,24 @@ export function cloneTemplate(selector: string): HTMLElement {
   return getElement("*", HTMLElement, document.importNode(template.content, true));
 }
 
+/** Of the edge that served this script, with the path under which a proxy serves that edge. */
+export const PAGE_EDGE_URL = new URL("..", import.meta.url).href.slice(0, -1);
+
+export function formatPublishUrl(stream: string): string {
+  return `${PAGE_EDGE_URL}/live/${encodeURIComponent(stream)}/publish`;
+}
+
 /** The path /live/NAME.flv is the HTTP-FLV of NAME, so such a `stream` needs the longer form. */
-export function formatWatchPath(stream: string): string {
-  return `/live/${encodeURIComponent(stream)}${stream.endsWith(".flv") ? "/watch" : ""}`;
+export function formatWatchUrl(stream: string, edgeUrl = PAGE_EDGE_URL): string {
+  return `${edgeUrl}/live/${encodeURIComponent(stream)}${stream.endsWith(".flv") ? "/watch" : ""}`;
 }
 
 /** Returns the stream name of a page at /live/STREAM or below. */
 export function getPageStream(): string {
+  const rootPath = new URL(`${PAGE_EDGE_URL}/`).pathname;
+  const segment = location.pathname.slice(rootPath.length).split("/")[1] ?? "";
   // Unlike `decodeURIComponent`, this accepts a malformed escape, so the edge can name the error.
-  return (
-    new URLSearchParams(
-      `name=${location.pathname.split("/")[2]?.replaceAll("&", "%26") ?? ""}`,
-    ).get("name") ?? ""
-  );
+  return new URLSearchParams(`name=${segment.replaceAll("&", "%26")}`).get("name") ?? "";
 }
 
 export function getQueryParameter(name: string): string | undefined {

@@ -1,9 +1,9 @@
 /** The page at an edge's root: opens the watch or publish page of a stream. */
-import { formatWatchPath, getElement } from "./dom";
+import { formatPublishUrl, formatWatchUrl, getElement } from "./dom";
 
 getElement("form", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
   const stream = getElement("#stream", HTMLInputElement).value.trim();
-  const publishPath = `/live/${encodeURIComponent(stream)}/publish`;
-  location.assign(event.submitter?.id === "publish" ? publishPath : formatWatchPath(stream));
+  const formatUrl = event.submitter?.id === "publish" ? formatPublishUrl : formatWatchUrl;
+  location.assign(formatUrl(stream));
 });

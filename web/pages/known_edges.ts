@@ -1,7 +1,8 @@
 import { fetchEdgeUrls } from "../client/edge_list";
+import { PAGE_EDGE_URL } from "./dom";
 
 /** Remembers the page's edges across its players, since the page's own edge may have failed. */
-let edgeUrls = [location.origin];
+let edgeUrls = [PAGE_EDGE_URL];
 let discoveredUrls: string[] = [];
 
 /** The latest working edge first, and those that no player has used last. */

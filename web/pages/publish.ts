@@ -1,7 +1,14 @@
 /** The page at /live/STREAM/publish: goes live from the camera over WHIP. */
 import { type WebRtcSession, publishWhip, watchForFailure } from "../client/webrtc_session";
 import { BroadcastMonitor } from "./broadcast_monitor";
-import { formatWatchPath, getElement, getPageStream, getQueryParameter, setText } from "./dom";
+import {
+  PAGE_EDGE_URL,
+  formatWatchUrl,
+  getElement,
+  getPageStream,
+  getQueryParameter,
+  setText,
+} from "./dom";
 import { explainPublishError } from "./publish_errors";
 
 const stream = getPageStream();
@@ -42,7 +49,7 @@ async function startBroadcast(): Promise<void> {
   preview.srcObject = media;
   const token = tokenInput.value.trim();
   setStatus("Connecting");
-  session = await publishWhip(media, { edgeUrl: location.origin, stream, token });
+  session = await publishWhip(media, { edgeUrl: PAGE_EDGE_URL, stream, token });
   // The button now ends the broadcast.
   setStatus("Connecting");
   const { peerConnection, fetchNotice } = session;
@@ -60,7 +67,7 @@ async function startBroadcast(): Promise<void> {
 
 document.title = `Go live: ${stream} · Zephyr`;
 setText(".stream-name", stream);
-getElement("#watch", HTMLAnchorElement).href = formatWatchPath(stream);
+getElement("#watch", HTMLAnchorElement).href = formatWatchUrl(stream);
 tokenInput.value = getQueryParameter("token") ?? "";
 
 button.addEventListener("click", () => {

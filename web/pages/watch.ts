@@ -1,7 +1,15 @@
 /** The page at /live/STREAM. Its query parameters are listed in docs/browser.md. */
 import { FRAME_DEADLINE_MS } from "../client/viewer";
 import { DEFAULT_PLAYOUT_DELAY_MS } from "../player/websocket_player";
-import { getElement, getPageStream, getQueryParameter, setQueryParameter, setText } from "./dom";
+import {
+  PAGE_EDGE_URL,
+  formatPublishUrl,
+  getElement,
+  getPageStream,
+  getQueryParameter,
+  setQueryParameter,
+  setText,
+} from "./dom";
 import { announceEdge } from "./known_edges";
 import type { StreamPanel } from "./stream_panel";
 import { WebSocketPanel } from "./websocket_panel";
@@ -56,10 +64,10 @@ function openPanels(): void {
 
 // A shared link must not pin its viewers to this node.
 setQueryParameter("affinity", "");
-announceEdge(location.origin);
+announceEdge(PAGE_EDGE_URL);
 document.title = `${stream} · Zephyr`;
 document.body.classList.toggle("embedded", getQueryParameter("embed") !== undefined);
-getElement("#publish", HTMLAnchorElement).href = `/live/${encodeURIComponent(stream)}/publish`;
+getElement("#publish", HTMLAnchorElement).href = formatPublishUrl(stream);
 transportSelect.value = getQueryParameter("transport") === "whep" ? "whep" : "websocket";
 battleInput.value = getQueryParameter("battle")?.trim() ?? "";
 delayInput.max = String(FRAME_DEADLINE_MS);

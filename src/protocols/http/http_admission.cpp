@@ -1,7 +1,9 @@
 #include "protocols/http/http_admission.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/strip.h>
 
 #include "edge/worker.h"
 #include "protocols/http/url_query.h"
@@ -23,6 +25,19 @@ bool is_tls_request(const HttpExchange& exchange) {
   return exchange.get_connection().is_tls() ||
          absl::StartsWithIgnoreCase(std::string(request["X-Forwarded-Proto"]), "https") ||
          forwarded.contains("proto=https") || forwarded.contains(R"(proto="https")");
+}
+
+Result<std::string> get_forwarded_prefix(const HttpRequest& request) {
+  std::string prefix(absl::StripSuffix(std::string(request["X-Forwarded-Prefix"]), "/"));
+  const auto is_path_character = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("/-._~%").contains(character);
+  };
+  if (!prefix.empty() && (!prefix.starts_with('/') || (prefix + "/").contains("//") ||
+                          !std::ranges::all_of(prefix, is_path_character))) {
+    return make_error(R"(X-Forwarded-Prefix is "{}"; expected a URL path, such as "/video")",
+                      absl::CHexEscape(prefix));
+  }
+  return prefix;
 }
 
 HttpResponse make_unavailable_response(const HttpExchange& exchange, std::string_view reason) {

@@ -8,6 +8,9 @@ namespace zephyr {
 /// narrows the addresses that its sender is offered.
 bool is_tls_request(const HttpExchange& exchange);
 
+/// The path under which a proxy serves this edge, without a final slash; empty if it states none.
+Result<std::string> get_forwarded_prefix(const HttpRequest& request);
+
 /// Refuses a new client with `reason`: a redirect to another edge if there is one, otherwise 503.
 HttpResponse make_unavailable_response(const HttpExchange& exchange, std::string_view reason);
 

@@ -131,6 +131,8 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     http::response<http::empty_body> header(HttpStatus::ok, request_.version());
     header.keep_alive(false);
     header.set(http::field::cache_control, "no-store");
+    // Otherwise nginx forwards the body only in full buffers.
+    header.set("X-Accel-Buffering", "no");
     send_header(header, content_type);
     state_ = State::streaming;
     input_ = std::string();

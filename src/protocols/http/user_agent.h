@@ -17,4 +17,9 @@ inline bool is_browser_user_agent(std::string_view user_agent) {
   return user_agent.starts_with("Mozilla/");
 }
 
+/// Also true for the browsers and web views that are built on Chromium.
+inline bool is_chromium_user_agent(std::string_view user_agent) {
+  return user_agent.contains("Chrome/");
+}
+
 }  // namespace zephyr

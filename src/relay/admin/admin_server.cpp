@@ -119,9 +119,10 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
           403, "without admin.token_file the Host header must be localhost or an IP address"));
     } else if (is_cross_origin(request_[http::field::origin], host)) {
       write_response(make_error_response(403, "the Origin header names another site"));
-    } else if (request_.method() != http::verb::get && !request.is_post) {
-      response_.set(http::field::allow, "GET, POST");
-      write_response(make_error_response(405, "expected the method GET or POST"));
+    } else if (request_.method() != http::verb::get && request_.method() != http::verb::head &&
+               !request.is_post) {
+      response_.set(http::field::allow, "GET, HEAD, POST");
+      write_response(make_error_response(405, "expected the method GET, HEAD or POST"));
     } else {
       listener_->handler(request, [self = shared_from_this()](AdminResponse response) {
         asio::post(self->stream_.get_executor(), [self, response = std::move(response)]() mutable {
@@ -139,6 +140,9 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
     response_.keep_alive(false);
     response_.body() = std::move(response.body);
     response_.prepare_payload();
+    if (request_.method() == http::verb::head) {
+      response_.body().clear();
+    }
     restart_timeout();
     http::async_write(stream_, response_, [self = shared_from_this()](error_code, size_t) {});
   }
