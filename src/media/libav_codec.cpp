@@ -1,7 +1,6 @@
 #include "media/libav_codec.h"
 
 #include "media/nal_units.h"
-#include "media/recovery_point.h"
 
 extern "C" {
 #include <libavcodec/avcodec.h>

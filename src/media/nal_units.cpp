@@ -49,6 +49,11 @@ uint8_t get_nal_unit_type(Codec codec, uint8_t first_byte) {
   return codec == Codec::hevc ? first_byte >> 1 & 0x3f : first_byte & 0x1f;
 }
 
+size_t read_length_size(Codec codec, ByteSpan record) {
+  const size_t offset = codec == Codec::hevc ? hevc_length_size_offset : avc_length_size_offset;
+  return record.size() > offset ? (record[offset] & 3) + 1 : 4;
+}
+
 ByteSpan read_length_prefixed_unit(ByteReader& reader, size_t length_size) {
   size_t size = 0;
   for (const uint8_t byte : reader.read_bytes(length_size)) {

@@ -8,7 +8,14 @@
 /// The NAL units of H.264 and HEVC access units.
 namespace zephyr {
 
+/// Of the byte of an avcC and of an hvcC that holds the size of a NAL unit's length field.
+inline constexpr size_t avc_length_size_offset = 4;
+inline constexpr size_t hevc_length_size_offset = 21;
+
 uint8_t get_nal_unit_type(Codec codec, uint8_t first_byte);
+
+/// Returns the size of a NAL unit's length field that an avcC or hvcC `record` declares.
+size_t read_length_size(Codec codec, ByteSpan record);
 
 /// Reads one unit of a payload in the sample format. Returns no bytes if it is truncated.
 ByteSpan read_length_prefixed_unit(ByteReader& reader, size_t length_size);

@@ -4,9 +4,6 @@
 
 namespace zephyr {
 
-/// Returns the size of a NAL unit's length field that an avcC or hvcC `record` declares.
-size_t read_length_size(Codec codec, ByteSpan record);
-
 /// True if the H.264 or HEVC access unit in `payload` has a recovery point SEI message: decoding
 /// can start there although it is no IDR picture. `record` is its avcC or hvcC, or empty.
 bool has_recovery_point(Codec codec, ByteSpan record, ByteSpan payload);

@@ -1,5 +1,7 @@
 #include "storage/segmenter.h"
 
+#include "media/display_orientation.h"
+
 namespace zephyr::storage {
 namespace {
 
@@ -81,12 +83,18 @@ bool KeyframeSegmenter::is_boundary(const MediaFrame& frame) const {
   const Duration elapsed = builder_.get_elapsed_time(frame);
   const bool has_new_configuration =
       frame.configuration && (!configuration_ || *frame.configuration != *configuration_);
+  const MediaFrame& first_frame = builder_.get_frames().front();
+  // A replay states the orientation in its initialization segment, like the configuration.
+  const bool has_new_orientation =
+      frame.is_keyframe && frame.track == Track::video && frame.configuration &&
+      first_frame.track == Track::video && first_frame.configuration &&
+      read_display_orientation(frame) != read_display_orientation(first_frame);
   // A segment that starts inside a group of pictures ends with it, so that a replay can start at
   // the next one.
   return std::chrono::abs(elapsed) >= config_.max_segment_duration ||
          (frame.is_keyframe &&
           (elapsed >= config_.target_segment_duration - boundary_tolerance ||
-           has_new_configuration || !builder_.get_frames().front().is_keyframe));
+           has_new_configuration || has_new_orientation || !first_frame.is_keyframe));
 }
 
 }  // namespace zephyr::storage

@@ -35,8 +35,8 @@ target_link_libraries(zephyr_schemas PUBLIC zephyr_client_schemas)
 
 find_library(ipsec_mb_library IPSec_MB REQUIRED)
 zephyr_add_module(wire EXCLUDE ${client_sources} crc32c_isal.cpp
-                  DEPENDS zephyr_topology zephyr_client_wire zephyr_schemas PkgConfig::isal
-                          ${ipsec_mb_library})
+                  DEPENDS zephyr_topology zephyr_client_wire zephyr_schemas zephyr_nal
+                          PkgConfig::isal ${ipsec_mb_library})
 
 # An object file takes precedence over an archive member, so every program that links zephyr_wire
 # gets this compute_crc32c in place of the portable one.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/timeline_normalizer.h"
+#include "media/display_orientation.h"
 #include "wire/segment_format.h"
 
 namespace zephyr {
@@ -77,6 +78,7 @@ void delay_early_decode_times(std::vector<MediaFrame>& frames) {
 TrackInfo compute_track_info(std::span<const MediaFrame> frames, Track track) {
   TrackInfo info;
   std::optional<Duration> last_time;
+  DisplayOrientation orientation;
   for (const MediaFrame& frame : frames) {
     if (frame.track != track) {
       continue;
@@ -84,6 +86,7 @@ TrackInfo compute_track_info(std::span<const MediaFrame> frames, Track track) {
     if (frame.is_keyframe && frame.configuration &&
         info.keyframe_position == KeyframePosition::none) {
       info.keyframe_position = last_time ? KeyframePosition::later : KeyframePosition::first;
+      orientation = track == Track::video ? read_display_orientation(frame) : orientation;
     }
     if (!last_time) {
       info.start_time = frame.decode_time;
@@ -103,7 +106,8 @@ TrackInfo compute_track_info(std::span<const MediaFrame> frames, Track track) {
     const bool is_video = track == Track::video;
     info.codec = is_video ? configuration.video_codec : configuration.audio_codec;
     info.record_checksum = static_cast<uint16_t>(
-        compute_crc32c(is_video ? configuration.video_record : configuration.audio_record));
+        compute_crc32c(is_video ? configuration.video_record : configuration.audio_record) ^
+        (orientation.quarter_turns << 1 | int{orientation.is_mirrored}));
   }
   return info;
 }

@@ -1,4 +1,5 @@
 #include "fuzz_input.h"
+#include "media/display_orientation.h"
 #include "media/parameter_sets.h"
 #include "protocols/flv/flv_demuxer.h"
 #include "protocols/webrtc/h264_payload.h"
@@ -24,6 +25,7 @@ void run_fuzz_input(ByteSpan input) {
     const MediaFrame& frame = **result;
     check_ingested_frame(frame);
     if (frame.configuration) {
+      require_property(read_display_orientation(frame).quarter_turns < 4, "an angle is below 360");
       for (const RtpPayload& payload :
            packetize_h264_units(list_h264_units(frame.configuration->video_record, frame))) {
         require_property(payload.get_size() <= max_h264_payload_size, "a payload fits a datagram");

@@ -15,8 +15,9 @@ void run_fuzz_input(ByteSpan input) {
   const auto send_rtcp = [](const Bytes& packet) {
     require_property(packet.size() % 4 == 0 && packet.size() <= 1200, "feedback fits a datagram");
   };
-  RtpReceiver receiver({RtpFormat{0, "", 1, {1}}, RtpFormat{2, "", std::nullopt, {1}}},
-                       {publish_frame, send_rtcp});
+  RtpReceiver receiver(
+      {RtpFormat{0, "", 1, {1}, {}, {}, {}, {2}}, RtpFormat{2, "", std::nullopt, {1}}},
+      {publish_frame, send_rtcp});
   static const auto srtp = create_srtp_session({true, Bytes(28, 1), Bytes(28, 2)});
   TimePoint now;
   for (const Bytes& datagram : split_into_chunks(input)) {

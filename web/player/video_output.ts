@@ -1,6 +1,11 @@
 import type { Frame, TrackConfiguration } from "../client/messages";
 import { FRAME_DEADLINE_MS } from "../client/viewer";
 import { createVideoDecoderConfig } from "./decoder_config";
+import {
+  type DisplayOrientation,
+  DisplayOrientationReader,
+  drawOrientedPicture,
+} from "./display_orientation";
 import { isIdrPicture } from "./h264/headers";
 import { H264Recovery, type VideoChunk } from "./h264/recovery";
 import { TrackDecoder } from "./track_decoder";
@@ -29,13 +34,19 @@ interface QueuedFrame {
   followsGap: boolean;
 }
 
+interface PictureProperties {
+  ingestTimeMs: number;
+  orientation: DisplayOrientation;
+}
+
 /** Decodes video frames and draws each at its due time. */
 export class VideoOutput {
   private readonly frames: QueuedFrame[] = [];
   /** Decoded, in presentation order. A timestamp is a due time in microseconds. */
   private readonly pictures: VideoFrame[] = [];
   /** By timestamp. A picture without an entry is not drawn. */
-  private readonly ingestTimesMs = new Map<number, number>();
+  private readonly pictureProperties = new Map<number, PictureProperties>();
+  private readonly orientationReader = new DisplayOrientationReader();
   private readonly decoder: TrackDecoder<VideoDecoder>;
   /** Set from a start at a recovery point until the next IDR picture. */
   private recovery?: H264Recovery;
@@ -85,7 +96,7 @@ export class VideoOutput {
   /** None of the frames queued so far is drawn. They are still decoded, as later ones need. */
   discardQueuedFrames(): void {
     this.decodeDueFrames(Infinity);
-    this.ingestTimesMs.clear();
+    this.pictureProperties.clear();
   }
 
   close(): void {
@@ -102,7 +113,8 @@ export class VideoOutput {
     for (const queuedFrame of this.frames.splice(0, count)) {
       const { frame, track, dueTimeMs } = queuedFrame;
       const timestamp = Math.round((dueTimeMs + frame.compositionOffsetMs) * 1000);
-      this.rememberIngestTime(timestamp, frame.ingestTimeMs);
+      const orientation = this.orientationReader.readFrame(frame, track);
+      this.storeProperties(timestamp, { ingestTimeMs: frame.ingestTimeMs, orientation });
       try {
         for (const { isKeyframe, ...chunk } of this.listChunks(queuedFrame, timestamp)) {
           this.decoder
@@ -131,11 +143,11 @@ export class VideoOutput {
     return this.recovery?.addChunk(chunk) ?? [chunk];
   }
 
-  private rememberIngestTime(timestamp: number, ingestTimeMs: number): void {
-    this.ingestTimesMs.set(timestamp, ingestTimeMs);
-    const [oldestTimestamp = 0] = this.ingestTimesMs.keys();
-    if (this.ingestTimesMs.size > MAX_QUEUED_FRAME_COUNT) {
-      this.ingestTimesMs.delete(oldestTimestamp);
+  private storeProperties(timestamp: number, properties: PictureProperties): void {
+    this.pictureProperties.set(timestamp, properties);
+    const [oldestTimestamp = 0] = this.pictureProperties.keys();
+    if (this.pictureProperties.size > MAX_QUEUED_FRAME_COUNT) {
+      this.pictureProperties.delete(oldestTimestamp);
     }
   }
 
@@ -155,10 +167,11 @@ export class VideoOutput {
   }
 
   private drawPicture(picture: VideoFrame, nowMs: number): void {
-    const ingestTimeMs = this.ingestTimesMs.get(picture.timestamp);
-    if (ingestTimeMs === undefined) {
+    const properties = this.pictureProperties.get(picture.timestamp);
+    if (!properties) {
       return;
     }
+    const { ingestTimeMs, orientation } = properties;
     // Skipping a late picture also leaves the page the time that its decoder needs to catch up.
     if (
       nowMs - ingestTimeMs > FRAME_DEADLINE_MS &&
@@ -166,12 +179,7 @@ export class VideoOutput {
     ) {
       return;
     }
-    const { displayWidth, displayHeight } = picture;
-    if (this.canvas.width !== displayWidth || this.canvas.height !== displayHeight) {
-      this.canvas.width = displayWidth;
-      this.canvas.height = displayHeight;
-    }
-    this.canvas.getContext("2d", { alpha: false })?.drawImage(picture, 0, 0);
+    drawOrientedPicture(this.canvas, picture, orientation);
     this.listener.onPicture(ingestTimeMs);
   }
 }

@@ -1,4 +1,5 @@
 #include "media/audio_format.h"
+#include "media/display_orientation.h"
 #include "media/libav_codec.h"
 #include "media/opus_format.h"
 #include "protocols/hls/hls_mp4.h"
@@ -7,9 +8,14 @@
 namespace zephyr {
 namespace {
 
-void write_identity_matrix(Mp4BoxWriter& writer) {
-  for (const uint32_t value : {1 << 16, 0, 0, 0, 1 << 16, 0, 0, 0, 1 << 30}) {
-    writer.write_uint<4>(value);
+/// ISO/IEC 14496-12, 6.2.2. The y axis points down, so a positive angle is clockwise.
+void write_display_matrix(Mp4BoxWriter& writer, DisplayOrientation orientation) {
+  constexpr std::array cosines{1 << 16, 0, -(1 << 16), 0};
+  const int32_t cosine = cosines.at(orientation.quarter_turns);
+  const int32_t sine = cosines.at((orientation.quarter_turns + 3) % 4);
+  const int32_t sign = orientation.is_mirrored ? -1 : 1;
+  for (const int32_t value : {sign * cosine, sign * sine, 0, -sine, cosine, 0, 0, 0, 1 << 30}) {
+    writer.write_uint<4>(static_cast<uint32_t>(value));
   }
 }
 
@@ -128,7 +134,7 @@ void write_track(Mp4BoxWriter& writer, const MediaFrame& frame) {
     writer.write_uint<4>(get_mp4_track_id(frame.track));
     writer.write_zeros(20);
     writer.write_uint<4>(is_video ? 0 : 1 << 24);  // Volume.
-    write_identity_matrix(writer);
+    write_display_matrix(writer, is_video ? read_display_orientation(frame) : DisplayOrientation{});
     writer.write_uint<4>(uint32_t{size.width} << 16);
     writer.write_uint<4>(uint32_t{size.height} << 16);
   });
@@ -165,7 +171,7 @@ Bytes mux_mp4_initialization(std::span<const MediaFrame> source_frames) {
       writer.write_zeros(4);
       writer.write_uint<6>(0x0001'0000'0100);  // Normal rate and volume.
       writer.write_zeros(10);
-      write_identity_matrix(writer);
+      write_display_matrix(writer, {});
       writer.write_zeros(24);
       writer.write_uint<4>(all_tracks.size() + 1);  // The next track id.
     });

@@ -11,7 +11,7 @@
 namespace zephyr {
 
 /// With all headers and the SRTP tag, a parity datagram has 1,232 bytes: an IPv6 packet of 1,280.
-inline constexpr size_t max_h264_payload_size = 1160;
+inline constexpr size_t max_h264_payload_size = 1156;
 
 /// The payloads refer to `units`' bytes. A few bytes of padding give all fragments of a unit one
 /// size, so that they and a smaller packet after them leave in one segmentation offload.

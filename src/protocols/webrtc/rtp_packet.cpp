@@ -85,19 +85,20 @@ void write_rtp_packet(const RtpHeader& header, const RtpPayload& payload, Mutabl
     output[0] |= extension_flag;
     boost::endian::store_big_u32(&output[12], one_byte_extension_profile << 16 | word_count);
   }
-  // An element starts with its id and its length minus one.
-  if (const PlayoutDelay& delay = header.playout_delay; delay.extension_id != 0) {
-    output[16] = delay.extension_id << 4 | 2;
-    // Two 12-bit delays in units of 10 ms.
-    boost::endian::store_big_u24(&output[17],
-                                 delay.min_delay / 10ms << 12 | delay.max_delay / 10ms);
-  }
-  if (header.transport_sequence_id != 0) {
-    uint8_t* const element = &output[header.get_size() - 4];
-    element[0] = header.transport_sequence_id << 4 | 1;
-    boost::endian::store_big_u16(element + 1, header.transport_sequence);
-    element[3] = 0;
-  }
+  size_t offset = rtp_header_size + extension_header_size;
+  // An element starts with its id and its size minus one.
+  const auto write_element = [&](uint32_t id, uint32_t size, uint32_t value) {
+    if (id != 0) {
+      boost::endian::store_big_u32(&output[offset],
+                                   id << 28 | (size - 1) << 24 | value << 8 * (3 - size));
+      offset += 4;
+    }
+  };
+  // Two 12-bit delays in units of 10 ms.
+  const PlayoutDelay& delay = header.playout_delay;
+  write_element(delay.extension_id, 3, delay.min_delay / 10ms << 12 | delay.max_delay / 10ms);
+  write_element(header.rotation.extension_id, 1, header.rotation.quarter_turns);
+  write_element(header.transport_sequence_id, 2, header.transport_sequence);
   uint8_t* const body =
       std::copy_n(payload.prefix.begin(), payload.prefix_size, output.data() + header.get_size());
   uint8_t* const padding = std::copy(payload.body.begin(), payload.body.end(), body);

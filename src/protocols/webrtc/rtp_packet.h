@@ -34,20 +34,29 @@ inline uint32_t read_packet_ssrc(ByteSpan packet) {
 /// which must not be empty.
 size_t get_rtp_header_size(ByteSpan packet);
 
+/// The rotation bits of the video orientation extension.
+struct VideoRotation {
+  uint8_t extension_id = 0;
+  /// The receiver rotates the picture clockwise.
+  uint8_t quarter_turns = 0;
+};
+
 struct RtpHeader {
   bool has_marker = false;
   uint8_t payload_type = 0;
   uint16_t sequence = 0;
   uint32_t timestamp = 0;
   uint32_t ssrc = 0;
-  /// Each of these two is written unless its extension id is 0, and never parsed.
+  /// Each of these three is written unless its extension id is 0; `parse_rtp_packet` sets none.
   PlayoutDelay playout_delay;
+  VideoRotation rotation;
   uint8_t transport_sequence_id = 0;
   uint16_t transport_sequence = 0;
 
   /// Each element is padded to one word, so that it has a fixed offset.
   [[nodiscard]] size_t get_extension_word_count() const {
-    return (playout_delay.extension_id != 0 ? 1 : 0) + (transport_sequence_id != 0 ? 1 : 0);
+    return (playout_delay.extension_id != 0 ? 1 : 0) + (rotation.extension_id != 0 ? 1 : 0) +
+           (transport_sequence_id != 0 ? 1 : 0);
   }
   [[nodiscard]] size_t get_size() const {
     const size_t word_count = get_extension_word_count();
@@ -65,6 +74,11 @@ struct RtpPacket {
 
   /// Returns an empty range if the element is absent.
   [[nodiscard]] ByteSpan find_extension(uint8_t id) const;
+  /// The result's `extension_id` is 0 if the element is absent.
+  [[nodiscard]] VideoRotation find_rotation(uint8_t id) const {
+    const ByteSpan value = find_extension(id);
+    return value.empty() ? VideoRotation{} : VideoRotation{id, static_cast<uint8_t>(value[0] & 3)};
+  }
 };
 
 std::optional<RtpPacket> parse_rtp_packet(ByteSpan bytes);

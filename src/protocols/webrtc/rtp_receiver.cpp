@@ -1,5 +1,6 @@
 #include "protocols/webrtc/rtp_receiver.h"
 
+#include "media/display_orientation.h"
 #include "media/libav_codec.h"
 #include "media/opus_format.h"
 
@@ -64,6 +65,7 @@ bool RtpReceiver::insert_packet(Track track, RtpPacket packet, TimePoint arrival
   if (track == Track::video && layer == nullptr) {
     return is_retransmission || packet.payload.empty();
   }
+  header.rotation = packet.find_rotation(format->video_orientation.id);
   TrackState& state = layer != nullptr ? *layer : audio_;
   if (is_retransmission) {
     // A shorter payload is the padding with which browsers probe for bandwidth.
@@ -281,6 +283,12 @@ Result<void> RtpReceiver::append_video_packet(VideoLayer& layer, const OrderedPa
   if (follows_loss) {
     get_builder(layer).interrupt_video();
   }
+  if (const VideoRotation& rotation = packet.header.rotation;
+      rotation.extension_id != 0 && rotation.quarter_turns != layer.quarter_turns.value_or(0)) {
+    layer.quarter_turns = rotation.quarter_turns;
+    // A replay's initialization segment, which states the rotation, changes only at a keyframe.
+    layer.keyframe_due_time = TimePoint::min();
+  }
   const Result<void> result = layer.depacketizer.append_payload(packet.payload);
   return result && packet.header.has_marker ? complete_video_frame(layer) : result;
 }
@@ -300,6 +308,13 @@ Result<void> RtpReceiver::complete_video_frame(VideoLayer& layer) {
   } else {
     if (frame->is_keyframe) {
       layer.keyframe_due_time = ingest_time_ + keyframe_interval;
+    }
+    if (layer.quarter_turns) {
+      Bytes payload = insert_h264_rotation(frame->payload.get_span(), *layer.quarter_turns);
+      if (payload.size() > max_frame_payload_bytes) {
+        return make_error("a frame exceeds the limit of {} bytes", max_frame_payload_bytes);
+      }
+      frame->payload = SharedBytes(std::move(payload));
     }
     if (audio_.source) {
       layer.source->align_timeline(*audio_.source, max_alignment_step);

@@ -98,6 +98,8 @@ class RtpReceiver {
     bool is_pending_start_uncertain = false;
     bool is_next_start_uncertain = false;
     bool is_loss_unassigned = false;
+    /// Empty until the publisher states a rotation other than 0.
+    std::optional<uint8_t> quarter_turns;
     TimePoint keyframe_due_time = never;
     TimePoint last_packet_time = TimePoint::min();
 

@@ -70,6 +70,12 @@ void RtpSender::write_video_frame(RtpFrame frame) {
   frame.header.playout_delay =
       prefers_low_delay_ ? PlayoutDelay{extension_id}
                          : playout_delay_.get_delay(extension_id, transmitter_.get_one_way_delay());
+  const uint8_t quarter_turns = orientation_.read_frame(media, *frame.configuration).quarter_turns;
+  has_sent_rotation_ |= quarter_turns != 0;
+  if (has_sent_rotation_) {
+    frame.header.rotation = {transmitter_.get_format(Track::video)->video_orientation.id,
+                             quarter_turns};
+  }
   frame.payloads = packetize_h264_units(units);
   if (!frame.payloads.empty()) {
     transmitter_.add_frame(std::move(frame), write_time_);

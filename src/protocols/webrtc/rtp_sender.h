@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/subscription.h"
+#include "media/display_orientation.h"
 #include "protocols/webrtc/playback_checker.h"
 #include "protocols/webrtc/rtp_transmitter.h"
 
@@ -35,6 +36,9 @@ class RtpSender final : public ViewerEncoder {
   PlaybackChecker checker_;
   TimePoint write_time_;
   PlayoutDelayEstimator playout_delay_;
+  DisplayOrientationReader orientation_;
+  /// Until a picture is rotated, the packets need no orientation extension.
+  bool has_sent_rotation_ = false;
   /// The last frame's stream time minus its ingest time.
   Duration stream_time_offset_{};
   /// The NTP time of stream time 0; fixed, so that all reports lie on one line.

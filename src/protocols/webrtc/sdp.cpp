@@ -25,6 +25,7 @@ constexpr std::string_view transport_sequence_uri =
     "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01";
 constexpr std::string_view playout_delay_uri =
     "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay";
+constexpr std::string_view video_orientation_uri = "urn:3gpp:video-orientation";
 constexpr std::string_view layer_id_uri = "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id";
 constexpr std::string_view repaired_layer_id_uri =
     "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id";
@@ -185,6 +186,9 @@ std::vector<RtpFormat> list_usable_formats(const SdpBlock& session, const SdpBlo
   const bool is_viewer_video = role == PeerRole::viewer && track == Track::video;
   RtpFormat common{.transport_sequence =
                        find_extension(session, section, transport_sequence_uri, role)};
+  if (track == Track::video) {
+    common.video_orientation = find_extension(session, section, video_orientation_uri, role);
+  }
   if (is_viewer_video) {
     common.playout_delay = find_extension(session, section, playout_delay_uri, role);
     if (const std::vector<RtpFormat> parity = list_formats(section, parity_encoding);
@@ -201,6 +205,7 @@ std::vector<RtpFormat> list_usable_formats(const SdpBlock& session, const SdpBlo
         section.find_attribute(fmt::format("rtcp-fb:{} transport-cc", format.payload_type))) {
       format.transport_sequence = common.transport_sequence;
     }
+    format.video_orientation = common.video_orientation;
     format.playout_delay = common.playout_delay;
     format.parity_payload_type = common.parity_payload_type;
   }
@@ -292,6 +297,7 @@ std::string format_media_attributes(Track track, const RtpFormat& format, PeerRo
     text += fmt::format("a=rtcp-fb:{} transport-cc\r\n", type);
   }
   text += format_extension(format.transport_sequence, transport_sequence_uri, role);
+  text += format_extension(format.video_orientation, video_orientation_uri, role);
   text += format_extension(format.playout_delay, playout_delay_uri, role);
   if (const SimulcastFormat& simulcast = format.simulcast; !simulcast.layer_ids.empty()) {
     text += format_extension(simulcast.layer_id, layer_id_uri, role);

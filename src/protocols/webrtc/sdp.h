@@ -53,6 +53,8 @@ struct RtpFormat {
   std::optional<uint8_t> parity_payload_type;
   /// For a publisher's video only.
   SimulcastFormat simulcast;
+  /// For video only: the rotation of the pictures (3GPP TS 26.114).
+  HeaderExtension video_orientation;
 };
 
 /// Indexed by `Track`; empty for a track that was not offered.

@@ -6,6 +6,7 @@
 
 #include "protocols/http/http_admission.h"
 #include "protocols/http/url_query.h"
+#include "protocols/http/user_agent.h"
 #include "protocols/webrtc/whep_session.h"
 #include "protocols/webrtc/whip_session.h"
 
@@ -32,13 +33,24 @@ std::optional<HttpResponse> start_session(WebrtcEndpoint& endpoint, PeerRole rol
   if (!offer) {
     return refuse(HttpStatus::bad_request, offer.error().message);
   }
+  const Result<std::string> path_prefix = get_forwarded_prefix(http_request);
+  if (!path_prefix) {
+    return refuse(HttpStatus::bad_request, path_prefix.error().message);
+  }
+  // Without the extension, a publisher rotates the pictures itself, which works in every player.
+  // Chromium drops them instead.
+  if (auto& video = offer->formats[std::to_underlying(Track::video)];
+      video && role == PeerRole::publisher &&
+      !is_chromium_user_agent(http_request[boost::beast::http::field::user_agent])) {
+    video->video_orientation = {};
+  }
   if (endpoint.is_full()) {
     return make_unavailable_response(exchange, "this edge is at its limit of WebRTC sessions");
   }
   WebrtcRequest request{
       name,
       std::move(*offer),
-      fmt::format("/live/{}/{}", name.get_text(), get_protocol_name(role)),
+      fmt::format("{}/live/{}/{}", *path_prefix, name.get_text(), get_protocol_name(role)),
       endpoint.get_context().candidates.select_candidates(
           std::string(http_request[boost::beast::http::field::host])),
       create_http_responder(exchange),

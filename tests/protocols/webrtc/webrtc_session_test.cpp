@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include <random>
@@ -103,6 +104,45 @@ TEST_F(WebrtcSessionTest, DeliversIntactFramesInOrderUnderLossInEitherDtlsRole) 
     EXPECT_TRUE(wait_until([&] { return core_->get_metric("edge_viewers") == 0; }));
   }
   EXPECT_GT(core_->get_metric("webrtc_retransmitted_packets_total"), 0);
+}
+
+TEST_F(WebrtcSessionTest, FollowsOnlyTheViewerWhosePortChanges) {
+  start_server({.worker_count = 2});
+  RtmpClient publisher = start_publisher();
+  const auto moving_viewer = create_viewer(request_answer(create_offer()).value());
+  const auto other_viewer = create_viewer(request_answer(create_offer()).value());
+  uint32_t time_ms = 0;
+  const auto receives_frames = [&](WhepClient& viewer) {
+    viewer.poll_socket();
+    frames_.clear();
+    return poll_until(viewer, [&] {
+      send_video(publisher, {.codec = Codec::h264, .is_keyframe = true}, time_ms += 40,
+                 make_h264_frame(true, 100, 0).payload.get_span());
+      return frames_.size() >= 3;
+    });
+  };
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(receives_frames(*moving_viewer));
+    ASSERT_TRUE(receives_frames(*other_viewer));
+    moving_viewer->change_port();
+  }
+}
+
+TEST_F(WebrtcSessionTest, LetsPublishersOtherThanChromiumRotateTheirPictures) {
+  start_server({});
+  const std::string offer = absl::StrReplaceAll(
+      create_offer(), {{"a=mid:0\r\n", "a=mid:0\r\na=extmap:3 urn:3gpp:video-orientation\r\n"}});
+  const auto accepts_extension = [&](std::string_view protocol, const std::string& user_agent) {
+    return send_http_request(
+               fmt::format("http://127.0.0.1:{}/live/a/{}", ports_.http.plain, protocol),
+               {.headers = {"Content-Type: application/sdp", "User-Agent: " + user_agent},
+                .body = offer})
+        .value()
+        .contains("a=extmap:3 urn:3gpp:video-orientation");
+  };
+  EXPECT_TRUE(accepts_extension("whip", "Mozilla/5.0 Chrome/140.0.0.0 Mobile Safari/537.36"));
+  EXPECT_FALSE(accepts_extension("whip", "okhttp/4.12.0"));
+  EXPECT_TRUE(accepts_extension("whep", "okhttp/4.12.0"));
 }
 
 TEST_F(WebrtcSessionTest, RefusesPeerWithOtherCertificateOrPassword) {

@@ -1,8 +1,9 @@
 /** Parses the H.264 headers that describe reference pictures (ITU-T H.264, section 7.3). */
 import { ByteReader } from "../../client/byte_reader";
+import { findSeiMessage, listUnits, readLengthSize } from "../nal_units";
 import { BitReader } from "./bitstream";
 
-const [NON_IDR_SLICE, IDR_SLICE, SEI] = [1, 5, 6];
+const [NON_IDR_SLICE, IDR_SLICE] = [1, 5];
 const [P_SLICE, B_SLICE] = [0, 1];
 const RECOVERY_POINT_MESSAGE = 6;
 const PROFILES_WITHOUT_CHROMA_FORMAT = [66, 77, 88];
@@ -90,10 +91,6 @@ function parsePictureParameters(reader: BitReader) {
   return { id, hasBottomFieldOrder, referenceCounts, hasWeights, hasRedundantCount };
 }
 
-function readLengthSize(record: Uint8Array): number {
-  return ((record[4] ?? 3) & 3) + 1;
-}
-
 /** Parses an avcC. Throws if it is truncated or the video uses an unsupported tool. */
 export function parseDecoderRecord(record: Uint8Array): DecoderRecord {
   const reader = new ByteReader(record.subarray(5));
@@ -104,42 +101,17 @@ export function parseDecoderRecord(record: Uint8Array): DecoderRecord {
     throw new RangeError("the record has no sequence parameter set");
   }
   const pictures = readUnits(reader.readByte()).map(parsePictureParameters);
-  return { lengthSize: readLengthSize(record), sequence, pictures };
-}
-
-function listUnits(payload: Uint8Array, lengthSize: number, type: number): Uint8Array[] {
-  const units = [];
-  for (const reader = new ByteReader(payload); !reader.isAtEnd();) {
-    units.push(reader.readBytes(Number(reader.readUint(lengthSize))));
-  }
-  return units.filter(([header = 0]) => (header & 0x1f) === type);
+  return { lengthSize: readLengthSize("h264", record), sequence, pictures };
 }
 
 export function isIdrPicture(payload: Uint8Array, record: Uint8Array): boolean {
-  return listUnits(payload, readLengthSize(record), IDR_SLICE).length > 0;
+  return listUnits("h264", payload, readLengthSize("h264", record), IDR_SLICE).length > 0;
 }
 
 /** Returns how many reference pictures after this one the video is correct; 0 if it does not say. */
 export function readRecoveryFrameCount(payload: Uint8Array, record: DecoderRecord): number {
-  for (const unit of listUnits(payload, record.lengthSize, SEI)) {
-    const reader = new BitReader(unit);
-    const readSum = () => {
-      let sum = 0;
-      for (let part = 0xff; part === 0xff; sum += part) {
-        part = reader.readBits(8);
-      }
-      return sum;
-    };
-    // The trailing bits read as type 128, which is reserved.
-    for (let type = readSum(); type !== 0x80; type = readSum()) {
-      const size = readSum();
-      if (type === RECOVERY_POINT_MESSAGE) {
-        return reader.readUnsigned();
-      }
-      reader.readBits(8 * size);
-    }
-  }
-  return 0;
+  const message = findSeiMessage("h264", payload, record.lengthSize, RECOVERY_POINT_MESSAGE);
+  return message?.readUnsigned() ?? 0;
 }
 
 /** Skips the syntax between a slice's picture order count and its reference picture marking. */
@@ -185,7 +157,7 @@ function readRemovalDistances(reader: BitReader): number[] {
 
 /** Parses the first slice of a picture that is not an IDR picture. Throws if there is none. */
 export function parsePictureHeader(payload: Uint8Array, record: DecoderRecord): PictureHeader {
-  const [unit = new Uint8Array()] = listUnits(payload, record.lengthSize, NON_IDR_SLICE);
+  const [unit = new Uint8Array()] = listUnits("h264", payload, record.lengthSize, NON_IDR_SLICE);
   const { sequence } = record;
   const reader = new BitReader(unit);
   reader.skipCodes(1);

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+
+#include "base/frame.h"
+
+namespace zephyr {
+
+inline constexpr uint8_t h264_sei_unit_type = 6;
+inline constexpr uint8_t h264_last_slice_type = 5;
+
+/// The standards put a message before the slices. ffmpeg's bitstream filters may append it.
+enum class SeiPosition : uint8_t { before_slices, any };
+
+/// Returns the content of the first SEI message of `message_type` in the H.264 or HEVC access unit
+/// `payload`, without emulation prevention. `record` is its avcC or hvcC, or empty.
+std::optional<Bytes> find_sei_message(Codec codec, ByteSpan record, ByteSpan payload,
+                                      uint64_t message_type, SeiPosition position);
+
+}  // namespace zephyr
