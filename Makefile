@@ -1,4 +1,6 @@
-.PHONY: all demo package test test-sanitize test-thread test-aarch64 fuzz soak bench lint clean
+.PHONY: all demo package check test test-inputs test-sanitize test-thread test-aarch64 fuzz soak \
+  bench lint clean build-tests build-sanitize build-thread build-aarch64 build-packages \
+  test-packages thread-packages
 
 all:
 	scripts/install-packages.sh build
@@ -15,53 +17,75 @@ package: all
 	cmake --build --preset release --target zephyr_client_c
 	cpack --config build/release/CPackConfig.cmake -B build/packages
 
-PYTEST = /usr/bin/python3 -m pytest -ra --numprocesses $$(( ($$(nproc) + 3) / 4 ))
-test: all build/tools/usr/bin/promtool build/ffmpeg/bin/ffmpeg build/released/zephyr \
-  build/released/8b53ca3/zephyr
-	scripts/install-packages.sh test package
-	cd web && npm ci --silent
-	cmake --build --preset release
-	ctest --preset release --parallel $$(nproc)
-	$(PYTEST) tests/audit tests/e2e -m 'not timing'
-	$(PYTEST) tests/e2e -m timing
-	$(PYTEST) tests/known_issues
+# After a small change: the unit tests, and the linters on the files that differ from HEAD.
+check: build-tests
+	ctest --preset release --parallel $$(nproc) --progress
+	scripts/install-packages.sh lint
+	git diff --name-only -z --diff-filter=d HEAD | xargs -0 -r scripts/lint.sh
 
-# The releases 0.2.0 and 0.3.0, from which the upgrade tests start.
-build/released/zephyr: RELEASED_COMMIT = 5e72855
+# The timing tests need idle cores, so they wait for any job that holds build/cores.lock.
+PYTEST = /usr/bin/python3 -m pytest -ra --durations 10
+test: test-inputs
+	ctest --preset release --parallel $$(nproc)
+	$(PYTEST) --numprocesses $$(( ($$(nproc) + 1) / 2 )) tests/audit tests/e2e -m 'not timing'
+	flock build/cores.lock \
+	  $(PYTEST) --numprocesses $$(( ($$(nproc) + 3) / 4 )) tests/e2e tests/known_issues -m timing
+
+# The releases 0.3.1, 0.3.0 and 0.2.0, whose relays and stored data the upgrade tests start from.
+# A source archive has no history to build them from, and those tests are skipped.
+ifneq ($(wildcard .git),)
+RELEASES = build/released/f418d12/zephyr build/released/8b53ca3/zephyr build/released/zephyr
+endif
+TOOLS = build/tools/usr/bin/promtool build/tools/usr/sbin/nginx
+test-inputs: build-tests $(RELEASES) $(TOOLS) build/ffmpeg/bin/ffmpeg web/node_modules
+
+build-tests: | test-packages
+	cmake --preset release
+	cmake --build --preset release
+
+test-packages: | build-packages
+thread-packages: | test-packages
+build-packages test-packages thread-packages:
+	scripts/install-packages.sh $(@:-packages=)
+
+build/released/f418d12/zephyr: RELEASED_COMMIT = f418d12
 build/released/8b53ca3/zephyr: RELEASED_COMMIT = 8b53ca3
-build/released/zephyr build/released/8b53ca3/zephyr: | all
+build/released/zephyr: RELEASED_COMMIT = 5e72855
+$(RELEASES): | test-packages
 	mkdir -p $(@D)/source
 	git archive $(RELEASED_COMMIT) | tar -x -C $(@D)/source
 	cd $(@D)/source && cmake --preset release && cmake --build --preset release -t zephyr
 	mv $(@D)/source/build/release/zephyr $@
 	rm -rf $(@D)/source
 
-# Unpacked, because installing the package would start a Prometheus server.
-build/tools/usr/bin/promtool: | all
+# Unpacked, because installing these packages would start their servers.
+build/tools/usr/bin/promtool: PACKAGE = prometheus
+build/tools/usr/sbin/nginx: PACKAGE = nginx
+$(TOOLS): | test-packages
 	mkdir -p build/tools
-	cd build/tools && apt-get download prometheus && dpkg-deb -x prometheus_*.deb .
+	cd build/tools && apt-get download $(PACKAGE) && dpkg-deb -x $(PACKAGE)_*.deb .
 
 # Debian 12's ffmpeg lacks Enhanced RTMP and WHIP. Without micromamba, their tests are skipped.
 build/ffmpeg/bin/ffmpeg:
 	-micromamba create --quiet --yes --prefix $(CURDIR)/build/ffmpeg --channel conda-forge ffmpeg=9.0
 
-test-sanitize:
-	scripts/install-packages.sh build test
-	cmake --preset sanitize
-	cmake --build --preset sanitize
+web/node_modules: web/package-lock.json | test-packages
+	cd web && npm ci --silent
+
+build-sanitize build-thread build-aarch64: | test-packages
+	cmake --preset $(@:build-%=%)
+	cmake --build --preset $(@:build-%=%)
+
+test-sanitize: build-sanitize
 	ctest --preset sanitize --parallel $$(nproc)
 
-test-thread:
-	scripts/install-packages.sh build test thread
-	cmake --preset thread
-	cmake --build --preset thread
+build-thread: | thread-packages
+test-thread: build-thread
 	scripts/test-thread.sh
 
 # The client library for a phone's processor, under emulation, against this machine's relay.
-test-aarch64: all build/aarch64-sysroot
-	scripts/install-packages.sh test aarch64
-	cmake --preset aarch64
-	cmake --build --preset aarch64
+build-aarch64: build/aarch64-sysroot
+test-aarch64: all build-aarch64
 	ctest --preset aarch64 --parallel $$(nproc)
 	ZEPHYR_CLIENT_PRESET=aarch64 /usr/bin/python3 -m pytest tests/e2e/test_c_library.py
 

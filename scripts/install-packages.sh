@@ -15,13 +15,13 @@ declare -A groups=(
   [bench]="ethtool iperf3 iproute2"
   [test]="ffmpeg git openssl python3-pytest python3-pytest-xdist python3-selenium chromium
     curl e2fsprogs mount iproute2 nftables python3-aiortc python3-cryptography
-    chromium-driver firefox-esr npm"
+    chromium-driver firefox-esr npm dpkg-dev file"
   [thread]="clang-19 libclang-rt-19-dev llvm-19"
   [fuzz]="clang-19 libclang-rt-19-dev ffmpeg"
   [soak]="ffmpeg openssl python3-aiortc"
   [aarch64]="g++-aarch64-linux-gnu mmdebstrap qemu-user"
   [package]="dpkg-dev file"
-  [lint]="git clang-format-19 clang-tidy-19 shellcheck flake8 mypy npm"
+  [lint]="git clang-format-19 clang-tidy-22 shellcheck flake8 mypy npm"
 )
 
 # A package may provide another: NodeSource's nodejs provides npm, and conflicts with Debian's.

@@ -14,9 +14,10 @@ list_files '(\.sh|^\.ci/run|^packaging/debian/.*)$' | xargs -0 -r shellcheck
 list_files '\.py$' | xargs -0 -r /usr/bin/python3 -m flake8 --max-line-length 100
 list_files '\.py$' | { grep -zv '^tests/' || true; } | xargs -0 -r /usr/bin/python3 -m mypy --strict
 if [[ -n $(git ls-files -- "${paths[@]}" | sed -n '\|^web/|p') ]]; then
-  (cd web && npm ci --silent && npm run --silent lint)
+  make --silent web/node_modules
+  (cd web && npm run --silent lint)
 fi
 # Clang reports a deprecated call inside libstdc++ 12's stable_sort; g++ checks our own calls.
-list_files '\.cpp$' | xargs -0 -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-19 --quiet -p build/release \
+list_files '\.cpp$' | xargs -0 -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-22 --quiet -p build/release \
   --extra-arg=-Wno-unknown-warning-option --extra-arg=-Wno-deprecated-declarations 2>&1 |
   { grep -v ' warnings\? generated\.$' || true; }

@@ -1,8 +1,10 @@
 """Cores for the tests of time bounds, which `make test` runs in a phase of their own."""
 
+import contextlib
 import os
 
 import pytest
+from host_stall_probe import HostStallProbe
 
 MAX_EXCUSED_RUN_COUNT = 2
 
@@ -17,12 +19,12 @@ def pytest_itemcollected(item):
 
 
 def pytest_sessionfinish(session):
-    """Fail if saturation excuses many violations, as it would after a rise in the relays' cost."""
+    """Fail if host stalls excuse so many violations that the run shows little."""
     reporter = session.config.pluginmanager.get_plugin("terminalreporter")
     skips = reporter.stats.get("skipped", []) if reporter else []
     excused_count = sum("with the violations" in str(report.longrepr) for report in skips)
     if excused_count > MAX_EXCUSED_RUN_COUNT:
-        reporter.write_line(f"\n{excused_count} saturated runs broke time bounds", red=True)
+        reporter.write_line(f"\n{excused_count} runs with a host stall broke time bounds", red=True)
         session.exitstatus = pytest.ExitCode.TESTS_FAILED
 
 
@@ -35,3 +37,10 @@ def dedicated_cores():
     os.sched_setaffinity(0, cores[index % len(cores)::worker_count])
     yield
     os.sched_setaffinity(0, cores)
+
+
+@pytest.fixture
+def host_stall_probe(dedicated_cores):
+    """Measures the host's stalls on the test's cores. Only such a stall excuses a time bound."""
+    with contextlib.closing(HostStallProbe()) as probe:
+        yield probe

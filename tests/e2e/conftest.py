@@ -36,18 +36,6 @@ def zephyr_binary():
     return pathlib.Path(os.environ.get("ZEPHYR_BINARY", SOURCE_DIRECTORY / "build/release/zephyr"))
 
 
-@pytest.fixture(scope="session")
-def released_binary():
-    """Release 0.2.0, which `make test` builds."""
-    return SOURCE_DIRECTORY / "build/released/zephyr"
-
-
-@pytest.fixture(scope="session", params=["zephyr", "8b53ca3/zephyr"], ids=["0.2.0", "0.3.0"])
-def earlier_binary(request):
-    """Each earlier release."""
-    return SOURCE_DIRECTORY / "build/released" / request.param
-
-
 @pytest.fixture
 def wait_until():
     """wait_until(predicate, timeout_s=30, description=...) polls until predicate() is true."""
@@ -150,11 +138,11 @@ def browser():
 
 
 @pytest.fixture
-def run_scenario(zephyr_binary, dedicated_cores, request, tmp_path):
+def run_scenario(zephyr_binary, host_stall_probe, request, tmp_path):
     """run_scenario(scenario, *run_arguments) returns the report, with the key exit_code added.
 
-    A run whose harness was saturated proves nothing about time limits, so its test is skipped
-    instead of passing. A crash, or a violation of order, exclusivity or durability, still fails it.
+    A run whose harness fell behind during a host stall proves nothing about time limits, so its
+    test is skipped. A crash, or a violation of order, exclusivity or durability, still fails it.
     """
 
     def run(scenario, *arguments):
@@ -167,8 +155,11 @@ def run_scenario(zephyr_binary, dedicated_cores, request, tmp_path):
         assert report_path.exists(), f"zephyr run exited with {result.returncode} and no report"
         report = json.loads(report_path.read_text())
         assert report["relay_crashes"] == []
-        if report["harness_saturated"]:
-            reason = f"{request.node.name} is inconclusive: {report['saturation_reasons']}"
+        if report["harness_saturated"] and (stall_s := host_stall_probe.get_longest_stall_s()):
+            reason = (
+                f"{request.node.name} is inconclusive: the host stalled for {stall_s:.3f} s, "
+                f"and {report['saturation_reasons']}"
+            )
             request.node.stash[INCONCLUSIVE_REASON] = reason
             if is_delayed_by_saturation(report):
                 pytest.skip(f"{reason}, with the violations {report['violation_counts']}")

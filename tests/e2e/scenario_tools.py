@@ -41,7 +41,7 @@ def is_delayed_by_saturation(report):
 
 
 def assert_promises_held(report):
-    """If the harness was saturated, `run_scenario` skips the test after its last assertion."""
+    """After a host stall, `run_scenario` skips the test after its last assertion."""
     assert all(report["promises"].values()), report["violations"][:10]
     expected_code = INCONCLUSIVE_EXIT_CODE if report["harness_saturated"] else 0
     assert report["exit_code"] == expected_code, f"exit code {report['exit_code']}"

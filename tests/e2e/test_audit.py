@@ -17,7 +17,7 @@ FAILED_SITE = "sea"
 STREAM_NUMBERS = [0, 2, 4, 6, 8]
 
 
-def test_promises_hold_under_random_faults(zephyr_binary, dedicated_cores, tmp_path):
+def test_promises_hold_under_random_faults(zephyr_binary, host_stall_probe, tmp_path):
     with local_cluster.run_local_cluster(zephyr_binary, tmp_path, SEED) as relays:
         local_audit.run_local_audit(relays, tmp_path, SEED, STREAM_NUMBERS, DURATION_S, FAILED_SITE)
 
@@ -37,8 +37,8 @@ def test_promises_hold_under_random_faults(zephyr_binary, dedicated_cores, tmp_p
 
     result = report.check_directory(tmp_path, checks_timing=True, is_complete=True)
     lag_s = result.measurements.maxima["client_lag_s"]
-    if lag_s > MAX_CLIENT_LAG_S:
-        pytest.skip(f"the audit's timing is inconclusive: its clients lagged for {lag_s} s")
+    if lag_s > MAX_CLIENT_LAG_S and (stall_s := host_stall_probe.get_longest_stall_s()):
+        pytest.skip(f"inconclusive: the host stalled for {stall_s} s, and clients for {lag_s} s")
     violations = {r: v for r, v in result.violations.items() if not r.startswith("target/")}
     assert set(violations) <= set(check_timing.KNOWN_ISSUE_RULES), violations
     if violations:

@@ -122,7 +122,7 @@ def test_two_addresses_cannot_hold_every_connection(start_relay):
     assert connection.getresponse().status == 200
 
 
-def test_whep_offers_that_never_connect_give_way(start_relay, publish_stream):
+def test_whep_offers_that_never_connect_give_way(dedicated_cores, start_relay, publish_stream):
     relay = start_relay("edge.workers=1", "edge.max_connections=4200")
     publish_stream(relay.create_publish_url("show"))
     assert_plays(relay, "show")
