@@ -25,7 +25,7 @@ void define_fault_command(CLI::App& command) {
   });
 }
 
-const CommandRegistration registration("fault", define_fault_command);
+const CommandRegistration fault_registration("fault", define_fault_command);
 
 }  // namespace
 }  // namespace zephyr

@@ -72,7 +72,7 @@ void define_init_command(CLI::App& command) {
   command.callback([options] { write_deployment(*options); });
 }
 
-const CommandRegistration registration{"init", define_init_command};
+const CommandRegistration init_registration{"init", define_init_command};
 
 }  // namespace
 }  // namespace zephyr

@@ -273,7 +273,7 @@ void define_publish_command(CLI::App& command) {
   command.callback([options] { PublishCommand(*options).run_broadcast(); });
 }
 
-const CommandRegistration registration("publish", define_publish_command);
+const CommandRegistration publish_registration("publish", define_publish_command);
 
 }  // namespace
 }  // namespace zephyr

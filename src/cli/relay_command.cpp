@@ -34,7 +34,7 @@ void define_relay_command(CLI::App& command) {
   });
 }
 
-const CommandRegistration registration{"relay", define_relay_command};
+const CommandRegistration relay_registration{"relay", define_relay_command};
 
 }  // namespace
 }  // namespace zephyr

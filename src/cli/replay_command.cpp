@@ -108,7 +108,7 @@ void define_replay_command(CLI::App& command) {
   command.callback([options] { ReplayCommand(*options).run_replay(); });
 }
 
-const CommandRegistration registration("replay", define_replay_command);
+const CommandRegistration replay_registration("replay", define_replay_command);
 
 }  // namespace
 }  // namespace zephyr

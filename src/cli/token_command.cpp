@@ -44,7 +44,7 @@ void define_token_command(CLI::App& command) {
   });
 }
 
-const CommandRegistration registration("token", define_token_command);
+const CommandRegistration token_registration("token", define_token_command);
 
 }  // namespace
 }  // namespace zephyr

@@ -195,7 +195,7 @@ void define_watch_command(CLI::App& command) {
   command.callback([options] { WatchCommand(*options).run_viewer(); });
 }
 
-const CommandRegistration registration("watch", define_watch_command);
+const CommandRegistration watch_registration("watch", define_watch_command);
 
 }  // namespace
 }  // namespace zephyr

@@ -5,14 +5,14 @@
 namespace zephyr {
 namespace {
 
-constexpr size_t max_control_bytes = size_t{16} << 10;
+constexpr size_t max_tunnel_control_bytes = size_t{16} << 10;
 
 }  // namespace
 
 TunnelClient::TunnelClient(Transport& tcp_transport, const std::string& address,
                            const std::string& session_token, Callbacks callbacks)
     : callbacks_(std::move(callbacks)),
-      reader_(max_control_bytes),
+      reader_(max_tunnel_control_bytes),
       stream_(tcp_transport.open_stream(address, *this)) {
   proto::native::ClientMessage message;
   message.mutable_hello()->set_version(native_protocol_version);

@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration min_interval = 100ms;
 constexpr uint64_t min_interval_bytes = 50'000;
-constexpr Duration base_delay_period = 5s;
+constexpr Duration queue_baseline_period = 5s;
 constexpr Duration standing_queue_delay = 15ms;
 constexpr Duration min_standing_queue_duration = 40ms;
 /// A congested interval delivers less than this share of what random loss alone would deliver.
@@ -18,7 +18,7 @@ constexpr double congested_delivery_ratio = 0.96;
 constexpr double min_dropped_bytes = 8000;
 constexpr Duration deep_queue_delay = 150ms;
 /// Delivering this multiple of the measured capacity without a queue disproves the measurement.
-constexpr double disproof_factor = 1.2;
+constexpr double delivery_disproof_factor = 1.2;
 /// The limit is this share of the measured capacity, so that the queue drains.
 constexpr double drain_factor = 0.93;
 constexpr Duration limit_hold_time = 2s;
@@ -34,7 +34,7 @@ bool CapacityEstimator::add_sample(const DeliverySample& sample, Duration schedu
   const Duration delay = sample.arrival_time - sample.send_time;
   if (!interval_start_) {
     interval_start_ = sample;
-    base_delay_.emplace(base_delay_period, delay, now);
+    base_delay_.emplace(queue_baseline_period, delay, now);
   }
   base_delay_->add_sample(delay, now);
   queue_delay_ = delay - base_delay_->get_minimum();
@@ -78,7 +78,7 @@ bool CapacityEstimator::evaluate_interval(const DeliverySample& end, Duration sc
   const bool has_queue = queue_delay > standing_queue_delay;
   if (!has_queue) {
     base_delivery_ratio_.add_sample(std::clamp(interval.delivery_ratio, 0.5, 1.0), 1.0 / 16);
-    if (delivered_bps > disproof_factor * limit_bps_ / drain_factor) {
+    if (delivered_bps > delivery_disproof_factor * limit_bps_ / drain_factor) {
       limit_bps_ = std::numeric_limits<double>::infinity();
     }
   }
@@ -108,7 +108,7 @@ bool CapacityEstimator::reduce_limit(const Interval& interval, TimePoint now) {
           (base_delivery_ratio_.get_mean() - unverified_reduction_->delivery_ratio) / 2) {
     // Sending less did not lower the loss: the cause is random loss together with a delay step.
     discard_limit();
-    base_delay_.emplace(base_delay_period, interval_min_delay_, now);
+    base_delay_.emplace(queue_baseline_period, interval_min_delay_, now);
     base_delivery_ratio_ = Ewma(interval.delivery_ratio);
     return false;
   }

@@ -6,14 +6,14 @@ namespace zephyr {
 namespace {
 
 /// Bounds the backlog that a sudden load builds before the workers have their threads again.
-constexpr Duration sample_interval = 50ms;
+constexpr Duration inline_sample_interval = 50ms;
 /// Inline operation starts above the first rate and ends below the second. With fewer messages an
 /// iteration has too little to batch to justify its delay.
 constexpr double high_messages_per_second = 1500;
 constexpr double low_messages_per_second = 750;
 /// Of all threads together. The same work takes less time inline, which provides the hysteresis.
-constexpr double max_utilization = 0.85;
-/// Does not apply to an excess of `max_utilization`.
+constexpr double max_inline_utilization = 0.85;
+/// Does not apply to an excess of `max_inline_utilization`.
 constexpr Duration switch_delay = 500ms;
 
 }  // namespace
@@ -21,7 +21,7 @@ constexpr Duration switch_delay = 500ms;
 InlineController::InlineController() : switch_timer_(switch_delay) {}
 
 void InlineController::record_usage(const Usage& usage, TimePoint now) {
-  if (now - sample_time_ < sample_interval) {
+  if (now - sample_time_ < inline_sample_interval) {
     return;
   }
   const double elapsed_s = to_seconds(now - std::exchange(sample_time_, now));
@@ -32,7 +32,7 @@ void InlineController::record_usage(const Usage& usage, TimePoint now) {
   const double messages_per_second =
       static_cast<double>(usage.message_count - previous.message_count) / elapsed_s;
 
-  const bool needs_threads = usage.has_shard_threads || utilization > max_utilization;
+  const bool needs_threads = usage.has_shard_threads || utilization > max_inline_utilization;
   const bool should_inline =
       !needs_threads &&
       messages_per_second > (is_inline_ ? low_messages_per_second : high_messages_per_second);

@@ -15,7 +15,7 @@ namespace {
 /// Bounds the backlog that a sudden load builds before it has more threads.
 constexpr Duration sample_interval = 40ms;
 /// Lets an idle thread pick up new peer addresses.
-constexpr Duration max_wait_time = 1s;
+constexpr Duration max_shard_wait_time = 1s;
 /// Further datagrams are dropped; their senders repeat them.
 constexpr size_t max_control_datagram_count = 256;
 
@@ -187,7 +187,8 @@ void ShardPool::run_thread(size_t index) {
     loop.run_shards([](TimePoint /*now*/) {});
     const TimePoint now = clock_.get_time();
     // The sample of a thread that is in use must not become stale.
-    const Duration wait_time = index <= thread_count ? LoopMonitor::sample_interval : max_wait_time;
+    const Duration wait_time =
+        index <= thread_count ? LoopMonitor::sample_interval : max_shard_wait_time;
     loop.wait_for_work(now + wait_time);
   }
 }

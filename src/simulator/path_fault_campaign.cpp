@@ -12,8 +12,8 @@ constexpr size_t stream_count = 8;
 constexpr size_t viewers_per_stream = 4;
 /// Covers the registrars' recovery and a delayed claim.
 constexpr Duration startup_time = 7s;
-constexpr Duration min_fault_duration = 30s;
-constexpr Duration max_fault_duration = 40s;
+constexpr Duration min_path_fault_duration = 30s;
+constexpr Duration max_path_fault_duration = 40s;
 constexpr Duration recovery_time = 8s;
 constexpr Duration max_stall = 1s;
 /// For a stream to start after its viewer's or its publisher's node has become available.
@@ -48,7 +48,8 @@ class PathFaultCampaign final : public SimulationListener {
       run_clients(startup_time + random_.draw_duration(1ms, 1s), false);
       start_fault(fault);
       ++counters_.fault_count;
-      const Duration duration = random_.draw_duration(min_fault_duration, max_fault_duration);
+      const Duration duration =
+          random_.draw_duration(min_path_fault_duration, max_path_fault_duration);
       run_clients(duration / 4);
       add_viewers();
       run_clients(duration - duration / 4);

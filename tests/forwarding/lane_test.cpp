@@ -7,7 +7,7 @@
 namespace zephyr {
 namespace {
 
-constexpr uint64_t stream_count = 16;
+constexpr uint64_t lane_stream_count = 16;
 /// The streams need 47 Mbit/s, and so four lanes.
 constexpr BackboneConfig config{.shards = {.shard_count = 4, .max_lane_bps = 10e6}};
 
@@ -21,7 +21,7 @@ class LaneTest : public testing::Test {
                  {0, 2, {.delay_ms = 40, .capacity_mbps = capacity_mbps}},
                  {2, 3, {.delay_ms = 40, .capacity_mbps = capacity_mbps}}},
                 config) {
-    for (uint64_t index = 0; index < stream_count; ++index) {
+    for (uint64_t index = 0; index < lane_stream_count; ++index) {
       overlay.start_stream(StreamId{index}, make_node(0), {make_node(3)});
     }
     overlay.run_for(2s);
@@ -30,7 +30,7 @@ class LaneTest : public testing::Test {
   void expect_every_frame() {
     overlay.run_for(1500ms);
     overlay.finish_streams();
-    for (uint64_t index = 0; index < stream_count; ++index) {
+    for (uint64_t index = 0; index < lane_stream_count; ++index) {
       const StreamLog& log = overlay.get_log(make_node(3), StreamId{index});
       EXPECT_EQ(log.sequences.size(), overlay.get_sent_frame_count(StreamId{index}));
       EXPECT_LT(log.max_stall, 300ms);

@@ -10,7 +10,7 @@ namespace {
 constexpr int site_count = 10;
 constexpr int node_count = 3;
 constexpr double link_delay_ms = 10;
-constexpr NodeId source = make_node(0);
+constexpr NodeId source_node = make_node(0);
 
 std::vector<TestLink> make_links() {
   std::vector<TestLink> links;
@@ -40,9 +40,9 @@ struct RingNetwork {
 
   void send_messages(NodeId destination, int count, Duration lifetime) {
     for (int index = 0; index < count; ++index) {
-      overlay.get_backbone(source).send_message(destination, Service::session, Bytes(100),
-                                                {.lifetime = lifetime},
-                                                overlay.get_node_time(source));
+      overlay.get_backbone(source_node)
+          .send_message(destination, Service::session, Bytes(100), {.lifetime = lifetime},
+                        overlay.get_node_time(source_node));
     }
   }
 
@@ -115,7 +115,7 @@ TEST(NetworkStallTest, StallOfAllLinksAddsLittleTraffic) {
 TEST(NetworkStallTest, RepairsTwoSimultaneousLinkFailures) {
   constexpr NodeId viewer = make_node(2);
   RingNetwork network;
-  network.overlay.start_stream(test_stream, source, {viewer});
+  network.overlay.start_stream(test_stream, source_node, {viewer});
   network.overlay.run_for(2s);
   network.overlay.set_link_failed(0, 1, true);
   network.overlay.set_link_failed(0, 2, true);

@@ -6,7 +6,7 @@
 namespace zephyr {
 namespace {
 
-constexpr uint64_t stream_count = 8;
+constexpr uint64_t coded_stream_count = 8;
 /// Of all streams, at 12,000 bytes per frame.
 constexpr double media_mbps = 23.3;
 /// Lets the links measure their bursts and advertise them.
@@ -36,7 +36,7 @@ class PathCodingTest : public testing::Test {
   void start_streams(const std::vector<TestLink>& links, const BackboneConfig& config = {},
                      const std::vector<NodeId>& viewers = {viewer}, int node_count = 1) {
     overlay.emplace(std::vector(7, node_count), links, config);
-    for (uint64_t index = 0; index < stream_count; ++index) {
+    for (uint64_t index = 0; index < coded_stream_count; ++index) {
       overlay->start_stream(StreamId{index}, source, viewers);
     }
     overlay->run_for(warm_up_time);

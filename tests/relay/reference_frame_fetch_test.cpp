@@ -7,7 +7,7 @@
 namespace zephyr {
 namespace {
 
-constexpr std::string_view network = R"(
+constexpr std::string_view fetch_network = R"(
 name = "fetch"
 duration_s = 60
 sites = [
@@ -61,7 +61,7 @@ class ReferenceFrameFetchTest : public testing::TestWithParam<std::pair<std::str
 
   static constexpr PublisherId publisher{1};
   const StreamName name = *StreamName::parse("stream");
-  const Scenario scenario = parse_scenario(network, "fetch");
+  const Scenario scenario = parse_scenario(fetch_network, "fetch");
   const NodeId ingest_node{*scenario.find_site("src"), 0};
   Simulation simulation{{}, scenario, 1, *this};
   uint64_t frame_count = 0;

@@ -9,7 +9,7 @@ namespace zephyr {
 namespace {
 
 /// A ring, in which the link from `g` to `a` turns the shortest paths of `e` and `f` around.
-constexpr std::string_view network = R"(
+constexpr std::string_view ring_network = R"(
 name = "ring"
 duration_s = 60
 sites = [
@@ -56,7 +56,7 @@ class StaggeredReloadTest : public testing::Test {
     EXPECT_LE(workload_.get_max_stall(), 400ms);
   }
 
-  SimulatedWorkload workload_{{.step_interval = 2ms}, parse_scenario(network, "ring")};
+  SimulatedWorkload workload_{{.step_interval = 2ms}, parse_scenario(ring_network, "ring")};
   Topology topology_ = workload_.get_scenario().make_topology();
 };
 

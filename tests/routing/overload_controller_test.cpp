@@ -13,14 +13,14 @@
 namespace zephyr {
 namespace {
 
-constexpr Duration step = LoopMonitor::sample_interval;
+constexpr Duration sample_step = LoopMonitor::sample_interval;
 
 /// A fluid model of a thread that carries equal streams with a keyframe every 2 s. A shed level
 /// takes effect after 150 ms.
 class OverloadControllerTest : public testing::Test {
  protected:
   static constexpr int stream_count = 1000;
-  static constexpr int keyframe_step_count = 2s / step;
+  static constexpr int keyframe_step_count = 2s / sample_step;
 
   struct Batch {
     TimePoint arrival_time;
@@ -34,9 +34,9 @@ class OverloadControllerTest : public testing::Test {
       histogram.add_load(compute_shed_priority(static_cast<StreamId>(index), get_audience(index)),
                          1e6);
     }
-    for (const TimePoint end_time = now + duration; now < end_time; now += step) {
-      queue.push_back({now, demand * update_served_ratio() * to_seconds(step)});
-      double spare_s = to_seconds(step);
+    for (const TimePoint end_time = now + duration; now < end_time; now += sample_step) {
+      queue.push_back({now, demand * update_served_ratio() * to_seconds(sample_step)});
+      double spare_s = to_seconds(sample_step);
       while (!queue.empty() && spare_s > 0) {
         const double work_s = std::min(spare_s, queue.front().work_s);
         spare_s -= work_s;
@@ -46,7 +46,7 @@ class OverloadControllerTest : public testing::Test {
           queue.pop_front();
         }
       }
-      const double busy_ratio = 1 - spare_s / to_seconds(step);
+      const double busy_ratio = 1 - spare_s / to_seconds(sample_step);
       load.utilization += (busy_ratio - load.utilization) / 4;
       load.queue_delay = load.max_queue_delay = delay;
       load.drop_ratio = delay > overload::discard_delay ? 1 - 1 / (demand * served_ratio) : 0;
@@ -59,7 +59,8 @@ class OverloadControllerTest : public testing::Test {
   double update_served_ratio() {
     served_ratio = 0;
     for (int index = 0; index < stream_count; ++index) {
-      const bool has_keyframe = (now.time_since_epoch() / step + index) % keyframe_step_count == 0;
+      const bool has_keyframe =
+          (now.time_since_epoch() / sample_step + index) % keyframe_step_count == 0;
       const StreamId stream{static_cast<uint64_t>(index)};
       is_served[index] = compute_shed_priority(stream, get_audience(index)) >= levels.front() &&
                          (is_served[index] || has_keyframe);
@@ -73,9 +74,9 @@ class OverloadControllerTest : public testing::Test {
     run_for(5s, 0.6);
     run_for(search_duration, demand);
     double total_load = 0;
-    constexpr int step_count = 30s / step;
+    constexpr int step_count = 30s / sample_step;
     for (int index = 0; index < step_count; ++index) {
-      run_for(step, demand);
+      run_for(sample_step, demand);
       EXPECT_LE(delay, 250ms);
       EXPECT_GT(controller.get_shed_level(), 0);
       total_load += demand * served_ratio;
@@ -147,8 +148,8 @@ TEST_F(OverloadControllerTest, BusyThreadWithoutBacklogOnlyRefusesClients) {
 TEST_F(OverloadControllerTest, IgnoresBurstOfOneFailover) {
   run_for(10s, 0.6);
   run_for(600ms, 1.5);
-  for (Duration time{}; time < 3s; time += step) {
-    run_for(step, 0.6);
+  for (Duration time{}; time < 3s; time += sample_step) {
+    run_for(sample_step, 0.6);
     ASSERT_EQ(controller.get_shed_level(), 0);
   }
 }
@@ -156,8 +157,8 @@ TEST_F(OverloadControllerTest, IgnoresBurstOfOneFailover) {
 TEST_F(OverloadControllerTest, SeparateBurstsOnBusyThreadShedNothing) {
   for (int burst = 0; burst < 5; ++burst) {
     run_for(200ms, 2);
-    for (Duration time{}; time < 5s; time += step) {
-      run_for(step, 0.85);
+    for (Duration time{}; time < 5s; time += sample_step) {
+      run_for(sample_step, 0.85);
       ASSERT_EQ(controller.get_shed_level(), 0);
     }
   }
@@ -176,7 +177,7 @@ TEST_F(OverloadControllerTest, RestoresAtOnceWhenCompetitionForCpuEnds) {
 TEST_F(OverloadControllerTest, RestoresStreamsIfUtilizationDoesNotDependOnThem) {
   run_for(2s, 1.5);
   ASSERT_GT(controller.get_shed_level(), 0);
-  for (const TimePoint end_time = now + 150s; now < end_time; now += step) {
+  for (const TimePoint end_time = now + 150s; now < end_time; now += sample_step) {
     controller.record_load({.core{.utilization = 0.95, .cpu_wait_ratio = 0.9, .queue_delay = 10ms}},
                            {}, now);
   }
@@ -186,7 +187,7 @@ TEST_F(OverloadControllerTest, RestoresStreamsIfUtilizationDoesNotDependOnThem) 
 TEST_F(OverloadControllerTest, ShedsForWorkerOnlyIfItCompetesForCpu) {
   for (const double cpu_wait_ratio : {0.0, 0.5}) {
     const LoopLoad worker{.utilization = 1, .cpu_wait_ratio = cpu_wait_ratio, .queue_delay = 200ms};
-    for (const TimePoint end_time = now + 2s; now < end_time; now += step) {
+    for (const TimePoint end_time = now + 2s; now < end_time; now += sample_step) {
       controller.record_load({.workers = worker}, {}, now);
     }
     EXPECT_EQ(controller.get_shed_level() > 0, cpu_wait_ratio > 0);
@@ -214,7 +215,7 @@ TEST_F(OverloadControllerTest, PauseWithinAnIterationShedsNothing) {
     run_for(5s, 0.6);
     // The first sample has the length of the iteration, and the second the wait of the input.
     now += pause_duration;
-    for (int index = 0; index < 2; ++index, now += step) {
+    for (int index = 0; index < 2; ++index, now += sample_step) {
       controller.record_load({.core{.utilization = 0.75, .queue_delay = pause_duration}}, {}, now);
       ASSERT_EQ(controller.get_shed_level(), 0) << to_milliseconds(pause_duration) << " ms";
     }
@@ -223,7 +224,7 @@ TEST_F(OverloadControllerTest, PauseWithinAnIterationShedsNothing) {
 
 TEST_F(OverloadControllerTest, RestoresEveryStreamSoonAfterAVeryOldBacklog) {
   run_for(5s, 0.3);
-  for (int index = 0; index < 3; ++index, now += step) {
+  for (int index = 0; index < 3; ++index, now += sample_step) {
     controller.record_load({.core{.utilization = 1, .queue_delay = 20s}}, {}, now);
   }
   ASSERT_GT(controller.get_shed_level(), 0);
@@ -233,7 +234,7 @@ TEST_F(OverloadControllerTest, RestoresEveryStreamSoonAfterAVeryOldBacklog) {
 
 TEST_F(OverloadControllerTest, VeryOldBacklogOfLightlyLoadedThreadShedsNothing) {
   run_for(5s, 0.05);
-  for (int index = 0; index < 3; ++index, now += step) {
+  for (int index = 0; index < 3; ++index, now += sample_step) {
     controller.record_load({.core{.utilization = 0.4, .queue_delay = 20s}}, {}, now);
     ASSERT_EQ(controller.get_shed_level(), 0);
   }
@@ -243,8 +244,8 @@ TEST_F(OverloadControllerTest, KnownIssueShedsBeforeInputExpiresWhenOtherProcess
   run_for(5s, 0.6);
   load.cpu_wait_ratio = 0.8;
   Duration max_delay{};
-  for (Duration time{}; time < 5s; time += step) {
-    run_for(step, 0.6 / (1 - load.cpu_wait_ratio));
+  for (Duration time{}; time < 5s; time += sample_step) {
+    run_for(sample_step, 0.6 / (1 - load.cpu_wait_ratio));
     max_delay = std::max(max_delay, delay);
   }
   ASSERT_GT(controller.get_shed_level(), 0);

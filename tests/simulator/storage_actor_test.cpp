@@ -18,7 +18,7 @@ using testing::SizeIs;
 constexpr NodeId ingest_node{SiteId{0}, 0};
 constexpr NodeId viewer_node{SiteId{1}, 0};
 constexpr PublisherId publisher{1};
-constexpr Duration frame_interval = 100ms;
+constexpr Duration recorded_frame_interval = 100ms;
 constexpr size_t frame_bytes = 20'000;
 constexpr uint64_t max_queued_bytes = 100 * frame_bytes;
 
@@ -44,14 +44,14 @@ class StorageActorTest : public testing::Test, public SimulationListener {
                          .sequence = {frame_count},
                          .ingest_time = simulation.get_node_time(ingest_node),
                          .media = {.is_keyframe = is_first,
-                                   .decode_time = frame_interval * frame_count,
+                                   .decode_time = recorded_frame_interval * frame_count,
                                    .configuration = is_first ? configuration : nullptr,
                                    .payload = SharedBytes(Bytes(frame_bytes))}};
       if (has_segments) {
         frame.segment = {static_cast<uint32_t>(frame_count / 20), is_first, frame_count % 20 == 19};
       }
       simulation.submit_command(ingest_node, std::move(frame));
-      simulation.run_for(frame_interval);
+      simulation.run_for(recorded_frame_interval);
     }
   }
 
@@ -117,7 +117,7 @@ TEST_F(StorageActorTest, PausedActorsDelayNoFrameAndLoseNone) {
 TEST_F(StorageActorTest, KnownIssueStarvedActorInterruptsNoLiveStream) {
   constexpr size_t sent_count = 3 * max_queued_bytes / frame_bytes / 2;
   start_session();
-  simulation.pause_storage(ingest_node, sent_count * frame_interval);
+  simulation.pause_storage(ingest_node, sent_count * recorded_frame_interval);
   send_frames(sent_count);
   simulation.run_for(1s);
   expect_known_issue([&] { EXPECT_EQ(get_events<PublisherClosed>().size(), 0); });

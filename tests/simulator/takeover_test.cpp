@@ -11,7 +11,7 @@ namespace zephyr {
 namespace {
 
 constexpr uint64_t stream_count = 12;
-constexpr Duration frame_interval = 33ms;
+constexpr Duration takeover_frame_interval = 33ms;
 
 class TakeoverTest : public testing::Test, public SimulationListener {
  protected:
@@ -50,7 +50,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
   }
 
   void send_frames_for(Duration duration) {
-    for (Duration time{}; time < duration; time += frame_interval) {
+    for (Duration time{}; time < duration; time += takeover_frame_interval) {
       for (auto& [publisher, session] : sessions_) {
         if (session.is_accepted) {
           simulation_.submit_command(
@@ -60,7 +60,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
                            simulation_.get_node_time(session.node), media_});
         }
       }
-      simulation_.run_for(frame_interval);
+      simulation_.run_for(takeover_frame_interval);
     }
   }
 
@@ -182,7 +182,7 @@ TEST_F(TakeoverTest, SendsHeldFramesWithoutWaitingForTheNextFrame) {
 TEST_F(TakeoverTest, RepeatsTheConfigurationOnlyOnTheFirstAudioFrames) {
   start_watched_sessions("sin", "fra");
   media_.configuration = std::make_shared<CodecConfiguration>();
-  send_frames_for(frame_interval);
+  send_frames_for(takeover_frame_interval);
   media_ = {.track = Track::audio};
   send_frames_for(4s);
   EXPECT_EQ(configuration_count_, 1 + 20);

@@ -45,7 +45,7 @@ void define_check_command(CLI::App& command) {
   command.callback([options] { check_histories(*options); });
 }
 
-const CommandRegistration registration("check", define_check_command);
+const CommandRegistration check_registration("check", define_check_command);
 
 }  // namespace
 }  // namespace zephyr

@@ -61,7 +61,7 @@ void define_emulate_command(CLI::App& command) {
   });
 }
 
-const CommandRegistration registration("emulate", define_emulate_command);
+const CommandRegistration emulate_registration("emulate", define_emulate_command);
 
 }  // namespace
 }  // namespace zephyr

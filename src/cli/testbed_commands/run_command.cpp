@@ -96,7 +96,7 @@ void define_run_command(CLI::App& command) {
   command.callback([options] { execute_run_command(*options); });
 }
 
-const CommandRegistration registration("run", define_run_command);
+const CommandRegistration run_registration("run", define_run_command);
 
 }  // namespace
 }  // namespace zephyr

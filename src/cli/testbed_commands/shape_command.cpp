@@ -142,7 +142,7 @@ void define_shape_command(CLI::App& command) {
   command.callback([options] { execute_shape_command(*options); });
 }
 
-const CommandRegistration registration("shape", define_shape_command);
+const CommandRegistration shape_registration("shape", define_shape_command);
 
 }  // namespace
 }  // namespace zephyr

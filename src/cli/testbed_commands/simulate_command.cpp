@@ -84,7 +84,7 @@ void define_simulate_command(CLI::App& command) {
   command.callback([options] { run_seeds(*options); });
 }
 
-const CommandRegistration registration("simulate", define_simulate_command);
+const CommandRegistration simulate_registration("simulate", define_simulate_command);
 
 }  // namespace
 }  // namespace zephyr

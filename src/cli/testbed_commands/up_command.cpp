@@ -95,7 +95,7 @@ void define_up_command(CLI::App& command) {
   command.callback([options] { run_cluster(*options); });
 }
 
-const CommandRegistration registration("up", define_up_command);
+const CommandRegistration up_registration("up", define_up_command);
 
 }  // namespace
 }  // namespace zephyr

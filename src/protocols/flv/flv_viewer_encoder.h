@@ -59,8 +59,6 @@ class FlvViewerEncoder : public ViewerEncoder {
   Epoch epoch_;
   Epoch ended_epoch_;
   uint32_t timestamp_ms_ = 0;
-  bool carries_video_ = false;
-  bool carries_audio_ = false;
   bool is_overdue_ = false;
   bool has_seen_broadcast_ = false;
   /// Set from a gap to the next keyframe. Players would decode the video between them with errors.

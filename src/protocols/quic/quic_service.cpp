@@ -11,13 +11,13 @@ namespace {
 constexpr auto certificate_renewal_age = last_mile::QuicCertificate::validity / 2;
 constexpr auto max_clock_step = 1h;
 
-struct MetricDescription {
+struct QuicCounterDescription {
   Statistic QuicStatistics::* member;
   std::string_view name;
   std::string_view help;
 };
 
-constexpr MetricDescription counter_descriptions[] = {
+constexpr QuicCounterDescription quic_counter_descriptions[] = {
     {&QuicStatistics::sent_packets, "quic_sent_packets_total", "Packets of QUIC sessions."},
     {&QuicStatistics::lost_packets, "quic_lost_packets_total",
      "Packets that QUIC clients reported as missing."},
@@ -120,7 +120,7 @@ void QuicService::collect_metrics(MetricsSink& sink) const {
   };
   sink.add_gauge("quic_sessions", "QUIC connections in any state.",
                  sum_statistic(&QuicStatistics::sessions));
-  for (const MetricDescription& description : counter_descriptions) {
+  for (const QuicCounterDescription& description : quic_counter_descriptions) {
     sink.add_counter(description.name, description.help, sum_statistic(description.member));
   }
 }

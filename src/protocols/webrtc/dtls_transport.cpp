@@ -12,7 +12,7 @@
 namespace zephyr {
 namespace {
 
-constexpr long max_datagram_size = 1200;
+constexpr long max_dtls_datagram_size = 1200;
 /// OpenSSL's default of 1 s would dominate the join time after one lost packet.
 constexpr unsigned initial_retransmission_timeout_us = 200'000;
 constexpr size_t master_key_size = 16;
@@ -62,7 +62,7 @@ Digest compute_fingerprint(const X509* certificate) {
 /// a cipher, it is the bound of AES-GCM, which a Finished message exceeds with every cipher.
 size_t get_cipher_overhead(const SSL* connection) {
   const size_t data_size = DTLS_get_data_mtu(connection);
-  return data_size > 0 ? max_datagram_size - DTLS1_RT_HEADER_LENGTH - data_size
+  return data_size > 0 ? max_dtls_datagram_size - DTLS1_RT_HEADER_LENGTH - data_size
                        : EVP_GCM_TLS_EXPLICIT_IV_LEN + EVP_GCM_TLS_TAG_LEN;
 }
 
@@ -116,7 +116,7 @@ DtlsTransport::DtlsTransport(const DtlsContext& context, bool is_client,
   BIO_set_data(output, &send_datagram_);
   BIO_set_init(output, 1);
   SSL_set_bio(connection, BIO_new(BIO_s_mem()), output);
-  SSL_set_mtu(connection, max_datagram_size);
+  SSL_set_mtu(connection, max_dtls_datagram_size);
   DTLS_set_timer_cb(connection, [](SSL*, unsigned previous_timeout_us) {
     return std::max(2 * previous_timeout_us, initial_retransmission_timeout_us);
   });
@@ -138,7 +138,7 @@ Result<void> DtlsTransport::handle_datagram(ByteSpan datagram) {
   BIO_reset(SSL_get_rbio(connection));
   BIO_write(SSL_get_rbio(connection), datagram.data(), static_cast<int>(datagram.size()));
   // Reading drives the handshake and processes alerts. Application data has no use here.
-  std::array<uint8_t, max_datagram_size> data;
+  std::array<uint8_t, max_dtls_datagram_size> data;
   ERR_clear_error();
   int result = 0;
   while ((result = SSL_read(connection, data.data(), data.size())) > 0) {

@@ -9,7 +9,7 @@ namespace zephyr {
 namespace {
 
 constexpr size_t length_offset = 2;
-constexpr size_t timestamp_offset = 4;
+constexpr size_t timestamp_recovery_offset = 4;
 constexpr size_t source_count_offset = 8;
 constexpr size_t ssrc_offset = 12;
 constexpr size_t base_sequence_offset = 16;
@@ -36,7 +36,7 @@ Bytes create_parity_payload(std::span<const Bytes> packets, size_t first_index, 
     const ByteSpan body = packet.subspan(rtp_header_size);
     payload.resize(std::max(payload.size(), parity_header_size + body.size()));
     xor_bytes(packet.first(2), payload.data());
-    xor_bytes(packet.subspan(timestamp_offset, 4), &payload[timestamp_offset]);
+    xor_bytes(packet.subspan(timestamp_recovery_offset, 4), &payload[timestamp_recovery_offset]);
     xor_bytes(body, payload.data() + parity_header_size);
     length ^= body.size();
     const auto offset =

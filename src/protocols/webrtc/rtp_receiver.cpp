@@ -7,7 +7,7 @@
 namespace zephyr {
 namespace {
 
-constexpr Duration report_interval = 1s;
+constexpr Duration receiver_report_interval = 1s;
 /// Per video frame; small enough to keep the decode times rising.
 constexpr Duration max_alignment_step = 1ms;
 /// Exceeds the jitter between the tracks. The sender reports correct a shorter pause.
@@ -128,7 +128,7 @@ Result<void> RtpReceiver::handle_timer(TimePoint now) {
     send_arrival_times();
   }
   if (now >= next_report_time_) {
-    next_report_time_ = now + report_interval;
+    next_report_time_ = now + receiver_report_interval;
     send_reception_reports(now);
   }
   return result;

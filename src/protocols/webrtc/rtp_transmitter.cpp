@@ -28,7 +28,7 @@ constexpr int max_copy_count = 3;
 constexpr Duration parity_margin = 20ms;
 constexpr double parity_share = 0.35;
 /// Chromium's, at the bitrates of video.
-constexpr Duration report_interval = 50ms;
+constexpr Duration transport_feedback_interval = 50ms;
 /// Outside this range parity is not worth its bytes, or cannot repair the loss.
 constexpr double min_parity_loss_ratio = 0.002;
 constexpr double max_parity_loss_ratio = 0.15;
@@ -71,8 +71,8 @@ void RtpTransmitter::add_audio_frame(RtpFrame frame, TimePoint now) {
   send_original(Track::audio, sequence, *history.find_packet(sequence), now);
   const RtpHistory::Packet* previous = history.find_packet(sequence - 1);
   if (previous != nullptr && get_loss_ratio() >= min_parity_loss_ratio &&
-      (prefers_low_delay_ ||
-       get_slack(previous->get_ingest_time(), now) < get_repair_round_trip() + report_interval)) {
+      (prefers_low_delay_ || get_slack(previous->get_ingest_time(), now) <
+                                 get_repair_round_trip() + transport_feedback_interval)) {
     send_retransmission(Track::audio, sequence - 1, now);
   }
 }
@@ -308,7 +308,7 @@ TimePoint RtpTransmitter::queue_due_parity(TimePoint now) {
     unprotected_sequence_ = unsent_sequence_;
   }
   // By then a loss would have been in a NACK and in its repetition.
-  const TimePoint min_send_time = now - 2 * get_repair_round_trip() - report_interval;
+  const TimePoint min_send_time = now - 2 * get_repair_round_trip() - transport_feedback_interval;
   // A viewer's decoder never sees what RTX repairs, so a known loss would only use up parity.
   const auto find_unconfirmed = [&](int64_t sequence) {
     const RtpHistory::Packet* packet = history.find_packet(sequence);
@@ -348,7 +348,8 @@ TimePoint RtpTransmitter::queue_due_parity(TimePoint now) {
     if (packet == nullptr) {
       continue;
     }
-    const Duration report_wait = packet->send_time + get_mean_round_trip() + report_interval - now;
+    const Duration report_wait =
+        packet->send_time + get_mean_round_trip() + transport_feedback_interval - now;
     if (unprotected_sequence_ >= frame_end &&
         get_slack(packet->get_ingest_time(), now) - parity_margin > report_wait) {
       break;

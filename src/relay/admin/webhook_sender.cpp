@@ -14,7 +14,7 @@ using nlohmann::json;
 constexpr size_t max_batch_size = 1000;
 constexpr int max_attempt_count = 5;
 constexpr Duration first_retry_delay = 250ms;
-constexpr Duration request_timeout = 3s;
+constexpr Duration webhook_timeout = 3s;
 /// glibc waits 5 s for each of up to three name servers.
 constexpr Duration lookup_timeout = 15s;
 
@@ -83,7 +83,7 @@ void WebhookSender::post_events(std::span<const json> events) {
                                   fmt::format("Zephyr-Signature: t={},sha256={}", time_s,
                                               format_hex_bytes(signature))},
                       .body = body,
-                      .timeout = request_timeout,
+                      .timeout = webhook_timeout,
                       .address_cache = &address_cache_});
     if (reply) {
       return;

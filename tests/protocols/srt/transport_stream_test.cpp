@@ -15,7 +15,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr size_t packet_size = TransportStreamDemuxer::packet_size;
-constexpr Duration frame_interval = 40ms;
+constexpr Duration picture_interval = 40ms;
 constexpr size_t keyframe_period = 5;
 
 /// libavformat writes the transport stream. A last frame is added to complete the one before it.
@@ -23,8 +23,8 @@ Bytes mux_video_frames(size_t frame_count, Duration start_time, size_t frame_siz
   std::vector<MediaFrame> frames;
   for (size_t index = 0; index <= frame_count; ++index) {
     frames.push_back(make_h264_frame(index % keyframe_period == 0, frame_size, index));
-    frames.back().decode_time = start_time + frame_interval * index;
-    frames.back().composition_offset = frame_interval * (index % 3);
+    frames.back().decode_time = start_time + picture_interval * index;
+    frames.back().composition_offset = picture_interval * (index % 3);
   }
   return *mux_transport_stream(frames);
 }
@@ -45,7 +45,7 @@ TEST(TransportStreamTest, MuxerOmitsOnlyTheDamagedFrame) {
     std::vector<MediaFrame> frames;
     for (size_t index = 0; index < 5; ++index) {
       frames.push_back(make_h264_frame(true, 100, index));
-      frames.back().decode_time = frame_interval * index;
+      frames.back().decode_time = picture_interval * index;
     }
     frames[damaged_index].payload = SharedBytes(Bytes{0x46, 0x4c, 0x56, 1, 5, 0, 0, 0, 9});
     const Result<Bytes> stream = mux_transport_stream(frames);
@@ -57,7 +57,7 @@ TEST(TransportStreamTest, MuxerOmitsOnlyTheDamagedFrame) {
 
 TEST(TransportStreamTest, RestoresFramesAcrossTimestampWrapAtAnyReadSize) {
   // The muxer adds 10 s.
-  const Duration start_time = convert_ticks(int64_t{1} << 33, 90'000) - 10s - 5 * frame_interval;
+  const Duration start_time = convert_ticks(int64_t{1} << 33, 90'000) - 10s - 5 * picture_interval;
   const Bytes stream =
       mux_video_frames(12, std::chrono::floor<std::chrono::milliseconds>(start_time));
   for (const size_t read_size : {size_t{1}, size_t{100}, 7 * packet_size, stream.size()}) {
@@ -65,8 +65,8 @@ TEST(TransportStreamTest, RestoresFramesAcrossTimestampWrapAtAnyReadSize) {
     ASSERT_EQ(frames.size(), 12);
     EXPECT_EQ(*frames[0].configuration, *make_h264_frame(true, 10, 0).configuration);
     for (size_t index = 0; index < frames.size(); ++index) {
-      EXPECT_EQ(frames[index].decode_time - frames[0].decode_time, frame_interval * index);
-      EXPECT_EQ(frames[index].composition_offset, frame_interval * (index % 3));
+      EXPECT_EQ(frames[index].decode_time - frames[0].decode_time, picture_interval * index);
+      EXPECT_EQ(frames[index].composition_offset, picture_interval * (index % 3));
       EXPECT_EQ(frames[index].is_keyframe, index % keyframe_period == 0);
       if (!frames[index].is_keyframe) {
         EXPECT_EQ(frames[index].payload, make_h264_frame(false, 1000, index).payload);
@@ -82,7 +82,7 @@ TEST(TransportStreamTest, SkipsFromLostPacketToNextKeyframeAndIgnoresDuplicate) 
   with_loss.insert(with_loss.end(), packet + packet_size, stream.end());
   const std::vector<MediaFrame> frames = demux_frames(with_loss);
   ASSERT_EQ(frames.size(), 1 + keyframe_period);
-  EXPECT_EQ(frames[1].decode_time - frames[0].decode_time, keyframe_period * frame_interval);
+  EXPECT_EQ(frames[1].decode_time - frames[0].decode_time, keyframe_period * picture_interval);
 
   Bytes with_duplicate(stream.begin(), packet + packet_size);
   with_duplicate.insert(with_duplicate.end(), packet, stream.end());

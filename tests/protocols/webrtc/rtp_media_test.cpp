@@ -16,7 +16,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-constexpr Duration frame_interval = 40ms;
+constexpr Duration rtp_frame_interval = 40ms;
 /// Three packets; a keyframe has two more for its parameter sets.
 constexpr size_t slice_size = 3000;
 const RtpFormats formats = {RtpFormat{102, "", 103}, RtpFormat{111}};
@@ -26,8 +26,8 @@ class RtpMediaTest : public testing::Test {
  protected:
   /// Returns the packets of a frame that is ingested one frame interval after the last.
   std::vector<Bytes> send_frame(MediaFrame media) {
-    now_ += frame_interval;
-    media.decode_time = media_time_ += frame_interval;
+    now_ += rtp_frame_interval;
+    media.decode_time = media_time_ += rtp_frame_interval;
     const auto frame = std::make_shared<Frame>(Frame{{}, epoch_, {}, now_, std::move(media)});
     OutputBatch output;
     sender_.set_write_time(now_ + frame_age_);
@@ -115,7 +115,7 @@ TEST_F(RtpMediaTest, CarriesEveryFrameSizeAcrossSequenceAndTimestampWrap) {
     const size_t index = frames_.size();
     receive_packets(send_video(false, size));
     ASSERT_EQ(frames_.at(index).payload, make_h264_frame(false, size, index).payload) << size;
-    EXPECT_EQ(frames_[index].decode_time, frame_interval * index);
+    EXPECT_EQ(frames_[index].decode_time, rtp_frame_interval * index);
     frames_[index].payload = {};
   }
   EXPECT_THAT(missing_sequences_, IsEmpty());
@@ -139,7 +139,7 @@ TEST_F(RtpMediaTest, RepairsLossByRetransmissionWithinDeadlineOnly) {
   EXPECT_EQ(keyframe_request_count_, 0);
 
   EXPECT_THAT(request_packet(11, now_), IsEmpty());
-  EXPECT_THAT(request_packet(6, now_ - frame_interval + relay_frame_deadline + 1ms), IsEmpty());
+  EXPECT_THAT(request_packet(6, now_ - rtp_frame_interval + relay_frame_deadline + 1ms), IsEmpty());
 }
 
 TEST_F(RtpMediaTest, AsksForJitterBufferThatComplementsMeanFrameAge) {
@@ -263,7 +263,7 @@ TEST_F(RtpMediaTest, ShowsGapAsLossAndResumesAtKeyframe) {
 TEST_F(RtpMediaTest, StopsVideoWithBFramesUntilNextSession) {
   const auto send_with_offset = [&](bool is_keyframe, int interval_count) {
     MediaFrame frame = make_h264_frame(is_keyframe, 10, 0);
-    frame.composition_offset = interval_count * frame_interval;
+    frame.composition_offset = interval_count * rtp_frame_interval;
     return send_frame(std::move(frame)).size();
   };
   EXPECT_GT(send_with_offset(true, 1), 0);
@@ -297,7 +297,7 @@ TEST_F(RtpMediaTest, AlignsVideoWithAudioBySenderReports) {
   for (int index = 0; index < 100; ++index) {
     receive_packets(send_video(false));
   }
-  receive_packets({make_audio_packet(1, 80ms + 98 * frame_interval)});
+  receive_packets({make_audio_packet(1, 80ms + 98 * rtp_frame_interval)});
   ASSERT_EQ(frames_.size(), 103);
   EXPECT_LT(std::chrono::abs(frames_[102].decode_time - frames_[101].decode_time), 1ms);
 }
@@ -333,7 +333,7 @@ TEST_F(RtpMediaTest, CountsLostAudioAtNextKeyframe) {
 }
 
 TEST_F(RtpMediaTest, WithdrawsOfferedAudioUntilItStarts) {
-  for (Duration time{}; time <= FrameBuilder::track_start_timeout; time += frame_interval) {
+  for (Duration time{}; time <= FrameBuilder::track_start_timeout; time += rtp_frame_interval) {
     receive_packets(send_video(true));
   }
   EXPECT_EQ(frames_.back().configuration->audio_codec, Codec::none);
@@ -349,7 +349,7 @@ TEST_F(RtpMediaTest, KeepsLengthOfPauseInWhichAudioClockStopped) {
     receive_packets(send_video(false));
   }
   receive_audio(20ms);
-  EXPECT_LE(std::chrono::abs(get_last_time_step()), frame_interval);
+  EXPECT_LE(std::chrono::abs(get_last_time_step()), rtp_frame_interval);
 }
 
 TEST_F(RtpMediaTest, KeepsLengthOfPauseOfBothTracksWithoutSenderReports) {
@@ -361,7 +361,7 @@ TEST_F(RtpMediaTest, KeepsLengthOfPauseOfBothTracksWithoutSenderReports) {
     media_time_ += pause;
     for (int index = 0; index < 7; ++index) {
       receive_packets(send_video(false));
-      receive_audio(audio_time += frame_interval);
+      receive_audio(audio_time += rtp_frame_interval);
     }
     EXPECT_EQ(get_last_time_step(), 0ms) << pause;
   }
@@ -376,10 +376,10 @@ TEST_F(RtpMediaTest, KeepsLengthOfAudioPauseDuringWhichVideoStops) {
   }
   now_ += 1500ms;
   media_time_ += 1500ms;
-  receive_audio(audio_time += frame_interval);
+  receive_audio(audio_time += rtp_frame_interval);
   for (int index = 0; index < 7; ++index) {
     receive_packets(send_video(false));
-    receive_audio(audio_time += frame_interval);
+    receive_audio(audio_time += rtp_frame_interval);
   }
   EXPECT_EQ(get_last_time_step(), 0ms);
 }
@@ -392,7 +392,7 @@ TEST_F(RtpMediaTest, KeepsLengthOfShortPauseOfBothTracks) {
   media_time_ += 400ms;
   for (int index = 0; index < 25; ++index) {
     receive_packets(send_video(false));
-    receive_audio(audio_time += frame_interval);
+    receive_audio(audio_time += rtp_frame_interval);
   }
   EXPECT_EQ(get_last_time_step(), 0ms);
 }
@@ -405,7 +405,7 @@ TEST_F(RtpMediaTest, KeepsAudioPauseWhileVideoStaysStopped) {
     receive_packets(send_video(false));
   }
   now_ += 300ms;
-  receive_audio(audio_time += frame_interval);
+  receive_audio(audio_time += rtp_frame_interval);
   EXPECT_GE(get_last_time_step(), 0ms);
 }
 
@@ -425,7 +425,7 @@ class RtpPauseTest : public testing::Test {
     /// No audio is sent, but its clock runs.
     Interval discontinuous_transmission;
     std::vector<Interval> uplink_stalls;
-    Duration video_interval = frame_interval;
+    Duration video_interval = rtp_frame_interval;
     Duration video_encoding_delay{};
     /// Limits the rate at which the backlog of a stall drains.
     Duration packet_transmission_time{};
@@ -556,9 +556,9 @@ TEST_F(RtpMediaTest, KeepsAudioTimesWhileBacklogOfStallDrainsSlowly) {
   receive_audio(0ms);
   now_ += 3s;
   for (int index = 1; index <= 50; ++index) {
-    now_ -= frame_interval / 2;
+    now_ -= rtp_frame_interval / 2;
     receive_packets(send_video(false));
-    receive_audio(index * frame_interval);
+    receive_audio(index * rtp_frame_interval);
     ASSERT_EQ(get_last_time_step(), 0ms) << index;
   }
 }
@@ -568,7 +568,7 @@ TEST_F(RtpMediaTest, KeepsAudioTimesAcrossUplinkStall) {
   receive_audio(0ms);
   now_ += 3s;
   receive_packets(send_video(false));
-  receive_audio(frame_interval);
+  receive_audio(rtp_frame_interval);
   EXPECT_EQ(get_last_time_step(), 0ms);
 }
 
@@ -589,7 +589,7 @@ TEST_F(RtpMediaTest, KeepsAudioTimesIfVideoBacklogOfStallIsReleasedFirst) {
 TEST_F(RtpMediaTest, ReportsLossOfVideoWithoutAudioBeforeNextKeyframe) {
   receive_packets(send_video(true));
   send_video(false);
-  for (Duration time{}; time < 1s; time += frame_interval) {
+  for (Duration time{}; time < 1s; time += rtp_frame_interval) {
     receive_packets(send_video(false));
   }
   // A lower bound: the lost packets may be the start of the first of the 25 skipped frames.
@@ -616,7 +616,7 @@ TEST_F(RtpMediaTest, RealignsAudioBySenderReportsAfterBothTracksPaused) {
       {get_local_ssrc(Track::video), to_ntp_time(9s), to_rtp_timestamp(Track::video, media_time_)},
       now_);
   receive_packets(send_video(false));
-  receive_audio(20ms + frame_interval);
+  receive_audio(20ms + rtp_frame_interval);
   EXPECT_LT(std::chrono::abs(get_last_time_step()), 1ms);
 }
 
@@ -709,7 +709,7 @@ class SimulcastReceiverTest : public testing::Test {
   }
 
   void receive_picture(uint8_t layer, int index) {
-    receive_unit(layer, keyframe_sequence + index, index * frame_interval, "419a");
+    receive_unit(layer, keyframe_sequence + index, index * rtp_frame_interval, "419a");
   }
 
   Result<void> record_frame(const BuiltFrame& frame, TimePoint /*ingest_time*/) {
@@ -730,11 +730,11 @@ class SimulcastReceiverTest : public testing::Test {
 };
 
 TEST_F(SimulcastReceiverTest, KeepsDecodeTimesIfBacklogOfLowerLayerIsRepairedFirst) {
-  std::vector<Duration> expected_times{frame_interval};
+  std::vector<Duration> expected_times{rtp_frame_interval};
   for (int index = 2; index <= 50; ++index) {
     receive_picture(0, index);
     receive_picture(1, index);
-    expected_times.push_back(index * frame_interval);
+    expected_times.push_back(index * rtp_frame_interval);
   }
   receive_picture(0, 1);
   now_ += 30ms;
@@ -750,13 +750,13 @@ TEST_F(SimulcastReceiverTest, LowerLayerWaitsForRetransmissionUntilTimeout) {
   receive_picture(1, 4);
   EXPECT_THAT(decode_times_[0], IsEmpty());
   ASSERT_TRUE(receiver_.handle_timer(now_ += RtpReceiver::max_video_wait / 2));
-  EXPECT_THAT(decode_times_[0], ElementsAre(frame_interval));
+  EXPECT_THAT(decode_times_[0], ElementsAre(rtp_frame_interval));
 }
 
 TEST_F(SimulcastReceiverTest, TopLayerDoesNotWaitForLowerLayer) {
   receive_picture(0, 2);
   receive_picture(1, 1);
-  EXPECT_THAT(decode_times_[1], ElementsAre(frame_interval));
+  EXPECT_THAT(decode_times_[1], ElementsAre(rtp_frame_interval));
 }
 
 }  // namespace
