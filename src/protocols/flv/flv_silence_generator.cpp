@@ -7,7 +7,7 @@ namespace zephyr {
 namespace {
 
 /// Bounds the output for one video frame. The player fills an earlier gap itself.
-constexpr Duration max_filled_duration = 1s;
+constexpr Duration max_silence_duration = 1s;
 
 Bytes serialize_silence(const MediaFrame& model, const AudioFormat& format) {
   Bytes body;
@@ -33,7 +33,7 @@ std::vector<FlvSilenceGenerator::AudioTag> FlvSilenceGenerator::fill_pause(uint3
   }
   const Duration pause = 1ms * static_cast<int32_t>(timestamp_ms - last_timestamp_ms_);
   silent_frame_count_ = std::max<int64_t>(
-      silent_frame_count_, (pause - max_filled_duration) / (format.compute_duration(1) + 1us));
+      silent_frame_count_, (pause - max_silence_duration) / (format.compute_duration(1) + 1us));
   std::vector<AudioTag> tags;
   while (format.compute_duration(silent_frame_count_ + 1) <= pause) {
     const Duration offset = format.compute_duration(++silent_frame_count_);

@@ -17,9 +17,9 @@ constexpr Duration second_track_timeout = 350ms;
 /// Held output is released this long before the connection's own timer closes it.
 constexpr Duration close_margin = 10ms;
 /// These pace a repeated keyframe. mpegts.js holds two frames back, and so lags by two intervals.
-constexpr Duration min_filler_interval = 200ms;
+constexpr Duration min_flv_filler_interval = 200ms;
 constexpr Duration max_filler_interval = 1s;
-constexpr double max_filler_bytes_per_second = 128 << 10;
+constexpr double max_flv_filler_bytes_per_second = 128 << 10;
 
 /// The FLV header fixes a browser player's tracks, and a publisher need not announce one that
 /// starts late. If a viewer starts with a session that has one track, its output waits for the
@@ -135,9 +135,10 @@ class HttpFlvViewer final : public FlvFileEncoder,
   /// A browser's player waits for every track of the FLV header, so the last keyframe stands in for
   /// the video of a session that has none.
   void repeat_keyframe(uint32_t timestamp_ms, OutputBatch& output) {
-    const Duration interval = std::clamp(
-        from_seconds(static_cast<double>(keyframe_payload_.size()) / max_filler_bytes_per_second),
-        min_filler_interval, max_filler_interval);
+    const Duration interval =
+        std::clamp(from_seconds(static_cast<double>(keyframe_payload_.size()) /
+                                max_flv_filler_bytes_per_second),
+                   min_flv_filler_interval, max_filler_interval);
     if (1ms * static_cast<int32_t>(timestamp_ms - video_timestamp_ms_) >= interval) {
       Bytes body = keyframe_header_;
       ByteWriter(body).write_bytes(keyframe_payload_.get_span());
