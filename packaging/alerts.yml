@@ -86,12 +86,54 @@ groups:
         expr: rate(zephyr_storage_dropped_segments_total[5m]) > 0
         labels: {severity: critical, promise: durability}
         annotations:
-          summary: "{{ $labels.instance }} lost segments that no store accepted."
+          summary: "{{ $labels.instance }} lost segments for which no disk had room."
       - alert: ZephyrRecordingFails
         expr: zephyr_storage_unstored_segments > 0
         labels: {severity: critical, promise: durability}
         annotations:
           summary: No store accepts the segments of {{ $labels.instance }}; free disk space.
+      # Repair starts after record.replacement_delay_s. A deployment with one region has no copies.
+      - alert: ZephyrSegmentsHaveOneCopy
+        expr: zephyr_storage_single_region_segments > 0
+        for: 10m
+        labels: {severity: warning, promise: durability}
+        annotations:
+          summary: Segments of {{ $labels.instance }} have no copy in another region; remove no node.
+      - alert: ZephyrSegmentsUnrepairable
+        expr: zephyr_storage_unrepairable_segments > 0
+        for: 10m
+        labels: {severity: critical, promise: durability}
+        annotations:
+          summary: No other region takes a copy of segments of {{ $labels.instance }}; add capacity.
+      - alert: ZephyrSegmentsRefused
+        expr: >
+          sum by (instance) (increase(zephyr_storage_refused_writes_total[5m])
+          + increase(zephyr_storage_refused_chunks_total[5m])) > 0
+        labels: {severity: warning, promise: durability}
+        annotations:
+          summary: The store of {{ $labels.instance }} refuses segments; its disk is full or too slow.
+      - alert: ZephyrRecordingsRecovered
+        expr: zephyr_storage_recovered_recordings > 0
+        labels: {severity: warning, promise: durability}
+        annotations:
+          summary: "{{ $labels.instance }} keeps media that no replay has; run zephyr recovered list."
+      # Compares what one retention period writes at the recent rate with the room for segments.
+      # Without a limit on the age, the horizon is three more days.
+      - alert: ZephyrDiskFillsBeforeRetention
+        expr: >
+          (
+            rate(zephyr_storage_written_bytes_total[6h]) * (zephyr_storage_retention_seconds > 0)
+            or rate(zephyr_storage_written_bytes_total[6h]) * 259200 + zephyr_storage_stored_bytes
+          )
+          > zephyr_storage_stored_bytes + zephyr_storage_disk_free_bytes
+          - zephyr_storage_disk_reserved_bytes
+          unless (zephyr_storage_retention_bytes > 0)
+          < zephyr_storage_stored_bytes + zephyr_storage_disk_free_bytes
+          - zephyr_storage_disk_reserved_bytes
+        for: 30m
+        labels: {severity: warning, promise: durability}
+        annotations:
+          summary: The disk of {{ $labels.instance }} fills before retention frees it; add space.
       - alert: ZephyrFilesDamaged
         expr: zephyr_storage_damaged_files > 0
         labels: {severity: warning, promise: durability}

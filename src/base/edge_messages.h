@@ -84,6 +84,13 @@ struct PublishFrame {
   std::optional<SegmentPosition> segment;
 };
 
+/// Valid before `ClaimAccepted`, after which the worker publishes the frame. Without an acceptance,
+/// the frame becomes part of a recovered recording.
+struct KeepUnclaimedFrame {
+  PublisherId publisher{};
+  MediaFrame media;
+};
+
 /// The frames up to `sequence` that were not published are lost; viewers get them as a gap.
 struct DropFrame {
   PublisherId publisher{};
@@ -159,8 +166,8 @@ struct CancelRequest {
 
 using EdgeCommand =
     std::variant<SetViewerCount, RequestKeyframe, FetchReferenceFrames, RequestTicket, ClaimStream,
-                 PublishFrame, DropFrame, UploadSegment, ClosePublisher, ListSegments, FetchSegment,
-                 ExchangePlaylistState, CancelRequest>;
+                 PublishFrame, KeepUnclaimedFrame, DropFrame, UploadSegment, ClosePublisher,
+                 ListSegments, FetchSegment, ExchangePlaylistState, CancelRequest>;
 
 /// Frames and gaps of one stream arrive in `(epoch, sequence)` order without duplicates.
 struct FrameDelivered {

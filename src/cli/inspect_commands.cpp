@@ -56,7 +56,8 @@ void print_storage_status(const json& storage) {
   fmt::print("its store is {}{}\n", storage.at("store_writable") ? "writable" : "full or failing",
              unstored_count == 0 ? "" : "; RECORDING FAILS: no store accepts new segments");
   fmt::print("segments: {} lost, {} only in memory, {} only in this region\n",
-             storage.at("lost_segments").dump(), unstored_count,
+             storage.at("lost_segments").dump(),
+             storage.value("memory_only_segments", unstored_count),
              storage.at("single_region_segments").dump());
   if (const auto count = storage.value<uint64_t>("unreachable_segments", 0); count != 0) {
     fmt::print("{} of these have NO REACHABLE COPY; start the absent nodes before removing any\n",
@@ -66,6 +67,9 @@ void print_storage_status(const json& storage) {
     fmt::print(
         "cells without a reachable member: {}; their segments on absent nodes are NOT COUNTED\n",
         count);
+  }
+  if (const auto count = storage.value<uint64_t>("recovered_recordings", 0); count != 0) {
+    fmt::print("recovered recordings: {}; run `zephyr recovered list` on this node\n", count);
   }
   if (const auto count = storage.value<uint64_t>("unrepairable_segments", 0); count != 0) {
     fmt::print("{} older segments have no copy in another region, whose retention excludes them\n",

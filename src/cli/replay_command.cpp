@@ -2,13 +2,11 @@
 
 #include <cstring>
 
-#include "base/timeline_normalizer.h"
 #include "cli/client_options.h"
 #include "cli/command_registry.h"
-#include "cli/flv_output.h"
+#include "cli/recording_output.h"
 #include "client/replay_reader.h"
 #include "client/tcp_client.h"
-#include "wire/segment_timeline.h"
 
 namespace zephyr {
 namespace {
@@ -59,23 +57,7 @@ class ReplayCommand final : private ReplayListener {
       fmt::print("{} {:.3f} s {} frames {} bytes\n", format_segment_id(info.id),
                  to_seconds(info.duration), segment->frames.size(), bytes->size());
     } else {
-      write_segment(*segment);
-    }
-  }
-
-  void write_segment(const Segment& segment) {
-    // Opened at the first segment, so that a failed listing leaves an existing file intact.
-    if (!output_) {
-      output_.emplace(options_.output_path);
-    }
-    const SegmentId& id = segment.header.id;
-    const Epoch epoch{id.generation, id.start_nonce};
-    if (std::exchange(epoch_, epoch) != epoch) {
-      timeline_ = TimelineNormalizer(max_recorded_pause);
-    }
-    for (MediaFrame media : segment.frames) {
-      timeline_.normalize_frame(media, TimePoint());
-      output_->write_frame({.epoch = epoch, .media = std::move(media)});
+      output_.write_segment(*segment);
     }
   }
 
@@ -88,10 +70,7 @@ class ReplayCommand final : private ReplayListener {
   boost::asio::io_context context_;
   TcpClient tcp_client_;
   ReplayReader reader_;
-  std::optional<FlvOutput> output_;
-  /// Of the last written segment.
-  std::optional<Epoch> epoch_;
-  TimelineNormalizer timeline_;
+  RecordingOutput output_{options_.output_path};
   uint64_t segment_count_ = 0;
   uint64_t failed_segment_count_ = 0;
 };

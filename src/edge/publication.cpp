@@ -44,6 +44,12 @@ void Publication::publish_frame(FrameSequence sequence, TimePoint ingest_time, M
   }
 }
 
+void Publication::keep_unclaimed_frame(MediaFrame media) {
+  if (state_ == State::ticket_requested || state_ == State::claiming) {
+    worker_.send_command(KeepUnclaimedFrame{id_, std::move(media)});
+  }
+}
+
 void Publication::drop_frame(FrameSequence sequence) {
   if (is_accepted()) {
     worker_.send_command(DropFrame{id_, sequence});

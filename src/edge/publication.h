@@ -37,6 +37,7 @@ class Publication {
   /// These are ignored unless `is_accepted`. `sequence` rises from 0; a hole becomes a gap.
   void publish_frame(FrameSequence sequence, TimePoint ingest_time, MediaFrame media,
                      std::optional<SegmentPosition> segment = std::nullopt);
+  void keep_unclaimed_frame(MediaFrame media);
   void drop_frame(FrameSequence sequence);
   void upload_segment(uint32_t index, SharedBytes bytes);
 

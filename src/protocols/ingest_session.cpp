@@ -143,6 +143,7 @@ void IngestSession::release_frames(TimePoint now) {
     if (publication_->is_accepted()) {
       forward_frame(std::move(*frame));
     } else {
+      publication_->keep_unclaimed_frame(frame->media);
       pending_frames_.push_back(std::move(*frame));
     }
   }

@@ -43,12 +43,16 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       segments_(open_segment_log(
           data_directory / "segments", create_segment_log_config(config_.segment_log, metadata_),
           damage_report_, create_completion_poster(storage_thread_.get_tasks()))),
+      spool_(data_directory,
+             {config_.segment_log.min_free_bytes / 2,
+              {config_.max_recovered_bytes, config_.core.storage.retention_age}},
+             create_completion_poster(storage_thread_.get_tasks())),
       edge_(create_edge_config(), clock_, [this] { shards_.wake_control(); }),
       ports_(add_client_listeners(edge_, config_.listeners, edge_selection_.create_router(ports_))),
       core_(create_core_config(), config_.topology,
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
-            {shards_, *this, metadata_, *segments_}, clock_.get_time()),
-      admin_api_(core_, peer_resolver_, damage_report_,
+            {shards_, *this, metadata_, *segments_, spool_}, clock_.get_time()),
+      admin_api_(core_, peer_resolver_, damage_report_, spool_,
                  std::bind_front(&Relay::collect_metrics, this)),
       webhooks_(config_.webhook, config_.topology.format_node(config_.node), clock_),
       next_status_time_(clock_.get_time()) {
@@ -69,6 +73,13 @@ void Relay::collect_metrics(MetricsSink& sink) const {
   core_metrics.collect_metrics(sink);
   edge_.collect_metrics(sink);
   damage_report_.collect_metrics(sink);
+  spool_.collect_metrics(sink);
+  sink.add_gauge("storage_disk_reserved_bytes", "The value of record.min_free_bytes.",
+                 config_.segment_log.min_free_bytes);
+  sink.add_gauge("storage_retention_seconds", "The value of record.retention_s.",
+                 to_seconds(config_.core.storage.retention_age));
+  sink.add_gauge("storage_retention_bytes", "The value of record.retention_bytes.",
+                 config_.core.storage.retention_bytes);
   webhooks_.collect_metrics(sink);
   sink.add_gauge("core_heap_reserve_bytes", "Heap memory made resident for failovers.",
                  heap_reserve_.get_reserved_bytes());

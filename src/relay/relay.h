@@ -19,6 +19,7 @@
 #include "relay/stop_sequence.h"
 #include "relay/storage_thread.h"
 #include "storage/lmdb_key_value_store.h"
+#include "storage/spool/spool_directory.h"
 
 namespace zephyr {
 
@@ -81,6 +82,7 @@ class Relay final : CoreEventSink {
   DamageReport damage_report_;
   LmdbKeyValueStore metadata_;
   std::unique_ptr<SegmentDisk> segments_;
+  SpoolDirectory spool_;
   EdgeServer edge_;
   ClientListenerPorts ports_;
   NodeCore core_;

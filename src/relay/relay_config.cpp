@@ -274,6 +274,8 @@ void read_record(TomlTable table, RelayConfig& config) {
   read_seconds(table, "retention_s", storage.retention_age);
   read_seconds(table, "replacement_delay_s", storage.replacement_delay);
   assign_if_present(storage.retention_bytes, table.find_integer("retention_bytes", 0, INT64_MAX));
+  assign_if_present(config.max_recovered_bytes,
+                    table.find_integer("recovered_bytes", 0, INT64_MAX));
   assign_if_present(config.segment_log.min_free_bytes,
                     table.find_integer("min_free_bytes", 0, INT64_MAX));
   table.reject_unknown_keys();

@@ -75,6 +75,8 @@ struct RelayConfig {
   NodeCoreConfig core;
   EdgeConfig edge;
   SegmentLogConfig segment_log;
+  /// See `RecoveredDirectory::Limits`.
+  uint64_t max_recovered_bytes = uint64_t{10} << 30;
 };
 
 /// Throws an error that names the key, and its file and line.

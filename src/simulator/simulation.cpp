@@ -56,6 +56,7 @@ struct SimulatedShard {
 struct DiskSnapshot {
   MemoryKeyValueStore::Entries metadata;
   MemorySegmentDisk::Entries segments;
+  MemorySpoolDisk::Snapshot spool;
 };
 
 }  // namespace
@@ -86,6 +87,7 @@ class Simulation::Node final : public DatagramSink, public ShardHost, public Cor
   Topology topology;
   MemoryKeyValueStore metadata;
   MemorySegmentDisk segments;
+  MemorySpoolDisk spool;
   DiskSnapshot older_snapshot;
   DiskSnapshot newer_snapshot;
   SimulatedClock clock;
@@ -191,6 +193,7 @@ void Simulation::kill_node(NodeId node_id) {
   }
   node.metadata.simulate_crash();
   node.segments.simulate_crash();
+  node.spool.simulate_crash();
   node.core.reset();
   node.commands.clear();
   node.events.clear();
@@ -210,6 +213,7 @@ void Simulation::restart_node(NodeId node_id, DiskState disk) {
     node.newer_snapshot = node.older_snapshot;
     node.metadata.restore_snapshot(node.older_snapshot.metadata);
     node.segments.restore_snapshot(node.older_snapshot.segments);
+    node.spool.restore_snapshot(node.older_snapshot.spool);
   }
   boot_node(node);
 }
@@ -310,6 +314,10 @@ MemoryKeyValueStore& Simulation::get_metadata_store(NodeId node) {
   return get_node(node).metadata;
 }
 
+MemorySpoolDisk& Simulation::get_spool_disk(NodeId node) {
+  return get_node(node).spool;
+}
+
 MemorySegmentDisk& Simulation::get_segment_disk(NodeId node) {
   return get_node(node).segments;
 }
@@ -348,11 +356,11 @@ void Simulation::boot_node(Node& node) {
   node.control_resume_time = {};
   node.storage_resume_time = {};
   node.monitor.emplace(node.clock.get_reading(time_));
-  node.core =
-      std::make_unique<NodeCore>(config_.node, node.topology,
-                                 NodeIdentity{node.id, BootId{random_()},
-                                              to_bytes(compute_sha256(to_byte_span("simulation")))},
-                                 NodeDevices{node, node, node.metadata, node.segments}, reading);
+  node.core = std::make_unique<NodeCore>(
+      config_.node, node.topology,
+      NodeIdentity{node.id, BootId{random_()},
+                   to_bytes(compute_sha256(to_byte_span("simulation")))},
+      NodeDevices{node, node, node.metadata, node.segments, node.spool}, reading);
   request_step(node, time_);
 }
 
@@ -484,6 +492,7 @@ void Simulation::step_storage(Node& node, TimePoint now) {
   if (has_completions) {
     node.segment_completion_time.reset();
     node.segments.complete_operations(now);
+    node.spool.complete_operations(now);
   }
   actor.run_iteration([now] { return now; });
 }
@@ -496,7 +505,8 @@ void Simulation::schedule_disk_completions(Node& node) {
   if (!node.metadata_completion_time && node.metadata.has_pending_operations()) {
     node.metadata_completion_time = draw_time();
   }
-  if (!node.segment_completion_time && node.segments.has_pending_operations()) {
+  if (!node.segment_completion_time &&
+      (node.segments.has_pending_operations() || node.spool.has_pending_operations())) {
     node.segment_completion_time = draw_time();
   }
 }
@@ -557,7 +567,8 @@ void Simulation::take_disk_snapshots() {
     for (const std::unique_ptr<Node>& node : site_nodes) {
       if (node->core) {
         node->older_snapshot = std::exchange(
-            node->newer_snapshot, {node->metadata.get_snapshot(), node->segments.get_snapshot()});
+            node->newer_snapshot, {node->metadata.get_snapshot(), node->segments.get_snapshot(),
+                                   node->spool.get_snapshot()});
       }
     }
   }

@@ -10,6 +10,7 @@
 #include "simulator/simulated_clock.h"
 #include "storage/memory_key_value_store.h"
 #include "storage/memory_segment_disk.h"
+#include "storage/spool/memory_spool_disk.h"
 #include "testbed/scenario.h"
 
 namespace zephyr {
@@ -107,6 +108,7 @@ class Simulation {
   [[nodiscard]] const std::vector<LinkModel>& get_links() const { return links_; }
   [[nodiscard]] MemoryKeyValueStore& get_metadata_store(NodeId node);
   [[nodiscard]] MemorySegmentDisk& get_segment_disk(NodeId node);
+  [[nodiscard]] MemorySpoolDisk& get_spool_disk(NodeId node);
 
   /// Null while the node is dead.
   [[nodiscard]] const NodeCore* find_core(NodeId node) const;

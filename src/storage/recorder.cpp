@@ -4,34 +4,81 @@
 
 namespace zephyr::storage {
 
+Recorder::Recorder(StorageContext& context, Replicator& replicator, Spool& spool,
+                   StorageListener& listener, TimePoint now)
+    : context_(context), replicator_(replicator), spool_(spool), listener_(listener) {
+  restore_spooled_files(now);
+}
+
+void Recorder::restore_spooled_files(TimePoint now) {
+  std::map<std::pair<StreamId, Epoch>, Session> sessions;
+  for (const SpoolFile& file : spool_.get_restored_files()) {
+    if (file.epoch.generation == 0) {
+      continue;
+    }
+    // No edge worker has the index `UINT16_MAX`, which the low bits of an id hold.
+    const PublisherId publisher{sessions.size() << 16 | UINT16_MAX};
+    const auto placement = std::make_shared<SessionPlacement>();
+    placement->first_unused_index = UINT64_MAX;
+    const Session& session = sessions
+                                 .try_emplace({file.key.id.stream, file.epoch},
+                                              Session{publisher, file.name, file.epoch, placement})
+                                 .first->second;
+    if (file.state == SpoolState::proven) {
+      submissions_.submit_spooled_segment(file.key.id, std::nullopt, create_submission(session),
+                                          now);
+      continue;
+    }
+    if (!recordings_.contains(session.publisher)) {
+      add_edge_recording(session, file.key.id);
+      restored_sessions_.push_back({session.publisher, session.name, session.epoch});
+      schedule_close(session.publisher, now);
+    }
+    recordings_.at(session.publisher).spooling_segmenter->restore_segment(file.key, now);
+  }
+}
+
 bool Recorder::start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                                const PublishOptions& options) {
   const RecordingMode mode =
       select_recording_mode(context_.config, context_.view.get_topology(), options);
-  if (!mode.is_recorded) {
-    return false;
+  if (!mode.is_recorded || recordings_.contains(publisher)) {
+    return mode.is_acknowledged;
   }
   const Session session{publisher, name, epoch, std::make_shared<SessionPlacement>(),
                         mode.confirms_stored_segments()};
-  std::unique_ptr<Segmenter> segmenter;
   if (mode.has_client_segments) {
     // Clients count attempts from 1. An earlier attempt may have used any index.
     session.placement->first_unused_index = epoch.attempt > 1 ? UINT64_MAX : 0;
-    segmenter = std::make_unique<ClientSegmenter>(
-        std::bind_front(&Recorder::schedule_encoding, this, session), discarded_count_,
-        session.confirms_stored_segments ? create_incomplete_sink(session) : nullptr);
+    recordings_[publisher] = {
+        session, std::make_unique<ClientSegmenter>(
+                     std::bind_front(&Recorder::schedule_encoding, this, session), discarded_count_,
+                     session.confirms_stored_segments ? create_incomplete_sink(session) : nullptr)};
+    open_sessions_.insert(session.get_segment_id(0));
   } else {
     session.placement->has_edge_segments = true;
-    Session edge_session = session;
-    edge_session.epoch.start_nonce += epoch.attempt / attempts_per_nonce;
-    segmenter = std::make_unique<KeyframeSegmenter>(
-        context_.config, epoch.attempt % attempts_per_nonce * indexes_per_attempt,
-        std::bind_front(&Recorder::schedule_encoding, this, edge_session));
-  }
-  if (recordings_.try_emplace(publisher, Recording{session, std::move(segmenter)}).second) {
-    open_sessions_.insert(session.get_segment_id(0));
+    SegmentId first_id =
+        session.get_segment_id(epoch.attempt % attempts_per_nonce * indexes_per_attempt);
+    first_id.start_nonce += epoch.attempt / attempts_per_nonce;
+    add_edge_recording(session, first_id);
   }
   return mode.is_acknowledged;
+}
+
+void Recorder::add_edge_recording(const Session& session, const SegmentId& first_id) {
+  Session edge_session = session;
+  edge_session.epoch.start_nonce = first_id.start_nonce;
+  const auto submit_proven_segment =
+      [this, edge_session](uint32_t index, std::optional<size_t> frame_count, TimePoint now) {
+        submissions_.submit_spooled_segment(edge_session.get_segment_id(index), frame_count,
+                                            create_submission(edge_session), now);
+      };
+  auto segmenter = std::make_unique<SpoolingSegmenter>(
+      context_.config, context_.timers, spool_, SpoolFile{{first_id}, session.name, session.epoch},
+      std::bind_front(&Recorder::schedule_encoding, this, edge_session), submit_proven_segment);
+  SpoolingSegmenter* const spooling_segmenter = segmenter.get();
+  recordings_[session.publisher] = {session, std::move(segmenter), spooling_segmenter};
+  open_sessions_.insert(session.get_segment_id(0));
 }
 
 Segmenter::Sink Recorder::create_incomplete_sink(Session session) {
@@ -65,14 +112,38 @@ void Recorder::record_frame(const PublishFrame& frame, TimePoint now) {
   }
 }
 
+void Recorder::hold_frame(const PublishFrame& frame, TimePoint arrival_time, TimePoint now) {
+  if (const auto entry = recordings_.find(frame.publisher); entry != recordings_.end()) {
+    entry->second.spooling_segmenter->hold_frame(frame, arrival_time, now);
+  }
+}
+
+void Recorder::resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now) {
+  if (const auto entry = recordings_.find(publisher); entry != recordings_.end()) {
+    entry->second.spooling_segmenter->resolve_held_frames(end_time, now);
+  }
+}
+
+void Recorder::abandon_pending_segments() {
+  submissions_.stop_submitting();
+  replicator_.abandon_pending_segments();
+}
+
 void Recorder::erase_first_unstored_id(const SegmentId& id) {
   first_unstored_ids_.erase(first_unstored_ids_.find(id));
 }
 
 std::optional<SegmentId> Recorder::find_first_unstored_id(StreamId stream) const {
-  return std::max(
-      find_newest_id(first_unstored_ids_, stream),
-      context_.has_two_regions() ? std::nullopt : replicator_.find_first_pending_id(stream));
+  std::optional<SegmentId> pending_id;
+  if (!context_.has_two_regions()) {
+    pending_id = replicator_.find_first_pending_id(stream);
+    const std::optional<SegmentId> spooled_id = submissions_.find_first_waiting_id(stream);
+    const bool is_same_generation =
+        pending_id && spooled_id && pending_id->generation == spooled_id->generation;
+    pending_id =
+        is_same_generation ? std::min(pending_id, spooled_id) : std::max(pending_id, spooled_id);
+  }
+  return std::max(find_newest_id(first_unstored_ids_, stream), pending_id);
 }
 
 Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now) {
@@ -91,7 +162,7 @@ Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now
                       format_segment_id(segment->header.id), format_segment_id(id),
                       session.name.get_text());
   }
-  submit_segment(session, id, upload.bytes, now);
+  submissions_.submit_segment(id, upload.bytes, create_submission(session), now);
   return {};
 }
 
@@ -103,16 +174,16 @@ void Recorder::stop_recording(PublisherId publisher, bool ends_stream, bool has_
     if (has_held_frames) {
       // The frames wait for a quorum of the cell, which may never return.
       broadcasts.add_broadcast(session.name, session.epoch.generation, now);
-      context_.timers.schedule_timer(now + context_.config.replacement_delay,
-                                     [this, publisher](TimePoint) { close_session(publisher); });
+      schedule_close(publisher, now);
       return;
     }
     close_session(publisher);
     // Only a publisher that keeps its ticket counts its attempts, and can resume.
     if (ends_stream || session.epoch.attempt == 0) {
       // Follows the encoding of the last segment, which may select the stores.
-      context_.timers.schedule_timer(now,
-                                     std::bind_front(&Recorder::send_broadcast_end, this, session));
+      submissions_.call_after_submission(
+          session.get_segment_id(0), std::bind_front(&Recorder::send_broadcast_end, this, session),
+          now);
     } else {
       broadcasts.add_broadcast(session.name, session.epoch.generation, now);
     }
@@ -122,6 +193,11 @@ void Recorder::stop_recording(PublisherId publisher, bool ends_stream, bool has_
     }
     recordings_.erase(recording);
   }
+}
+
+void Recorder::schedule_close(PublisherId publisher, TimePoint now) {
+  context_.timers.schedule_timer(now + context_.config.replacement_delay,
+                                 [this, publisher](TimePoint) { close_session(publisher); });
 }
 
 void Recorder::close_session(PublisherId publisher) {
@@ -141,8 +217,10 @@ void Recorder::send_broadcast_end(const Session& session, TimePoint now) {
 }
 
 std::optional<uint64_t> Recorder::find_recording_generation(StreamId stream) const {
-  return std::max(find_newest_generation(open_sessions_, stream),
-                  replicator_.find_unsent_generation(stream));
+  const std::optional<SegmentId> spooled_id = submissions_.find_first_waiting_id(stream);
+  return std::max({find_newest_generation(open_sessions_, stream),
+                   spooled_id ? std::optional(spooled_id->generation) : std::nullopt,
+                   replicator_.find_unsent_generation(stream)});
 }
 
 void Recorder::schedule_encoding(const Session& session, uint32_t index,
@@ -153,13 +231,12 @@ void Recorder::schedule_encoding(const Session& session, uint32_t index,
   context_.timers.schedule_timer(now, [this, session, index, segment](TimePoint time) {
     --scheduled_encoding_count_;
     const SegmentId id = session.get_segment_id(index);
-    submit_segment(session, id, segment.encode_segment(id), time);
+    submissions_.submit_segment(id, segment.encode_segment(id), create_submission(session), time);
     open_sessions_.erase(open_sessions_.find(session.get_segment_id(0)));
   });
 }
 
-void Recorder::submit_segment(const Session& session, const SegmentId& id, SharedBytes bytes,
-                              TimePoint now) {
+SubmissionQueue::Submission Recorder::create_submission(const Session& session) {
   const auto report_outcome = [this, session](uint32_t index, SegmentOutcome outcome) {
     const SegmentId reported_id = session.get_segment_id(index);
     if (session.has_incomplete_segments) {
@@ -177,8 +254,7 @@ void Recorder::submit_segment(const Session& session, const SegmentId& id, Share
           {session.publisher, reported_id, /*has_single_copy=*/true});
     }
   };
-  replicator_.replicate_segment({session.name, id, std::move(bytes)}, session.placement,
-                                report_outcome, now);
+  return {session.name, session.epoch, session.placement, report_outcome};
 }
 
 void Recorder::collect_metrics(MetricsSink& sink) const {

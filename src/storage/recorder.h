@@ -4,8 +4,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "storage/interrupted_broadcasts.h"
-#include "storage/replicator.h"
-#include "storage/segmenter.h"
+#include "storage/spool/spooling_segmenter.h"
+#include "storage/spool/submission_queue.h"
 #include "storage/storage.h"
 
 namespace zephyr::storage {
@@ -14,19 +14,28 @@ namespace zephyr::storage {
 /// documents the functions.
 class Recorder {
  public:
-  Recorder(StorageContext& context, Replicator& replicator, StorageListener& listener)
-      : context_(context), replicator_(replicator), listener_(listener) {}
+  /// Submits the proven segments that earlier boots have left in `spool`.
+  Recorder(StorageContext& context, Replicator& replicator, Spool& spool, StorageListener& listener,
+           TimePoint now);
+
+  [[nodiscard]] const std::vector<HeldSession>& get_restored_sessions() const {
+    return restored_sessions_;
+  }
 
   bool start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                        const PublishOptions& options);
   void record_frame(const PublishFrame& frame, TimePoint now);
+  void hold_frame(const PublishFrame& frame, TimePoint arrival_time, TimePoint now);
+  void resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now);
   Result<void> upload_segment(const UploadSegment& upload, TimePoint now);
   /// Tells the stores that the broadcast has ended, or else adds it to `broadcasts`.
   void stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames,
                       InterruptedBroadcasts& broadcasts, TimePoint now);
   [[nodiscard]] bool has_pending_segments() const {
-    return scheduled_encoding_count_ != 0 || replicator_.has_pending_segments();
+    return scheduled_encoding_count_ != 0 || replicator_.has_pending_segments() ||
+           submissions_.is_loading();
   }
+  void abandon_pending_segments();
   /// The newest generation of `stream` for which this node will still submit a segment.
   [[nodiscard]] std::optional<uint64_t> find_recording_generation(StreamId stream) const;
   /// With one region, the first segment of `stream` that its publisher or this edge may still
@@ -52,6 +61,8 @@ class Recorder {
   struct Recording {
     Session session;
     std::unique_ptr<Segmenter> segmenter;
+    /// Equals `segmenter` if the edge chooses the boundaries.
+    SpoolingSegmenter* spooling_segmenter = nullptr;
     /// The highest index that has been confirmed as stored.
     std::optional<uint32_t> stored_index;
     /// This recording's element of `first_unstored_ids_`.
@@ -60,20 +71,27 @@ class Recorder {
     bool is_closed = false;
   };
 
+  /// `first_id` has the start nonce and the first index of the session's segments.
+  void add_edge_recording(const Session& session, const SegmentId& first_id);
+  void restore_spooled_files(TimePoint now);
   /// Stores the live frames of the segments that the publisher of `session` has yet to upload.
   Segmenter::Sink create_incomplete_sink(Session session);
   void schedule_encoding(const Session& session, uint32_t index, const SegmentBuilder& segment,
                          TimePoint now);
   void erase_first_unstored_id(const SegmentId& id);
+  /// Bounds the time for which held frames keep the broadcast of `publisher` running.
+  void schedule_close(PublisherId publisher, TimePoint now);
   /// Removes the session from `open_sessions_`, if it is still there.
   void close_session(PublisherId publisher);
   void send_broadcast_end(const Session& session, TimePoint now);
-  void submit_segment(const Session& session, const SegmentId& id, SharedBytes bytes,
-                      TimePoint now);
+  [[nodiscard]] SubmissionQueue::Submission create_submission(const Session& session);
 
   StorageContext& context_;
   Replicator& replicator_;
+  Spool& spool_;
   StorageListener& listener_;
+  SubmissionQueue submissions_{context_.timers, spool_, replicator_};
+  std::vector<HeldSession> restored_sessions_;
   absl::flat_hash_map<PublisherId, Recording> recordings_;
   /// The first id of the session of each recording, and of each segment that waits for encoding.
   absl::btree_multiset<SegmentId> open_sessions_;

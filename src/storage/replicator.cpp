@@ -52,14 +52,14 @@ void Replicator::replicate_segment(OutgoingSegment segment,
     if (existing->second->segment.bytes == segment.bytes) {
       existing->second->callback = std::move(callback);
     } else {
-      report_conflict(segment);
+      report_conflict(segment, callback);
     }
     return;
   }
   if (store_.check_segment(segment.id, segment.bytes.size(),
                            read_segment_checksum(segment.bytes.get_span())) ==
       pb::STATUS_CONFLICT) {
-    report_conflict(segment);
+    report_conflict(segment, callback);
     return;
   }
   if (pending_bytes_ + get_cost_bytes(segment) > context_.config.max_pending_bytes) {
@@ -109,7 +109,7 @@ void Replicator::admit_segment(const PendingPtr& pending, TimePoint now) {
       first_unused_index = std::max(first_unused_index, uint64_t{pending->segment.id.index} + 1);
       send_first_copies(pending, time);
     } else if (conflict == Conflict::found) {
-      report_conflict(pending->segment);
+      report_conflict(pending->segment, pending->callback);
       finish_segment(*pending, time);
     } else {
       set_unstored(*pending, time >= pending->start_time + first_copy_timeout);
@@ -237,7 +237,6 @@ void Replicator::abandon_pending_segments() {
     pending->placement->queued_ids.clear();
     finish_segment(*pending, pending->start_time);
     if (std::ranges::none_of(pending->copies, &Copy::is_synced)) {
-      ++lost_count_;
       pending->callback(pending->segment.id.index, SegmentOutcome::lost);
     }
   }
@@ -260,9 +259,8 @@ void Replicator::write_overflow_segment(const OutgoingSegment& segment,
     if (status == pb::STATUS_OK) {
       defer_second_copy(segment.id, callback, time);
     } else if (status == pb::STATUS_CONFLICT) {
-      report_conflict(segment);
+      report_conflict(segment, callback);
     } else {
-      ++lost_count_;
       callback(segment.id.index, SegmentOutcome::lost);
     }
   };
@@ -361,7 +359,7 @@ void Replicator::start_copy(const PendingPtr& pending, size_t copy_index, NodeId
       pending->copies[copy_index].is_synced = true;
       advance_segment(pending, time);
     } else if (status == pb::STATUS_CONFLICT) {
-      report_conflict(pending->segment);
+      report_conflict(pending->segment, pending->callback);
       finish_segment(*pending, time);
       // The local store may have accepted the refused bytes.
       repairer_.schedule_verification(get_extent_id(pending->segment.id), time);
@@ -473,11 +471,8 @@ void Replicator::set_unstored(PendingSegment& pending, bool is_unstored) {
     return;
   }
   if (unstored_count_++ == 0) {
-    spdlog::error(
-        "no store accepts segment {} of stream {}; recordings stay in memory, and are lost beyond "
-        "{} bytes or at a restart",
-        format_segment_id(pending.segment.id), pending.segment.name.get_text(),
-        context_.config.max_pending_bytes);
+    spdlog::error("no store accepts segment {} of stream {}; it goes to the spool",
+                  format_segment_id(pending.segment.id), pending.segment.name.get_text());
   }
   pending.callback(pending.segment.id.index, SegmentOutcome::store_failed);
 }
@@ -507,11 +502,12 @@ void Replicator::finish_segment(PendingSegment& pending, TimePoint now) {
   pending_.erase(pending.segment.id);
 }
 
-void Replicator::report_conflict(const OutgoingSegment& segment) {
+void Replicator::report_conflict(const OutgoingSegment& segment, const OutcomeCallback& callback) {
   ++conflict_count_;
   spdlog::log(select_publisher_log_level(spdlog::level::warn),
               "segment {} of stream {} is not recorded: different bytes exist under this id",
               format_segment_id(segment.id), segment.name.get_text());
+  callback(segment.id.index, SegmentOutcome::conflict);
 }
 
 void Replicator::collect_metrics(MetricsSink& sink) const {
@@ -521,9 +517,6 @@ void Replicator::collect_metrics(MetricsSink& sink) const {
                  unstored_count_);
   sink.add_counter("storage_durable_segments_total", "Segments that this node made durable.",
                    durable_count_);
-  sink.add_counter("storage_dropped_segments_total",
-                   "Segments lost because neither memory nor the local store had room.",
-                   lost_count_);
   sink.add_counter("storage_conflicting_segments_total",
                    "Segments refused because different bytes exist under their id.",
                    conflict_count_);

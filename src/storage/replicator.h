@@ -41,7 +41,6 @@ class Replicator {
              Repairer& repairer)
       : context_(context), store_(store), selector_(selector), repairer_(repairer) {}
 
-  /// `callback` never runs if other bytes exist under the segment's id.
   void replicate_segment(OutgoingSegment segment, std::shared_ptr<SessionPlacement> placement,
                          OutcomeCallback callback, TimePoint now);
 
@@ -60,7 +59,6 @@ class Replicator {
   void add_unsynced_segments(StreamId stream, pb::Response& page, TimePoint now) const;
   [[nodiscard]] bool can_accept_segment() const;
   [[nodiscard]] uint64_t get_unstored_count() const { return unstored_count_; }
-  [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -127,7 +125,7 @@ class Replicator {
   void schedule_retry(const PendingPtr& pending, Duration delay, TimePoint now);
   [[nodiscard]] std::optional<BootId> find_boot_id(NodeId store) const;
   void finish_segment(PendingSegment& pending, TimePoint now);
-  void report_conflict(const OutgoingSegment& segment);
+  void report_conflict(const OutgoingSegment& segment, const OutcomeCallback& callback);
 
   StorageContext& context_;
   const SegmentStore& store_;
@@ -141,7 +139,6 @@ class Replicator {
   uint64_t overflow_bytes_ = 0;
   bool is_abandoned_ = false;
   uint64_t unstored_count_ = 0;
-  uint64_t lost_count_ = 0;
   uint64_t conflict_count_ = 0;
 };
 

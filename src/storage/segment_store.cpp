@@ -269,6 +269,7 @@ void SegmentStore::finish_write(const SegmentRecord& record, const Result<DiskLo
   pending_write_bytes_ -= record.size_bytes;
   const PendingWrite write = std::move(pending_writes_.extract(record.id).mapped());
   if (location) {
+    written_bytes_ += record.size_bytes;
     insert_segment(record, *location);
     report_change_(get_extent_id(record.id), ExtentChange::segment_written, now);
   } else {
@@ -388,6 +389,8 @@ void SegmentStore::collect_metrics(MetricsSink& sink) const {
   sink.add_counter("storage_refused_writes_total",
                    "Segment writes that a full, failing or slow disk refused.",
                    refused_write_count_);
+  sink.add_counter("storage_written_bytes_total", "Segment bytes written to this node's disk.",
+                   written_bytes_);
   sink.add_counter("storage_corrupt_segments_total", "Stored copies that failed their checksum.",
                    corrupt_segment_count_);
   sink.add_gauge("storage_suspect_segments", "Corrupt or unreadable copies not yet replaced.",

@@ -160,6 +160,7 @@ class SegmentStore {
   uint64_t stored_bytes_ = 0;
   uint64_t stored_segment_count_ = 0;
   uint64_t refused_write_count_ = 0;
+  uint64_t written_bytes_ = 0;
   uint64_t corrupt_segment_count_ = 0;
   uint64_t expired_extent_count_ = 0;
 };

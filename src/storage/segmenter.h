@@ -55,6 +55,9 @@ class KeyframeSegmenter final : public Segmenter {
   void add_frame(const PublishFrame& frame, TimePoint now) override;
   void finish_session(TimePoint now) override;
 
+  [[nodiscard]] const SegmentBuilder& get_open_segment() const { return builder_; }
+  [[nodiscard]] uint32_t get_open_index() const { return next_index_; }
+
  private:
   [[nodiscard]] bool is_boundary(const MediaFrame& frame) const;
 

@@ -9,6 +9,7 @@
 #include "storage/repairer.h"
 #include "storage/replayer.h"
 #include "storage/scrubber.h"
+#include "storage/spool/unclaimed_media.h"
 #include "storage/store_service.h"
 
 namespace zephyr {
@@ -18,7 +19,7 @@ using namespace storage;
 struct Storage::Components {
   Components(const StorageConfig& config, BootId boot_id, const NetworkView& view,
              MessageSender& sender, KeyValueStore& metadata, SegmentDisk& disk,
-             StorageListener& storage_listener, TimePoint now)
+             SpoolDisk& spool_disk, StorageListener& storage_listener, TimePoint now)
       : listener(storage_listener),
         topology(view.get_topology()),
         context(config, boot_id, view, sender, metadata,
@@ -34,7 +35,9 @@ struct Storage::Components {
         refill(context, boot_id, store, repairer, reports, now),
         reports(context, repairer, refill, now),
         replicator(context, store, selector, repairer),
-        recorder(context, replicator, listener),
+        spool(context.config, spool_disk, context.timers, /*commit_gap=*/nullptr, now),
+        unclaimed_media(context.config, context.timers, spool, boot_id, now),
+        recorder(context, replicator, spool, listener, now),
         replayer(context, reports, listener),
         playlist_states(context, now) {
     PeerTracker::Changes changes;
@@ -198,6 +201,8 @@ struct Storage::Components {
   RefillTracker refill;
   RepairReports reports;
   Replicator replicator;
+  Spool spool;
+  UnclaimedMedia unclaimed_media;
   Recorder recorder;
   Replayer replayer;
   PlaylistStateStore playlist_states;
@@ -208,9 +213,9 @@ struct Storage::Components {
 
 Storage::Storage(const StorageConfig& config, BootId boot_id, const NetworkView& view,
                  MessageSender& sender, KeyValueStore& metadata, SegmentDisk& disk,
-                 StorageListener& listener, TimePoint now)
+                 SpoolDisk& spool_disk, StorageListener& listener, TimePoint now)
     : components_(std::make_unique<Components>(config, boot_id, view, sender, metadata, disk,
-                                               listener, now)) {}
+                                               spool_disk, listener, now)) {}
 
 Storage::~Storage() = default;
 
@@ -221,6 +226,31 @@ bool Storage::start_recording(PublisherId publisher, const StreamName& name, con
 
 void Storage::record_frame(const PublishFrame& frame, TimePoint now) {
   components_->recorder.record_frame(frame, now);
+}
+
+void Storage::hold_frame(const PublishFrame& frame, TimePoint arrival_time, TimePoint now) {
+  components_->recorder.hold_frame(frame, arrival_time, now);
+}
+
+void Storage::resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now) {
+  components_->recorder.resolve_held_frames(publisher, end_time, now);
+}
+
+const std::vector<HeldSession>& Storage::get_restored_sessions() const {
+  return components_->recorder.get_restored_sessions();
+}
+
+void Storage::spool_unclaimed_frame(const StreamName& name, const PublishFrame& frame,
+                                    TimePoint now) {
+  components_->unclaimed_media.add_frame(name, frame, now);
+}
+
+void Storage::finish_unclaimed_frames(PublisherId publisher, bool is_accepted, TimePoint now) {
+  components_->unclaimed_media.finish_publisher(publisher, is_accepted, now);
+}
+
+bool Storage::is_spooling() const {
+  return components_->spool.is_writing();
 }
 
 Result<void> Storage::upload_segment(const UploadSegment& upload, TimePoint now) {
@@ -242,7 +272,7 @@ bool Storage::can_accept_segment() const {
 }
 
 void Storage::abandon_pending_segments() {
-  components_->replicator.abandon_pending_segments();
+  components_->recorder.abandon_pending_segments();
 }
 
 void Storage::list_segments(const ListSegments& request, TimePoint now) {
@@ -323,7 +353,8 @@ StorageStatus Storage::get_status() const {
   }
   return {.is_store_writable = is_store_writable(),
           .unstored_segment_count = components_->replicator.get_unstored_count(),
-          .lost_segment_count = components_->replicator.get_lost_count(),
+          .memory_only_segment_count = components_->spool.get_ledger().get_at_risk_count(),
+          .lost_segment_count = components_->spool.get_ledger().get_lost_count(),
           .single_region_segment_count =
               components_->repairer.get_single_region_count() + unreachable_count,
           .unreachable_segment_count = unreachable_count,
@@ -338,6 +369,7 @@ void Storage::collect_metrics(MetricsSink& sink) const {
   components_->repairer.collect_metrics(sink);
   components_->replicator.collect_metrics(sink);
   components_->recorder.collect_metrics(sink);
+  components_->spool.collect_metrics(sink);
   components_->replayer.collect_metrics(sink);
   uint64_t entry_count = 0;
   uint64_t overflow_count = 0;

@@ -8,6 +8,7 @@
 #include "base/message_sender.h"
 #include "base/metrics.h"
 #include "storage/segment_disk.h"
+#include "storage/spool/spool_disk.h"
 #include "storage/storage_config.h"
 #include "topology/network_view.h"
 
@@ -16,19 +17,30 @@ namespace zephyr {
 enum class SegmentOutcome : uint8_t {
   /// Synced in two regions, and registered at a quorum.
   acknowledged,
-  /// No store has accepted the segment. It stays in memory, and is tried again.
+  /// No store has accepted the segment. It goes to the spool, and is tried again.
   store_failed,
-  /// No store has the segment, and the memory is full or the node stops.
+  /// Neither a store nor the spool has the segment, and the memory is full or the node stops.
   lost,
   /// Synced by one store only. Never passed to `StorageListener::handle_segment_outcome`.
   stored,
+  /// Other bytes exist under the segment's id. Never passed on either.
+  conflict,
+};
+
+/// A closed session whose held frames wait in the spool for `Storage::resolve_held_frames`.
+struct HeldSession {
+  PublisherId publisher{};
+  StreamName name;
+  Epoch epoch;
 };
 
 struct StorageStatus {
   bool is_store_writable = false;
   /// Segments in memory that have had `SegmentOutcome::store_failed`.
   uint64_t unstored_segment_count = 0;
-  /// Since this node started.
+  /// Segments that neither a store nor the spool has accepted.
+  uint64_t memory_only_segment_count = 0;
+  /// Over all boots of this node.
   uint64_t lost_segment_count = 0;
   /// Local segments without a known copy at a reachable store in another region, plus
   /// `unreachable_segment_count`.
@@ -71,7 +83,7 @@ class Storage {
   /// Scans `metadata` and `disk`. The references must outlive this object, and neither store may
   /// run a callback after it is destroyed. `boot_id` seeds the request ids.
   Storage(const StorageConfig& config, BootId boot_id, const NetworkView& view,
-          MessageSender& sender, KeyValueStore& metadata, SegmentDisk& disk,
+          MessageSender& sender, KeyValueStore& metadata, SegmentDisk& disk, SpoolDisk& spool_disk,
           StorageListener& listener, TimePoint now);
   ~Storage();
 
@@ -84,21 +96,36 @@ class Storage {
   /// client-chosen segment with a missing sequence number is discarded: the client uploads it.
   void record_frame(const PublishFrame& frame, TimePoint now);
 
+  /// Spools a frame that failed the lease check. Requires that the edge chooses the boundaries.
+  /// `resolve_held_frames` must precede the next `record_frame`.
+  void hold_frame(const PublishFrame& frame, TimePoint arrival_time, TimePoint now);
+  /// Records the held frames that arrived before `end_time`, and keeps the others as a recovered
+  /// recording. `end_time` is `never` unless `stop_recording` has been called.
+  void resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now);
+  /// Of earlier boots. Each needs `resolve_held_frames` and then `stop_recording`.
+  [[nodiscard]] const std::vector<HeldSession>& get_restored_sessions() const;
+
+  /// See `UnclaimedMedia`.
+  void spool_unclaimed_frame(const StreamName& name, const PublishFrame& frame, TimePoint now);
+  void finish_unclaimed_frames(PublisherId publisher, bool is_accepted, TimePoint now);
+
   /// Call it after a lease check. Fails if the bytes are not a valid segment with this publisher's
   /// generation, start nonce and `upload.index`; the caller then rejects the publisher.
   Result<void> upload_segment(const UploadSegment& upload, TimePoint now);
 
   /// Call it when the publisher closes or is closed. Complete segments are still replicated.
-  /// With `has_held_frames`, frames from before the close may follow, and then another call must.
+  /// With `has_held_frames`, `resolve_held_frames` must follow, and then another call.
   void stop_recording(PublisherId publisher, TimePoint now, bool ends_stream = false,
                       bool has_held_frames = false);
 
   /// True while a complete segment is being encoded or copied, or waits in memory for a store.
   [[nodiscard]] bool has_pending_segments() const;
+  /// True while the outcome of `abandon_pending_segments` depends on a write to the spool.
+  [[nodiscard]] bool is_spooling() const;
   /// False while memory is full and the local disk lags. The caller then holds back frames and
   /// uploads, because no segment is dropped while that disk accepts writes.
   [[nodiscard]] bool can_accept_segment() const;
-  /// Call it before the node stops: reports the segments that no store has synced as lost.
+  /// Call it before the node stops: spools the segments that no store has synced.
   void abandon_pending_segments();
 
   void list_segments(const ListSegments& request, TimePoint now);

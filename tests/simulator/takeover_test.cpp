@@ -26,6 +26,40 @@ class TakeoverTest : public testing::Test, public SimulationListener {
         fmt::format("southeast-asia.{}", std::to_underlying(publisher) % stream_count));
   }
 
+  static SharedBytes create_payload(FrameSequence sequence) {
+    Bytes payload;
+    ByteWriter(payload).write_varint(sequence.value);
+    payload.resize(100);
+    return SharedBytes(std::move(payload));
+  }
+
+  static void add_sequences(const SharedBytes& segment, std::set<uint64_t>& sequences) {
+    const std::vector<MediaFrame> frames = parse_segment(segment).value().frames;
+    for (const MediaFrame& frame : frames) {
+      sequences.insert(ByteReader(frame.payload.get_span()).read_varint());
+    }
+  }
+
+  /// Of the first stream.
+  std::set<uint64_t> list_recovered_sequences(NodeId edge) {
+    std::set<uint64_t> sequences;
+    for (const auto& [id, bytes] :
+         simulation_.get_spool_disk(edge).get_snapshot().recovered_segments) {
+      if (id.stream == get_name(PublisherId{0}).get_id()) {
+        add_sequences(bytes, sequences);
+      }
+    }
+    return sequences;
+  }
+
+  /// The distinct frames of the first session in its broadcast or in a recovered recording.
+  uint64_t count_kept_frames(NodeId edge) {
+    count_recorded_frames();
+    std::set<uint64_t> sequences = list_recovered_sequences(edge);
+    sequences.merge(std::exchange(fetched_sequences_, {}));
+    return sequences.size();
+  }
+
   NodeId get_node(std::string_view site) const { return {*scenario_.find_site(site), 0}; }
 
   /// Starts a session of every stream, with the stream's ticket if it has one.
@@ -53,6 +87,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
     for (Duration time{}; time < duration; time += takeover_frame_interval) {
       for (auto& [publisher, session] : sessions_) {
         if (session.is_accepted) {
+          media_.payload = create_payload(session.next_sequence);
           simulation_.submit_command(
               session.node,
               PublishFrame{publisher,
@@ -92,6 +127,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
       listed_segments_ = listed->segments.value();
     } else if (const auto* fetched = std::get_if<SegmentFetched>(&event)) {
       fetched_frame_count_ += parse_segment(fetched->bytes.value()).value().frames.size();
+      add_sequences(*fetched->bytes, fetched_sequences_);
     } else if (const auto* issued = std::get_if<TicketIssued>(&event)) {
       tickets_[get_name(issued->publisher).get_id()] = issued->ticket;
       send_claim(issued->publisher);
@@ -121,6 +157,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
   MediaFrame media_{.payload = SharedBytes(Bytes(100))};
   std::vector<SegmentInfo> listed_segments_;
   uint64_t fetched_frame_count_ = 0;
+  std::set<uint64_t> fetched_sequences_;
   size_t configuration_count_ = 0;
   size_t gap_count_ = 0;
   /// Of sessions that have sent a frame.
@@ -239,9 +276,10 @@ TEST_F(TakeoverTest, RecordsOnlyTheHeldFramesThatPrecedeATakeover) {
   const uint64_t count = count_recorded_frames();
   EXPECT_GE(count, min_count);
   EXPECT_LE(count, max_count);
+  EXPECT_GT(*list_recovered_sequences(edge).rbegin(), max_count);
 }
 
-TEST_F(TakeoverTest, KnownIssueRecordsHeldFramesAfterTwoTakeovers) {
+TEST_F(TakeoverTest, KeepsHeldFramesAfterTwoTakeovers) {
   const NodeId edge = get_node("sin");
   start_watched_sessions("sin", "sin");
   simulation_.set_node_isolated(edge, true);
@@ -253,8 +291,67 @@ TEST_F(TakeoverTest, KnownIssueRecordsHeldFramesAfterTwoTakeovers) {
   simulation_.run_for(2s);
   simulation_.set_node_isolated(edge, false);
   simulation_.run_for(10s);
-  const uint64_t count = count_recorded_frames();
-  expect_known_issue([&] { EXPECT_EQ(count, sessions_[PublisherId{0}].next_sequence.value); });
+  EXPECT_EQ(count_kept_frames(edge), sessions_[PublisherId{0}].next_sequence.value);
+  EXPECT_TRUE(simulation_.get_spool_disk(edge).get_snapshot().files.empty());
+}
+
+/// The parameter says whether another session starts while the edge is down.
+class KilledEdgeTest : public TakeoverTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(KilledEdgeTest, KeepsItsHeldFramesAndReplaysOnlyProvenOnes) {
+  const NodeId edge = get_node("sin");
+  start_watched_sessions("sin", "sin");
+  simulation_.set_node_isolated(edge, true);
+  send_frames_for(2s);
+  const uint64_t sent_count = sessions_[PublisherId{0}].next_sequence.value;
+  simulation_.run_for(1s);
+  simulation_.kill_node(edge);
+  if (GetParam()) {
+    start_sessions("bkk");
+  }
+  simulation_.run_for(5s);
+  simulation_.set_node_isolated(edge, false);
+  simulation_.restart_node(edge);
+  simulation_.run_for(20s);
+  EXPECT_EQ(count_recorded_frames() == sent_count, !GetParam());
+  EXPECT_EQ(list_recovered_sequences(edge).empty(), !GetParam());
+  EXPECT_EQ(count_kept_frames(edge), sent_count);
+  EXPECT_TRUE(simulation_.get_spool_disk(edge).get_snapshot().files.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Takeovers, KilledEdgeTest, testing::Bool());
+
+TEST_F(TakeoverTest, RecordsEveryHeldFrameWhenTheLeasesResume) {
+  const NodeId edge = get_node("sin");
+  start_watched_sessions("sin", "sin");
+  simulation_.set_node_isolated(edge, true);
+  send_frames_for(3s);
+  EXPECT_FALSE(simulation_.get_spool_disk(edge).get_snapshot().files.empty());
+  simulation_.set_node_isolated(edge, false);
+  send_frames_for(5s);
+  simulation_.submit_command(edge, ClosePublisher{PublisherId{0}, true});
+  simulation_.run_for(10s);
+  EXPECT_EQ(count_recorded_frames(), sessions_[PublisherId{0}].next_sequence.value);
+  EXPECT_TRUE(list_recovered_sequences(edge).empty());
+}
+
+TEST_F(TakeoverTest, RecoversFramesThatWaitForATicketOnlyWithoutAnAcceptance) {
+  simulation_.run_until(4s);
+  const NodeId isolated_edge = get_node("sin");
+  simulation_.set_node_isolated(isolated_edge, true);
+  for (const std::string_view site : {"sin", "bkk"}) {
+    const PublisherId publisher{sessions_.size()};
+    start_sessions(site);
+    for (uint64_t sequence = 0; sequence < 10; ++sequence) {
+      simulation_.submit_command(
+          get_node(site), KeepUnclaimedFrame{publisher, {.payload = create_payload({sequence})}});
+    }
+  }
+  simulation_.run_for(10s);
+  EXPECT_EQ(list_recovered_sequences(isolated_edge).size(), 10);
+  EXPECT_TRUE(sessions_[PublisherId{stream_count}].is_accepted);
+  EXPECT_TRUE(list_recovered_sequences(get_node("bkk")).empty());
+  EXPECT_TRUE(simulation_.get_spool_disk(get_node("bkk")).get_snapshot().files.empty());
 }
 
 TEST_F(TakeoverTest, KnownIssueFinishedBroadcastGainsNoSegmentWhenItsEdgeReturns) {

@@ -105,6 +105,7 @@ void StorageCluster::run_for(Duration duration) {
       if (node->storage && !node->is_disk_stalled) {
         node->metadata.complete_operations(now);
         node->disk.complete_operations(now);
+        node->spool.complete_operations(now);
       }
       if (node->storage && !node->is_paused) {
         node->storage->advance_time(now);
@@ -123,6 +124,7 @@ void StorageCluster::kill_node(size_t site) {
   Node& node = get_node(site);
   node.metadata.simulate_crash();
   node.disk.simulate_crash();
+  node.spool.simulate_crash();
   node.storage.reset();
   announce_change();
 }
@@ -131,7 +133,7 @@ void StorageCluster::start_node(size_t site) {
   Node& node = get_node(site);
   node.boot_id = static_cast<BootId>(random());
   node.storage = std::make_unique<Storage>(node.config.value_or(config_), node.boot_id, node, node,
-                                           node.metadata, node.disk, node, now);
+                                           node.metadata, node.disk, node.spool, node, now);
   announce_change();
 }
 
@@ -139,6 +141,7 @@ void StorageCluster::wipe_node(size_t site) {
   kill_node(site);
   get_node(site).metadata.restore_snapshot({});
   get_node(site).disk.restore_snapshot({});
+  get_node(site).spool.restore_snapshot({});
   start_node(site);
 }
 
@@ -149,6 +152,7 @@ void StorageCluster::set_isolated(size_t site, bool is_isolated) {
 
 void StorageCluster::set_full(size_t site, bool is_full) {
   get_node(site).disk.set_full(is_full);
+  get_node(site).spool.set_full(is_full);
   announce_change();
 }
 

@@ -6,6 +6,7 @@
 
 #include "storage/memory_key_value_store.h"
 #include "storage/memory_segment_disk.h"
+#include "storage/spool/memory_spool_disk.h"
 #include "storage/storage.h"
 #include "storage/test_segments.h"
 #include "wire/storage.pb.h"
@@ -72,6 +73,7 @@ class StorageCluster {
     bool is_disk_stalled = false;
     MemoryKeyValueStore metadata;
     MemorySegmentDisk disk;
+    MemorySpoolDisk spool;
     std::unique_ptr<Storage> storage;
     std::optional<SegmentsListed> listing;
     std::vector<Result<SharedBytes>> fetched;

@@ -25,6 +25,7 @@ void AdminApi::handle_request(const AdminRequest& request, const AdminResponder&
     for (const auto& [node, error] : peer_resolver_.list_errors()) {
       errors[topology.format_node(node)] = error;
     }
+    network["storage"]["recovered_recordings"] = spool_.get_recovered_status().recording_count;
     json& files = network["damaged_files"] = json::array();
     for (const auto& [file, description] : damage_report_.get_descriptions()) {
       files.push_back({{"path", file.string()}, {"description", description}});

@@ -6,6 +6,7 @@
 #include "relay/core/node_core.h"
 #include "relay/peer_resolver.h"
 #include "storage/damage_report.h"
+#include "storage/spool/spool_directory.h"
 
 namespace zephyr {
 
@@ -16,10 +17,11 @@ class AdminApi {
   static constexpr WorkerIndex worker_index = UINT16_MAX;
 
   AdminApi(NodeCore& core, const PeerResolver& peer_resolver, const DamageReport& damage_report,
-           std::function<void(MetricsSink&)> collect_metrics)
+           const SpoolDirectory& spool, std::function<void(MetricsSink&)> collect_metrics)
       : core_(core),
         peer_resolver_(peer_resolver),
         damage_report_(damage_report),
+        spool_(spool),
         tracer_(core),
         collect_metrics_(std::move(collect_metrics)) {}
 
@@ -38,6 +40,7 @@ class AdminApi {
   NodeCore& core_;
   const PeerResolver& peer_resolver_;
   const DamageReport& damage_report_;
+  const SpoolDirectory& spool_;
   StreamTracer tracer_;
   std::function<void(MetricsSink&)> collect_metrics_;
   SegmentListResponder segment_lists_{RequestId{uint64_t{worker_index} << 48},

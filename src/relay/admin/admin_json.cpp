@@ -52,6 +52,7 @@ json describe_nodes(const NetworkView& view, const SiteSpec& site) {
 json describe_storage(const StorageStatus& status) {
   return {{"store_writable", status.is_store_writable},
           {"unstored_segments", status.unstored_segment_count},
+          {"memory_only_segments", status.memory_only_segment_count},
           {"lost_segments", status.lost_segment_count},
           {"single_region_segments", status.single_region_segment_count},
           {"unreachable_segments", status.unreachable_segment_count},

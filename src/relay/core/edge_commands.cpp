@@ -75,7 +75,11 @@ void NodeCore::execute_command(WorkerIndex worker, const RequestTicket& command,
 }
 
 void NodeCore::execute_command(WorkerIndex worker, const ClaimStream& command, TimePoint now) {
-  publishers_.add_publisher(command.publisher, {worker, command.name, command.options});
+  if (PublisherEntry* const publisher = publishers_.find_publisher(command.publisher)) {
+    publisher->options = command.options;
+  } else {
+    publishers_.add_publisher(command.publisher, {worker, command.name, command.options});
+  }
   sessions_.claim_stream(command, now);
 }
 
@@ -89,13 +93,30 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, PublishFrame& command, Ti
   if (publisher.awaits_lease()) {
     admit_held_frames(command.publisher, now);
   }
+  record_frame(publisher, command, /*is_held=*/false, now);
   admit_frame(publisher, command, now);
+}
+
+void NodeCore::execute_command(WorkerIndex /*worker*/, KeepUnclaimedFrame& command, TimePoint now) {
+  // After the acceptance, the worker publishes the frame itself.
+  if (PublisherEntry* const publisher = publishers_.find_publisher(command.publisher);
+      publisher != nullptr && publisher->state == PublisherEntryState::claiming) {
+    publisher->has_unclaimed_frames = true;
+    storage_.spool_unclaimed_frame(
+        publisher->name, {.publisher = command.publisher, .media = std::move(command.media)}, now);
+  }
 }
 
 void NodeCore::admit_held_frames(PublisherId id, TimePoint now) {
   // The lease proves that no higher session has been accepted by now, which covers earlier frames.
   PublisherEntry& publisher = publishers_.get_publisher(id);
+  if (publisher.spools_held_frames()) {
+    storage_.resolve_held_frames(id, never);
+  }
   for (PublishFrame& frame : publishers_.take_held_frames(id)) {
+    if (!publisher.spools_held_frames()) {
+      record_frame(publisher, frame, /*is_held=*/false, now);
+    }
     admit_frame(publisher, frame, now);
   }
 }
@@ -119,48 +140,47 @@ void NodeCore::hold_frame(PublishFrame&& frame, TimePoint now) {
     return;
   }
   record_unsent_frame(*publisher, frame.sequence);
-  unleased_frame_count_ += publishers_.try_hold_frame(std::move(frame), now) ? 0 : 1;
+  if (publisher->spools_held_frames()) {
+    record_frame(*publisher, frame, /*is_held=*/true, now);
+  }
+  if (!publishers_.try_hold_frame(std::move(frame)) && !publisher->spools_held_frames()) {
+    ++unleased_frame_count_;
+  }
 }
 
 void NodeCore::query_closed_epochs(TimePoint now) {
-  for (const PublisherId id : std::exchange(unqueried_publishers_, {})) {
-    const PublisherEntry& publisher = closed_publishers_.at(id);
-    sessions_.query_epoch(id, publisher.name, publisher.epoch, now);
+  for (const HeldSession& session : std::exchange(unqueried_sessions_, {})) {
+    queried_publishers_.insert(session.publisher);
+    sessions_.query_epoch(session.publisher, session.name, session.epoch, now);
   }
 }
 
-void NodeCore::handle_epoch_confirmed(PublisherId id, TimePoint end_time, TimePoint now) {
-  PublisherEntry publisher = std::move(closed_publishers_.extract(id).mapped());
-  for (size_t index = 0; index < publisher.held_frames.size(); ++index) {
-    PublishFrame& frame = publisher.held_frames[index];
-    frame.media.lower_renditions.reset();
-    if (publisher.held_arrival_times[index] < end_time) {
-      record_frame(publisher, frame, now);
-    } else {
-      ++unleased_frame_count_;
-    }
-  }
+void NodeCore::handle_epoch_confirmed(PublisherId id, TimePoint end_time, TimePoint /*now*/) {
+  queried_publishers_.erase(id);
+  storage_.resolve_held_frames(id, end_time);
   storage_.stop_recording(id, /*ends_stream=*/false);
 }
 
-void NodeCore::record_frame(PublisherEntry& publisher, PublishFrame& frame, TimePoint now) {
+void NodeCore::record_frame(PublisherEntry& publisher, PublishFrame& frame, bool is_held,
+                            TimePoint now) {
+  auto lower_renditions = std::move(frame.media.lower_renditions);
   // A client's segments keep its own times, so that they equal the ones that it uploads.
   if (publisher.timeline && !publisher.options.has_client_segments) {
     publisher.timeline->normalize_frame(frame.media, frame.ingest_time);
   }
   if (publisher.options.record &&
       (publisher.options.has_client_segments || !frame.media.is_placeholder())) {
-    storage_.record_frame(frame, now);
+    is_held ? storage_.hold_frame(frame, now) : storage_.record_frame(frame, now);
   }
   if (publisher.timeline && publisher.options.has_client_segments) {
     publisher.timeline->normalize_frame(frame.media, frame.ingest_time);
   }
+  frame.media.lower_renditions = std::move(lower_renditions);
 }
 
 void NodeCore::admit_frame(PublisherEntry& publisher, PublishFrame& frame, TimePoint now) {
   const StreamId stream = publisher.name.get_id();
   const auto lower_renditions = std::move(frame.media.lower_renditions);
-  record_frame(publisher, frame, now);
   publisher.configuration_repeater.update_frame(frame.media, frame.ingest_time);
   frame.media.rendition = 0;
   frame.media.rendition_count = 1;
@@ -266,7 +286,7 @@ void NodeCore::complete_pending_closes(TimePoint now) {
     const bool is_due =
         publisher.state == PublisherEntryState::closing && now >= publisher.close_deadline;
     if (publisher.state == PublisherEntryState::closable ||
-        (is_due && !publisher.needs_held_frames())) {
+        (is_due && !publisher.spools_held_frames())) {
       close_publisher(publisher.close_command, now);
     } else if (is_due) {
       // The frames have expired for viewers. They are recorded if the session resumes.
@@ -315,6 +335,9 @@ void NodeCore::handle_ticket_issued(TicketIssued event, TimePoint /*now*/) {
 
 void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoint now) {
   PublisherEntry& publisher = publishers_.accept_publisher(id, epoch);
+  if (publisher.has_unclaimed_frames) {
+    storage_.finish_unclaimed_frames(id, /*is_accepted=*/true);
+  }
   if (!publisher.options.has_timeline) {
     publisher.timeline = std::make_unique<PublisherTimeline>(max_native_forward_step);
   }
@@ -339,7 +362,7 @@ void NodeCore::start_stream(PublisherId id, StreamId stream, TimePoint now) {
 
 void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
   const PublisherId publisher = event.publisher;
-  if (closed_publishers_.contains(publisher)) {
+  if (queried_publishers_.contains(publisher)) {
     handle_epoch_confirmed(publisher, /*end_time=*/TimePoint::min(), now);
     return;
   }
@@ -353,9 +376,12 @@ void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
 void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, TimePoint now) {
   std::optional<PublisherEntry> publisher = publishers_.remove_publisher(id);
   if (!publisher || publisher->state == PublisherEntryState::claiming) {
+    if (publisher && publisher->has_unclaimed_frames) {
+      storage_.finish_unclaimed_frames(id, /*is_accepted=*/false);
+    }
     return;
   }
-  const bool keeps_frames = publisher->needs_held_frames() && !publisher->held_frames.empty();
+  const bool keeps_frames = publisher->spools_held_frames() && publisher->awaits_lease();
   events_.handle_publication_event({cause, publisher->name, publisher->epoch});
   if (publisher->options.record) {
     storage_.stop_recording(id, cause == PublicationEventType::ended, keeps_frames);
@@ -366,8 +392,7 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
     backbone_.finish_sending(stream, {publisher->epoch, publisher->end_sequence, is_final}, now);
   }
   if (keeps_frames) {
-    closed_publishers_.emplace(id, std::move(*publisher));
-    unqueried_publishers_.push_back(id);
+    unqueried_sessions_.push_back({id, publisher->name, publisher->epoch});
   } else {
     unleased_frame_count_ += publisher->held_frames.size();
   }

@@ -18,7 +18,9 @@ NodeCore::NodeCore(const NodeCoreConfig& config, Topology topology, const NodeId
       sessions_(config.session, identity.boot_id, identity.cluster_secret,
                 backbone_.get_network_view(), backbone_, devices.metadata, *this, now),
       storage_(config.storage, identity.boot_id, backbone_, devices.shards, devices.metadata,
-               devices.segments, *this, now) {}
+               devices.segments, devices.spool, *this, now) {
+  unqueried_sessions_ = storage_.get_actor().get_restored_sessions();
+}
 
 void NodeCore::advance_time(TimePoint now) {
   // The backbone goes first: it delivers the messages that the other modules' timeouts wait for.

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
+#include <set>
 
 #include "directory/directory.h"
 #include "forwarding/backbone.h"
@@ -37,6 +37,7 @@ struct NodeDevices {
   CoreEventSink& events;
   KeyValueStore& metadata;
   SegmentDisk& segments;
+  SpoolDisk& spool;
 };
 
 /// All of one node's protocol logic: backbone, directory, sessions and storage. Sans-I/O; the
@@ -100,6 +101,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void execute_command(WorkerIndex worker, const RequestTicket& command, TimePoint now);
   void execute_command(WorkerIndex worker, const ClaimStream& command, TimePoint now);
   void execute_command(WorkerIndex worker, PublishFrame& command, TimePoint now);
+  void execute_command(WorkerIndex worker, KeepUnclaimedFrame& command, TimePoint now);
   void execute_command(WorkerIndex worker, const DropFrame& command, TimePoint now);
   void execute_command(WorkerIndex worker, const UploadSegment& command, TimePoint now);
   void execute_command(WorkerIndex worker, const ClosePublisher& command, TimePoint now);
@@ -111,13 +113,14 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void prefetch_publishers(std::span<const EdgeCommand> commands);
   void hold_frame(PublishFrame&& frame, TimePoint now);
   /// Normalizes the times of `frame`, and passes it to the recording.
-  void record_frame(PublisherEntry& publisher, PublishFrame& frame, TimePoint now);
+  void record_frame(PublisherEntry& publisher, PublishFrame& frame, bool is_held, TimePoint now);
   void query_closed_epochs(TimePoint now);
   void admit_held_frames(PublisherId id, TimePoint now);
   /// Admits the held frames of the publishers whose leases have been renewed.
   void resume_held_publishers(TimePoint now);
   /// Viewers then see the stream as overdue, not idle, until a gap covers `sequence`.
   void record_unsent_frame(PublisherEntry& publisher, FrameSequence sequence);
+  /// Sends a recorded `frame` to the viewers.
   void admit_frame(PublisherEntry& publisher, PublishFrame& frame, TimePoint now);
   /// Sends `media` as the frame of `stream` that `command` stands for.
   void send_frame(const PublisherEntry& publisher, StreamId stream, const PublishFrame& command,
@@ -192,10 +195,10 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   CoreEventSink& events_;
   WorkerFanOut fan_out_;
   PublisherTable publishers_;
-  /// Not in `publishers_`. Their held frames wait for `handle_epoch_confirmed`.
-  std::map<PublisherId, PublisherEntry> closed_publishers_;
-  /// Those of `closed_publishers_` whose query has not started.
-  std::vector<PublisherId> unqueried_publishers_;
+  /// Not in `publishers_`. Their held frames wait in the spool for `handle_epoch_confirmed`.
+  std::set<PublisherId> queried_publishers_;
+  /// The same, before the start of their queries.
+  std::vector<HeldSession> unqueried_sessions_;
   TimePoint next_lease_check_time_ = TimePoint::min();
   absl::flat_hash_map<RequestId, WorkerIndex> request_workers_;
   NodeStatus status_{.is_accepting_clients = true};

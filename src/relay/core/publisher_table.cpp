@@ -59,7 +59,7 @@ PublisherEntry& PublisherTable::accept_publisher(PublisherId id, const Epoch& ep
   return publisher;
 }
 
-bool PublisherTable::try_hold_frame(PublishFrame&& frame, TimePoint now) {
+bool PublisherTable::try_hold_frame(PublishFrame&& frame) {
   PublisherEntry& publisher = get_publisher(frame.publisher);
   if (!publisher.awaits_lease()) {
     publisher.state =
@@ -68,14 +68,13 @@ bool PublisherTable::try_hold_frame(PublishFrame&& frame, TimePoint now) {
   }
   const size_t size = sizeof(frame) + frame.media.count_payload_bytes();
   const bool is_extended =
-      publisher.needs_held_frames() && total_held_bytes_ + size <= max_total_held_bytes;
+      publisher.spools_held_frames() && total_held_bytes_ + size <= max_total_held_bytes;
   if (publisher.held_bytes + size > (is_extended ? max_recording_held_bytes : max_held_bytes)) {
     return false;
   }
   total_held_bytes_ += size;
   publisher.held_bytes += size;
   publisher.held_frames.push_back(std::move(frame));
-  publisher.held_arrival_times.push_back(now);
   return true;
 }
 
@@ -85,7 +84,6 @@ std::vector<PublishFrame> PublisherTable::take_held_frames(PublisherId id) {
       publisher.has_left() ? PublisherEntryState::closable : PublisherEntryState::accepted;
   lapsed_ids_.erase(id);
   total_held_bytes_ -= std::exchange(publisher.held_bytes, 0);
-  publisher.held_arrival_times = std::vector<TimePoint>();
   return std::exchange(publisher.held_frames, {});
 }
 

@@ -42,8 +42,8 @@ struct PublisherEntry {
   /// Frames that arrived while the leases had lapsed, and their memory in bytes.
   std::vector<PublishFrame> held_frames;
   size_t held_bytes = 0;
-  /// Parallel to `held_frames`. An ingest time can be an estimate.
-  std::vector<TimePoint> held_arrival_times;
+  /// The spool has frames from before the acceptance.
+  bool has_unclaimed_frames = false;
   /// Valid if `has_left`.
   ClosePublisher close_command;
   TimePoint close_deadline;
@@ -59,8 +59,8 @@ struct PublisherEntry {
   [[nodiscard]] bool awaits_lease() const {
     return state >= PublisherEntryState::lapsed && state != PublisherEntryState::closable;
   }
-  /// False if the publisher uploads its segments again, or has no recording.
-  [[nodiscard]] bool needs_held_frames() const {
+  /// Held frames go to the spool, unless the publisher uploads them again or has no recording.
+  [[nodiscard]] bool spools_held_frames() const {
     return options.record && !options.has_client_segments;
   }
 
@@ -102,7 +102,7 @@ class PublisherTable {
 
   PublisherEntry& accept_publisher(PublisherId id, const Epoch& epoch);
   /// Starts or continues a lapse. Returns false if a memory limit drops `frame`.
-  bool try_hold_frame(PublishFrame&& frame, TimePoint now);
+  bool try_hold_frame(PublishFrame&& frame);
   /// Ends a lapse. Requires `PublisherEntry::awaits_lease`.
   std::vector<PublishFrame> take_held_frames(PublisherId id);
   /// Moves a publisher from `lapsed` to `closing`.

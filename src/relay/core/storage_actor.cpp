@@ -20,12 +20,12 @@ bool holds_any_of(const StorageCommand& command) {
 
 StorageActor::StorageActor(const StorageConfig& config, BootId boot_id, NetworkSnapshot view,
                            StorageExchange& exchange, StoragePort& port, KeyValueStore& metadata,
-                           SegmentDisk& disk, TimePoint now)
+                           SegmentDisk& disk, SpoolDisk& spool_disk, TimePoint now)
     : exchange_(exchange),
       port_(port),
       metadata_(metadata),
       view_(std::move(view)),
-      storage_(config, boot_id, view_, port, *this, disk, *this, now),
+      storage_(config, boot_id, view_, port, *this, disk, spool_disk, *this, now),
       state_(read_state()) {
   exchange_.highest_generation = storage_.get_highest_generation();
   load_open_sessions();
@@ -81,7 +81,8 @@ void StorageActor::receive_command(StorageCommand& command, ReadClock read_clock
   if (const auto* const marker = std::get_if<QueuePosition>(&command)) {
     received_position_ = marker->position;
   }
-  if (holds_any_of<PublishFrame, UploadSegment, StopRecording, QueuePosition>(command)) {
+  if (holds_any_of<PublishFrame, HoldFrame, ResolveHeldFrames, SpoolUnclaimedFrame,
+                   FinishUnclaimedFrames, UploadSegment, StopRecording, QueuePosition>(command)) {
     recording_queue_.push_back(std::move(command));
     return;
   }
@@ -115,6 +116,22 @@ void StorageActor::execute_command(const StartRecording& command, TimePoint /*no
 
 void StorageActor::execute_command(const PublishFrame& command, TimePoint now) {
   storage_.record_frame(command, now);
+}
+
+void StorageActor::execute_command(const HoldFrame& command, TimePoint now) {
+  storage_.hold_frame(command.frame, command.arrival_time, now);
+}
+
+void StorageActor::execute_command(const ResolveHeldFrames& command, TimePoint now) {
+  storage_.resolve_held_frames(command.publisher, command.end_time, now);
+}
+
+void StorageActor::execute_command(const SpoolUnclaimedFrame& command, TimePoint now) {
+  storage_.spool_unclaimed_frame(*command.name, command.frame, now);
+}
+
+void StorageActor::execute_command(const FinishUnclaimedFrames& command, TimePoint now) {
+  storage_.finish_unclaimed_frames(command.publisher, command.is_accepted, now);
 }
 
 void StorageActor::execute_command(const UploadSegment& command, TimePoint now) {
@@ -210,8 +227,8 @@ std::optional<uint64_t> StorageActor::find_live_generation(StreamId stream, Time
 }
 
 StorageState StorageActor::read_state() const {
-  return {storage_.get_status(), storage_.is_recovered(), storage_.has_pending_segments(),
-          queue_position_, received_position_};
+  return {storage_.get_status(),  storage_.is_recovered(), storage_.has_pending_segments(),
+          storage_.is_spooling(), queue_position_,         received_position_};
 }
 
 void StorageActor::flush_events() {

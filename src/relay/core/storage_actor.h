@@ -21,7 +21,7 @@ class StorageActor final : StorageListener, KeyValueStore {
   /// Scans `metadata` and `disk`. The references must outlive the actor.
   StorageActor(const StorageConfig& config, BootId boot_id, NetworkSnapshot view,
                StorageExchange& exchange, StoragePort& port, KeyValueStore& metadata,
-               SegmentDisk& disk, TimePoint now);
+               SegmentDisk& disk, SpoolDisk& spool_disk, TimePoint now);
 
   /// Handles every queued message, request and due timer, then one time slice of the recording
   /// queue, and passes the outputs on. Call it after disk callbacks too. Each input gets a time
@@ -29,6 +29,10 @@ class StorageActor final : StorageListener, KeyValueStore {
   void run_iteration(ReadClock read_clock);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
+  /// Constant after the construction, so any thread may call it.
+  [[nodiscard]] const std::vector<HeldSession>& get_restored_sessions() const {
+    return storage_.get_restored_sessions();
+  }
   /// As last sent to the control part.
   [[nodiscard]] const StorageState& get_state() const { return state_; }
   void collect_metrics(MetricsSink& sink) const;
@@ -51,6 +55,10 @@ class StorageActor final : StorageListener, KeyValueStore {
 
   void execute_command(const StartRecording& command, TimePoint now);
   void execute_command(const PublishFrame& command, TimePoint now);
+  void execute_command(const HoldFrame& command, TimePoint now);
+  void execute_command(const ResolveHeldFrames& command, TimePoint now);
+  void execute_command(const SpoolUnclaimedFrame& command, TimePoint now);
+  void execute_command(const FinishUnclaimedFrames& command, TimePoint now);
   void execute_command(const UploadSegment& command, TimePoint now);
   void execute_command(const StopRecording& command, TimePoint now);
   void execute_command(const AbandonSegments& command, TimePoint now);

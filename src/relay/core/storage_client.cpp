@@ -18,13 +18,14 @@ bool is_likely_boundary(const PublishFrame& frame) {
 
 StorageClient::StorageClient(const StorageConfig& config, BootId boot_id, const Backbone& backbone,
                              ShardHost& host, KeyValueStore& metadata, SegmentDisk& disk,
-                             Listener& listener, TimePoint now)
+                             SpoolDisk& spool_disk, Listener& listener, TimePoint now)
     : config_(config),
       router_(backbone.get_router()),
       listener_(listener),
       exchange_(host),
       actor_(std::make_unique<StorageActor>(config, boot_id, NetworkSnapshot(router_), exchange_,
-                                            backbone.get_storage_port(), metadata, disk, now)),
+                                            backbone.get_storage_port(), metadata, disk, spool_disk,
+                                            now)),
       state_(actor_->get_state()),
       view_version_(router_.get_version()) {}
 
@@ -36,35 +37,54 @@ RecordingMode StorageClient::start_recording(PublisherId publisher, const Stream
     // The actor must select the mode from the same topology.
     handle_network_change();
     close_publisher_on_overflow(publisher);
-    queue_command(StartRecording{publisher, name, epoch, options});
-    recording_position_ = queue_position_;
+    queue_recording_command(StartRecording{publisher, name, epoch, options});
   }
   return mode;
 }
 
 void StorageClient::record_frame(const PublishFrame& frame, TimePoint now) {
   close_publisher_on_overflow(frame.publisher);
-  queue_command(frame, frame.media.payload.size(),
-                is_likely_boundary(frame) ? now : now + max_frame_delay);
-  recording_position_ = queue_position_;
+  queue_recording_command(frame, frame.media.payload.size(),
+                          is_likely_boundary(frame) ? now : now + max_frame_delay);
+}
+
+void StorageClient::hold_frame(const PublishFrame& frame, TimePoint now) {
+  close_publisher_on_overflow(frame.publisher);
+  queue_recording_command(HoldFrame{frame, now}, frame.media.payload.size(), now + max_frame_delay);
+}
+
+void StorageClient::resolve_held_frames(PublisherId publisher, TimePoint end_time) {
+  queue_recording_command(ResolveHeldFrames{publisher, end_time});
+}
+
+void StorageClient::spool_unclaimed_frame(const StreamName& name, PublishFrame frame,
+                                          TimePoint now) {
+  if (config_.is_recording_enabled) {
+    close_publisher_on_overflow(frame.publisher);
+    const size_t size_bytes = frame.media.payload.size();
+    queue_recording_command(
+        SpoolUnclaimedFrame{std::make_shared<const StreamName>(name), std::move(frame)}, size_bytes,
+        now + max_frame_delay);
+  }
+}
+
+void StorageClient::finish_unclaimed_frames(PublisherId publisher, bool is_accepted) {
+  queue_recording_command(FinishUnclaimedFrames{publisher, is_accepted});
 }
 
 void StorageClient::upload_segment(const UploadSegment& upload) {
   if (check_overflow(config_.max_queued_bytes / 2)) {
     return;
   }
-  queue_command(upload, upload.bytes.size());
-  recording_position_ = queue_position_;
+  queue_recording_command(upload, upload.bytes.size());
 }
 
 void StorageClient::stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames) {
-  queue_command(StopRecording{publisher, ends_stream, has_held_frames});
-  recording_position_ = queue_position_;
+  queue_recording_command(StopRecording{publisher, ends_stream, has_held_frames});
 }
 
 void StorageClient::abandon_pending_segments() {
-  queue_command(AbandonSegments{});
-  recording_position_ = queue_position_;
+  queue_recording_command(AbandonSegments{});
 }
 
 void StorageClient::list_segments(const ListSegments& request) {
@@ -138,6 +158,12 @@ void StorageClient::queue_command(StorageCommand&& command, size_t payload_bytes
   commands_.push_back(std::move(command));
   queue_position_ += sizeof(StorageCommand) + payload_bytes;
   flush_time_ = std::min(flush_time_, flush_time);
+}
+
+void StorageClient::queue_recording_command(StorageCommand&& command, size_t payload_bytes,
+                                            TimePoint flush_time) {
+  queue_command(std::move(command), payload_bytes, flush_time);
+  recording_position_ = queue_position_;
 }
 
 bool StorageClient::check_overflow(uint64_t limit_bytes) {

@@ -24,23 +24,28 @@ class StorageClient {
 
   /// Constructs the actor. The references must outlive the client.
   StorageClient(const StorageConfig& config, BootId boot_id, const Backbone& backbone,
-                ShardHost& host, KeyValueStore& metadata, SegmentDisk& disk, Listener& listener,
-                TimePoint now);
+                ShardHost& host, KeyValueStore& metadata, SegmentDisk& disk, SpoolDisk& spool_disk,
+                Listener& listener, TimePoint now);
 
   /// For the driver, which runs it on any one thread.
   [[nodiscard]] StorageActor& get_actor() const { return *actor_; }
 
-  /// Call the three functions below only for a publisher that is recorded.
   RecordingMode start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                                 const PublishOptions& options);
+  /// Call the five functions below only for a publisher that is recorded.
   void record_frame(const PublishFrame& frame, TimePoint now);
+  void hold_frame(const PublishFrame& frame, TimePoint now);
+  void resolve_held_frames(PublisherId publisher, TimePoint end_time);
   void upload_segment(const UploadSegment& upload);
   void stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames = false);
+
+  void spool_unclaimed_frame(const StreamName& name, PublishFrame frame, TimePoint now);
+  void finish_unclaimed_frames(PublisherId publisher, bool is_accepted);
   void abandon_pending_segments();
 
-  /// The listener lacks the immediate events of a call of the five functions above.
+  /// The listener lacks the immediate events of a call of the functions above.
   [[nodiscard]] bool has_queued_recordings() const {
-    return state_.queue_position < recording_position_;
+    return state_.queue_position < recording_position_ || state_.is_spooling;
   }
   [[nodiscard]] bool has_pending_segments() const {
     return has_queued_recordings() || state_.has_pending_segments;
@@ -76,6 +81,8 @@ class StorageClient {
   /// `flush_time` is the latest time at which the actor is woken for `command`.
   void queue_command(StorageCommand&& command, size_t payload_bytes = 0,
                      TimePoint flush_time = TimePoint::min());
+  void queue_recording_command(StorageCommand&& command, size_t payload_bytes = 0,
+                               TimePoint flush_time = TimePoint::min());
   /// Returns true, and counts an overflow, if the queue holds `limit_bytes`.
   bool check_overflow(uint64_t limit_bytes);
   /// The listener is called by the next `advance_time`.

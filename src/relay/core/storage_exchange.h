@@ -14,6 +14,26 @@ struct StartRecording {
   PublishOptions options;
 };
 
+struct HoldFrame {
+  PublishFrame frame;
+  TimePoint arrival_time;
+};
+
+struct ResolveHeldFrames {
+  PublisherId publisher{};
+  TimePoint end_time;
+};
+
+struct SpoolUnclaimedFrame {
+  std::shared_ptr<const StreamName> name;
+  PublishFrame frame;
+};
+
+struct FinishUnclaimedFrames {
+  PublisherId publisher{};
+  bool is_accepted = false;
+};
+
 struct StopRecording {
   PublisherId publisher{};
   bool ends_stream = false;
@@ -47,7 +67,8 @@ struct SessionRecordChanged {
 };
 
 using StorageCommand =
-    std::variant<StartRecording, TicketCheck, PublishFrame, UploadSegment, StopRecording,
+    std::variant<StartRecording, TicketCheck, PublishFrame, HoldFrame, ResolveHeldFrames,
+                 SpoolUnclaimedFrame, FinishUnclaimedFrames, UploadSegment, StopRecording,
                  AbandonSegments, ListSegments, FetchSegment, ExchangePlaylistState, CancelRequest,
                  ReceivedMessage, NetworkSnapshot, MetadataCompletion, QueuePosition,
                  SessionRecordChanged>;
@@ -64,6 +85,7 @@ struct StorageState {
   StorageStatus status;
   bool is_recovered = false;
   bool has_pending_segments = false;
+  bool is_spooling = false;
   uint64_t queue_position = 0;
   /// Up to here, only frames, uploads and stops can still wait.
   uint64_t received_position = 0;

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/stream_name.h"
+#include "base/time.h"
+
+namespace zephyr::storage {
+
+/// What remains known of a segment whose bytes are gone. Fields that are unknown are 0.
+struct LostSegment {
+  StreamName name;
+  SegmentId id;
+  Duration duration{};
+  uint32_t size_bytes = 0;
+  uint32_t checksum = 0;
+
+  bool operator==(const LostSegment&) const = default;
+};
+
+/// What a node has lost if its process ends now.
+struct LedgerContent {
+  /// Rises with each write.
+  uint64_t version = 0;
+  uint64_t lost_count = 0;
+  std::vector<LostSegment> uncommitted_gaps;
+
+  bool operator==(const LedgerContent&) const = default;
+};
+
+/// Omits the gaps that exceed `SpoolDisk::ledger_slot_bytes`.
+Bytes encode_ledger(const LedgerContent& content);
+/// Ignores trailing bytes.
+Result<LedgerContent> parse_ledger(ByteSpan bytes);
+
+}  // namespace zephyr::storage

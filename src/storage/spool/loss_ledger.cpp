@@ -1,0 +1,142 @@
+#include "storage/spool/loss_ledger.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace zephyr::storage {
+namespace {
+
+constexpr Duration ledger_retry_delay = 1s;
+/// Beyond this many records a loss is counted, but its gap is not retried.
+constexpr size_t max_ledger_record_count = 16'384;
+
+}  // namespace
+
+LossLedger::LossLedger(SpoolDisk& disk, TimerQueue& timers, GapCommitter commit_gap,
+                       std::span<const SpoolFile> spooled_files, TimePoint now)
+    : disk_(disk), timers_(timers), commit_gap_(std::move(commit_gap)) {
+  LedgerContent newest;
+  for (const Bytes& slot : disk_.read_ledger()) {
+    if (Result<LedgerContent> content = parse_ledger(slot);
+        content && content->version > newest.version) {
+      newest = std::move(*content);
+    }
+  }
+  version_ = newest.version;
+  lost_count_ = newest.lost_count;
+  bool is_outdated = false;
+  for (const LostSegment& gap : newest.uncommitted_gaps) {
+    // The process has ended between the write of the segment and that of the ledger.
+    if (std::ranges::binary_search(spooled_files, SpoolKey{gap.id}, {}, &SpoolFile::key)) {
+      lost_count_ -= std::min<uint64_t>(lost_count_, 1);
+      is_outdated = true;
+      continue;
+    }
+    records_[gap.id] = {.segment = gap, .is_proven = true, .is_lost = true};
+    timers_.schedule_timer(now, std::bind_front(&LossLedger::commit_record, this, gap.id));
+  }
+  if (is_outdated) {
+    write_ledger();
+  }
+  if (lost_count_ != 0) {
+    spdlog::warn("this node has lost {} segments that no disk accepted", lost_count_);
+  }
+}
+
+void LossLedger::record_risk(const LostSegment& segment, bool is_proven, TimePoint now) {
+  const auto [entry, is_new] = records_.try_emplace(segment.id);
+  entry->second.segment = segment;
+  at_risk_count_ += is_new ? 1 : 0;
+  const bool becomes_gap = is_proven && !std::exchange(entry->second.is_proven, true);
+  if (becomes_gap) {
+    timers_.schedule_timer(now, std::bind_front(&LossLedger::commit_record, this, segment.id));
+  }
+  if (is_new || becomes_gap) {
+    write_ledger();
+  }
+}
+
+void LossLedger::clear_risk(const SegmentId& id) {
+  if (const auto record = records_.extract(id)) {
+    at_risk_count_ -= record.mapped().is_lost ? 0 : 1;
+    write_ledger();
+  }
+}
+
+void LossLedger::record_loss(const LostSegment& segment, bool is_proven, TimePoint now) {
+  record_risk(segment, is_proven, now);
+  Record& record = records_.at(segment.id);
+  if (!std::exchange(record.is_lost, true)) {
+    ++lost_count_;
+    --at_risk_count_;
+  }
+  const bool awaits_commit = record.is_proven && !record.is_committed;
+  if (!awaits_commit || records_.size() > max_ledger_record_count) {
+    overflow_count_ += awaits_commit ? 1 : 0;
+    records_.erase(segment.id);
+  }
+}
+
+void LossLedger::commit_record(const SegmentId& id, TimePoint now) {
+  const auto handle_result = [this, id](bool is_committed, TimePoint time) {
+    const auto record = records_.find(id);
+    if (record == records_.end()) {
+      return;
+    }
+    if (!is_committed) {
+      timers_.schedule_timer(time + ledger_retry_delay,
+                             std::bind_front(&LossLedger::commit_record, this, id));
+      return;
+    }
+    record->second.is_committed = true;
+    if (record->second.is_lost) {
+      records_.erase(record);
+    }
+    write_ledger();
+  };
+  if (const auto record = records_.find(id);
+      commit_gap_ && record != records_.end() && record->second.is_proven) {
+    commit_gap_(record->second.segment, handle_result, now);
+  }
+}
+
+void LossLedger::write_ledger() {
+  has_unwritten_change_ = is_writing_;
+  if (std::exchange(is_writing_, true)) {
+    return;
+  }
+  LedgerContent content{version_ + 1, lost_count_ + at_risk_count_};
+  for (const auto& [id, record] : records_) {
+    if (record.is_proven && !record.is_committed) {
+      content.uncommitted_gaps.push_back(record.segment);
+    }
+  }
+  const auto handle_result = [this, count = content.lost_count](const Result<void>& result,
+                                                                TimePoint now) {
+    is_writing_ = false;
+    written_count_ = count;
+    if (result) {
+      ++version_;
+      if (has_unwritten_change_) {
+        write_ledger();
+      }
+    } else if (!std::exchange(is_retry_scheduled_, true)) {
+      timers_.schedule_timer(now + ledger_retry_delay, [this](TimePoint /*time*/) {
+        is_retry_scheduled_ = false;
+        write_ledger();
+      });
+    }
+  };
+  disk_.write_ledger(content.version % 2, encode_ledger(content), handle_result);
+}
+
+void LossLedger::collect_metrics(MetricsSink& sink) const {
+  sink.add_counter("storage_dropped_segments_total",
+                   "Segments lost because no disk had room, over all boots.", lost_count_);
+  sink.add_counter("storage_unrecorded_gaps_total",
+                   "Lost segments whose gap was not committed because the ledger was full.",
+                   overflow_count_);
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+
+#include "base/metrics.h"
+#include "storage/spool/ledger_format.h"
+#include "storage/spool/spool_disk.h"
+#include "storage/timer_queue.h"
+
+namespace zephyr::storage {
+
+/// Counts lost segments across restarts, and commits those of a broadcast as gaps. A segment that
+/// only memory holds is *at risk*: the disk counts it as lost already, so a crash needs no write.
+class LossLedger {
+ public:
+  using CommitCallback = std::function<void(bool is_committed, TimePoint now)>;
+  /// Must be idempotent, and must leave a segment playable that a store has or gets.
+  using GapCommitter =
+      std::function<void(const LostSegment& gap, CommitCallback callback, TimePoint now)>;
+
+  /// `spooled_files` are those of `SpoolDisk::list_files`.
+  LossLedger(SpoolDisk& disk, TimerQueue& timers, GapCommitter commit_gap,
+             std::span<const SpoolFile> spooled_files, TimePoint now);
+
+  /// Only a segment that `is_proven` becomes a gap. A later call can raise `is_proven`.
+  void record_risk(const LostSegment& segment, bool is_proven, TimePoint now);
+  /// A disk has the segment, or nothing needs it.
+  void clear_risk(const SegmentId& id);
+  void record_loss(const LostSegment& segment, bool is_proven, TimePoint now);
+
+  [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
+  /// A segment counts once the write that includes it has ended.
+  [[nodiscard]] uint64_t get_at_risk_count() const {
+    return std::min(at_risk_count_, std::max(written_count_, lost_count_) - lost_count_);
+  }
+  [[nodiscard]] bool is_writing() const { return is_writing_; }
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct Record {
+    LostSegment segment;
+    bool is_proven = false;
+    bool is_committed = false;
+    bool is_lost = false;
+  };
+
+  void commit_record(const SegmentId& id, TimePoint now);
+  void write_ledger();
+
+  SpoolDisk& disk_;
+  TimerQueue& timers_;
+  GapCommitter commit_gap_;
+  /// The segments at risk, and the lost ones whose gap is not committed.
+  std::map<SegmentId, Record> records_;
+  uint64_t lost_count_ = 0;
+  uint64_t at_risk_count_ = 0;
+  /// The sum of both in the last write that has ended.
+  uint64_t written_count_ = 0;
+  uint64_t overflow_count_ = 0;
+  /// Of the last successful write.
+  uint64_t version_ = 0;
+  bool is_writing_ = false;
+  bool has_unwritten_change_ = false;
+  bool is_retry_scheduled_ = false;
+};
+
+}  // namespace zephyr::storage

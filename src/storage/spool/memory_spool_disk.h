@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+
+#include "storage/spool/spool_disk.h"
+
+namespace zephyr {
+
+/// A `SpoolDisk` for tests and the simulator, with the same controls as `MemorySegmentDisk`.
+class MemorySpoolDisk final : public SpoolDisk {
+ public:
+  struct Entry {
+    SpoolFile file;
+    SharedBytes bytes;
+  };
+  struct Snapshot {
+    std::map<SpoolKey, Entry> files;
+    std::map<SegmentId, SharedBytes> recovered_segments;
+    LedgerSlots ledger;
+  };
+
+  [[nodiscard]] std::vector<SpoolFile> list_files() override;
+  [[nodiscard]] LedgerSlots read_ledger() override { return state_.ledger; }
+  void write_file(const SpoolFile& file, SharedBytes bytes, WriteCallback callback) override;
+  void read_file(const SpoolKey& key, ReadCallback callback) override;
+  void change_state(const SpoolFile& file) override;
+  void remove_file(const SpoolKey& key) override;
+  void write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) override;
+
+  [[nodiscard]] bool has_pending_operations() const { return !pending_.empty(); }
+  /// Finishes the pending operations and runs their callbacks.
+  void complete_operations(TimePoint now);
+  /// Drops the pending operations and their callbacks. Call it when the simulated process ends.
+  void simulate_crash() { pending_.clear(); }
+  /// While full, `write_file` fails.
+  void set_full(bool is_full) { is_full_ = is_full; }
+
+  [[nodiscard]] const Snapshot& get_snapshot() const { return state_; }
+  void restore_snapshot(Snapshot snapshot) { state_ = std::move(snapshot); }
+
+ private:
+  void store_file(const SpoolFile& file, const SharedBytes& bytes);
+
+  Snapshot state_;
+  std::vector<std::function<void(TimePoint)>> pending_;
+  bool is_full_ = false;
+};
+
+}  // namespace zephyr

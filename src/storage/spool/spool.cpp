@@ -1,0 +1,203 @@
+#include "storage/spool/spool.h"
+
+#include <spdlog/spdlog.h>
+
+#include "wire/segment_format.h"
+
+namespace zephyr::storage {
+namespace {
+
+constexpr Duration spool_retry_delay = 1s;
+
+}  // namespace
+
+Spool::Spool(const StorageConfig& config, SpoolDisk& disk, TimerQueue& timers,
+             LossLedger::GapCommitter commit_gap, TimePoint now)
+    : config_(config),
+      disk_(disk),
+      timers_(timers),
+      restored_files_(disk.list_files()),
+      ledger_(disk, timers, std::move(commit_gap), restored_files_, now) {
+  for (const SpoolFile& file : restored_files_) {
+    entries_[file.key] = std::make_shared<Entry>(Entry{file, {file.name, file.key.id}});
+  }
+}
+
+Spool::EntryPtr Spool::find_entry(const SpoolKey& key) const {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() ? nullptr : entry->second;
+}
+
+bool Spool::is_synced(const SpoolKey& key) const {
+  const EntryPtr entry = find_entry(key);
+  return entry && entry->location == Location::disk;
+}
+
+bool Spool::is_refused(const SpoolKey& key) const {
+  const EntryPtr entry = find_entry(key);
+  return entry && entry->has_failed_write && entry->location != Location::disk;
+}
+
+bool Spool::is_writing(const SpoolKey& key) const {
+  const EntryPtr entry = find_entry(key);
+  return entry && entry->location == Location::writing;
+}
+
+void Spool::save_segment(const SpoolFile& file, SharedBytes bytes, TimePoint now,
+                         SaveCallback callback) {
+  const SegmentHeader header = verify_segment(bytes.get_span()).value();
+  const auto entry =
+      std::make_shared<Entry>(Entry{file,
+                                    {file.name, file.key.id, header.duration,
+                                     static_cast<uint32_t>(bytes.size()), header.checksum},
+                                    Location::dropped});
+  if (const EntryPtr previous = std::exchange(entries_[file.key], entry)) {
+    release_bytes(*previous, Location::removed);
+  }
+  // One segment of any size can wait for the disk.
+  if (memory_bytes_ >= config_.max_pending_bytes) {
+    record_risk(*entry, now);
+    if (callback) {
+      callback(/*is_synced=*/false, now);
+    }
+    return;
+  }
+  memory_bytes_ += bytes.size();
+  entry->bytes = std::move(bytes);
+  write_entry(entry, std::move(callback));
+}
+
+void Spool::write_entry(const EntryPtr& entry, SaveCallback callback) {
+  ++write_count_;
+  entry->location = Location::writing;
+  auto handle_result = [this, entry, callback = std::move(callback)](const Result<void>& result,
+                                                                     TimePoint now) {
+    --write_count_;
+    if (entry->location == Location::writing && result) {
+      release_bytes(*entry, Location::disk);
+      if (!entry->file.key.is_context) {
+        ledger_.clear_risk(entry->file.key.id);
+      }
+    } else if (entry->location == Location::writing) {
+      handle_write_failure(entry, result.error(), now);
+    }
+    if (callback) {
+      callback(result.has_value(), now);
+    }
+  };
+  disk_.write_file(entry->file, entry->bytes, std::move(handle_result));
+}
+
+void Spool::handle_write_failure(const EntryPtr& entry, const Error& error, TimePoint now) {
+  entry->location = Location::memory;
+  entry->has_failed_write = true;
+  record_risk(*entry, now);
+  failed_entries_.push_back(entry);
+  if (!std::exchange(is_retrying_, true)) {
+    spdlog::error("the spool refuses segment {} of stream {}: {}",
+                  format_segment_id(entry->file.key.id), entry->file.name.get_text(),
+                  error.message);
+    timers_.schedule_timer(now + spool_retry_delay, std::bind_front(&Spool::retry_writes, this));
+  }
+}
+
+void Spool::retry_writes(TimePoint /*now*/) {
+  while (!failed_entries_.empty() && failed_entries_.front()->location != Location::memory) {
+    failed_entries_.pop_front();
+  }
+  is_retrying_ = !failed_entries_.empty();
+  if (!is_retrying_) {
+    return;
+  }
+  const EntryPtr entry = std::move(failed_entries_.front());
+  failed_entries_.pop_front();
+  write_entry(entry, [this](bool is_synced, TimePoint now) {
+    timers_.schedule_timer(is_synced ? now : now + spool_retry_delay,
+                           std::bind_front(&Spool::retry_writes, this));
+  });
+}
+
+void Spool::release_bytes(Entry& entry, Location location) {
+  memory_bytes_ -= std::exchange(entry.bytes, {}).size();
+  entry.location = location;
+}
+
+void Spool::record_risk(const Entry& entry, TimePoint now) {
+  if (!entry.file.key.is_context) {
+    ledger_.record_risk(entry.summary, entry.file.state == SpoolState::proven, now);
+  }
+}
+
+void Spool::load_segment(const SpoolKey& key, SpoolDisk::ReadCallback callback, TimePoint now) {
+  const EntryPtr entry = find_entry(key);
+  if (!entry || entry->location != Location::disk) {
+    const Result<SharedBytes> bytes = entry && !entry->bytes.empty()
+                                          ? Result<SharedBytes>(entry->bytes)
+                                          : make_error("neither the disk nor memory had room");
+    timers_.schedule_timer(now, std::bind_front(std::move(callback), bytes));
+    return;
+  }
+  disk_.read_file(key, [key, callback = std::move(callback)](const Result<SharedBytes>& bytes,
+                                                             TimePoint time) {
+    const auto header = bytes ? verify_segment(bytes->get_span()) : std::unexpected(bytes.error());
+    if (!header) {
+      callback(std::unexpected(header.error()), time);
+    } else {
+      callback(header->id == key.id ? bytes : make_error("its file has another segment"), time);
+    }
+  });
+}
+
+void Spool::prove_segment(const SpoolKey& key, TimePoint now) {
+  const EntryPtr entry = find_entry(key);
+  if (!entry || std::exchange(entry->file.state, SpoolState::proven) == SpoolState::proven) {
+    return;
+  }
+  disk_.change_state(entry->file);
+  if (entry->location == Location::memory || entry->location == Location::dropped) {
+    record_risk(*entry, now);
+  }
+}
+
+void Spool::recover_segment(const SpoolKey& key, TimePoint now) {
+  const EntryPtr entry = find_entry(key);
+  if (!entry) {
+    return;
+  }
+  entry->file.state = SpoolState::recovered;
+  disk_.change_state(entry->file);
+  entries_.erase(key);
+  if (entry->location == Location::dropped && !key.is_context) {
+    ledger_.record_loss(entry->summary, /*is_proven=*/false, now);
+  }
+}
+
+void Spool::remove_segment(const SpoolKey& key) {
+  if (const auto entry = entries_.extract(key)) {
+    release_bytes(*entry.mapped(), Location::removed);
+    disk_.remove_file(key);
+    if (!key.is_context) {
+      ledger_.clear_risk(key.id);
+    }
+  }
+}
+
+void Spool::abandon_segment(const SpoolKey& key, TimePoint now) {
+  if (const auto entry = entries_.extract(key)) {
+    release_bytes(*entry.mapped(), Location::removed);
+    ledger_.record_loss(entry.mapped()->summary, /*is_proven=*/true, now);
+    // Whatever the file still has is left to the operator.
+    entry.mapped()->file.state = SpoolState::recovered;
+    disk_.change_state(entry.mapped()->file);
+  }
+}
+
+void Spool::collect_metrics(MetricsSink& sink) const {
+  sink.add_gauge("storage_spooled_segments", "Segments that wait for a proof or a store.",
+                 entries_.size());
+  sink.add_gauge("storage_spool_memory_bytes", "Bytes that the spool's disk has not synced.",
+                 memory_bytes_);
+  ledger_.collect_metrics(sink);
+}
+
+}  // namespace zephyr::storage

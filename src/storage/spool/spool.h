@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "storage/spool/loss_ledger.h"
+#include "storage/storage_config.h"
+
+namespace zephyr::storage {
+
+/// Keeps segments that wait for a proof or a store. A segment leaves memory once the disk has
+/// synced it. While the disk refuses it, the write is retried and the ledger has it as at risk;
+/// beyond `StorageConfig::max_pending_bytes` of such segments, its bytes are dropped.
+class Spool {
+ public:
+  using SaveCallback = std::function<void(bool is_synced, TimePoint now)>;
+
+  Spool(const StorageConfig& config, SpoolDisk& disk, TimerQueue& timers,
+        LossLedger::GapCommitter commit_gap, TimePoint now);
+
+  /// What earlier boots have left, in key order.
+  [[nodiscard]] std::span<const SpoolFile> get_restored_files() const { return restored_files_; }
+
+  /// Replaces the segment with `file.key`. `callback` gets the result of the first write, and may
+  /// run before the function returns.
+  void save_segment(const SpoolFile& file, SharedBytes bytes, TimePoint now,
+                    SaveCallback callback = {});
+  /// Fails if the bytes were dropped or are corrupt. `callback` runs after the function returns.
+  void load_segment(const SpoolKey& key, SpoolDisk::ReadCallback callback, TimePoint now);
+
+  /// These four ignore an unknown `key`. A recovered segment no longer has its key.
+  void prove_segment(const SpoolKey& key, TimePoint now);
+  void recover_segment(const SpoolKey& key, TimePoint now);
+  void remove_segment(const SpoolKey& key);
+  /// Removes the segment and records its loss.
+  void abandon_segment(const SpoolKey& key, TimePoint now);
+
+  [[nodiscard]] bool is_synced(const SpoolKey& key) const;
+  /// The disk has refused the segment, and no later write has succeeded.
+  [[nodiscard]] bool is_refused(const SpoolKey& key) const;
+  [[nodiscard]] bool is_writing(const SpoolKey& key) const;
+  /// A write of a segment or of the ledger is in progress.
+  [[nodiscard]] bool is_writing() const { return write_count_ != 0 || ledger_.is_writing(); }
+  [[nodiscard]] const LossLedger& get_ledger() const { return ledger_; }
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  enum class Location : uint8_t { writing, disk, memory, dropped, removed };
+
+  struct Entry {
+    SpoolFile file;
+    LostSegment summary;
+    Location location = Location::disk;
+    /// Set while `location` is `writing` or `memory`.
+    SharedBytes bytes;
+    bool has_failed_write = false;
+  };
+  using EntryPtr = std::shared_ptr<Entry>;
+
+  /// Null for an unknown `key`.
+  [[nodiscard]] EntryPtr find_entry(const SpoolKey& key) const;
+  void write_entry(const EntryPtr& entry, SaveCallback callback);
+  void handle_write_failure(const EntryPtr& entry, const Error& error, TimePoint now);
+  /// Writes the entries of `failed_entries_`, until one fails.
+  void retry_writes(TimePoint now);
+  void release_bytes(Entry& entry, Location location);
+  void record_risk(const Entry& entry, TimePoint now);
+
+  const StorageConfig& config_;
+  SpoolDisk& disk_;
+  TimerQueue& timers_;
+  const std::vector<SpoolFile> restored_files_;
+  LossLedger ledger_;
+  std::map<SpoolKey, EntryPtr> entries_;
+  /// Those whose `location` has been `memory`.
+  std::deque<EntryPtr> failed_entries_;
+  bool is_retrying_ = false;
+  size_t write_count_ = 0;
+  uint64_t memory_bytes_ = 0;
+};
+
+}  // namespace zephyr::storage

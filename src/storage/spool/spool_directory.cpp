@@ -1,0 +1,264 @@
+#include "storage/spool/spool_directory.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "storage/file_system.h"
+#include "wire/segment_format.h"
+
+namespace zephyr {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view ledger_file_name = "loss-ledger";
+/// A segment is written under this name and then renamed.
+constexpr std::string_view incoming_file_name = "incoming";
+constexpr Duration spool_status_interval = 1s;
+
+Result<void> write_and_sync(const FileDescriptor& file, const fs::path& path, ByteSpan bytes,
+                            size_t offset) {
+  while (!bytes.empty()) {
+    const ssize_t count =
+        pwrite(file.get_value(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count <= 0) {
+      return make_file_error("write", path);
+    }
+    bytes = bytes.subspan(count);
+    offset += count;
+  }
+  return fdatasync(file.get_value()) == 0 ? Result<void>() : make_file_error("sync", path);
+}
+
+Result<void> rename_durably(const fs::path& source, const fs::path& destination) {
+  return rename(source.c_str(), destination.c_str()) == 0
+             ? sync_directory(destination.parent_path())
+             : make_file_error("rename", source);
+}
+
+}  // namespace
+
+Result<SharedBytes> read_spool_file(const fs::path& path) {
+  std::error_code error;
+  const uintmax_t size_bytes = fs::file_size(path, error);
+  if (error || size_bytes > max_segment_bytes) {
+    return make_error("cannot read {}: {}", path.string(),
+                      error ? error.message() : "it exceeds the size of a segment");
+  }
+  Bytes bytes(size_bytes);
+  if (!std::ifstream(path, std::ios::binary)
+           .read(reinterpret_cast<char*>(bytes.data()), static_cast<std::streamsize>(size_bytes))) {
+    return make_file_error("read", path);
+  }
+  return SharedBytes(std::move(bytes));
+}
+
+SpoolDirectory::SpoolDirectory(const fs::path& data_directory, const SpoolDirectoryConfig& config,
+                               PostCompletion post)
+    : directory_(data_directory / "spool"),
+      min_free_bytes_(config.min_free_bytes),
+      post_(std::move(post)),
+      recovered_(data_directory / recovered_directory_name, config.recovered_limits) {
+  try {
+    create_private_directory(directory_);
+    restore_files();
+    if (const Result<SharedBytes> ledger = read_spool_file(directory_ / ledger_file_name)) {
+      for (size_t index = 0; index < restored_ledger_.size(); ++index) {
+        restored_ledger_[index] = to_bytes(
+            ledger->get_span().subspan(std::min(index * ledger_slot_bytes, ledger->size())));
+      }
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::error("the spool is unusable: {}", error.what());
+  }
+  update_status({});
+  // Preallocates the ledger.
+  operations_.emplace_back([this] { std::ignore = store_ledger(0, {}); });
+  thread_ = std::jthread(std::bind_front(&SpoolDirectory::run_thread, this));
+}
+
+void SpoolDirectory::restore_files() {
+  std::map<SpoolKey, SpoolFile> files;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
+    const std::string name = entry.path().filename().string();
+    if (const Result<SpoolFile> file = parse_spool_file_name(name)) {
+      // A crash can leave an outdated held file beside the proven one.
+      const auto [known, is_new] = files.try_emplace(file->key, *file);
+      if (!is_new) {
+        known->second.state = SpoolState::held;
+        unlink((directory_ / format_spool_file_name(known->second)).c_str());
+        known->second.state = SpoolState::proven;
+      }
+    } else if (name != ledger_file_name && name != incoming_file_name) {
+      spdlog::warn("ignoring a file in {}: {}", directory_.string(), file.error().message);
+    }
+  }
+  for (const auto& [key, file] : files) {
+    restored_files_.push_back(file);
+    paths_[key] = directory_ / format_spool_file_name(file);
+  }
+}
+
+void SpoolDirectory::queue_operation(std::function<void()> operation) {
+  const std::scoped_lock lock(mutex_);
+  operations_.push_back(std::move(operation));
+  condition_.notify_one();
+}
+
+void SpoolDirectory::run_thread(const std::stop_token& stop_token) {
+  using std::chrono::steady_clock;
+  pthread_setname_np(pthread_self(), "spool");
+  steady_clock::time_point update_time = steady_clock::now();
+  while (true) {
+    std::unique_lock lock(mutex_);
+    condition_.wait_until(lock, stop_token, update_time + spool_status_interval,
+                          [this] { return !operations_.empty(); });
+    const auto operations = std::exchange(operations_, {});
+    lock.unlock();
+    if (operations.empty() && stop_token.stop_requested()) {
+      return;
+    }
+    for (const std::function<void()>& operation : operations) {
+      operation();
+    }
+    if (const auto now = steady_clock::now(); now >= update_time + spool_status_interval) {
+      update_status(std::chrono::floor<Duration>(now - std::exchange(update_time, now)));
+    }
+  }
+}
+
+void SpoolDirectory::update_status(Duration elapsed) {
+  const RecoveredDirectory::Status status = recovered_.update_recordings(elapsed);
+  std::error_code error;
+  const fs::space_info space = fs::space(directory_.parent_path() / "segments", error);
+  const std::scoped_lock lock(mutex_);
+  recovered_status_ = status;
+  segment_free_bytes_ = error ? 0 : space.available;
+}
+
+RecoveredDirectory::Status SpoolDirectory::get_recovered_status() const {
+  const std::scoped_lock lock(mutex_);
+  return recovered_status_;
+}
+
+void SpoolDirectory::collect_metrics(MetricsSink& sink) const {
+  const std::scoped_lock lock(mutex_);
+  const RecoveredDirectory::Status& status = recovered_status_;
+  sink.add_gauge("storage_disk_free_bytes", "Free space of the file system of the segment log.",
+                 segment_free_bytes_);
+  sink.add_gauge("storage_recovered_recordings",
+                 "Recordings of media that no accepted session is proven to have sent.",
+                 status.recording_count);
+  sink.add_gauge("storage_recovered_bytes", "Size of the recovered recordings.", status.size_bytes);
+  sink.add_counter("storage_deleted_recovered_recordings_total",
+                   "Recovered recordings that the size bound or the retention has deleted.",
+                   status.deleted_count);
+}
+
+Result<fs::path> SpoolDirectory::prepare_path(const SpoolFile& file) {
+  return file.state == SpoolState::recovered ? recovered_.prepare_path(file)
+                                             : directory_ / format_spool_file_name(file);
+}
+
+Result<void> SpoolDirectory::store_file(const SpoolFile& file, ByteSpan bytes) {
+  std::error_code error;
+  const fs::space_info space = fs::space(directory_, error);
+  if (!error && space.available < min_free_bytes_ + bytes.size()) {
+    return make_error("{} has {} free bytes, and the spool leaves {}", directory_.string(),
+                      space.available, min_free_bytes_);
+  }
+  const fs::path temporary_path = directory_ / incoming_file_name;
+  const FileDescriptor descriptor(
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!descriptor.is_open()) {
+    return make_file_error("create", temporary_path);
+  }
+  Result<void> result = write_and_sync(descriptor, temporary_path, bytes, 0);
+  const Result<fs::path> path = result ? prepare_path(file) : std::unexpected(result.error());
+  result = path ? rename_durably(temporary_path, *path) : std::unexpected(path.error());
+  if (!result) {
+    unlink(temporary_path.c_str());
+  } else if (file.state != SpoolState::recovered) {
+    if (const fs::path previous = std::exchange(paths_[file.key], *path);
+        !previous.empty() && previous != *path) {
+      unlink(previous.c_str());
+    }
+  }
+  return result;
+}
+
+Result<void> SpoolDirectory::move_file(const SpoolFile& file) {
+  const auto entry = paths_.find(file.key);
+  if (entry == paths_.end()) {
+    return {};
+  }
+  const Result<fs::path> path = prepare_path(file);
+  if (!path) {
+    return std::unexpected(path.error());
+  }
+  if (rename(entry->second.c_str(), path->c_str()) != 0) {
+    return make_file_error("rename", entry->second);
+  }
+  entry->second = *path;
+  if (file.state != SpoolState::recovered) {
+    return {};
+  }
+  paths_.erase(entry);
+  return sync_directory(path->parent_path());
+}
+
+Result<void> SpoolDirectory::store_ledger(size_t slot_index, ByteSpan bytes) {
+  const fs::path path = directory_ / ledger_file_name;
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.is_open()) {
+    return make_file_error("open", path);
+  }
+  // Where this fails, the write can still succeed.
+  std::ignore = posix_fallocate(file.get_value(), 0, 2 * ledger_slot_bytes);
+  const Result<void> result = write_and_sync(file, path, bytes, slot_index * ledger_slot_bytes);
+  return result ? sync_directory(directory_) : result;
+}
+
+void SpoolDirectory::write_file(const SpoolFile& file, SharedBytes bytes, WriteCallback callback) {
+  queue_operation([this, file, bytes = std::move(bytes), callback = std::move(callback)]() mutable {
+    post_(std::bind_front(std::move(callback), store_file(file, bytes.get_span())));
+  });
+}
+
+void SpoolDirectory::read_file(const SpoolKey& key, ReadCallback callback) {
+  queue_operation([this, key, callback = std::move(callback)]() mutable {
+    const auto entry = paths_.find(key);
+    post_(std::bind_front(std::move(callback), entry != paths_.end()
+                                                   ? read_spool_file(entry->second)
+                                                   : make_error("the spool has no such file")));
+  });
+}
+
+void SpoolDirectory::change_state(const SpoolFile& file) {
+  queue_operation([this, file] {
+    if (const Result<void> result = move_file(file); !result) {
+      spdlog::error("a spool file keeps its state until the next start: {}",
+                    result.error().message);
+    }
+  });
+}
+
+void SpoolDirectory::remove_file(const SpoolKey& key) {
+  queue_operation([this, key] {
+    if (const auto entry = paths_.extract(key)) {
+      unlink(entry.mapped().c_str());
+    }
+  });
+}
+
+void SpoolDirectory::write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) {
+  queue_operation(
+      [this, slot_index, bytes = std::move(bytes), callback = std::move(callback)]() mutable {
+        post_(std::bind_front(std::move(callback), store_ledger(slot_index, bytes)));
+      });
+}
+
+}  // namespace zephyr

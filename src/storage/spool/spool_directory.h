@@ -1,0 +1,73 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "base/metrics.h"
+#include "storage/post_completion.h"
+#include "storage/spool/recovered_directory.h"
+#include "storage/spool/spool_disk.h"
+
+namespace zephyr {
+
+struct SpoolDirectoryConfig {
+  /// Segments are refused below this much free space.
+  uint64_t min_free_bytes = 0;
+  RecoveredDirectory::Limits recovered_limits;
+};
+
+/// The `SpoolDisk` of a real node: `spool/` and `recovered/` in its data directory, and one thread.
+/// An unusable directory fails the operations, and does not prevent the start.
+class SpoolDirectory final : public SpoolDisk {
+ public:
+  /// `post` must stay usable until the destruction, which finishes the queued operations.
+  SpoolDirectory(const std::filesystem::path& data_directory, const SpoolDirectoryConfig& config,
+                 PostCompletion post);
+
+  [[nodiscard]] std::vector<SpoolFile> list_files() override { return std::move(restored_files_); }
+  [[nodiscard]] LedgerSlots read_ledger() override { return std::move(restored_ledger_); }
+  void write_file(const SpoolFile& file, SharedBytes bytes, WriteCallback callback) override;
+  void read_file(const SpoolKey& key, ReadCallback callback) override;
+  void change_state(const SpoolFile& file) override;
+  void remove_file(const SpoolKey& key) override;
+  void write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) override;
+
+  /// From any thread.
+  [[nodiscard]] RecoveredDirectory::Status get_recovered_status() const;
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  void restore_files();
+  void queue_operation(std::function<void()> operation);
+  void run_thread(const std::stop_token& stop_token);
+  /// Applies the limits of the recovered recordings, and measures the free space.
+  void update_status(Duration elapsed);
+  [[nodiscard]] Result<std::filesystem::path> prepare_path(const SpoolFile& file);
+  Result<void> store_file(const SpoolFile& file, ByteSpan bytes);
+  Result<void> move_file(const SpoolFile& file);
+  Result<void> store_ledger(size_t slot_index, ByteSpan bytes);
+
+  const std::filesystem::path directory_;
+  const uint64_t min_free_bytes_;
+  const PostCompletion post_;
+  std::vector<SpoolFile> restored_files_;
+  LedgerSlots restored_ledger_;
+
+  /// After the constructor, only `thread_` uses these two.
+  RecoveredDirectory recovered_;
+  std::map<SpoolKey, std::filesystem::path> paths_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any condition_;
+  std::vector<std::function<void()>> operations_;
+  RecoveredDirectory::Status recovered_status_;
+  /// Of the file system of `segments/`.
+  uint64_t segment_free_bytes_ = 0;
+  std::jthread thread_;
+};
+
+/// Fails for a file above `max_segment_bytes`.
+Result<SharedBytes> read_spool_file(const std::filesystem::path& path);
+
+}  // namespace zephyr

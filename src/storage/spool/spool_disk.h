@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "storage/spool/spool_file.h"
+
+namespace zephyr {
+
+/// A node's spooled segments, recovered recordings and loss ledger. Operations take effect in call
+/// order. Callbacks run on the caller's thread, after the call returns.
+class SpoolDisk {
+ public:
+  using WriteCallback = std::function<void(const Result<void>& result, TimePoint now)>;
+  using ReadCallback = std::function<void(const Result<SharedBytes>& bytes, TimePoint now)>;
+
+  /// The ledger has two slots, so that a torn write leaves the previous version intact.
+  using LedgerSlots = std::array<Bytes, 2>;
+  static constexpr size_t ledger_slot_bytes = size_t{256} << 10;
+
+  virtual ~SpoolDisk() = default;
+
+  /// The held and proven files, in key order. Call both functions once, at start-up.
+  [[nodiscard]] virtual std::vector<SpoolFile> list_files() = 0;
+  /// A slot can have trailing bytes.
+  [[nodiscard]] virtual LedgerSlots read_ledger() = 0;
+
+  /// Succeeds after the sync. A held or proven file atomically replaces the one with its key.
+  virtual void write_file(const SpoolFile& file, SharedBytes bytes, WriteCallback callback) = 0;
+  /// The caller verifies the bytes.
+  virtual void read_file(const SpoolKey& key, ReadCallback callback) = 0;
+  /// Gives the file with `file.key`, if any, the state `file.state`. A failure keeps the old state.
+  virtual void change_state(const SpoolFile& file) = 0;
+  virtual void remove_file(const SpoolKey& key) = 0;
+
+  /// Overwrites preallocated space, so it succeeds on a full disk.
+  virtual void write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) = 0;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,193 @@
+#include "storage/spool/submission_queue.h"
+
+#include <spdlog/spdlog.h>
+
+#include "wire/segment_format.h"
+
+namespace zephyr::storage {
+namespace {
+
+constexpr size_t max_loaded_segment_count = 32;
+constexpr Duration resubmission_delay = 1s;
+/// Shorter than the time that a stopping relay has for its last webhooks.
+constexpr Duration stop_write_timeout = 500ms;
+
+Result<SharedBytes> truncate_segment(const SharedBytes& bytes, size_t frame_count) {
+  const Result<Segment> segment = parse_segment(bytes);
+  if (!segment) {
+    return std::unexpected(segment.error());
+  }
+  SegmentBuilder builder;
+  for (const MediaFrame& frame :
+       std::span(segment->frames).first(std::min(frame_count, segment->frames.size()))) {
+    std::ignore = builder.try_add_frame(frame);
+  }
+  return builder.encode_segment(segment->header.id);
+}
+
+SpoolFile describe_proven_file(const SegmentId& id, const SubmissionQueue::Submission& submission) {
+  return {{id}, submission.name, submission.epoch, SpoolState::proven};
+}
+
+}  // namespace
+
+void SubmissionQueue::submit_segment(const SegmentId& id, SharedBytes bytes, Submission submission,
+                                     TimePoint now) {
+  start_attempt(std::make_shared<Attempt>(Attempt{id, std::move(submission), std::move(bytes)}),
+                now);
+}
+
+void SubmissionQueue::start_attempt(const std::shared_ptr<Attempt>& attempt, TimePoint now) {
+  const auto report_outcome = [this, attempt, now](uint32_t index, SegmentOutcome outcome) {
+    // The callback has no current time, which only a running queue needs.
+    if (index == attempt->id.index && is_stopped_) {
+      handle_outcome(*attempt, outcome, now);
+    } else if (index == attempt->id.index && !attempt->bytes.empty()) {
+      timers_.schedule_timer(TimePoint::min(), [this, attempt, outcome](TimePoint time) {
+        handle_outcome(*attempt, outcome, time);
+      });
+    }
+    if (outcome != SegmentOutcome::lost && outcome != SegmentOutcome::conflict) {
+      attempt->submission.callback(index, outcome);
+    }
+  };
+  replicator_.replicate_segment({attempt->submission.name, attempt->id, attempt->bytes},
+                                attempt->submission.placement, report_outcome, now);
+}
+
+void SubmissionQueue::handle_outcome(Attempt& attempt, SegmentOutcome outcome, TimePoint now) {
+  if (attempt.bytes.empty()) {
+    return;
+  }
+  if (outcome == SegmentOutcome::store_failed) {
+    if (!std::exchange(attempt.is_spooled, true)) {
+      spool_.save_segment(describe_proven_file(attempt.id, attempt.submission), attempt.bytes, now);
+    }
+    return;
+  }
+  if (outcome == SegmentOutcome::lost) {
+    requeue_segment(attempt, now);
+  } else if (outcome != SegmentOutcome::conflict) {
+    spool_.remove_segment({attempt.id});
+  } else if (attempt.is_spooled) {
+    spool_.recover_segment({attempt.id}, now);
+  }
+  attempt.bytes = {};
+  if (loaded_ids_.erase(attempt.id) != 0) {
+    load_segments(now);
+  }
+}
+
+void SubmissionQueue::requeue_segment(const Attempt& attempt, TimePoint now) {
+  const SegmentId& id = attempt.id;
+  if (attempt.is_spooled && (spool_.is_synced({id}) || spool_.is_refused({id}))) {
+    handle_spool_result(id, attempt.submission, spool_.is_synced({id}), now);
+    return;
+  }
+  const auto timeout = std::make_shared<TimerQueue::TimerId>();
+  if (is_stopped_) {
+    // The process does not wait for a hung disk. A later success still keeps the segment. The first
+    // timer supplies the current time, which `now` is not.
+    *timeout = timers_.schedule_timer(now, [this, timeout, attempt](TimePoint time) {
+      *timeout = timers_.schedule_timer(time + stop_write_timeout, [attempt](TimePoint) {
+        attempt.submission.callback(attempt.id.index, SegmentOutcome::lost);
+      });
+    });
+  }
+  const auto handle_result = [this, id, submission = attempt.submission, timeout](bool is_synced,
+                                                                                  TimePoint time) {
+    timers_.cancel_timer(*timeout);
+    handle_spool_result(id, submission, is_synced, time);
+  };
+  spool_.save_segment(describe_proven_file(id, attempt.submission), attempt.bytes, now,
+                      handle_result);
+}
+
+void SubmissionQueue::handle_spool_result(const SegmentId& id, const Submission& submission,
+                                          bool is_synced, TimePoint now) {
+  if (!is_synced) {
+    spool_.abandon_segment({id}, now);
+    submission.callback(id.index, SegmentOutcome::lost);
+  } else if (waiting_.try_emplace(id, WaitingSegment{submission}).second) {
+    loadable_ids_.insert(id);
+    resume_time_ = now + resubmission_delay;
+    timers_.schedule_timer(resume_time_, std::bind_front(&SubmissionQueue::load_segments, this));
+  }
+}
+
+void SubmissionQueue::submit_spooled_segment(const SegmentId& id,
+                                             std::optional<size_t> proven_frame_count,
+                                             Submission submission, TimePoint now) {
+  if (!proven_frame_count) {
+    spool_.prove_segment({id}, now);
+  }
+  if (waiting_.try_emplace(id, WaitingSegment{std::move(submission), proven_frame_count}).second) {
+    loadable_ids_.insert(id);
+    load_segments(now);
+  }
+}
+
+void SubmissionQueue::load_segments(TimePoint now) {
+  while (!is_stopped_ && now >= resume_time_ && !loadable_ids_.empty() &&
+         loading_count_ + loaded_ids_.size() < max_loaded_segment_count) {
+    const SegmentId id = loadable_ids_.extract(loadable_ids_.begin()).value();
+    ++loading_count_;
+    spool_.load_segment({id}, std::bind_front(&SubmissionQueue::handle_loaded_segment, this, id),
+                        now);
+  }
+}
+
+void SubmissionQueue::handle_loaded_segment(const SegmentId& id, Result<SharedBytes> bytes,
+                                            TimePoint now) {
+  --loading_count_;
+  if (is_stopped_) {
+    return;
+  }
+  auto [submission, proven_frame_count] = std::move(waiting_.extract(id).mapped());
+  if (bytes && proven_frame_count) {
+    bytes = truncate_segment(*bytes, *proven_frame_count);
+  }
+  if (bytes) {
+    if (proven_frame_count) {
+      spool_.recover_segment({id}, now);
+    }
+    loaded_ids_.insert(id);
+    start_attempt(std::make_shared<Attempt>(Attempt{id, std::move(submission), std::move(*bytes),
+                                                    /*is_spooled=*/!proven_frame_count}),
+                  now);
+  } else {
+    spdlog::error("spooled segment {} of stream {} is lost: {}", format_segment_id(id),
+                  submission.name.get_text(), bytes.error().message);
+    spool_.abandon_segment({id}, now);
+    submission.callback(id.index, SegmentOutcome::lost);
+    load_segments(now);
+  }
+  for (auto& [session_id, callback] : std::exchange(submission_callbacks_, {})) {
+    call_after_submission(session_id, std::move(callback), now);
+  }
+}
+
+bool SubmissionQueue::has_waiting_segment(const SegmentId& id) const {
+  const auto first = waiting_.lower_bound({id.stream, id.generation});
+  return first != waiting_.end() && first->first.stream == id.stream &&
+         first->first.generation == id.generation;
+}
+
+void SubmissionQueue::call_after_submission(const SegmentId& id, TimerQueue::Callback callback,
+                                            TimePoint now) {
+  if (has_waiting_segment(id)) {
+    submission_callbacks_.emplace_back(id, std::move(callback));
+  } else {
+    timers_.schedule_timer(now, std::move(callback));
+  }
+}
+
+std::optional<SegmentId> SubmissionQueue::find_first_waiting_id(StreamId stream) const {
+  const auto end = waiting_.lower_bound({stream, UINT64_MAX});
+  if (end == waiting_.lower_bound({stream})) {
+    return std::nullopt;
+  }
+  return waiting_.lower_bound({stream, std::prev(end)->first.generation})->first;
+}
+
+}  // namespace zephyr::storage

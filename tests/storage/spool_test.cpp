@@ -1,0 +1,220 @@
+// The spool within a cluster: segments that no store accepts, held frames, and the loss ledger.
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "storage/spool/ledger_format.h"
+#include "storage/storage_cluster.h"
+
+namespace zephyr {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr size_t upload_payload_bytes = 1000;
+constexpr uint32_t upload_count = 50;
+
+class SpoolTest : public testing::Test {
+ protected:
+  Storage& get_storage() { return *cluster.get_node(0).storage; }
+  const MemorySpoolDisk::Snapshot& get_spool() { return cluster.get_node(0).spool.get_snapshot(); }
+
+  void set_stores_full(bool is_full, bool is_spool_full = false) {
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      cluster.set_full(site, is_full);
+      cluster.get_node(site).spool.set_full(is_spool_full);
+    }
+  }
+
+  /// Only about five of the segments fit in memory.
+  void upload_segments() {
+    for (uint32_t index = 0; index < upload_count; ++index) {
+      ids.push_back(cluster.upload_segment(0, name, index, upload_payload_bytes));
+      cluster.run_for(20ms);
+    }
+    cluster.run_for(1s);
+  }
+
+  void restart_edge() {
+    cluster.kill_node(0);
+    cluster.start_node(0);
+  }
+
+  void expect_all_segments_stored() {
+    cluster.run_for(30s);
+    for (const SegmentId& id : ids) {
+      EXPECT_EQ(cluster.count_regions(id), 2) << id.index;
+    }
+    EXPECT_THAT(get_spool().files, IsEmpty());
+    EXPECT_THAT(get_spool().recovered_segments, IsEmpty());
+    EXPECT_THAT(cluster.outcomes[SegmentOutcome::lost], IsEmpty());
+    EXPECT_EQ(get_storage().get_status().lost_segment_count, 0);
+  }
+
+  const StreamName name = make_stream_name("r1.show");
+  StorageCluster cluster{{.max_pending_bytes = 6 * upload_payload_bytes}};
+  std::vector<SegmentId> ids;
+};
+
+TEST_F(SpoolTest, KeepsMoreThanFitsInMemoryUntilAStoreHasRoom) {
+  set_stores_full(true);
+  upload_segments();
+  EXPECT_EQ(get_spool().files.size(), upload_count);
+  EXPECT_EQ(get_storage().get_status().memory_only_segment_count, 0);
+  set_stores_full(false);
+  expect_all_segments_stored();
+  EXPECT_EQ(cluster.acknowledged_ids.size(), upload_count);
+}
+
+TEST_F(SpoolTest, StoresSpooledSegmentsAfterACrash) {
+  set_stores_full(true);
+  upload_segments();
+  restart_edge();
+  cluster.run_for(5s);
+  set_stores_full(false);
+  expect_all_segments_stored();
+}
+
+TEST_F(SpoolTest, SpoolsSegmentsThatAreAbandonedBeforeTheirFirstTimeout) {
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.get_node(site).is_disk_stalled = true;
+  }
+  ids.push_back(cluster.upload_segment(0, name, 0, upload_payload_bytes));
+  get_storage().abandon_pending_segments();
+  EXPECT_TRUE(get_storage().is_spooling());
+  cluster.get_node(0).spool.complete_operations(cluster.now);
+  restart_edge();
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.get_node(site).is_disk_stalled = false;
+  }
+  expect_all_segments_stored();
+}
+
+TEST_F(SpoolTest, CountsEachLostSegmentOnceAcrossRestarts) {
+  set_stores_full(true, /*is_spool_full=*/true);
+  upload_segments();
+  const StorageStatus status = get_storage().get_status();
+  EXPECT_GT(status.memory_only_segment_count, 0);
+  EXPECT_EQ(status.lost_segment_count + status.memory_only_segment_count, upload_count);
+  for (int boot = 0; boot < 2; ++boot) {
+    restart_edge();
+    cluster.run_for(5s);
+    EXPECT_EQ(get_storage().get_status().lost_segment_count, upload_count);
+  }
+}
+
+TEST_F(SpoolTest, CountsNoLossIfTheSpoolGetsRoomBeforeACrash) {
+  set_stores_full(true, /*is_spool_full=*/true);
+  for (uint32_t index = 0; index < 3; ++index) {
+    ids.push_back(cluster.upload_segment(0, name, index, upload_payload_bytes));
+  }
+  cluster.run_for(1s);
+  EXPECT_EQ(get_storage().get_status().memory_only_segment_count, 3);
+  set_stores_full(true);
+  cluster.run_for(2s);
+  restart_edge();
+  set_stores_full(false);
+  expect_all_segments_stored();
+}
+
+TEST_F(SpoolTest, CountsACorruptSpoolFileAsLostAndKeepsItsBytes) {
+  set_stores_full(true);
+  const SegmentId id = cluster.upload_segment(0, name, 0, upload_payload_bytes);
+  cluster.run_for(1s);
+  cluster.kill_node(0);
+  MemorySpoolDisk::Snapshot snapshot = get_spool();
+  SharedBytes& bytes = snapshot.files.at({id}).bytes;
+  bytes = bytes.get_slice(0, bytes.size() - 1);
+  cluster.get_node(0).spool.restore_snapshot(snapshot);
+  cluster.start_node(0);
+  cluster.run_for(1s);
+  EXPECT_EQ(get_storage().get_status().lost_segment_count, 1);
+  EXPECT_TRUE(get_spool().recovered_segments.contains(id));
+}
+
+/// The parameter seeds the lengths of the lapses, and the time of the takeover.
+class HeldFrameTest : public SpoolTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr Duration frame_interval = 100ms;
+
+  /// The decode time identifies a frame.
+  void send_frames(size_t count, bool is_held) {
+    for (; count > 0; --count) {
+      PublishFrame frame{.media = make_keyframe(frame_interval * arrival_times.size(), 10, 0)};
+      frame.media.is_keyframe = arrival_times.size() % 10 == 0;
+      arrival_times.push_back(cluster.now);
+      is_held ? get_storage().hold_frame(frame, cluster.now, cluster.now)
+              : get_storage().record_frame(frame, cluster.now);
+      cluster.run_for(frame_interval);
+    }
+  }
+
+  static std::vector<size_t> list_indexes(size_t first, size_t end) {
+    std::vector<size_t> indexes(end - first);
+    std::iota(indexes.begin(), indexes.end(), first);
+    return indexes;
+  }
+
+  static void append_frame_indexes(const SharedBytes& bytes, std::vector<size_t>& indexes) {
+    const std::vector<MediaFrame> frames = parse_segment(bytes).value().frames;
+    for (const MediaFrame& frame : frames) {
+      indexes.push_back(frame.decode_time / frame_interval);
+    }
+  }
+
+  std::vector<TimePoint> arrival_times;
+};
+
+TEST_P(HeldFrameTest, ReplaysExactlyTheProvenFramesAndRecoversTheRest) {
+  std::mt19937_64 random(GetParam());
+  get_storage().start_recording({}, name, {1, 7}, {});
+  send_frames(1 + random() % 30, /*is_held=*/false);
+  send_frames(random() % 50, /*is_held=*/true);
+  get_storage().resolve_held_frames({}, never, cluster.now);
+  send_frames(10 + random() % 20, /*is_held=*/false);
+  const size_t admitted_count = arrival_times.size();
+  send_frames(1 + random() % 50, /*is_held=*/true);
+  get_storage().stop_recording({}, cluster.now, /*ends_stream=*/false, /*has_held_frames=*/true);
+  cluster.run_for(random() % 2 == 0 ? 0s : 1s);
+  const size_t proven_count = admitted_count + random() % (arrival_times.size() - admitted_count);
+  get_storage().resolve_held_frames({}, arrival_times[proven_count], cluster.now);
+  get_storage().stop_recording({}, cluster.now);
+  cluster.run_for(10s);
+
+  std::vector<size_t> replayed;
+  const std::vector<SegmentInfo> segments = cluster.list_segments(4, name).value();
+  for (const SegmentInfo& segment : segments) {
+    append_frame_indexes(cluster.fetch_segment(4, name, segment.id).value(), replayed);
+  }
+  EXPECT_EQ(replayed, list_indexes(0, proven_count));
+
+  std::vector<size_t> recovered;
+  for (const auto& [id, bytes] : get_spool().recovered_segments) {
+    append_frame_indexes(bytes, recovered);
+  }
+  ASSERT_THAT(recovered, testing::Not(IsEmpty()));
+  EXPECT_LE(recovered.front(), proven_count);
+  EXPECT_EQ(recovered.front() % 10, 0) << "the recording must start with a keyframe";
+  EXPECT_EQ(recovered, list_indexes(recovered.front(), arrival_times.size()));
+  EXPECT_THAT(get_spool().files, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, HeldFrameTest, testing::Range<uint64_t>(0, 20));
+
+TEST(LedgerFormatTest, OmitsTheGapsThatExceedASlotAndKeepsTheCount) {
+  const StreamName name = make_stream_name(std::string(StreamName::max_length, 'a'));
+  storage::LedgerContent content{.version = 3, .lost_count = 5000};
+  content.uncommitted_gaps.assign(5000, {name, {name.get_id(), 1, 2, 3}, 2s, 4, 5});
+  Bytes bytes = storage::encode_ledger(content);
+  EXPECT_LE(bytes.size(), SpoolDisk::ledger_slot_bytes);
+  const storage::LedgerContent parsed = storage::parse_ledger(bytes).value();
+  ASSERT_GT(parsed.uncommitted_gaps.size(), 1000);
+  content.uncommitted_gaps.resize(parsed.uncommitted_gaps.size());
+  EXPECT_EQ(parsed, content);
+  bytes[100] ^= 1;
+  EXPECT_FALSE(storage::parse_ledger(bytes));
+}
+
+}  // namespace
+}  // namespace zephyr
