@@ -1,5 +1,7 @@
 # Epochs across a change of regions or cells
 
+[Incarnations](incarnations.md) have replaced the wall clock of this design.
+
 ## Problem
 
 A name without a prefix hashes to a cell. After a region was added, 3 of 8 names had a new home that knew nothing of them,

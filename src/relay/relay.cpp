@@ -8,6 +8,7 @@
 #include "base/thread_priority.h"
 #include "edge/exception_guard.h"
 #include "relay/backbone_address.h"
+#include "relay/recovery_declaration.h"
 #include "topology/site_id_file.h"
 
 namespace zephyr {
@@ -49,7 +50,7 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
              create_completion_poster(storage_thread_.get_tasks())),
       edge_(create_edge_config(), clock_, [this] { shards_.wake_control(); }),
       ports_(add_client_listeners(edge_, config_.listeners, edge_selection_.create_router(ports_))),
-      core_(create_core_config(), config_.topology,
+      core_(create_core_config(data_directory), config_.topology,
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
             {shards_, *this, metadata_, *segments_, spool_}, clock_.get_time()),
       admin_api_(core_, peer_resolver_, damage_report_, spool_,
@@ -85,10 +86,18 @@ void Relay::collect_metrics(MetricsSink& sink) const {
                  heap_reserve_.get_reserved_bytes());
 }
 
-NodeCoreConfig Relay::create_core_config() const {
+NodeCoreConfig Relay::create_core_config(const std::filesystem::path& data_directory) {
   NodeCoreConfig core = config_.core;
-  core.session.boot_wall_time_ms =
-      std::max<int64_t>(clock_.get_wall_time().time_since_epoch() / 1ms, 0);
+  core.session.declared_incarnation = read_recovery_declaration(data_directory);
+  core.session.remove_declaration = [this, data_directory] {
+    post_file_write([data_directory] {
+      try {
+        remove_recovery_declaration(data_directory);
+      } catch (const std::runtime_error& error) {
+        spdlog::error("the recovery will be repeated at the next boot: {}", error.what());
+      }
+    });
+  };
   core.storage.get_wall_time = [clock = clock_](TimePoint) { return clock.get_wall_time(); };
   return core;
 }

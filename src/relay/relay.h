@@ -58,7 +58,7 @@ class Relay final : CoreEventSink {
   void advance_stop_sequence(TimePoint now);
   void update_edge_candidates(TimePoint now);
   void collect_metrics(MetricsSink& sink) const;
-  [[nodiscard]] NodeCoreConfig create_core_config() const;
+  [[nodiscard]] NodeCoreConfig create_core_config(const std::filesystem::path& data_directory);
   [[nodiscard]] EdgeConfig create_edge_config();
   [[nodiscard]] SiteIdExchange::Config create_exchange_config(
       const std::filesystem::path& data_directory);

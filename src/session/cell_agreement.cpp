@@ -26,11 +26,10 @@ bool has_left_cell(const CellReport& report, const CellState& former) {
 }  // namespace
 
 CellAgreement::CellAgreement(SessionContext& context, KeyValueStore& store,
-                             const GenerationFloor& floor, ChangeCallback handle_change,
-                             TimePoint now)
+                             const NodeSurvey& survey, ChangeCallback handle_change, TimePoint now)
     : context_(context),
       store_(store),
-      floor_(floor),
+      survey_(survey),
       handle_change_(std::move(handle_change)),
       exchange_(context),
       silence_end_(now + context.config.boot_silence),
@@ -493,7 +492,7 @@ void CellAgreement::expire_former_cells(TimePoint now) {
     // The answer to the survey has the member's entries.
     const auto has_handed_over = [&](NodeId member, const CellReport& report) {
       return has_left_cell(report, former.state) &&
-             (report.is_from_older_release || !floor_.awaits_answer(member));
+             (report.is_from_older_release || !survey_.awaits_answer(member));
     };
     if (former.expiry == never && intersects_every_quorum(former.state.spec, has_handed_over)) {
       former.expiry =

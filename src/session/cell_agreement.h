@@ -6,7 +6,7 @@
 
 #include "base/key_value_store.h"
 #include "session/cell_report_exchange.h"
-#include "session/generation_floor.h"
+#include "session/node_survey.h"
 
 namespace zephyr {
 
@@ -20,7 +20,7 @@ class CellAgreement {
   using ChangeCallback =
       std::function<void(const CellSpec& cell, bool is_single_step, TimePoint now)>;
 
-  CellAgreement(SessionContext& context, KeyValueStore& store, const GenerationFloor& floor,
+  CellAgreement(SessionContext& context, KeyValueStore& store, const NodeSurvey& survey,
                 ChangeCallback handle_change, TimePoint now);
 
   /// Applies the cells of a reloaded topology file, or changes nothing and returns the reason.
@@ -102,7 +102,7 @@ class CellAgreement {
 
   SessionContext& context_;
   KeyValueStore& store_;
-  const GenerationFloor& floor_;
+  const NodeSurvey& survey_;
   ChangeCallback handle_change_;
   CellReportExchange exchange_;
   /// By region: the cells of the last topology file.

@@ -24,6 +24,8 @@ std::pair<CloseReason, const char*> describe_refusal(session_proto::RefusalReaso
     case session_proto::REFUSAL_UNKNOWN_BROADCAST:
       return {CloseReason::rejected, "the token has expired, and the broadcast is not running"};
     case session_proto::REFUSAL_DELETED_NAME:
+    case session_proto::REFUSAL_UNRESERVED_TICKET:
+    case session_proto::REFUSAL_VOID_TICKET:
       return {CloseReason::rejected,
               "the registrars no longer know the ticket; start a new broadcast"};
     default:
@@ -167,6 +169,8 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
                                                request.stage == Stage::claiming);
     output.mutable_claim()->set_has_other_vote(output.claim().is_resume_only() &&
                                                std::ranges::max(request.levels) > 0);
+    output.mutable_claim()->set_requires_reservation(request.stage == Stage::claiming &&
+                                                     std::ranges::max(request.levels) == 0);
     if (request.stage == Stage::querying) {
       output.mutable_claim()->set_query_time_us(now.time_since_epoch().count());
     }
@@ -334,10 +338,11 @@ void Claimant::handle_refusal(Cell& cell, size_t member_index,
                               const session_proto::Refusal& refusal, TimePoint now) {
   const auto found = requests_.find(refusal.request_id());
   if (found != requests_.end() && found->second.stage != Stage::releasing) {
-    if (refusal.reason() == session_proto::REFUSAL_UNKNOWN_BROADCAST) {
+    if (refusal.reason() == session_proto::REFUSAL_UNKNOWN_BROADCAST ||
+        refusal.reason() == session_proto::REFUSAL_UNRESERVED_TICKET) {
       found->second.abstaining_members.set(member_index);
       retry_abstaining_members(found->second);
-      // A quorum knows every broadcast that has been accepted.
+      // A quorum knows every ticket that has been issued, and every accepted broadcast.
       if (found->second.abstaining_members.count() < get_recovery_quorum_size(cell.spec)) {
         return;
       }

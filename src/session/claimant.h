@@ -77,7 +77,8 @@ class Claimant {
     bool was_sent = false;
     /// See `ClaimStream`.
     bool is_resume_only = false;
-    /// The members that have answered `REFUSAL_UNKNOWN_BROADCAST` and wait for another one's vote.
+    /// The members that have answered `REFUSAL_UNKNOWN_BROADCAST` or `REFUSAL_UNRESERVED_TICKET`,
+    /// and wait for another one's vote.
     std::bitset<max_cell_size> abstaining_members;
     /// The members that have answered `REFUSAL_DELETED_NAME` or `REFUSAL_NOT_RESUMABLE`. The others
     /// can still be a quorum.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "session/entry_table.h"
 #include "session/generation_floor.h"
 
 namespace zephyr {

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration commit_retry_delay = 250ms;
 /// Bounds the time that the control thread spends serializing one commit.
 constexpr size_t max_commit_size = 8192;
+/// Exceeds the commits that an unreachable node may have witnessed beyond the reachable ones.
+constexpr uint64_t recovery_counter_step = uint64_t{1} << 32;
 
 std::string format_entry_key(std::string_view prefix, StreamId stream) {
   return fmt::format("{}{:016x}", prefix, std::to_underlying(stream));
@@ -50,7 +52,14 @@ EntryTable::EntryTable(SessionContext& context, KeyValueStore& store, const std:
     : context_(context),
       store_(store),
       key_prefix_(format_entry_key_prefix(region)),
+      counter_key_(fmt::format("session/counter/1/{}/", region)),
       handle_sync_(std::move(handle_sync)) {
+  store.scan_prefix(counter_key_, [this](std::string_view, ByteSpan value) {
+    const auto record = parse_message<session_proto::DiskRecord>(value);
+    if (record && record->node() == pack_node_id(context_.view.get_local_node())) {
+      disk_counter_ = record->counter().value();
+    }
+  });
   store.scan_prefix(key_prefix_,
                     [this](std::string_view key, ByteSpan value) { load_entry(key, value); });
 }
@@ -99,6 +108,12 @@ std::expected<RegistrarEntry*, session_proto::RefusalReason> EntryTable::find_or
   return &(entries_[name.get_id()] = {.name = name});
 }
 
+void EntryTable::start_counter(uint64_t witnessed_counter) {
+  first_counter_ = std::max(disk_counter_, witnessed_counter) + recovery_counter_step;
+  next_counter_ = first_counter_;
+  is_counter_due_ = true;
+}
+
 void EntryTable::advance_time(TimePoint now) {
   if (get_next_wakeup() > now) {
     return;
@@ -114,12 +129,25 @@ void EntryTable::advance_time(TimePoint now) {
       writes.back().value = serialize_message(message);
     }
   }
-  store_.commit_writes(std::move(writes), [this](const Result<void>& result, TimePoint end_time) {
-    handle_commit(result, end_time);
-  });
+  const std::optional<uint64_t> counter = next_counter_;
+  if (counter) {
+    session_proto::DiskRecord record;
+    record.set_node(pack_node_id(context_.view.get_local_node()));
+    record.mutable_counter()->set_value(*counter);
+    writes.push_back({counter_key_, serialize_message(record)});
+    next_counter_ = *counter + 1;
+  }
+  is_counter_due_ = false;
+  is_committing_ = true;
+  store_.commit_writes(std::move(writes),
+                       [this, counter](const Result<void>& result, TimePoint end_time) {
+                         handle_commit(result, counter, end_time);
+                       });
 }
 
-void EntryTable::handle_commit(const Result<void>& result, TimePoint now) {
+void EntryTable::handle_commit(const Result<void>& result, std::optional<uint64_t> counter,
+                               TimePoint now) {
+  is_committing_ = false;
   const absl::btree_set<StreamId> streams = std::exchange(committing_, {});
   const bool had_failed_commit = std::exchange(has_failed_commit_, !result);
   if (!result) {
@@ -129,9 +157,11 @@ void EntryTable::handle_commit(const Result<void>& result, TimePoint now) {
     }
     ++context_.counters.failed_commits;
     changed_.insert(streams.begin(), streams.end());
+    is_counter_due_ = next_counter_.has_value();
     next_commit_ = now + commit_retry_delay;
     return;
   }
+  disk_counter_ = counter.value_or(disk_counter_);
   for (const StreamId stream : streams) {
     if (is_synced(stream)) {
       handle_sync_(stream);

@@ -27,11 +27,6 @@ struct RegistrarEntry {
   TimePoint epoch_change_time = TimePoint::min();
   /// The last recovery has shown that no later entry of the name was deleted. Not stored.
   bool is_confirmed = false;
-  /// Not stored.
-  bool is_check_pending = false;
-  TimePoint check_start_time = TimePoint::min();
-  /// No recording from before this boot supersedes this generation or a higher one. Not stored.
-  uint64_t checked_generation = UINT64_MAX;
 
   [[nodiscard]] uint64_t get_generation() const {
     return std::max(reserved_generation, record.epoch.generation);
@@ -77,22 +72,39 @@ class EntryTable {
   }
   [[nodiscard]] bool is_fully_synced() const { return changed_.empty() && committing_.empty(); }
 
+  /// The `session_proto::DiskCounter` on the disk; 0 for none.
+  [[nodiscard]] uint64_t get_disk_counter() const { return disk_counter_; }
+  /// The same, but 0 until the counter of the last `start_counter` is on the disk.
+  [[nodiscard]] uint64_t get_voting_counter() const {
+    return next_counter_ && disk_counter_ >= first_counter_ ? disk_counter_ : 0;
+  }
+  /// Stores a counter far above its own and `witnessed_counter`, and raises it with each commit.
+  void start_counter(uint64_t witnessed_counter);
+  /// During a recovery the counter stays, so that a further boot finds the same loss.
+  void stop_counter() { next_counter_.reset(); }
+
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const {
-    return changed_.empty() || !committing_.empty() ? never : next_commit_;
+    return (changed_.empty() && !is_counter_due_) || is_committing_ ? never : next_commit_;
   }
 
  private:
   void load_entry(std::string_view key, ByteSpan value);
-  void handle_commit(const Result<void>& result, TimePoint now);
+  void handle_commit(const Result<void>& result, std::optional<uint64_t> counter, TimePoint now);
 
   SessionContext& context_;
   KeyValueStore& store_;
   std::string key_prefix_;
+  std::string counter_key_;
   SyncCallback handle_sync_;
   std::map<StreamId, RegistrarEntry> entries_;
   absl::btree_set<StreamId> changed_;
   absl::btree_set<StreamId> committing_;
+  uint64_t disk_counter_ = 0;
+  uint64_t first_counter_ = 0;
+  std::optional<uint64_t> next_counter_;
+  bool is_counter_due_ = false;
+  bool is_committing_ = false;
   TimePoint next_commit_ = immediately;
   bool has_failed_commit_ = false;
 };

@@ -25,16 +25,17 @@ bool Recovery::accept_reply(NodeId source, const session_proto::StateReply& repl
   }
   peer->next_request = now;
   if (peer->next_stream == 0) {
-    peer->boot_id = reply.boot_id();
+    peer->boot_id = BootId{reply.boot_id()};
     peer->is_recovered = reply.is_recovered();
-  } else if (peer->boot_id != reply.boot_id() || (peer->is_recovered && !reply.is_recovered())) {
+  } else if (peer->boot_id != BootId{reply.boot_id()} ||
+             (peer->is_recovered && !reply.is_recovered())) {
     peer->next_stream = 0;
     return false;
   }
   peer->next_stream = reply.next_stream();
   if (reply.is_last_page()) {
     peer->next_stream = 0;
-    peer->is_surveying = reply.is_surveying();
+    peer->status = reply.has_cold_start() ? std::optional(reply.cold_start()) : std::nullopt;
     peer->has_sent_state = true;
     peer->has_sent_recovered_state = peer->is_recovered;
     peer->next_request = peer->is_recovered ? never : now + refetch_delay;
@@ -50,14 +51,6 @@ bool Recovery::has_recovered_quorum() const {
 bool Recovery::is_complete() const {
   return has_started_ &&
          (has_recovered_quorum() || std::ranges::all_of(peers_, &Peer::has_sent_state));
-}
-
-bool Recovery::has_inherited_floor() const {
-  const auto has_floor = [](const Peer& peer) {
-    return peer.has_sent_recovered_state && !peer.is_surveying;
-  };
-  return std::cmp_greater_equal(std::ranges::count_if(peers_, has_floor),
-                                get_recovery_quorum_size(cell_));
 }
 
 std::optional<StreamRecord> Recovery::add_epoch_holder(NodeId source, StreamId stream,

@@ -11,6 +11,19 @@ namespace zephyr {
 /// Fetches the other members' entries for a registrar that has booted or joined its cell.
 class Recovery {
  public:
+  struct Peer {
+    NodeId node;
+    TimePoint next_request;
+    uint64_t next_stream = 0;
+    /// The peer's boot and state at the first page. A change restarts the transfer.
+    BootId boot_id{};
+    bool is_recovered = false;
+    /// From the last complete transfer.
+    std::optional<session_proto::ColdStartStatus> status;
+    bool has_sent_state = false;
+    bool has_sent_recovered_state = false;
+  };
+
   /// Sends nothing before `start_time`, the end of the registrar's silence.
   Recovery(SessionContext& context, CellSpec cell, TimePoint start_time);
 
@@ -22,8 +35,9 @@ class Recovery {
   /// The silence is over, and every page has arrived from those, or from all other members.
   [[nodiscard]] bool is_complete() const;
 
-  /// A quorum of other members has kept the cell's entries and its generation floor.
-  [[nodiscard]] bool has_inherited_floor() const;
+  /// The silence is over.
+  [[nodiscard]] bool has_started() const { return has_started_; }
+  [[nodiscard]] std::span<const Peer> get_peers() const { return peers_; }
 
   /// Counts `source` as a holder of an epoch of `stream`. Returns the highest of the holders'
   /// records once they are a quorum, which includes this member if `has_local_epoch`.
@@ -34,18 +48,6 @@ class Recovery {
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
  private:
-  struct Peer {
-    NodeId node;
-    TimePoint next_request;
-    uint64_t next_stream = 0;
-    /// The peer's boot and state at the first page. A change restarts the transfer.
-    uint64_t boot_id = 0;
-    bool is_recovered = false;
-    bool is_surveying = false;
-    bool has_sent_state = false;
-    bool has_sent_recovered_state = false;
-  };
-
   struct PendingEpoch {
     StreamRecord record;
     /// By index in `peers_`.

@@ -2,12 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "session/incarnation.h"
+
 namespace zephyr {
 
 Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFloor& floor,
-                     const CellAgreement& agreement, const CellSpec& cell, TimePoint now)
+                     NodeSurvey& survey, const CellAgreement& agreement, const CellSpec& cell,
+                     TimePoint now)
     : context_(context),
       floor_(floor),
+      survey_(survey),
       agreement_(agreement),
       table_(context, store, cell.region, [this](StreamId stream) { answer_requests(stream); }),
       leases_(context,
@@ -18,8 +22,8 @@ Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFl
       deleter_(context, table_, floor, std::bind_front(&Registrar::is_unused, this),
                [this](StreamId stream) { orphans_.remove_orphan(stream); }) {
   set_membership(cell, /*is_single_step=*/false, now);
-  floor.get_handover().set_receiver(cell.region,
-                                    std::bind_front(&Registrar::merge_moved_entry, this));
+  survey.get_handover().set_receiver(cell.region,
+                                     std::bind_front(&Registrar::merge_moved_entry, this));
 }
 
 void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePoint now) {
@@ -35,15 +39,24 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   silence_end_ = is_addition ? previous_lease_end : former_lease_end_;
   if (!is_single_step || (was_member && !is_member_)) {
     for (const auto& [stream, entry] : table_.get_entries()) {
-      floor_.get_handover().add_stored_entry(cell.region, entry);
+      survey_.get_handover().add_stored_entry(cell.region, entry);
     }
   }
   if (is_member_ && !keeps_voting) {
     recovery_.emplace(context_, cell_, silence_end_);
+    // `CellPhase::rebuilding` is a declaration without a number.
+    cold_start_.emplace(context_, floor_, survey_, cell_,
+                        ColdStart::LocalDisk{table_.get_disk_counter(), context_.has_lost_metadata},
+                        std::max<uint64_t>(context_.config.declared_incarnation,
+                                           cell.phase == CellPhase::rebuilding ? 1 : 0));
     table_.clear_confirmations();
     has_deleted_moved_names_ = false;
   } else {
     recovery_.reset();
+    cold_start_.reset();
+  }
+  if (!is_voting()) {
+    table_.stop_counter();
   }
 }
 
@@ -52,15 +65,25 @@ bool Registrar::is_cell_exclusive() const {
 }
 
 bool Registrar::can_finish_recovery() const {
-  return recovery_ && recovery_->is_complete() && table_.is_fully_synced() &&
-         (recovery_->has_recovered_quorum() ? !agreement_.is_provisional(cell_.region)
-                                            : is_cell_exclusive());
+  if (!recovery_ || !cold_start_ || !table_.is_fully_synced()) {
+    return false;
+  }
+  return recovery_->has_recovered_quorum()
+             ? recovery_->is_complete() && !agreement_.is_provisional(cell_.region)
+             : is_cell_exclusive() && cold_start_->is_complete(*recovery_);
+}
+
+void Registrar::handle_survey_reply() {
+  if (is_voting() && cold_start_) {
+    cold_start_->check_sole_member();
+    announcer_.handle_network_change();
+  }
 }
 
 void Registrar::handle_message(NodeId source, const session_proto::Message& message,
                                TimePoint now) {
   const bool is_outdated = message.cell().version() < cell_.version;
-  if (message.has_heartbeat() && is_voting()) {
+  if (message.has_heartbeat() && is_voting() && !awaits_witness(source)) {
     const EdgeId edge{source, BootId{message.heartbeat().edge_boot_id()}};
     // After a pause of this node, a queued heartbeat must not preserve the votes of an edge that
     // has stopped resending their releases.
@@ -144,16 +167,12 @@ void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& e
   if (generation > 0 && generation <= context_.deleted_generation && entry.get_generation() == 0) {
     generation = context_.generation_floor + 1;
   } else if (generation == 0 && entry.last_start_nonce != reservation.start_nonce()) {
-    if (needs_survey()) {
-      floor_.apply_survey();
-    }
     generation = std::max(entry.get_generation(), context_.generation_floor) + 1;
     entry.last_start_nonce = reservation.start_nonce();
   }
   const StreamId stream = entry.name.get_id();
   if (generation > entry.reserved_generation) {
     entry.reserved_generation = generation;
-    entry.checked_generation = std::min(entry.checked_generation, generation);
     table_.mark_changed(entry);
   }
   reservations_.emplace(stream, requester);
@@ -163,14 +182,13 @@ void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& e
 void Registrar::handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
                                    const session_proto::Claim& query, TimePoint now) {
   const Epoch epoch = from_proto(query.epoch());
-  if (epoch.generation > entry.get_generation() && floor_.is_receiving_entries()) {
+  if (epoch.generation > entry.get_generation() && survey_.is_receiving_entries()) {
     return;
   }
-  if (epoch >= entry.record.epoch && !may_be_deleted(entry, epoch)) {
-    if (check_ticket(entry, epoch.generation, now)) {
-      leases_.add_answer(requester.edge, requester.request_id, query.phase());
-    }
-  } else if (epoch == entry.previous_epoch && entry.epoch_change_time > recovery_end_) {
+  if (epoch >= entry.record.epoch && !may_be_forgotten(entry, epoch)) {
+    leases_.add_answer(requester.edge, requester.request_id, query.phase());
+  } else if (epoch == entry.previous_epoch && entry.epoch_change_time > recovery_end_ &&
+             epoch.generation > context_.get_void_generation(cell_.region)) {
     // The time of a change during the recovery could be later than a vote of an earlier boot.
     const Duration age = std::chrono::ceil<Duration>((now - entry.epoch_change_time) *
                                                      context_.config.lease_wait_factor);
@@ -197,7 +215,7 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
       orphans_.remove_orphan(stream);
     }
     const FrameSequence end_sequence{claim.end_sequence()};
-    if ((has_ended || end_sequence.value > 0) && !may_be_deleted(entry, epoch)) {
+    if ((has_ended || end_sequence.value > 0) && !may_be_forgotten(entry, epoch)) {
       merge_record(
           entry,
           {epoch, has_ended ? StreamState::ended : StreamState::live, ingest_node, end_sequence},
@@ -207,7 +225,7 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
     return;
   }
   // The ticket is from the name's former home, whose entry may still arrive. The edge asks again.
-  if (epoch.generation > entry.get_generation() && floor_.is_receiving_entries()) {
+  if (epoch.generation > entry.get_generation() && survey_.is_receiving_entries()) {
     return;
   }
   if (epoch < entry.record.epoch) {
@@ -216,13 +234,19 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   }
   const bool knows_broadcast = epoch.generation == entry.record.epoch.generation &&
                                epoch.start_nonce == entry.record.epoch.start_nonce;
-  if (may_be_deleted(entry, epoch)) {
+  if (may_be_forgotten(entry, epoch)) {
     leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_DELETED_NAME);
     return;
   }
   if (claim.is_resume_only() && !knows_broadcast && !claim.has_other_vote()) {
     leases_.add_refusal(requester.edge, requester.request_id,
                         session_proto::REFUSAL_UNKNOWN_BROADCAST);
+    return;
+  }
+  // A quorum has reserved the generation, unless the ticket is from disks that no node remembers.
+  if (claim.requires_reservation() && epoch.generation > entry.get_generation()) {
+    leases_.add_refusal(requester.edge, requester.request_id,
+                        session_proto::REFUSAL_UNRESERVED_TICKET);
     return;
   }
   if (claim.is_resume_only() && knows_broadcast && entry.record.state == StreamState::ended) {
@@ -234,50 +258,12 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
     return;
   }
   const bool is_live = claim.phase() == session_proto::PHASE_LIVE;
-  // Slow stores must not time out the running sessions after a restart. A check that finishes
-  // after `max_lease` revokes the vote instead.
-  const bool is_running = is_live && epoch == entry.record.epoch;
-  if (!check_ticket(entry, epoch.generation, now) &&
-      (!is_running || now < entry.check_start_time + context_.config.max_lease)) {
-    // The edge asks again.
-    return;
-  }
   merge_record(entry, {epoch, is_live ? StreamState::live : StreamState::claimed, ingest_node},
                now);
   SessionHolder& holder = holders_.try_emplace(stream, SessionHolder{requester}).first->second;
   holder.phase = std::max(holder.phase, claim.phase());
   orphans_.remove_orphan(stream);
   answer_requests(stream);
-}
-
-bool Registrar::check_ticket(RegistrarEntry& entry, uint64_t generation, TimePoint now) {
-  // The cell may have grown since its sole member lost the entry.
-  const bool is_unknown = generation <= context_.generation_floor &&
-                          entry.record.state == StreamState::unknown &&
-                          generation != entry.reserved_generation;
-  if ((cell_.members.size() > 1 && !is_unknown) || generation >= entry.checked_generation) {
-    return true;
-  }
-  if (!entry.is_check_pending) {
-    entry.is_check_pending = context_.listener.try_start_ticket_check(entry.name, generation);
-    entry.check_start_time = now;
-  }
-  return !entry.is_check_pending;
-}
-
-void Registrar::finish_ticket_check(StreamId stream, uint64_t ticket_generation,
-                                    uint64_t recorded_generation, TimePoint now) {
-  RegistrarEntry* entry = table_.find_entry(stream);
-  if (entry == nullptr || !std::exchange(entry->is_check_pending, false)) {
-    return;
-  }
-  if (recorded_generation > ticket_generation) {
-    // This epoch is lower than that of any session of the recorded broadcast, which can resume.
-    merge_record(*entry, {{.generation = recorded_generation}, StreamState::ended}, now);
-    entry->epoch_change_time = TimePoint::min();
-  } else {
-    entry->checked_generation = std::min(entry->checked_generation, ticket_generation);
-  }
 }
 
 void Registrar::answer_requests(StreamId stream) {
@@ -324,16 +310,7 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   // The step from CLAIMED to LIVE is not stored: the holder repeats it after a reboot.
   if (is_new_epoch || record.state == StreamState::ended) {
     table_.mark_changed(entry);
-    if (const auto holder = holders_.extract(stream)) {
-      const auto& [edge, request_id] = holder.mapped().requester;
-      const session_proto::RefusalReason reason =
-          is_new_epoch ? session_proto::REFUSAL_SUPERSEDED : session_proto::REFUSAL_ENDED;
-      if (holder.mapped().has_vote) {
-        leases_.revoke_vote(edge, request_id, stream, reason);
-      } else {
-        leases_.add_refusal(edge, request_id, reason);
-      }
-    }
+    revoke_holder(stream, is_new_epoch ? session_proto::REFUSAL_SUPERSEDED : session_proto::REFUSAL_ENDED);
     if (record.state != StreamState::ended) {
       orphans_.add_orphan(stream, now);
     } else if (orphans_.remove_orphan(stream) && !is_new_epoch && is_voting() &&
@@ -420,6 +397,27 @@ void Registrar::merge_recovery_entry(NodeId source, bool is_source_recovered,
   }
 }
 
+void Registrar::revoke_holder(StreamId stream, session_proto::RefusalReason reason) {
+  if (const auto holder = holders_.extract(stream)) {
+    const auto& [edge, request_id] = holder.mapped().requester;
+    if (holder.mapped().has_vote) {
+      leases_.revoke_vote(edge, request_id, stream, reason);
+    } else {
+      leases_.add_refusal(edge, request_id, reason);
+    }
+  }
+}
+
+void Registrar::revoke_void_tickets(TimePoint now) {
+  revoked_generation_ = context_.get_void_generation(cell_.region);
+  for (const auto& [stream, entry] : table_.get_entries()) {
+    if (entry.record.epoch.generation <= revoked_generation_ && holders_.contains(stream)) {
+      revoke_holder(stream, session_proto::REFUSAL_VOID_TICKET);
+      orphans_.add_orphan(stream, now);
+    }
+  }
+}
+
 void Registrar::remove_edge(const EdgeId& edge, TimePoint now) {
   absl::erase_if(reservations_, [&](const auto& item) { return item.second.edge == edge; });
   for (auto holder = holders_.begin(); holder != holders_.end();) {
@@ -440,7 +438,9 @@ void Registrar::send_state(NodeId destination, const session_proto::StateRequest
   *reply.mutable_request() = request;
   reply.set_boot_id(std::to_underlying(context_.boot_id));
   reply.set_is_recovered(is_recovered());
-  reply.set_is_surveying(needs_survey());
+  if (recovery_ && cold_start_) {
+    cold_start_->write_status(*reply.mutable_cold_start());
+  }
   const auto& entries = table_.get_entries();
   auto entry = entries.lower_bound(StreamId{request.first_stream()});
   for (size_t size = 0; entry != entries.end() && size < context_.config.max_page_bytes; ++entry) {
@@ -456,11 +456,19 @@ void Registrar::send_state(NodeId destination, const session_proto::StateRequest
 }
 
 void Registrar::finish_recovery(TimePoint now) {
-  has_inherited_floor_ = recovery_ && recovery_->has_inherited_floor();
+  has_started_cold_ = !recovery_.value().has_recovered_quorum();
+  if (has_started_cold_) {
+    cold_start_.value().open_incarnation(recovery_.value());
+  }
+  table_.start_counter(survey_.get_witnessed_counter(cell_.region, context_.view.get_local_node(),
+                                                     context_.boot_id));
   if (cell_.members.size() > 1) {
     delete_unconfirmed_epochs();
   }
   recovery_.reset();
+  if (cell_.members.size() > 1) {
+    cold_start_.reset();
+  }
   recovery_end_ = now;
   moved_streams_ = std::vector<StreamId>();
   for (const auto& [stream, entry] : table_.get_entries()) {
@@ -483,10 +491,11 @@ bool Registrar::is_unused(const RegistrarEntry& entry, TimePoint now) const {
          table_.is_synced(entry.name.get_id()) && !leases_.is_blocked(entry.name.get_id());
 }
 
-bool Registrar::may_be_deleted(const RegistrarEntry& entry, const Epoch& epoch) const {
-  return epoch.generation <= context_.deleted_generation &&
-         entry.record.state == StreamState::unknown &&
-         epoch.generation != entry.reserved_generation;
+bool Registrar::may_be_forgotten(const RegistrarEntry& entry, const Epoch& epoch) const {
+  return epoch.generation <= context_.get_void_generation(cell_.region) ||
+         (epoch.generation <= context_.deleted_generation &&
+          entry.record.state == StreamState::unknown &&
+          epoch.generation != entry.reserved_generation);
 }
 
 void Registrar::confirm_deletion(NodeId source, const session_proto::DeletionRequest& request,
@@ -505,7 +514,7 @@ void Registrar::confirm_deletion(NodeId source, const session_proto::DeletionReq
   }
 }
 
-// Forgetting an epoch is safe: `may_be_deleted` then refuses every ticket up to its generation.
+// Forgetting an epoch is safe: `may_be_forgotten` then refuses every ticket up to its generation.
 void Registrar::delete_unconfirmed_epochs() {
   std::vector<StreamId> streams;
   for (const auto& [stream, entry] : table_.get_entries()) {
@@ -529,7 +538,9 @@ void Registrar::delete_unconfirmed_epochs() {
 }
 
 void Registrar::delete_moved_names() {
-  floor_.delete_earlier_generations();
+  const uint64_t floor =
+      get_incarnation_floor(get_next_incarnation(floor_.get_highest_generation()));
+  floor_.raise_floor(floor, floor);
   for (const StreamId stream : std::exchange(moved_streams_, {})) {
     orphans_.remove_orphan(stream);
     table_.delete_entry(stream);
@@ -594,16 +605,21 @@ std::optional<StreamRecord> Registrar::find_record(StreamId stream) const {
 }
 
 void Registrar::advance_time(TimePoint now) {
-  floor_.record_registrar_boots();
   if (recovery_) {
     if (agreement_.has_lost_former_entries(cell_.region) &&
         !std::exchange(has_deleted_moved_names_, true)) {
       delete_moved_names();
     }
     recovery_->advance_time(now);
+    if (is_cell_exclusive() && cold_start_.value().try_reset_cell(*recovery_)) {
+      recovery_.emplace(context_, cell_, now);
+    }
     if (can_finish_recovery()) {
       finish_recovery(now);
     }
+  }
+  if (revoked_generation_ < context_.get_void_generation(cell_.region)) {
+    revoke_void_tickets(now);
   }
   if (next_readiness_check_ <= now) {
     next_readiness_check_ =
@@ -613,6 +629,7 @@ void Registrar::advance_time(TimePoint now) {
     report_orphans(now);
     deleter_.advance_time(cell_, now);
     releases_.send_missed_entries(cell_, now);
+    announcer_.advance_time(cell_, now);
   }
   leases_.expire_leases(now);
   leases_.flush_renewals(cell_, now);
@@ -620,13 +637,16 @@ void Registrar::advance_time(TimePoint now) {
 }
 
 TimePoint Registrar::get_next_wakeup() const {
+  if (revoked_generation_ < context_.get_void_generation(cell_.region)) {
+    return immediately;
+  }
   TimePoint wakeup =
       std::min({table_.get_next_wakeup(), leases_.get_next_wakeup(), next_readiness_check_});
   if (recovery_) {
     wakeup = std::min(wakeup, can_finish_recovery() ? immediately : recovery_->get_next_wakeup());
   } else if (is_member_) {
     wakeup = std::min({wakeup, orphans_.get_next_wakeup(), deleter_.get_next_wakeup(),
-                       releases_.get_next_wakeup()});
+                       releases_.get_next_wakeup(), announcer_.get_next_wakeup()});
   }
   return wakeup;
 }

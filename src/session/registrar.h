@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "session/cell_agreement.h"
+#include "session/cold_start.h"
+#include "session/disk_announcer.h"
 #include "session/entry_deleter.h"
 #include "session/entry_table.h"
 #include "session/generation_floor.h"
@@ -33,7 +35,8 @@ struct SessionHolder {
 class Registrar {
  public:
   Registrar(SessionContext& context, KeyValueStore& store, GenerationFloor& floor,
-            const CellAgreement& agreement, const CellSpec& cell, TimePoint now);
+            NodeSurvey& survey, const CellAgreement& agreement, const CellSpec& cell,
+            TimePoint now);
   Registrar(const Registrar&) = delete;
   Registrar& operator=(const Registrar&) = delete;
 
@@ -41,25 +44,24 @@ class Registrar {
   /// Unless `is_single_step`, the registrar starts over as after a boot.
   void set_membership(const CellSpec& cell, bool is_single_step, TimePoint now);
 
+  void handle_survey_reply();
   /// Handles every message of the cell but renewals.
   void handle_message(NodeId source, const session_proto::Message& message, TimePoint now);
-
-  void finish_ticket_check(StreamId stream, uint64_t ticket_generation,
-                           uint64_t recorded_generation, TimePoint now);
 
   [[nodiscard]] std::optional<StreamRecord> find_record(StreamId stream) const;
   [[nodiscard]] size_t get_entry_count() const { return table_.get_entries().size(); }
   [[nodiscard]] bool is_recovered() const { return !recovery_; }
   [[nodiscard]] bool is_member() const { return is_member_; }
-  /// The registrar votes, but no quorum of other members has vouched for the generation floor.
-  [[nodiscard]] bool needs_survey() const {
-    return is_voting() && !has_inherited_floor_ && floor_.is_surveying();
-  }
+  /// The registrar votes after a cold start, so other nodes may have entries for it.
+  [[nodiscard]] bool needs_survey() const { return is_voting() && has_started_cold_; }
+  /// See `ColdStart::is_blocked`.
+  [[nodiscard]] bool is_blocked() const { return cold_start_ && cold_start_->is_blocked(); }
   [[nodiscard]] bool is_ready() const { return !recovery_ && next_readiness_check_ == never; }
 
   void handle_network_change(TimePoint now) {
     if (is_member_) {
       releases_.update_peers(cell_, now);
+      announcer_.handle_network_change();
     }
     if (is_voting()) {
       leases_.handle_network_change();
@@ -73,13 +75,15 @@ class Registrar {
   /// No other cell can vote for the names of this one, or has entries that this member lacks.
   [[nodiscard]] bool is_cell_exclusive() const;
   [[nodiscard]] bool can_finish_recovery() const;
+  /// This sole member has started without the answer of `node`, which may show that its disk is
+  /// stale.
+  [[nodiscard]] bool awaits_witness(NodeId node) const {
+    return is_voting() && cold_start_ && survey_.awaits_answer(node);
+  }
 
   void handle_request(const EdgeId& edge, const session_proto::Request& request, TimePoint now);
   void handle_reservation(const Requester& requester, RegistrarEntry& entry,
                           const session_proto::Reservation& reservation);
-  /// The disk of a sole member may have been replaced or restored, and only the recordings then
-  /// show that a ticket is superseded. Returns false until they have been searched.
-  bool check_ticket(RegistrarEntry& entry, uint64_t generation, TimePoint now);
   void handle_claim(const Requester& requester, RegistrarEntry& entry,
                     const session_proto::Claim& claim, TimePoint now);
   void handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
@@ -96,14 +100,17 @@ class Registrar {
   /// a recovered member or a quorum with an epoch of its name, since only a minority is restored.
   void merge_recovery_entry(NodeId source, bool is_source_recovered, session_proto::Entry input,
                             TimePoint now);
+  /// Takes the vote or the request of the holder of `stream`, if there is one.
+  void revoke_holder(StreamId stream, session_proto::RefusalReason reason);
+  void revoke_void_tickets(TimePoint now);
   void remove_edge(const EdgeId& edge, TimePoint now);
 
   void send_state(NodeId destination, const session_proto::StateRequest& request, TimePoint now);
   void finish_recovery(TimePoint now);
 
   [[nodiscard]] bool is_unused(const RegistrarEntry& entry, TimePoint now) const;
-  /// The ticket of `epoch` may be older than a deleted entry of the name.
-  [[nodiscard]] bool may_be_deleted(const RegistrarEntry& entry, const Epoch& epoch) const;
+  /// The ticket of `epoch` may be older than a deleted or lost entry of the name.
+  [[nodiscard]] bool may_be_forgotten(const RegistrarEntry& entry, const Epoch& epoch) const;
   void confirm_deletion(NodeId source, const session_proto::DeletionRequest& request,
                         TimePoint now);
   /// Forgets the epochs on this member's disk that the others have deleted since, as after a
@@ -120,8 +127,9 @@ class Registrar {
 
   SessionContext& context_;
   GenerationFloor& floor_;
+  NodeSurvey& survey_;
   const CellAgreement& agreement_;
-  bool has_inherited_floor_ = false;
+  bool has_started_cold_ = false;
   /// The names that a handover has added during this recovery.
   std::vector<StreamId> moved_streams_;
   bool has_deleted_moved_names_ = false;
@@ -132,12 +140,17 @@ class Registrar {
   /// The same, but for leases whose quorum need not intersect one of `cell_`.
   TimePoint silence_end_;
   std::optional<Recovery> recovery_;
+  /// Set during a recovery, and after that of a sole member.
+  std::optional<ColdStart> cold_start_;
+  /// No holder has a ticket up to this generation.
+  uint64_t revoked_generation_ = 0;
   TimePoint recovery_end_;
   TimePoint next_readiness_check_ = never;
   EntryTable table_;
   LeaseTable leases_;
   OrphanTracker orphans_;
   EntryDeleter deleter_;
+  DiskAnnouncer announcer_{context_, table_, std::bind_front(&Registrar::awaits_witness, this)};
   ReleaseLog releases_{context_, table_};
   absl::flat_hash_map<StreamId, SessionHolder> holders_;
   /// Ticket requests that wait for their entry to be synced.

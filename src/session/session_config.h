@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <functional>
 
 #include "base/time.h"
 
@@ -47,8 +48,11 @@ struct SessionConfig {
   /// A name without a session is unused this long after its last request; above `release_timeout`.
   Duration unused_name_timeout = 30s;
 
-  /// Unix time at this boot: the generation floor where no node knows the earlier generations.
-  uint64_t boot_wall_time_ms = 0;
+  /// If not 0, the operator has declared a lost or restored quorum: each local registrar that finds
+  /// no recovered quorum resets its cell to this incarnation or a higher one.
+  uint64_t declared_incarnation = 0;
+  /// Called once the local registrars have recovered with a `declared_incarnation`.
+  std::function<void()> remove_declaration = [] {};
 
   /// A lease lapses if the round trip grows by more.
   [[nodiscard]] Duration get_round_trip_tolerance() const {

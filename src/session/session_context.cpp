@@ -2,6 +2,11 @@
 
 namespace zephyr {
 
+uint64_t SessionContext::get_void_generation(const std::string& region) const {
+  const auto found = void_generations.find(region);
+  return found == void_generations.end() ? 0 : found->second;
+}
+
 bool SessionContext::can_reach_quorum(const CellSpec& cell) const {
   const auto is_reachable = [&](NodeId member) {
     return view.find_node_status(member).has_value();
@@ -15,6 +20,7 @@ void SessionContext::send_message(NodeId destination, const CellSpec& cell,
   message.set_protocol_version(session_protocol_version);
   message.set_generation_floor(generation_floor);
   message.set_deleted_generation(deleted_generation);
+  message.set_void_generation(get_void_generation(cell.region));
   const CellState& state = cell_states.at(cell.region);
   to_proto(state, message.mutable_cell_status());
   if (state.is_provisional && cell.version > 0) {

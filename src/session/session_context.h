@@ -61,9 +61,15 @@ struct SessionContext {
   uint64_t generation_floor = 0;
   /// No deleted entry had a higher generation; at most `generation_floor`. See `EntryDeleter`.
   uint64_t deleted_generation = 0;
-  /// Of the local registrars' entries.
+  /// By region: the cell has lost its quorum, and refuses every ticket up to this generation.
+  std::map<std::string, uint64_t> void_generations;
+  /// Of the entries on the local disk.
   uint64_t highest_generation = 0;
+  /// The local metadata was damaged before this boot, and a local registrar has not recovered
+  /// since.
+  bool has_lost_metadata = false;
 
+  [[nodiscard]] uint64_t get_void_generation(const std::string& region) const;
   /// A majority of the members is in the network view; they may not be voting yet.
   [[nodiscard]] bool can_reach_quorum(const CellSpec& cell) const;
 

@@ -24,11 +24,6 @@ class SessionListener {
 
   /// Of all streams that this node stores segments of; 0 for none.
   [[nodiscard]] virtual uint64_t get_highest_recorded_generation() const = 0;
-  /// Searches the recordings of `name` for a generation above `generation`, and later calls
-  /// `Sessions::finish_ticket_check`. Returns false if the node has no access to recordings.
-  virtual bool try_start_ticket_check(const StreamName& /*name*/, uint64_t /*generation*/) {
-    return false;
-  }
 
   /// The last event for the publisher. Never follows `Sessions::close_publisher`.
   virtual void handle_publisher_closed(PublisherClosed event, TimePoint now) = 0;

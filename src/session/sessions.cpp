@@ -5,6 +5,7 @@
 #include <cassert>
 
 #include "session/claimant.h"
+#include "session/incarnation.h"
 #include "session/registrar.h"
 
 namespace zephyr {
@@ -18,20 +19,25 @@ constexpr Duration boot_recovery_time = 1s;
 Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster_secret,
                    const NetworkView& view, MessageSender& sender, KeyValueStore& store,
                    SessionListener& listener, TimePoint now)
-    : topology_(view.get_topology()),
+    : store_(store),
+      topology_(view.get_topology()),
       cell_map_(topology_),
       context_(std::make_unique<SessionContext>(
           SessionContext{config, boot_id, view, sender, listener, cell_map_})),
       claimant_(std::make_unique<Claimant>(*context_, derive_key(cluster_secret, "ticket"))),
       floor_(std::make_unique<GenerationFloor>(*context_, store)),
+      witness_(std::make_unique<DiskWitness>(*context_, store)),
+      survey_(std::make_unique<NodeSurvey>(*context_, store, *floor_, *witness_)),
       agreement_(std::make_unique<CellAgreement>(
-          *context_, store, *floor_, std::bind_front(&Sessions::handle_cell_change, this), now)),
+          *context_, store, *survey_, std::bind_front(&Sessions::handle_cell_change, this), now)),
       last_advance_(now),
       first_isolation_check_(now + config.boot_silence),
       boot_recovery_end_(first_isolation_check_ + boot_recovery_time) {
+  store.scan_prefix(metadata_loss_key,
+                    [this](std::string_view, ByteSpan) { context_->has_lost_metadata = true; });
   for (const CellSpec& cell : cell_map_.get_cells()) {
     registrars_.push_back(
-        std::make_unique<Registrar>(*context_, store, *floor_, *agreement_, cell, now));
+        std::make_unique<Registrar>(*context_, store, *floor_, *survey_, *agreement_, cell, now));
   }
 }
 
@@ -47,12 +53,6 @@ void Sessions::claim_stream(const ClaimStream& command, TimePoint now) {
 
 void Sessions::close_publisher(const ClosePublisher& command, TimePoint now) {
   claimant_->close_publisher(command, now);
-}
-
-void Sessions::finish_ticket_check(const StreamName& name, uint64_t ticket_generation,
-                                   uint64_t recorded_generation, TimePoint now) {
-  find_registrar(cell_map_.get_home_cell(name).region)
-      ->finish_ticket_check(name.get_id(), ticket_generation, recorded_generation, now);
 }
 
 void Sessions::query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
@@ -110,7 +110,7 @@ void Sessions::handle_cell_change(const CellSpec& cell, bool is_single_step, Tim
   claimant_->set_membership(cell, is_single_step);
   // If no quorum of the remaining members has recovered, only removed ones may have an entry.
   if (!is_single_step || !registrar.is_recovered()) {
-    floor_->start_survey();
+    survey_->start_survey();
   }
   has_cell_change_ = true;
 }
@@ -142,8 +142,14 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
     return;
   }
   Registrar* registrar = find_registrar(message->cell().region());
-  if (message->has_survey_request() || message->has_survey_reply()) {
-    floor_->handle_message(source, registrar->get_cell(), *message, now);
+  floor_->raise_void_generation(message->cell().region(), message->void_generation());
+  if (message->has_disk_announcement()) {
+    witness_->handle_announcement(source, message->cell().region(), message->disk_announcement());
+  } else if (message->has_survey_request() || message->has_survey_reply()) {
+    survey_->handle_message(source, registrar->get_cell(), *message, now);
+    if (message->has_survey_reply()) {
+      std::ranges::for_each(registrars_, &Registrar::handle_survey_reply);
+    }
   } else if (message->has_renewal()) {
     claimant_->handle_renewal(message->cell().region(), source, message->renewal(), now);
   } else {
@@ -154,7 +160,7 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
 void Sessions::handle_network_change(TimePoint now) {
   if (topology_ != context_->view.get_topology()) {
     topology_ = context_->view.get_topology();
-    floor_->handle_topology_change();
+    survey_->handle_topology_change();
   }
   agreement_->handle_network_change();
   compare_regions();
@@ -235,28 +241,45 @@ void Sessions::advance_time(TimePoint now) {
       agreement_->handle_recovered_registrar(registrar->get_cell().region, now);
     }
   }
-  if (floor_->is_surveying()) {
+  if (survey_->is_running()) {
     advance_survey(now);
+  }
+  finish_boot();
+  floor_->advance_time(now);
+  witness_->advance_time(now);
+}
+
+void Sessions::finish_boot() {
+  if ((!context_->has_lost_metadata && context_->config.declared_incarnation == 0) ||
+      topology_.is_provisional() || !is_recovered()) {
+    return;
+  }
+  if (std::exchange(context_->has_lost_metadata, false)) {
+    // If this fails, the next boot assumes another loss.
+    store_.commit_writes({{std::string(metadata_loss_key), std::nullopt}},
+                         [](const Result<void>&, TimePoint) {});
+  }
+  if (std::exchange(context_->config.declared_incarnation, 0) != 0) {
+    context_->config.remove_declaration();
   }
 }
 
 // The requests start at the boot, so that the answers are there when the registrars have recovered.
 void Sessions::advance_survey(TimePoint now) {
-  const bool is_needed = std::ranges::any_of(registrars_, &Registrar::needs_survey);
-  if (is_needed && floor_->has_all_answers()) {
-    floor_->apply_survey();
-    floor_->finish_survey();
-  } else if (!is_needed && is_recovered()) {
-    floor_->finish_survey();
+  const bool is_needed =
+      std::ranges::any_of(registrars_, &Registrar::needs_survey) && !survey_->has_all_answers();
+  if (!is_needed && is_recovered()) {
+    survey_->finish_survey();
   } else {
-    floor_->send_requests((*std::ranges::find_if(registrars_, &Registrar::is_member))->get_cell(),
-                          now);
+    survey_->send_requests((*std::ranges::find_if(registrars_, &Registrar::is_member))->get_cell(),
+                           now);
   }
 }
 
 TimePoint Sessions::get_next_wakeup() const {
   TimePoint wakeup = std::min({first_isolation_check_, claimant_->get_next_wakeup(),
-                               floor_->get_next_wakeup(), agreement_->get_next_wakeup()});
+                               floor_->get_next_wakeup(), witness_->get_next_wakeup(),
+                               survey_->get_next_wakeup(), agreement_->get_next_wakeup()});
   for (const auto& registrar : registrars_) {
     wakeup = std::min(wakeup, registrar->get_next_wakeup());
   }
@@ -300,6 +323,8 @@ void Sessions::collect_metrics(MetricsSink& sink) const {
                  static_cast<double>(claimant_->get_request_count()));
   sink.add_gauge("session_generation_floor", "Every new generation exceeds this value.",
                  static_cast<double>(context_->generation_floor));
+  sink.add_gauge("session_incarnation", "Rises when a cell starts without a running quorum.",
+                 static_cast<double>(get_incarnation(context_->generation_floor)));
   sink.add_gauge("session_isolated", "1 while the node reaches a quorum of no cell.",
                  is_isolated_ ? 1 : 0);
   sink.add_gauge("registrar_recovered", "1 once every local registrar votes.",
@@ -310,6 +335,9 @@ void Sessions::collect_metrics(MetricsSink& sink) const {
                    static_cast<double>(registrar->get_entry_count()), labels);
     sink.add_gauge("registrar_quorum_reachable", "1 while the node reaches a quorum of the cell.",
                    can_reach_cell_quorum(registrar->get_cell()) ? 1 : 0, labels);
+    sink.add_gauge("registrar_quorum_lost",
+                   "1 while the cell waits for silent nodes or `zephyr recover`.",
+                   registrar->is_blocked() ? 1 : 0, labels);
     sink.add_gauge("registrar_cell_version", "Version of the membership in use.",
                    registrar->get_cell().version, labels);
   }

@@ -15,7 +15,9 @@ namespace zephyr {
 
 class CellAgreement;
 class Claimant;
+class DiskWitness;
 class GenerationFloor;
+class NodeSurvey;
 class Registrar;
 struct SessionContext;
 
@@ -36,9 +38,6 @@ class Sessions {
   void claim_stream(const ClaimStream& command, TimePoint now);
   /// Ignores an unknown or closed publisher.
   void close_publisher(const ClosePublisher& command, TimePoint now);
-  /// Ends a `SessionListener::try_start_ticket_check`.
-  void finish_ticket_check(const StreamName& name, uint64_t ticket_generation,
-                           uint64_t recorded_generation, TimePoint now);
   /// Asks until when `epoch`, that of the closed `publisher`, was the highest accepted one.
   /// Answered by `handle_epoch_confirmed` or `handle_publisher_closed`, without a timeout.
   void query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
@@ -89,12 +88,17 @@ class Sessions {
   void update_isolation(TimePoint now);
   void compare_regions();
   void advance_survey(TimePoint now);
+  /// Discards what applies only until the local registrars have recovered from this boot.
+  void finish_boot();
 
+  KeyValueStore& store_;
   Topology topology_;
   CellMap cell_map_;
   std::unique_ptr<SessionContext> context_;
   std::unique_ptr<Claimant> claimant_;
   std::unique_ptr<GenerationFloor> floor_;
+  std::unique_ptr<DiskWitness> witness_;
+  std::unique_ptr<NodeSurvey> survey_;
   std::unique_ptr<CellAgreement> agreement_;
   /// One per cell, whether or not this node is a member.
   std::vector<std::unique_ptr<Registrar>> registrars_;

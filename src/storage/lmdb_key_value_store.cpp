@@ -1,6 +1,9 @@
 #include "storage/lmdb_key_value_store.h"
 
+#include <ranges>
+
 #include "storage/file_system.h"
+#include "storage/mirror_file.h"
 
 namespace zephyr {
 
@@ -8,6 +11,9 @@ using storage::DatabaseResult;
 using storage::LmdbProcess;
 
 namespace {
+
+/// Holds the value of `generation_floor_key`.
+constexpr std::string_view mirror_file_name = "generation-floor";
 
 /// A failure that also occurs with a new database, such as a limit on the address space or a file
 /// system without `mmap`, is no damage.
@@ -96,7 +102,10 @@ DatabaseResult<> LmdbKeyValueStore::start_process() const {
   }
   // After a crash before this commit, the old commit count marks the replacement as damaged.
   if (is_replacing_) {
-    const std::vector<KeyValueWrite> writes{{std::string(metadata_loss_key), Bytes()}};
+    const std::vector<KeyValueWrite> writes{
+        {std::string(metadata_loss_key), Bytes()},
+        {std::string(generation_floor_key),
+         storage::read_mirror_file(directory_ / mirror_file_name)}};
     if (auto result = (*process)->commit_writes(writes); !result) {
       return result;
     }
@@ -111,8 +120,16 @@ void LmdbKeyValueStore::commit_batch(std::vector<Commit>& batch) {
   for (Commit& commit : batch) {
     std::ranges::move(std::exchange(commit.writes, {}), std::back_inserter(writes));
   }
-  const Result<void> result =
-      run_operation([&](LmdbProcess& process) { return process.commit_writes(writes); });
+  const auto newest_first = std::views::reverse(writes);
+  const auto floor = std::ranges::find(newest_first, generation_floor_key, &KeyValueWrite::key);
+  Result<void> result;
+  if (floor != newest_first.end()) {
+    result =
+        storage::write_mirror_file(directory_ / mirror_file_name, floor->value.value_or(Bytes()));
+  }
+  if (result) {
+    result = run_operation([&](LmdbProcess& process) { return process.commit_writes(writes); });
+  }
   post_([result, commits = std::move(batch)](TimePoint now) {
     for (const Commit& commit : commits) {
       commit.callback(result, now);

@@ -10,7 +10,8 @@
 namespace zephyr {
 
 /// A `KeyValueStore` in an LMDB database. Concurrent commits share one transaction and one sync. A
-/// damaged database is set aside, and replaced by one that holds only `metadata_loss_key`.
+/// damaged database is set aside, and replaced by one that holds only `metadata_loss_key` and
+/// `generation_floor_key`, whose value a second file keeps.
 class LmdbKeyValueStore final : public KeyValueStore {
  public:
   /// Creates `directory` if needed. Throws if it is unusable. `damage_report` and `post` must stay

@@ -1,7 +1,6 @@
 #include "storage/storage.h"
 
 #include "storage/extent_index.h"
-#include "storage/generation_finder.h"
 #include "storage/media_info_loader.h"
 #include "storage/page_scheduler.h"
 #include "storage/playlist_state_store.h"
@@ -190,7 +189,6 @@ struct Storage::Components {
   Topology topology;
   StorageContext context;
   InterruptedBroadcasts interrupted_broadcasts;
-  GenerationFinder generation_finder{context};
   StoreSelector selector;
   SegmentStore store;
   Scrubber scrubber;
@@ -285,11 +283,6 @@ void Storage::fetch_segment(const FetchSegment& request, TimePoint now) {
 
 void Storage::cancel_request(RequestId request) {
   components_->replayer.cancel_request(request);
-}
-
-void Storage::find_later_generation(const StreamName& name, uint64_t generation,
-                                    std::function<void(uint64_t)> callback, TimePoint now) {
-  components_->generation_finder.find_later_generation(name, generation, std::move(callback), now);
 }
 
 void Storage::exchange_playlist_state(const ExchangePlaylistState& request, TimePoint now) {

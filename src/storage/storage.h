@@ -135,10 +135,6 @@ class Storage {
   /// Cannot be cancelled.
   void exchange_playlist_state(const ExchangePlaylistState& request, TimePoint now);
 
-  /// See `GenerationFinder`.
-  void find_later_generation(const StreamName& name, uint64_t generation,
-                             std::function<void(uint64_t)> callback, TimePoint now);
-
   /// Receives `Service::storage`.
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);
   void handle_network_change(TimePoint now);

@@ -1,5 +1,7 @@
 """Changes of regions and cells move names between registrars, across a stop of every relay."""
 
+import subprocess
+
 import pytest
 from restartable_deployment import deployment, encode_short_clip  # noqa: F401
 
@@ -74,6 +76,10 @@ def test_added_region_may_start_before_the_others(deployment, clip):  # noqa: F8
     deployment.kill_relays()
 
     deployment.write_topology(THREE_REGIONS, {"north": NORTH + WEST, "west": NORTH + WEST})
+    # No node of the region knows an earlier generation.
+    (directory := deployment.get_data_directory("s1")).mkdir()
+    arguments = ["recover", "--data-dir", directory, "--incarnation=1"]
+    subprocess.check_call([deployment.binary, *arguments])
     deployment.start_relays(SOUTH)
     later = deployment.publish_clip("s1", ["south.show"], clip, "--no-record")
     assert later["south.show"] > earlier["south.show"]

@@ -463,6 +463,7 @@ class NewCellTest : public CellChangeTest {
       cluster_.get_disk(node).restore_snapshot({});
     }
     restart_with_members(all_nodes_, 0, registrars_);
+    ticket_ = cluster_.obtain_ticket(registrar_a, stream);
     old_publisher_ = establish_session(registrar_a, 0);
     for (const size_t edge : edges_) {
       cluster_.stop_node(edge);
@@ -471,6 +472,8 @@ class NewCellTest : public CellChangeTest {
     }
     restart_with_members(edges_, 0, edges_);
     cluster_.run_for(5s);
+    cluster_.obtain_ticket(first_edge, stream);
+    ticket_ = cluster_.obtain_ticket(first_edge, stream);
     new_publisher_ = start_claim(first_edge, 1);
     cluster_.run_for(1s);
   }

@@ -220,6 +220,8 @@ TEST_F(ClaimTest, EndsTheStreamAndThenSendsNothing) {
   cluster_.run_for(50ms);
   EXPECT_EQ(cluster_.get_state(registrar_c, stream), StreamState::ended);
   EXPECT_EQ(cluster_.get_metric(first_edge, "session_requests"), 0);
+  // The registrars announce their disk counters once per interval.
+  cluster_.run_for(SessionConfig().heartbeat_interval);
   const uint64_t message_count = cluster_.get_message_count();
   cluster_.run_for(30s);
   EXPECT_EQ(cluster_.get_message_count(), message_count);

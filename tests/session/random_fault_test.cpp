@@ -58,18 +58,32 @@ class RandomSchedule {
     }
   }
 
+  /// Restarts a quorum or more with stale or empty disks, while the other nodes are reachable.
+  void lose_quorum() {
+    end_faults();
+    const size_t quorum_size = members_.size() / 2 + 1;
+    std::ranges::shuffle(members_, random_);
+    const size_t lost_count = quorum_size + draw_number(members_.size() - quorum_size + 1);
+    for (const size_t member : std::span(members_).first(lost_count)) {
+      cluster_.stop_node(member);
+      cluster_.get_disk(member).restore_snapshot(
+          draw_number(2) == 0 ? snapshots_[member] : MemoryKeyValueStore::Entries());
+    }
+    for (const size_t member : std::span(members_).first(lost_count)) {
+      cluster_.restart_node(member);
+      cluster_.run_for(1ms * draw_number(1000));
+    }
+    for (int step = 0; step < 50; ++step) {
+      run_client_action(draw_number(node_count));
+      cluster_.run_for(1ms * draw_number(300));
+    }
+    ASSERT_TRUE(cluster_.run_until_ready());
+  }
+
   /// Ends every fault; the cell must then accept a new session.
   void expect_recovery() {
-    cluster_.restore_links();
     cluster_.set_delay_function({});
-    for (size_t node = 0; node < node_count; ++node) {
-      cluster_.get_disk(node).set_full(false);
-      if (!cluster_.is_running(node)) {
-        cluster_.restart_node(node);
-      }
-    }
-    cluster_.run_for(8s);
-    ASSERT_TRUE(cluster_.run_until_ready());
+    end_faults();
     const Bytes ticket = cluster_.obtain_ticket(members_[0], stream_names[0]);
     EXPECT_TRUE(cluster_.run_until_accepted(
         cluster_.claim_stream(members_[1], stream_names[0], ticket, 0)));
@@ -79,6 +93,18 @@ class RandomSchedule {
 
  private:
   size_t draw_number(size_t limit) { return random_() % limit; }
+
+  void end_faults() {
+    cluster_.restore_links();
+    for (size_t node = 0; node < node_count; ++node) {
+      cluster_.get_disk(node).set_full(false);
+      if (!cluster_.is_running(node)) {
+        cluster_.restart_node(node);
+      }
+    }
+    cluster_.run_for(8s);
+    ASSERT_TRUE(cluster_.run_until_ready());
+  }
 
   void run_client_action(size_t node) {
     if (!cluster_.is_running(node)) {
@@ -208,24 +234,35 @@ class RandomSchedule {
   std::array<MemoryKeyValueStore::Entries, node_count> snapshots_;
 };
 
-void run_schedules(bool deletes_names) {
+void run_schedules(bool deletes_names, const std::function<void(RandomSchedule&)>& run_faults) {
   constexpr uint64_t seed_count = 40;
   const uint64_t batch =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
   for (uint64_t seed = batch * seed_count; seed < (batch + 1) * seed_count; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RandomSchedule schedule(seed, deletes_names);
-    schedule.run_faults(deletes_names ? 150s : 60s);
+    run_faults(schedule);
     schedule.expect_recovery();
   }
 }
 
 TEST(RandomFaultTest, KeepsOneLeaseHolderAndRecovers) {
-  run_schedules(/*deletes_names=*/false);
+  run_schedules(/*deletes_names=*/false,
+                [](RandomSchedule& schedule) { schedule.run_faults(60s); });
 }
 
 TEST(RandomFaultTest, KeepsOneLeaseHolderWhileNamesAreDeleted) {
-  run_schedules(/*deletes_names=*/true);
+  run_schedules(/*deletes_names=*/true,
+                [](RandomSchedule& schedule) { schedule.run_faults(150s); });
+}
+
+TEST(RandomFaultTest, KeepsOneLeaseHolderAfterLostQuorums) {
+  run_schedules(/*deletes_names=*/false, [](RandomSchedule& schedule) {
+    for (int round = 0; round < 2; ++round) {
+      schedule.run_faults(15s);
+      schedule.lose_quorum();
+    }
+  });
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "session/entry_table.h"
 #include "session/session_fixture.h"
 
 namespace zephyr {
@@ -8,7 +9,7 @@ class RecoveryTest : public SessionFixture {
   RecoveryTest() : SessionFixture({.max_page_bytes = 200}) {}
 };
 
-TEST(ColdStartTest, IsReadyOneRoundTripAfterTheSilence) {
+TEST(FirstBootTest, IsReadyOneRoundTripAfterTheSilence) {
   for (const size_t member_count : {1, 3, 5}) {
     SessionCluster cluster(5, member_count);
     ASSERT_TRUE(cluster.run_until_ready());
@@ -17,7 +18,7 @@ TEST(ColdStartTest, IsReadyOneRoundTripAfterTheSilence) {
   }
 }
 
-TEST(ColdStartTest, RecoversFromAQuorumOfFiveWhileOneMemberIsDown) {
+TEST(FirstBootTest, RecoversFromAQuorumOfFiveWhileOneMemberIsDown) {
   SessionCluster cluster(5, 5);
   ASSERT_TRUE(cluster.run_until_ready());
   cluster.stop_node(4);
@@ -77,16 +78,21 @@ TEST_F(RecoveryTest, TransfersManyPagesDespiteLossAndADamagedEntry) {
   for (int index = 0; index < 100; ++index) {
     cluster_.obtain_ticket(first_edge, fmt::format("stream{}", index));
   }
-  const auto complete_disk = cluster_.get_disk(registrar_a).get_snapshot();
-  // The last key holds the generation floor.
-  cluster_.get_disk(registrar_a)
-      .restore_snapshot({{complete_disk.begin()->first, {0xff}}, *complete_disk.rbegin()});
+  const auto read_entries = [&] {
+    MemoryKeyValueStore::Entries entries = cluster_.get_disk(registrar_a).get_snapshot();
+    std::erase_if(entries,
+                  [](const auto& entry) { return !entry.first.starts_with(entry_key_prefix); });
+    return entries;
+  };
+  const MemoryKeyValueStore::Entries complete_entries = read_entries();
+  ASSERT_EQ(complete_entries.size(), 101);
+  cluster_.get_disk(registrar_a).restore_snapshot({{complete_entries.begin()->first, {0xff}}});
   cluster_.set_delay_function([count = 0](size_t, size_t, const auto&) mutable {
     return ++count % 7 == 0 ? std::nullopt : std::optional<Duration>(10ms);
   });
   cluster_.restart_node(registrar_a);
   ASSERT_TRUE(cluster_.run_until_ready());
-  EXPECT_EQ(cluster_.get_disk(registrar_a).get_snapshot(), complete_disk);
+  EXPECT_EQ(read_entries(), complete_entries);
   EXPECT_EQ(cluster_.get_metric(registrar_a, "session_invalid_entries_total"), 1);
 }
 

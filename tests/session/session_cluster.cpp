@@ -133,7 +133,7 @@ class SessionCluster::Node final : public NetworkView,
 };
 
 SessionCluster::SessionCluster(size_t node_count, size_t member_count, SessionConfig config)
-    : config_(config) {
+    : config_(std::move(config)) {
   spdlog::set_level(spdlog::level::off);
   Topology topology{.cells = {{.region = "home"}}};
   for (size_t node = 0; node < node_count; ++node) {
@@ -235,12 +235,14 @@ void SessionCluster::stop_node(size_t node) {
   notify_network_change();
 }
 
-void SessionCluster::restart_node(size_t node) {
+void SessionCluster::restart_node(size_t node, uint64_t declared_incarnation) {
   stop_node(node);
   Node& state = *nodes_[node];
   state.clock = TimePoint(Duration(random_() % 1'000'000'000'000));
   state.boot_id = BootId{random_()};
-  state.sessions.emplace(config_, state.boot_id, to_byte_span("secret"), state, state, state.disk,
+  SessionConfig config = config_;
+  config.declared_incarnation = declared_incarnation;
+  state.sessions.emplace(config, state.boot_id, to_byte_span("secret"), state, state, state.disk,
                          state, state.clock);
   notify_network_change();
 }

@@ -54,8 +54,8 @@ class SessionCluster {
   [[nodiscard]] TimePoint get_node_time(size_t node) const;
 
   void stop_node(size_t node);
-  /// Starts a new boot; stops the node first if it is running.
-  void restart_node(size_t node);
+  /// Starts a new boot; stops the node first if it is running. See `SessionConfig` for the number.
+  void restart_node(size_t node, uint64_t declared_incarnation = 0);
   /// Starts a model of 0.3.0, which uses the cell of its file or any higher version that it sees,
   /// and neither votes nor recovers.
   void start_older_release(size_t node);

@@ -126,11 +126,14 @@ INSTANTIATE_TEST_SUITE_P(Deployments, DeadIngestTest,
                                               test.param.nodes_per_site);
                          });
 
-TEST(LostRegistrarEntryTest, SessionContinuesIfItsEdgeClaimsItAgain) {
-  WatchedBroadcast broadcast({2, 2}, {SiteId{1}, 0});
-  broadcast.simulation.restart_node({SiteId{0}, 0}, DiskState::empty);
-  broadcast.simulation.run_for(max_recovery_delay + max_end_delay);
-  broadcast.expect_state(StreamState::live);
+TEST(RestartedRegistrarTest, SessionContinuesOnlyIfTheSoleRegistrarKeepsItsDisk) {
+  for (const auto& [disk, state] : {std::pair(DiskState::kept, StreamState::live),
+                                    std::pair(DiskState::empty, StreamState::ended)}) {
+    WatchedBroadcast broadcast({2, 2}, {SiteId{1}, 0});
+    broadcast.simulation.restart_node({SiteId{0}, 0}, disk);
+    broadcast.simulation.run_for(max_recovery_delay + max_end_delay);
+    broadcast.expect_state(state);
+  }
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "simulator/simulation.h"
 
 namespace zephyr {
@@ -21,7 +20,7 @@ links = [{sites = ["sin", "fra"], delay_ms = 40, jitter_ms = 0, loss_percent = 0
 
 class ReplacedRegistrarDiskTest : public testing::Test, public SimulationListener {
  protected:
-  /// The second broadcast is published at the registrar, so `edge` knows only its recording.
+  /// The second broadcast is published at the registrar, so `edge` has no part in its session.
   void SetUp() override {
     simulation_.run_until(4s);
     first_ticket_ = record_broadcast(edge);
@@ -73,10 +72,17 @@ class ReplacedRegistrarDiskTest : public testing::Test, public SimulationListene
     return is_accepted_;
   }
 
-  void expect_only_second_ticket_resumes() {
-    EXPECT_FALSE(try_resume_broadcast(first_ticket_));
-    EXPECT_EQ(close_reason_, CloseReason::superseded);
-    EXPECT_TRUE(try_resume_broadcast(second_ticket_));
+  /// A quorum of one member is lost with its disk, so no node can tell which ticket is the newest.
+  void expect_only_a_new_broadcast_starts() {
+    for (const Bytes& ticket : {first_ticket_, second_ticket_}) {
+      EXPECT_FALSE(try_resume_broadcast(ticket));
+      EXPECT_EQ(std::exchange(close_reason_, std::nullopt), CloseReason::rejected);
+    }
+    const PublisherId publisher = start_broadcast(edge);
+    const Sessions& sessions = simulation_.find_core(edge)->get_sessions();
+    EXPECT_GT(
+        sessions.find_leased_epoch(publisher, simulation_.get_node_time(edge)).value().generation,
+        2);
   }
 
   void handle_core_event(NodeId /*node*/, const CoreEvent& event) override {
@@ -102,14 +108,14 @@ class ReplacedRegistrarDiskTest : public testing::Test, public SimulationListene
 
 TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketWithAnEmptyDisk) {
   simulation_.restart_node(registrar, DiskState::empty);
-  expect_only_second_ticket_resumes();
+  expect_only_a_new_broadcast_starts();
 }
 
 TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketAfterARestore) {
   simulation_.kill_node(registrar);
   simulation_.get_metadata_store(registrar).restore_snapshot(backup_);
   simulation_.restart_node(registrar);
-  expect_only_second_ticket_resumes();
+  expect_only_a_new_broadcast_starts();
 }
 
 TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketAfterTheCellHasGrown) {
@@ -120,7 +126,7 @@ TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketAfterTheCellHasGrown) {
   ASSERT_TRUE(simulation_.set_topology(registrar, topology));
   ASSERT_TRUE(simulation_.set_topology(edge, topology));
   simulation_.run_for(4s);
-  expect_only_second_ticket_resumes();
+  expect_only_a_new_broadcast_starts();
 }
 
 TEST_F(ReplacedRegistrarDiskTest, ClosesSupersededSessionOfAnEdgePausedDuringARestore) {
@@ -132,7 +138,7 @@ TEST_F(ReplacedRegistrarDiskTest, ClosesSupersededSessionOfAnEdgePausedDuringARe
   simulation_.get_metadata_store(registrar).restore_snapshot(backup_);
   simulation_.restart_node(registrar);
   EXPECT_FALSE(wait_for_lease(publisher, 8s));
-  EXPECT_EQ(close_reason_, CloseReason::superseded);
+  EXPECT_EQ(close_reason_, CloseReason::rejected);
 }
 
 TEST_F(ReplacedRegistrarDiskTest, ResumesLiveSessionAfterARestart) {
@@ -150,16 +156,18 @@ TEST_F(ReplacedRegistrarDiskTest, ResumesLiveSessionWhileAStoreDoesNotAnswer) {
   EXPECT_TRUE(wait_for_lease(publisher, 1500ms));
 }
 
-TEST_F(ReplacedRegistrarDiskTest, ResumesNewestTicketWithAnEmptyDisk) {
-  simulation_.restart_node(registrar, DiskState::empty);
+TEST_F(ReplacedRegistrarDiskTest, ResumesOnlyTheNewestTicketWithAnIntactDisk) {
+  simulation_.restart_node(registrar);
+  EXPECT_FALSE(try_resume_broadcast(first_ticket_));
+  EXPECT_EQ(close_reason_, CloseReason::superseded);
   EXPECT_TRUE(try_resume_broadcast(second_ticket_));
 }
 
-TEST_F(ReplacedRegistrarDiskTest, KnownIssueRefusesSupersededTicketWithoutTheLaterRecording) {
+TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketWithoutTheLaterRecording) {
   simulation_.restart_node(registrar, DiskState::empty);
   simulation_.restart_node(edge, DiskState::empty);
-  const bool is_resumed = try_resume_broadcast(first_ticket_);
-  expect_known_issue([&] { EXPECT_FALSE(is_resumed); });
+  EXPECT_FALSE(try_resume_broadcast(first_ticket_));
+  EXPECT_EQ(close_reason_, CloseReason::rejected);
 }
 
 }  // namespace

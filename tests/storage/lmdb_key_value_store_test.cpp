@@ -126,6 +126,27 @@ TEST_F(LmdbKeyValueStoreTest, SetsADamagedDatabaseAsideAndReportsIt) {
   EXPECT_THAT(damage_report.get_descriptions(), testing::ElementsAre(testing::Key(kept_file)));
 }
 
+TEST_F(LmdbKeyValueStoreTest, KeepsTheGenerationFloorOfADamagedDatabase) {
+  const std::string key(generation_floor_key);
+  reopen_store();
+  bool is_committed = false;
+  open_store->commit_writes(
+      {{key, Bytes{1}}, {key, Bytes{2}}},
+      [&](const Result<void>& result, TimePoint) { is_committed = result.has_value(); });
+  wait_until([&] { return is_committed; });
+  const auto damage_database = [&] {
+    open_store.reset();
+    write_file_atomically(file, std::string(16384, 'x'));
+    reopen_store();
+  };
+  damage_database();
+  EXPECT_THAT(read_entries(key), testing::ElementsAre(testing::Pair(key, Bytes{2})));
+
+  write_file_atomically(directory / "generation-floor", "damaged");
+  damage_database();
+  EXPECT_THAT(read_entries(key), testing::IsEmpty());
+}
+
 TEST_F(LmdbKeyValueStoreTest, KeepsDatabaseAfterShortWrite) {
   reopen_store();
   commit_random_writes(300);

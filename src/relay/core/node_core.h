@@ -164,10 +164,6 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   [[nodiscard]] uint64_t get_highest_recorded_generation() const override {
     return storage_.get_highest_generation();
   }
-  bool try_start_ticket_check(const StreamName& name, uint64_t generation) override {
-    storage_.check_ticket(name, generation);
-    return true;
-  }
   void handle_epoch_confirmed(PublisherId publisher, TimePoint end_time, TimePoint now) override;
   void handle_publisher_closed(PublisherClosed event, TimePoint now) override;
   void handle_record_change(const StreamName& name, const StreamRecord& record,
@@ -178,10 +174,6 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void handle_isolation_change(bool is_isolated, TimePoint now) override;
 
   // StorageClient::Listener
-  void handle_ticket_check(const TicketCheck& check, TimePoint now) override {
-    sessions_.finish_ticket_check(*check.name, check.ticket_generation, check.recorded_generation,
-                                  now);
-  }
   void handle_recording_failure(PublisherClosed event, TimePoint now) override;
   void handle_segment_acknowledged(const SegmentAcknowledged& event) override;
   void handle_segment_outcome(const StreamName& name, const Epoch& epoch, uint32_t segment_index,

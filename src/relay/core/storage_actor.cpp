@@ -182,13 +182,6 @@ void StorageActor::execute_command(const QueuePosition& command, TimePoint /*now
   queue_position_ = command.position;
 }
 
-void StorageActor::execute_command(const TicketCheck& command, TimePoint now) {
-  const auto send_result = [this, command](uint64_t generation) {
-    events_.emplace_back(TicketCheck{command.name, command.ticket_generation, generation});
-  };
-  storage_.find_later_generation(*command.name, command.ticket_generation, send_result, now);
-}
-
 void StorageActor::execute_command(const SessionRecordChanged& command, TimePoint /*now*/) {
   merge_session(command.stream, {command.record, find_boot_id(command.record.ingest_node)});
 }

@@ -70,7 +70,6 @@ class StorageActor final : StorageListener, KeyValueStore {
   void execute_command(NetworkSnapshot& command, TimePoint now);
   void execute_command(const MetadataCompletion& command, TimePoint now);
   void execute_command(const QueuePosition& command, TimePoint now);
-  void execute_command(const TicketCheck& command, TimePoint now);
   void execute_command(const SessionRecordChanged& command, TimePoint now);
 
   [[nodiscard]] StorageState read_state() const;

@@ -182,8 +182,6 @@ void StorageClient::close_publisher_on_overflow(PublisherId publisher) {
 void StorageClient::deliver_event(StorageEvent& event, TimePoint now) {
   if (const auto* const state = std::get_if<StorageState>(&event)) {
     state_ = *state;
-  } else if (const auto* const check = std::get_if<TicketCheck>(&event)) {
-    listener_.handle_ticket_check(*check, now);
   } else if (const auto* const acknowledged = std::get_if<SegmentAcknowledged>(&event)) {
     listener_.handle_segment_acknowledged(*acknowledged);
   } else if (const auto* const report = std::get_if<SegmentOutcomeReported>(&event)) {

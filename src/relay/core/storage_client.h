@@ -19,7 +19,6 @@ class StorageClient {
    public:
     /// The publisher must be closed, if it still exists.
     virtual void handle_recording_failure(PublisherClosed event, TimePoint now) = 0;
-    virtual void handle_ticket_check(const TicketCheck& check, TimePoint now) = 0;
   };
 
   /// Constructs the actor. The references must outlive the client.
@@ -57,9 +56,6 @@ class StorageClient {
   void cancel_request(const CancelRequest& request) { queue_command(request); }
   void handle_message(NodeId source, ByteSpan payload);
   void handle_network_change();
-  void check_ticket(const StreamName& name, uint64_t generation) {
-    queue_command(TicketCheck{std::make_shared<const StreamName>(name), generation});
-  }
   /// Passes on a local registrar's record, from which listings tell whether a broadcast runs.
   void handle_record_change(StreamId stream, const StreamRecord& record) {
     queue_command(SessionRecordChanged{stream, record});

@@ -54,24 +54,16 @@ struct QueuePosition {
   uint64_t position = 0;
 };
 
-/// Asks whether the recordings supersede a ticket. The actor returns it with `recorded_generation`.
-struct TicketCheck {
-  std::shared_ptr<const StreamName> name;
-  uint64_t ticket_generation = 0;
-  uint64_t recorded_generation = 0;
-};
-
 struct SessionRecordChanged {
   StreamId stream{};
   StreamRecord record;
 };
 
 using StorageCommand =
-    std::variant<StartRecording, TicketCheck, PublishFrame, HoldFrame, ResolveHeldFrames,
-                 SpoolUnclaimedFrame, FinishUnclaimedFrames, UploadSegment, StopRecording,
-                 AbandonSegments, ListSegments, FetchSegment, ExchangePlaylistState, CancelRequest,
-                 ReceivedMessage, NetworkSnapshot, MetadataCompletion, QueuePosition,
-                 SessionRecordChanged>;
+    std::variant<StartRecording, PublishFrame, HoldFrame, ResolveHeldFrames, SpoolUnclaimedFrame,
+                 FinishUnclaimedFrames, UploadSegment, StopRecording, AbandonSegments, ListSegments,
+                 FetchSegment, ExchangePlaylistState, CancelRequest, ReceivedMessage,
+                 NetworkSnapshot, MetadataCompletion, QueuePosition, SessionRecordChanged>;
 
 struct SegmentOutcomeReported {
   StreamName name;
@@ -95,8 +87,8 @@ struct StorageState {
 
 /// A `PublisherClosed` rejects an upload.
 using StorageEvent =
-    std::variant<SegmentAcknowledged, TicketCheck, SegmentOutcomeReported, SegmentsListed,
-                 SegmentFetched, PlaylistStateExchanged, PublisherClosed, StorageState>;
+    std::variant<SegmentAcknowledged, SegmentOutcomeReported, SegmentsListed, SegmentFetched,
+                 PlaylistStateExchanged, PublisherClosed, StorageState>;
 
 /// All the state that the control part and the storage actor share.
 struct StorageExchange {

@@ -3,13 +3,9 @@
 namespace zephyr {
 namespace {
 
-constexpr uint64_t wall_time_ms = 1'800'000'000'000;
-
-class GenerationFloorTest : public SessionFixture {
+/// The cell moves from the registrars to the edges during a stop.
+class CellMoveTest : public SessionFixture {
  protected:
-  explicit GenerationFloorTest(uint64_t boot_wall_time_ms = wall_time_ms)
-      : SessionFixture({.boot_wall_time_ms = boot_wall_time_ms}) {}
-
   uint64_t start_broadcast(std::string_view name) {
     const PublisherId publisher =
         cluster_.claim_stream(first_edge, name, cluster_.obtain_ticket(first_edge, name), 1);
@@ -24,77 +20,6 @@ class GenerationFloorTest : public SessionFixture {
     ASSERT_TRUE(cluster_.run_until_ready());
   }
 
-  void damage_disk(size_t registrar) {
-    cluster_.get_disk(registrar).restore_snapshot({{std::string(metadata_loss_key), {}}});
-  }
-};
-
-TEST_F(GenerationFloorTest, StaysWhenOneMemberRecoversFromTheOthers) {
-  cluster_.stop_node(third_edge);
-  damage_disk(registrar_a);
-  restart_registrars({registrar_a});
-  EXPECT_EQ(start_broadcast(stream), 2);
-  EXPECT_EQ(start_broadcast("other"), 1);
-}
-
-class UnsetWallClockTest : public GenerationFloorTest {
- protected:
-  UnsetWallClockTest() : GenerationFloorTest(0) {}
-};
-
-TEST_F(UnsetWallClockTest, FloorRisesToTheHighestGenerationWhenTheCellRestarts) {
-  EXPECT_EQ(start_broadcast(stream), 2);
-  restart_registrars({registrar_a, registrar_b, registrar_c});
-  EXPECT_EQ(start_broadcast("other"), 3);
-  EXPECT_EQ(start_broadcast(stream), 3);
-}
-
-TEST_F(GenerationFloorTest, RisesToTheWallClockIfANodeDoesNotAnswer) {
-  cluster_.stop_node(third_edge);
-  restart_registrars({registrar_a, registrar_b, registrar_c});
-  EXPECT_EQ(start_broadcast(stream), wall_time_ms + 1);
-  EXPECT_EQ(start_broadcast("other"), wall_time_ms + 1);
-}
-
-TEST_F(GenerationFloorTest, OutlastsTheMemberThatRaisedIt) {
-  damage_disk(registrar_a);
-  damage_disk(registrar_b);
-  restart_registrars({registrar_a, registrar_b});
-  EXPECT_EQ(start_broadcast(stream), wall_time_ms + 1);
-  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
-    cluster_.get_disk(registrar).restore_snapshot({});
-    restart_registrars({registrar});
-  }
-  EXPECT_EQ(start_broadcast("other"), wall_time_ms + 1);
-}
-
-TEST_F(GenerationFloorTest, RisesToTheWallClockIfEveryMemberReturnsWithAnEmptyDisk) {
-  EXPECT_EQ(start_broadcast(stream), 2);
-  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
-    cluster_.stop_node(registrar);
-    cluster_.get_disk(registrar).restore_snapshot({});
-  }
-  restart_registrars({registrar_a, registrar_b, registrar_c});
-  EXPECT_EQ(start_broadcast(stream), wall_time_ms + 1);
-}
-
-TEST_F(GenerationFloorTest, RisesToTheWallClockIfEveryNodeIsRestoredFromABackup) {
-  std::vector<MemoryKeyValueStore::Entries> backups;
-  for (size_t node = 0; node <= third_edge; ++node) {
-    backups.push_back(cluster_.get_disk(node).get_snapshot());
-  }
-  EXPECT_EQ(start_broadcast(stream), 2);
-  for (size_t node = 0; node <= third_edge; ++node) {
-    cluster_.stop_node(node);
-    cluster_.get_disk(node).restore_snapshot(backups[node]);
-  }
-  restart_registrars({0, 1, 2, 3, 4, 5});
-  EXPECT_EQ(start_broadcast(stream), wall_time_ms + 1);
-}
-
-/// The cell moves from the registrars to the edges during a stop.
-class CellMoveTest : public GenerationFloorTest {
- protected:
   void move_cell(std::initializer_list<size_t> restarted_nodes = {0, 1, 2, 3, 4, 5}) {
     for (size_t node = 0; node <= third_edge; ++node) {
       cluster_.stop_node(node);

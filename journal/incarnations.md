@@ -1,0 +1,52 @@
+# Incarnations: lost and restored registrar disks
+
+## Problem
+
+After a cell had lost its entries, two guesses kept the order. The [generation floor](generation-floor.md) jumped to the wall clock, and a sole member asked
+the reachable stores whether a ticket was superseded. Each had an expected failure: a generation fell while the clock was behind, and a superseded ticket
+resumed when no reachable store had the later broadcast. Both reorder a replay. A cell of three with two stale disks made no check at all.
+
+## Design
+
+Two questions were mixed up: which generations are unused, and which tickets are still the newest.
+
+- **Unused generations.** Every cold start opens the next incarnation, as a Raft election opens a term. That needs no detection, so it also covers a
+  rollback that nobody notices, back to the previous cold start. The incarnation is the high part of the generation, so tickets, frames, segment ids and
+  relays of 0.3.1 carry it unchanged, and it spreads as the existing floor.
+- **Valid tickets.** They are valid if the intact disks intersect every quorum. Disk counters that other nodes have stored decide that. Otherwise one
+  number per cell makes all earlier tickets void.
+- A claim needs a first vote from a member that knows its reservation. That refuses the tickets of a deployment whose every disk was erased.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Keep the search of the recordings, and resume a ticket that they show as the newest | Not built. Running broadcasts would survive the loss of a sole member's disk, but a later broadcast that was not recorded, or whose store is down, would be missed. |
+| Raise the incarnation only at a detected loss | Not built. A lone relay that is restored from a backup would repeat generations, which the wall clock had prevented. |
+| Always require the command | Not built. Replacing the disk of a sole member, or a damaged database on a lone relay, would need an operator although every node can be asked. |
+| A default number for the command | Not built. Two recoveries that reach disjoint survivors would both choose 1. |
+| A random disk id beside the counter | Not built. A witness that was down has the old id, and ids have no order, so an intact disk would look lost. The id is the node's, and each recovery adds 2^32 to the highest witnessed counter. |
+| The counter in every renewal | Not built: 18 bytes in the most frequent message. Announcements go to 16 nodes per 100 ms instead, and stop when the cell is idle. |
+| Only the members as witnesses | Useless for a sole member, and for a restore of the whole cell. |
+
+The first version evaluated the counters only before the first vote. `ClosesSupersededSessionOfAnEdgePausedDuringARestore` failed: the only witness was
+paused then. A sole member now withholds its announcement from a node, and serves none of its heartbeats, until the node has answered. Larger cells do not
+use late answers, because a peer's counter of a later boot cannot be told from one that was rolled back.
+
+A lone relay with a damaged database has no witness of its incarnation, so a second file beside the database holds the floor.
+
+**Cost.** A lost quorum ends the cell's running broadcasts, where 0.3.1 resumed them. With one or two sites, one disk is a quorum.
+Each node commits its records once per second while a registrar is busy.
+
+## What cannot be detected
+
+Let history A end at a state S of all disks, with a ticket T the newest of its name. Let history B continue from S: T is superseded, and then every
+node that has stored anything since is restored to S or is unreachable. After the boots, the reachable nodes have the same disks and get the same messages in A and B,
+and a clock that may step tells nothing. A deterministic cell does the same in both. In A it must resume T without a command, because that is a restart with intact
+disks. So it resumes T in B. For the same reason it opens the same incarnation in both, which repeats generations if B had a cold start after S. Only an input from outside,
+the declaration, separates the two. A witness writes its record within 1 s, so a power loss of every witness within that time has the same effect on the last commits.
+
+## Tests
+
+`ColdStartTest`, `LostQuorumTest` (stale, empty and damaged disks on two and on three members), `SoleMemberTest`,
+`RandomFaultTest.KeepsOneLeaseHolderAfterLostQuorums`, the simulator's `ReplacedRegistrarDiskTest`, and `tests/e2e/test_lost_quorum.py`.

@@ -1,0 +1,39 @@
+#include "relay/recovery_declaration.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/file_io.h"
+#include "session/incarnation.h"
+#include "storage/file_system.h"
+
+namespace zephyr {
+namespace {
+
+constexpr std::string_view declaration_file_name = "declared-incarnation";
+
+}  // namespace
+
+void write_recovery_declaration(const std::filesystem::path& data_directory, uint64_t incarnation) {
+  // Readable by a relay that runs as another user than the command.
+  write_file_atomically(data_directory / declaration_file_name, fmt::format("{}\n", incarnation));
+  get_value_or_throw(sync_directory(data_directory));
+}
+
+uint64_t read_recovery_declaration(const std::filesystem::path& data_directory) {
+  const std::filesystem::path path = data_directory / declaration_file_name;
+  uint64_t incarnation = 0;
+  if (std::filesystem::exists(path) &&
+      (!absl::SimpleAtoi(read_file(path), &incarnation) || incarnation < 1 ||
+       incarnation > max_declared_incarnation)) {
+    throw_error("{}: expected a number from 1 to {}; run `zephyr recover` again", path.string(),
+                max_declared_incarnation);
+  }
+  return incarnation;
+}
+
+void remove_recovery_declaration(const std::filesystem::path& data_directory) {
+  std::filesystem::remove(data_directory / declaration_file_name);
+  get_value_or_throw(sync_directory(data_directory));
+}
+
+}  // namespace zephyr

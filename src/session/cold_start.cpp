@@ -1,0 +1,159 @@
+#include "session/cold_start.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "session/incarnation.h"
+
+namespace zephyr {
+namespace {
+
+constexpr size_t max_logged_node_count = 10;
+
+std::string format_nodes(std::span<const NodeId> nodes, const Topology& topology) {
+  std::vector<std::string> labels;
+  for (const NodeId node : nodes.first(std::min(nodes.size(), max_logged_node_count))) {
+    labels.push_back(topology.format_node(node));
+  }
+  return fmt::format("{}{}", fmt::join(labels, ", "),
+                     nodes.size() > labels.size() ? " and others" : "");
+}
+
+}  // namespace
+
+ColdStart::ColdStart(SessionContext& context, GenerationFloor& floor, const NodeSurvey& survey,
+                     CellSpec cell, LocalDisk disk, uint64_t declared_incarnation)
+    : context_(context),
+      floor_(floor),
+      survey_(survey),
+      cell_(std::move(cell)),
+      disk_(disk),
+      declared_incarnation_(declared_incarnation) {}
+
+bool ColdStart::has_lost_local_disk() const {
+  return disk_.is_damaged ||
+         disk_.counter < survey_.get_witnessed_counter(cell_.region, context_.view.get_local_node(),
+                                                       context_.boot_id);
+}
+
+void ColdStart::write_status(session_proto::ColdStartStatus& status) const {
+  status.set_disk_counter(disk_.counter);
+  status.set_has_lost_disk(has_lost_local_disk());
+  status.set_declared_incarnation(declared_incarnation_);
+}
+
+std::vector<NodeId> ColdStart::list_lost_members(const Recovery& recovery) const {
+  std::vector<NodeId> members;
+  if (has_lost_local_disk()) {
+    members.push_back(context_.view.get_local_node());
+  }
+  for (const Recovery::Peer& peer : recovery.get_peers()) {
+    if (peer.status && (peer.status->has_lost_disk() ||
+                        peer.status->disk_counter() <
+                            survey_.get_witnessed_counter(cell_.region, peer.node, peer.boot_id))) {
+      members.push_back(peer.node);
+    }
+  }
+  return members;
+}
+
+uint64_t ColdStart::get_declared_incarnation(const Recovery& recovery) const {
+  uint64_t incarnation = declared_incarnation_;
+  for (const Recovery::Peer& peer : recovery.get_peers()) {
+    incarnation = std::max(incarnation, peer.status ? peer.status->declared_incarnation() : 0);
+  }
+  return std::min(incarnation, max_incarnation);
+}
+
+bool ColdStart::try_reset_cell(const Recovery& recovery) {
+  // A reachable member that has not replied may complete a recovered quorum.
+  const bool has_heard_members =
+      recovery.has_started() &&
+      std::ranges::all_of(recovery.get_peers(), [&](const Recovery::Peer& peer) {
+        return peer.has_sent_state || !context_.view.find_node_status(peer.node);
+      });
+  const size_t reply_count =
+      1 + std::ranges::count_if(recovery.get_peers(), &Recovery::Peer::has_sent_state);
+  if (has_reset_cell_ || !has_heard_members || reply_count < get_quorum_size(cell_) ||
+      recovery.has_recovered_quorum() || survey_.awaits_reachable_node()) {
+    return false;
+  }
+  const std::vector<NodeId> lost_members = list_lost_members(recovery);
+  declared_incarnation_ = get_declared_incarnation(recovery);
+  if (declared_incarnation_ == 0) {
+    if (lost_members.size() < get_quorum_size(cell_)) {
+      return false;
+    }
+    // A silent node may be the only one that knows the latest incarnation.
+    if (!survey_.has_all_answers()) {
+      if (!std::exchange(is_blocked_, true)) {
+        log_blockage(lost_members);
+      }
+      return false;
+    }
+  }
+  reset_cell();
+  return true;
+}
+
+void ColdStart::check_sole_member() {
+  if (!has_reset_cell_ && has_lost_local_disk()) {
+    reset_cell();
+  }
+}
+
+void ColdStart::reset_cell() {
+  declared_incarnation_ =
+      std::max(declared_incarnation_, get_next_incarnation(survey_.get_highest_generation()));
+  floor_.raise_void_generation(cell_.region, get_incarnation_floor(declared_incarnation_));
+  spdlog::warn(
+      "the registrars of region \"{}\" have lost their quorum and continue in incarnation {}; the "
+      "region's earlier broadcasts have to start anew",
+      cell_.region, declared_incarnation_);
+  is_blocked_ = false;
+  has_reset_cell_ = true;
+}
+
+void ColdStart::log_blockage(std::span<const NodeId> lost_members) const {
+  const Topology& topology = context_.view.get_topology();
+  spdlog::error(
+      "the registrars of region \"{}\" accept no publisher: {} lost their disk contents, and {} "
+      "did "
+      "not answer. Start those nodes. If they are gone, stop this relay, run `zephyr recover "
+      "--data-dir DIRECTORY --incarnation N` and start it again. N must exceed every incarnation "
+      "so "
+      "far; the reachable nodes know {}",
+      cell_.region, format_nodes(lost_members, topology),
+      format_nodes(survey_.list_silent_nodes(), topology),
+      get_incarnation(survey_.get_highest_generation()));
+}
+
+bool ColdStart::is_complete(const Recovery& recovery) const {
+  if (!has_reset_cell_) {
+    return recovery.is_complete() && get_declared_incarnation(recovery) == 0 &&
+           list_lost_members(recovery).size() < get_quorum_size(cell_) &&
+           !survey_.awaits_reachable_node();
+  }
+  // A quorum refuses the void tickets, and none of its members is left waiting for a declaration.
+  const auto follows_reset = [](const Recovery::Peer& peer) {
+    return peer.has_sent_state && (!peer.status || peer.status->declared_incarnation() > 0);
+  };
+  return floor_.is_stored() &&
+         std::cmp_greater_equal(1 + std::ranges::count_if(recovery.get_peers(), follows_reset),
+                                get_quorum_size(cell_));
+}
+
+void ColdStart::open_incarnation(const Recovery& recovery) {
+  const auto has_voted = [](const Recovery::Peer& peer) {
+    return peer.status && peer.status->disk_counter() > 0;
+  };
+  const uint64_t highest_generation = survey_.get_highest_generation();
+  // Even a rollback that no reachable node has witnessed then repeats no generation, unless it
+  // goes back beyond the previous cold start.
+  if (!has_reset_cell_ && (highest_generation > 0 || disk_.counter > 0 ||
+                           std::ranges::any_of(recovery.get_peers(), has_voted))) {
+    floor_.raise_floor(get_incarnation_floor(get_next_incarnation(highest_generation)));
+  }
+}
+
+}  // namespace zephyr

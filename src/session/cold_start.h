@@ -1,0 +1,58 @@
+#pragma once
+
+#include "session/node_survey.h"
+#include "session/recovery.h"
+
+namespace zephyr {
+
+/// Decides how a recovery ends if too few members have kept voting; see docs/sessions.md.
+///
+/// If the intact disks intersect every quorum, they have every entry, and the tickets stay valid.
+/// Otherwise the quorum is lost, and the cell is reset: its tickets become void. Both cases open a
+/// new incarnation. A reset needs the answer of every node, or else a declared incarnation.
+class ColdStart {
+ public:
+  /// What the local disk was at the start of the recovery.
+  struct LocalDisk {
+    uint64_t counter = 0;
+    bool is_damaged = false;
+  };
+
+  /// `declared_incarnation` is 0 unless the operator has declared the quorum lost.
+  ColdStart(SessionContext& context, GenerationFloor& floor, const NodeSurvey& survey,
+            CellSpec cell, LocalDisk disk, uint64_t declared_incarnation);
+
+  /// Describes the local disk and the declaration to another member.
+  void write_status(session_proto::ColdStartStatus& status) const;
+
+  /// Returns true if the tickets have just become void. The caller then repeats `recovery`, whose
+  /// replies show that the members know it.
+  bool try_reset_cell(const Recovery& recovery);
+  /// The quorum is lost, and only a silent node or a declaration can end the recovery.
+  [[nodiscard]] bool is_blocked() const { return is_blocked_; }
+
+  [[nodiscard]] bool is_complete(const Recovery& recovery) const;
+  /// Raises the floor, unless the cell has been reset or is the first of its deployment.
+  void open_incarnation(const Recovery& recovery);
+  /// Resets the cell of a sole member that votes already, if a late answer shows its disk as lost.
+  void check_sole_member();
+
+ private:
+  [[nodiscard]] bool has_lost_local_disk() const;
+  [[nodiscard]] std::vector<NodeId> list_lost_members(const Recovery& recovery) const;
+  [[nodiscard]] uint64_t get_declared_incarnation(const Recovery& recovery) const;
+  void reset_cell();
+  void log_blockage(std::span<const NodeId> lost_members) const;
+
+  SessionContext& context_;
+  GenerationFloor& floor_;
+  const NodeSurvey& survey_;
+  CellSpec cell_;
+  LocalDisk disk_;
+  /// The lowest incarnation that a reset may open; 0 while no reset is needed.
+  uint64_t declared_incarnation_;
+  bool is_blocked_ = false;
+  bool has_reset_cell_ = false;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+/// A file with a second copy of one value of the metadata database, and the CRC32C of that value.
+namespace zephyr::storage {
+
+/// Replaces the file atomically and durably.
+Result<void> write_mirror_file(const std::filesystem::path& path, ByteSpan value);
+
+/// Returns nothing if the file is absent, unreadable or damaged.
+std::optional<Bytes> read_mirror_file(const std::filesystem::path& path);
+
+}  // namespace zephyr::storage
