@@ -81,7 +81,8 @@ void LaneCoordinator::review_neighbor(NodeId node, Neighbor& neighbor, TimePoint
   // Of an in-site channel the router needs only the state, and a high loss or delay.
   const bool was_lossy = std::exchange(neighbor.is_lossy, report.loss_ratio > in_site_lossy_ratio);
   const bool was_delayed =
-      std::exchange(neighbor.is_delayed, report.round_trip > max_gateway_excess_delay);
+      std::exchange(neighbor.is_delayed,
+                    std::max(report.round_trip, report.queue_delay) > max_gateway_excess_delay);
   if (std::exchange(neighbor.has_new_status, false) || node.site != context_.local_node.site ||
       was_lossy || neighbor.is_lossy || was_delayed || neighbor.is_delayed) {
     router_.handle_channel_report(node, report, now);

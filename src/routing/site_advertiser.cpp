@@ -1,6 +1,7 @@
 #include "routing/site_advertiser.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "site/capacity_share.h"
 
@@ -505,14 +506,22 @@ std::map<NodeIndex, NodeStatus> SiteAdvertiser::update_nodes(const NodeSet& adve
                                                              TimePoint now) {
   std::map<NodeIndex, uint8_t> path_loss_percents;
   std::optional<NodeIndex> delayed_node;
+  size_t queued_path_count = 0;
+  uint8_t max_loss_percent = 0;
   for (const auto& [node, report] : membership_.get_reports()) {
     if (node != local_node_.index) {
+      const ChannelReport& channel = channels_.at({local_node_.site, node});
       path_loss_percents[node] = std::max(get_loss_percent(node), report.advertiser_loss_percent);
-      if (membership_.get_reports().size() == 2 &&
-          channels_.at({local_node_.site, node}).round_trip > max_gateway_excess_delay) {
+      max_loss_percent = std::max(max_loss_percent, path_loss_percents[node]);
+      queued_path_count += channel.queue_delay > max_gateway_excess_delay ? 1 : 0;
+      if (membership_.get_reports().size() == 2 && channel.round_trip > max_gateway_excess_delay) {
         delayed_node = node;
       }
     }
+  }
+  // If most paths have a queue, it is this node's, and so is the loss that one of them shows first.
+  if (2 * queued_path_count > path_loss_percents.size()) {
+    std::ranges::fill(path_loss_percents | std::views::values, max_loss_percent);
   }
   const NodeSet slow_nodes = slow_node_selector_.select_slow_nodes(
       membership_.get_reports(), advertised_slow_nodes, now, path_loss_percents, delayed_node);
