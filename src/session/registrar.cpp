@@ -310,7 +310,8 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   // The step from CLAIMED to LIVE is not stored: the holder repeats it after a reboot.
   if (is_new_epoch || record.state == StreamState::ended) {
     table_.mark_changed(entry);
-    revoke_holder(stream, is_new_epoch ? session_proto::REFUSAL_SUPERSEDED : session_proto::REFUSAL_ENDED);
+    revoke_holder(stream,
+                  is_new_epoch ? session_proto::REFUSAL_SUPERSEDED : session_proto::REFUSAL_ENDED);
     if (record.state != StreamState::ended) {
       orphans_.add_orphan(stream, now);
     } else if (orphans_.remove_orphan(stream) && !is_new_epoch && is_voting() &&
