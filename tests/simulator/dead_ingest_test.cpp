@@ -75,6 +75,8 @@ class WatchedBroadcast final : SimulationListener {
   Simulation simulation;
 
  private:
+  void handle_node_exit(NodeId node) override { viewer_states_.erase(node); }
+
   void handle_core_event(NodeId node, const CoreEvent& event) override {
     if (const auto* issued = std::get_if<TicketIssued>(&event)) {
       simulation.submit_command(node, ClaimStream{issued->publisher, name, issued->ticket, 0});
