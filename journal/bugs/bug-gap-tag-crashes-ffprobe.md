@@ -1,4 +1,4 @@
-# `onGap` and `onFlowState` tags crash ffprobe 5.1 (open)
+# `onGap` and `onFlowState` tags crash ffprobe 5.1
 
 **Found by** independent testing of the clients.
 
@@ -15,6 +15,10 @@ probing, `ffmpeg -map 0 -c copy out.mp4` failed on the additional data stream.
 | `onGap` in an AMF3 tag (type 15), which FLV does not define | Passes |
 | `onCuePoint` with timestamp 0 | Passes |
 
-Both passing variants would hide gaps from programs that read the documented script tags, so the tags are unchanged.
+Both passing variants would hide gaps from programs that read the documented script tags.
 
-**Test.** Expected failure: `gap_tag_crashes_ffprobe`.
+**Fix.** Only an HTTP-FLV viewer whose `User-Agent` is ffmpeg up to 7.1 gets the `onCuePoint` form, as the same versions already get no Opus.
+
+**Still open.** An RTMP player does not state its library, so it gets the documented tags.
+
+**Tests.** `test_ffprobe_survives_the_reports_of_http_flv`. Expected failure, over RTMP: `gap_tag_crashes_ffprobe`.

@@ -71,6 +71,23 @@ def test_edge_reports_overdue_frames_to_flv_viewer(cluster, wait_until):
         wait_until(lambda: b"overdue" in viewer.data[start_offset:], 10, "onFlowState")
 
 
+def test_ffprobe_survives_the_reports_of_http_flv(cluster, publisher, start_process, wait_until):
+    url = f"{cluster.get_node('lon')['http_url']}/live/{STREAM}.flv"
+    command = "ffprobe -v quiet -analyzeduration 200000 -count_frames -show_frames -show_streams"
+    output_path = cluster.state_directory / "ffprobe.txt"
+    with output_path.open("w") as output:
+        ffprobe = start_process([*command.split(), url], stdout=output)
+    viewer = BackgroundViewer(cluster, "lon", STREAM)
+    # ffprobe prints frames only after it has opened the streams.
+    wait_until(lambda: "[FRAME]" in output_path.read_text(), description="ffprobe has probed")
+    start_offset = len(viewer.data)
+    with pause_process(cluster.get_node("cgk")["pid"]):
+        wait_until(lambda: b"overdue" in viewer.data[start_offset:], 10, "onFlowState")
+    publisher.terminate()
+    assert ffprobe.wait(timeout=60) == 0
+    assert output_path.read_text().count("[STREAM]") == 1
+
+
 @pytest.mark.usefixtures("publisher")
 def test_watch_reports_overdue_frames_during_partition(cluster, start_viewer, wait_until):
     read_log = start_viewer()

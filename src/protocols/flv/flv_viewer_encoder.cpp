@@ -1,7 +1,6 @@
 #include "protocols/flv/flv_viewer_encoder.h"
 
 #include "edge/connection.h"
-#include "protocols/flv/amf0.h"
 
 namespace zephyr {
 namespace {
@@ -58,7 +57,7 @@ void FlvViewerEncoder::write_configuration(const StreamFrame& frame, OutputBatch
   const CodecConfiguration& current = *frame.configuration;
   tracks_.has_video = is_flv_codec(Track::video, current.video_codec);
   tracks_.has_audio = is_flv_codec(Track::audio, current.audio_codec) &&
-                      (plays_opus_ || current.audio_codec != Codec::opus);
+                      (player_.plays_opus || current.audio_codec != Codec::opus);
   if (!configuration_) {
     write_start(*frame.frame, output);
     AmfObject metadata;
@@ -111,7 +110,7 @@ void FlvViewerEncoder::write_gap(const Gap& gap, OutputBatch& output) {
                                 {"first", static_cast<double>(gap.first.value)},
                                 {"last", static_cast<double>(gap.last.value)},
                                 {"reason", get_reason_name(gap.reason)}};
-  write_tag(FlvTagType::script, timestamp_ms_, serialize_amf_values({"onGap", properties}), output);
+  write_event("onGap", properties, output);
 }
 
 void FlvViewerEncoder::write_unknown_gap(const UnknownGap& gap, OutputBatch& output) {
@@ -121,7 +120,7 @@ void FlvViewerEncoder::write_unknown_gap(const UnknownGap& gap, OutputBatch& out
   const AmfObject properties = {{"generation", static_cast<double>(gap.epoch.generation)},
                                 {"attempt", static_cast<double>(gap.epoch.attempt)},
                                 {"reason", get_reason_name(gap.reason)}};
-  write_tag(FlvTagType::script, timestamp_ms_, serialize_amf_values({"onGap", properties}), output);
+  write_event("onGap", properties, output);
 }
 
 void FlvViewerEncoder::write_padding(size_t byte_count, OutputBatch& output) {
@@ -137,8 +136,7 @@ void FlvViewerEncoder::write_flow_state(FlowState state, OutputBatch& output) {
   const bool was_overdue = std::exchange(is_overdue_, state == FlowState::overdue);
   if (configuration_ && was_overdue != is_overdue_) {
     const AmfObject properties = {{"state", std::string(get_flow_state_name(state))}};
-    write_tag(FlvTagType::script, timestamp_ms_, serialize_amf_values({"onFlowState", properties}),
-              output);
+    write_event("onFlowState", properties, output);
   }
 }
 
@@ -156,6 +154,15 @@ void FlvViewerEncoder::write_stream_state(const Epoch& epoch, StreamState state,
   ended_epoch_ = epoch;
   write_cue_point("onBroadcastEnd", 0, output);
   connection_->set_timer(republish_timeout);
+}
+
+void FlvViewerEncoder::write_event(const std::string& name, const AmfObject& properties,
+                                   OutputBatch& output) {
+  if (player_.reads_custom_script_tags) {
+    write_tag(FlvTagType::script, timestamp_ms_, serialize_amf_values({name, properties}), output);
+  } else {
+    write_cue_point(name, 0, output);
+  }
 }
 
 void FlvViewerEncoder::write_cue_point(const std::string& name, size_t padding_bytes,

@@ -1,11 +1,20 @@
 #pragma once
 
 #include "edge/subscription.h"
+#include "protocols/flv/amf0.h"
 #include "protocols/flv/flv_tag.h"
 
 namespace zephyr {
 
 class Connection;
+
+/// What a player does not fail on.
+struct FlvPlayerCapabilities {
+  /// Otherwise Opus audio is omitted.
+  bool plays_opus = true;
+  /// Otherwise `onGap` and `onFlowState` are only the names of `onCuePoint` tags.
+  bool reads_custom_script_tags = true;
+};
 
 /// Decides which tags an RTMP or HTTP-FLV viewer gets; subclasses frame them. Codec configuration
 /// precedes the first frame and follows each change; each session repeats that of the video. A gap
@@ -17,9 +26,9 @@ class FlvViewerEncoder : public ViewerEncoder {
   static constexpr Duration republish_timeout = 5s;
 
   /// If `connection` is set, its timer expires after `republish_timeout`; its handler then closes
-  /// it. Without `plays_opus`, Opus audio is omitted.
-  explicit FlvViewerEncoder(Connection* connection = nullptr, bool plays_opus = true)
-      : connection_(connection), plays_opus_(plays_opus) {}
+  /// it.
+  explicit FlvViewerEncoder(Connection* connection = nullptr, FlvPlayerCapabilities player = {})
+      : connection_(connection), player_(player) {}
 
   void write_frame(const StreamFrame& frame, OutputBatch& output) final;
   void write_gap(const Gap& gap, OutputBatch& output) final;
@@ -49,10 +58,11 @@ class FlvViewerEncoder : public ViewerEncoder {
 
  private:
   void write_configuration(const StreamFrame& frame, OutputBatch& output);
+  void write_event(const std::string& name, const AmfObject& properties, OutputBatch& output);
   void write_cue_point(const std::string& name, size_t padding_bytes, OutputBatch& output);
 
   Connection* connection_;
-  bool plays_opus_;
+  FlvPlayerCapabilities player_;
   std::shared_ptr<const CodecConfiguration> configuration_;
   /// The latest configuration with audio that FLV can carry.
   std::shared_ptr<const CodecConfiguration> audio_configuration_;

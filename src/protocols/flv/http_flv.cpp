@@ -27,8 +27,8 @@ constexpr double max_flv_filler_bytes_per_second = 128 << 10;
 class HttpFlvViewer final : public FlvFileEncoder,
                             public std::enable_shared_from_this<HttpFlvViewer> {
  public:
-  HttpFlvViewer(Connection* connection, bool plays_opus, bool is_browser)
-      : FlvFileEncoder(connection, plays_opus),
+  HttpFlvViewer(Connection* connection, FlvPlayerCapabilities player, bool is_browser)
+      : FlvFileEncoder(connection, player),
         silence_(is_browser ? std::make_unique<FlvSilenceGenerator>() : nullptr) {}
 
   Result<void> subscribe_to_stream(const StreamName& name) {
@@ -207,15 +207,18 @@ class HttpFlvViewer final : public FlvFileEncoder,
   uint32_t video_interval_ms_ = 1;
 };
 
-/// False for the versions of ffmpeg and GStreamer that fail on the video of a stream with Opus.
-bool can_play_opus(std::string_view user_agent) {
+/// Older versions of ffmpeg and GStreamer fail on the video of a stream with Opus. Those of ffmpeg
+/// also open a further stream for a custom script tag, at which ffprobe can crash.
+FlvPlayerCapabilities parse_player_capabilities(std::string_view user_agent) {
   // That of ffmpeg 7.1.
   constexpr ProductVersion last_libavformat_version{61, 7};
   constexpr ProductVersion last_gstreamer_version{1, 26};
   const auto libavformat = parse_user_agent_version(user_agent, "Lavf/");
   const auto gstreamer = parse_user_agent_version(user_agent, "GStreamer souphttpsrc ");
-  return (!libavformat || *libavformat > last_libavformat_version) &&
-         (!gstreamer || *gstreamer > last_gstreamer_version);
+  const bool is_old_ffmpeg = libavformat && *libavformat <= last_libavformat_version;
+  const bool is_old_gstreamer = gstreamer && *gstreamer <= last_gstreamer_version;
+  return {.plays_opus = !is_old_ffmpeg && !is_old_gstreamer,
+          .reads_custom_script_tags = !is_old_ffmpeg};
 }
 
 void start_playback(HttpExchange& exchange, const std::vector<std::string>& captures) {
@@ -224,8 +227,9 @@ void start_playback(HttpExchange& exchange, const std::vector<std::string>& capt
     return;
   }
   const std::string_view user_agent = exchange.get_request()[boost::beast::http::field::user_agent];
-  const auto viewer = std::make_shared<HttpFlvViewer>(
-      &exchange.get_connection(), can_play_opus(user_agent), is_browser_user_agent(user_agent));
+  const auto viewer = std::make_shared<HttpFlvViewer>(&exchange.get_connection(),
+                                                      parse_player_capabilities(user_agent),
+                                                      is_browser_user_agent(user_agent));
   if (const auto result = viewer->subscribe_to_stream(*name); !result) {
     exchange.send_response(make_unavailable_response(exchange, result.error().message));
     return;

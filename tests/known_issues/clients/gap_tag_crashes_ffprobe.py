@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""ffprobe 5.1 crashes at the `onFlowState` or `onGap` tag after a failure of the ingest edge.
+"""ffprobe 5.1 crashes at the `onFlowState` or `onGap` tag of RTMP after an ingest edge fails.
 
 With --control, the edge keeps running.
 """
@@ -13,7 +13,7 @@ from harness import IS_CONTROL, Deployment, create_clip, run_test, start_process
 def run_ffprobe(directory):
     clip = create_clip(directory / "clip.flv", 5, 1, 300)
     deployment = Deployment(directory)
-    url = f"{deployment.http_urls[2]}/live/show.flv"
+    url = f"rtmp://{deployment.hosts[2]}:1935/live/show"
     command = f"ffprobe -v quiet -analyzeduration 500000 -count_frames -show_streams {url}"
     viewer = start_process(command.split(), stdout=subprocess.DEVNULL)
     deployment.start_command("publisher", "publish", "show", clip, edges=deployment.edges[:2])
