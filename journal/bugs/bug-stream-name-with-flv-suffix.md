@@ -6,6 +6,7 @@
 
 **Fix.** The page is also at `/live/STREAM/watch`. The start page, the publish page and the dashboard use that path for such names only, since older edges lack it.
 
-**Still open.** The short path stays HTTP-FLV. A fix would have to refuse names that released versions accept, or change a documented URL.
+The documents now give `/live/STREAM/watch` as the page's address, and `/live/STREAM` as its short form. To make the short form work for every name, we would have had
+to refuse names that released versions accept, or change the URL of HTTP-FLV.
 
-**Tests.** `test_start_page_opens_watch_page_of_name_with_flv_suffix`; `stream_name_with_flv_suffix`, expected to fail.
+**Test.** `test_start_page_opens_watch_page_of_name_with_flv_suffix`.
