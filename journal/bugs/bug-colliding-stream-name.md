@@ -21,13 +21,10 @@ edge shares a fetch only among requests with the same name. A store or an edge o
 matches one session in 65,536. Sessions at an ingest node of an earlier release have no tag and no protection, and one in
 16 million of them looks tagged, so upgraded edges refuse its viewers.
 
-**Still open.** A colliding name can delay or disturb the other's delivery: it can hold a worker's entry until the broadcast starts, and
-one with another home cell can misdirect a node's watch, or be published itself.
+A colliding name could still delay or disturb the other's delivery: it could hold a worker's entry until the broadcast started, and
+one with another home cell could misdirect a node's watch, or be published itself.
 We tried a worker's table with one stream per name, on six relays. With one home cell, the second name's viewer then got its 122 frames.
-With `europe.2a25b54e61ed8bd2` and `asia.3f90a97e02c301af` it got neither a frame nor the present error, because a node has one watch per id, at the
-home cell of the first name. We discarded that change. A complete fix needs a longer id in the directory's records and in frames; that was not tried.
-A collision takes about 2^32 hashes if both names are chosen, and 2^64 for a given name.
-Expected failure: `KnownIssueAdmitsViewerWhileAnotherWaitsForACollidingName`.
+With `europe.2a25b54e61ed8bd2` and `asia.3f90a97e02c301af` it got neither a frame nor an error, because a node had one watch per id, at the
+home cell of the first name. We discarded that change. [stream-identity.md](../stream-identity.md) has the design that followed.
 
-**Tests.** `ViewerQuotaTest.ViewerOfCollidingNameGetsNoFrameAndIsEvicted`, `ClaimTest.TagsEpochWithItsName`,
-`ReplayTest.HidesRecordingFromOtherNameWithSameId`.
+**Tests.** `ClaimTest.TagsEpochWithItsName`, `ReplayTest.HidesRecordingFromOtherNameWithSameId`.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/stream_name.h"
 
 /// Two names can have the same `StreamId`, and frames carry only the id. So a session's
@@ -10,7 +12,23 @@ namespace zephyr {
 uint64_t create_connection_id(const StreamName& name, uint64_t start_nonce, uint64_t random_bits);
 
 /// True if `epoch` has the tag of another broadcast's name than `name`, which may be a rendition's.
-/// False for a `connection_id` without the marker, which an ingest node of an earlier release sets.
+/// False for a `connection_id` without the marker.
 bool has_tag_of_other_name(const Epoch& epoch, const StreamName& name);
+
+/// Checks the tags of one name's sessions, with one digest for each session.
+class SessionFilter {
+ public:
+  /// `name` is the same in each call.
+  [[nodiscard]] bool accepts_session(const Epoch& epoch, const StreamName& name) const {
+    if (epoch.connection_id != accepted_id_ && epoch.connection_id != rejected_id_) {
+      (has_tag_of_other_name(epoch, name) ? rejected_id_ : accepted_id_) = epoch.connection_id;
+    }
+    return epoch.connection_id == accepted_id_;
+  }
+
+ private:
+  mutable std::optional<uint64_t> accepted_id_;
+  mutable std::optional<uint64_t> rejected_id_;
+};
 
 }  // namespace zephyr

@@ -28,7 +28,7 @@ Directory::Directory(BootId boot_id, const NetworkView& view, MessageSender& sen
 
 void Directory::set_viewer_count(const StreamName& name, uint32_t viewer_count, TimePoint now) {
   WatchEntry* entry = viewer_count > 0 ? ensure_entry(name, WatchLevel::node, now)
-                                       : find_mutable_entry(name.get_id(), WatchLevel::node);
+                                       : get_entries(WatchLevel::node).find_by_name(name);
   if (entry != nullptr) {
     entry->viewer_count = viewer_count;
     entry->linger_end = now + viewer_linger;
@@ -37,14 +37,15 @@ void Directory::set_viewer_count(const StreamName& name, uint32_t viewer_count, 
 }
 
 void Directory::request_keyframe(StreamId stream, TimePoint now) {
-  WatchEntry* entry = find_mutable_entry(stream, WatchLevel::node);
-  if (entry != nullptr && !std::exchange(entry->needs_keyframe, true)) {
-    schedule_entry(*entry, now);
+  for (WatchEntry* entry : get_entries(WatchLevel::node).list_values(stream)) {
+    if (!std::exchange(entry->needs_keyframe, true)) {
+      schedule_entry(*entry, now);
+    }
   }
 }
 
-void Directory::expedite_watch(StreamId stream, TimePoint now) {
-  WatchEntry* entry = find_mutable_entry(stream, WatchLevel::node);
+void Directory::expedite_watch(const StreamName& name, TimePoint now) {
+  WatchEntry* entry = get_entries(WatchLevel::node).find_by_name(name);
   if (entry != nullptr && now >= entry->expedite_end) {
     entry->expedite_end = now + expedite_window;
     entry->reported = {};
@@ -52,22 +53,22 @@ void Directory::expedite_watch(StreamId stream, TimePoint now) {
   }
 }
 
-void Directory::handle_keyframe(StreamId stream, WatchLevel level) {
-  if (WatchEntry* entry = find_mutable_entry(stream, level)) {
+void Directory::handle_keyframe(StreamId stream, const Epoch& epoch, WatchLevel level) {
+  if (WatchEntry* entry = get_entries(level).find_by_session(stream, epoch)) {
     entry->needs_keyframe = false;
     entry->keyframe_retry_end = TimePoint::min();
   }
 }
 
-void Directory::handle_registrar_record(StreamId stream, const StreamRecord& record,
+void Directory::handle_registrar_record(const StreamName& name, const StreamRecord& record,
                                         TimePoint now) {
   for (RenditionIndex rendition = 0; rendition < max_rendition_count; ++rendition) {
-    const StreamId id = get_rendition_id(stream, rendition);
-    if (WatchEntry* entry = find_mutable_entry(id, WatchLevel::root)) {
+    const StreamName rendition_name = name.derive_rendition_name(rendition);
+    if (WatchEntry* entry = get_entries(WatchLevel::root).find_by_name(rendition_name)) {
       merge_record(*entry, record, true, now);
       schedule_entry(*entry, now);
     }
-    if (const WatchEntry* standby = find_entry(id, WatchLevel::standby);
+    if (const WatchEntry* standby = find_entry(rendition_name, WatchLevel::standby);
         standby != nullptr && record.state == StreamState::claimed) {
       hand_over_interest(*standby, record.ingest_node, false, now);
     }
@@ -100,7 +101,7 @@ void Directory::handle_watch(NodeId source, BootId boot_id, const proto::directo
   }
   const SiteSet sites = SiteSet::decode(to_byte_span(watch.sites()));
   WatchEntry* entry =
-      sites.empty() ? find_mutable_entry(name->get_id(), *level) : ensure_entry(*name, *level, now);
+      sites.empty() ? get_entries(*level).find_by_name(*name) : ensure_entry(*name, *level, now);
   if (entry == nullptr) {
     return;
   }
@@ -136,14 +137,16 @@ void Directory::handle_watch(NodeId source, BootId boot_id, const proto::directo
   if (*level == WatchLevel::site && watch.is_expedited()) {
     send_expedited_watch(*entry, now);
   } else if (*level == WatchLevel::standby && *sender_level == WatchLevel::site) {
-    const std::optional<StreamRecord> record = host_.find_registrar_record(name->get_main_id());
+    const std::optional<StreamRecord> record = host_.find_registrar_record(*name);
     if (record && record->state != StreamState::ended && !sites.empty()) {
       hand_over_interest(*entry, record->ingest_node, true, now);
     }
   } else if (*level == WatchLevel::site && *sender_level == WatchLevel::site) {
     entry->unreported_grafts |= SiteSet::decode(to_byte_span(watch.grafted_sites()));
     for (const SiteId site : new_sites - entry->unreported_grafts) {
-      if (host_.try_add_graft(name->get_id(), site, now)) {
+      // A graft forwards the packets of an id, whatever their name.
+      if (list_entries_with_id_of(*entry).size() == 1 &&
+          host_.try_add_graft(name->get_id(), site, now)) {
         entry->grafts.push_back({site, now + graft_lifetime});
         entry->unreported_grafts.insert(site);
         ++graft_count_;
@@ -170,9 +173,11 @@ void Directory::handle_watcher_record(WatchEntry& entry, const StreamRecord& rec
 void Directory::handle_record(NodeId source, const proto::directory::Record& message,
                               TimePoint now) {
   const std::optional<WatchLevel> level = parse_level(message.level());
+  const StreamRecord record = from_proto(message.record());
   if (WatchEntry* entry =
-          level ? find_mutable_entry(StreamId{message.stream()}, *level) : nullptr) {
-    merge_record(*entry, from_proto(message.record()), message.has_location(), now);
+          level ? get_entries(*level).find_by_session(StreamId{message.stream()}, record.epoch)
+                : nullptr) {
+    merge_record(*entry, record, message.has_location(), now);
     count_arrival(source, *entry, now);
   }
 }
@@ -189,7 +194,7 @@ bool Directory::is_home_site(const WatchEntry& entry) const {
     return entry.is_root_site || entry.is_ingest_site || entry.level == WatchLevel::root ||
            entry.level == WatchLevel::ingest;
   }
-  const std::optional<StreamRecord> record = host_.find_registrar_record(entry.name.get_main_id());
+  const std::optional<StreamRecord> record = host_.find_registrar_record(entry.name);
   return parent_selector_.is_root_site(entry.name) ||
          (record && record->ingest_node.site == view_.get_local_node().site);
 }
@@ -227,7 +232,7 @@ void Directory::merge_record(WatchEntry& entry, const StreamRecord& record, bool
     entry.record.ingest_node = record.ingest_node;
   }
   if (order > 0 && entry.level == WatchLevel::node) {
-    host_.handle_stream_record(entry.name.get_id(), record);
+    host_.handle_stream_record(entry.name, record);
   }
 }
 
@@ -251,14 +256,14 @@ void Directory::handle_network_change() {
 
 void Directory::advance_time(TimePoint now) {
   for (int count = 0; count < max_updates_per_call && !unchecked_entries_.empty(); ++count) {
-    const auto [stream, level] = unchecked_entries_.back();
+    WatchEntry* const entry = find_mutable_entry(unchecked_entries_.back());
     unchecked_entries_.pop_back();
-    if (WatchEntry* entry = find_mutable_entry(stream, level)) {
+    if (entry != nullptr) {
       update_parent(*entry, now);
     }
   }
   for (int count = 0; count < max_updates_per_call && schedule_.get_next_wakeup() <= now; ++count) {
-    update_entry(entries_.at(schedule_.get_timers().begin()->key), now);
+    update_entry(*find_mutable_entry(schedule_.get_timers().begin()->key), now);
   }
   for (; !delayed_unwatches_.empty() && delayed_unwatches_.front().due_time <= now;
        delayed_unwatches_.pop_front()) {
@@ -278,34 +283,46 @@ TimePoint Directory::get_next_wakeup() const {
                    delayed_unwatches_.empty() ? never : delayed_unwatches_.front().due_time});
 }
 
-const WatchEntry* Directory::find_entry(StreamId stream, WatchLevel level) const {
-  const auto position = entries_.find(EntryKey{stream, level});
-  return position == entries_.end() ? nullptr : &position->second;
+const WatchEntry* Directory::find_entry(const StreamName& name, WatchLevel level) const {
+  return get_entries(level).find_by_name(name);
 }
 
-WatchEntry* Directory::find_mutable_entry(StreamId stream, WatchLevel level) {
-  return const_cast<WatchEntry*>(find_entry(stream, level));
+size_t Directory::get_entry_count() const {
+  size_t count = 0;
+  for (const EntryMap& entries : entries_) {
+    count += entries.size();
+  }
+  return count;
+}
+
+WatchEntry* Directory::find_mutable_entry(const EntryKey& key) {
+  const auto& [stream, level, collision_index] = key;
+  const EntryMap::ValueList entries = get_entries(level).list_values(stream);
+  const auto* const entry =
+      std::ranges::find(entries, collision_index, &WatchEntry::collision_index);
+  return entry == entries.end() ? nullptr : *entry;
 }
 
 WatchEntry* Directory::ensure_entry(const StreamName& name, WatchLevel level, TimePoint now) {
-  const StreamId stream = name.get_id();
-  if (WatchEntry* entry = find_mutable_entry(stream, level)) {
+  if (WatchEntry* entry = get_entries(level).find_by_name(name)) {
     return entry;
   }
-  if (entries_.size() == max_entry_count) {
+  if (get_entry_count() == max_entry_count) {
     ++refused_entry_count_;
     return nullptr;
   }
-  WatchEntry& entry = entries_[EntryKey{stream, level}];
-  entry.name = name;
-  entry.level = level;
+  uint32_t collision_index = 0;
+  while (find_mutable_entry({name.get_id(), level, collision_index}) != nullptr) {
+    ++collision_index;
+  }
+  WatchEntry& entry =
+      entries_.at(std::to_underlying(level)).add_value(WatchEntry{name, level, collision_index});
   if (level == WatchLevel::node) {
     // The first viewer needs a keyframe, and the request is quickest as part of the first watch.
     entry.needs_keyframe = true;
-    host_.set_receiving(stream, true, now);
+    host_.set_receiving(name, true, now);
   } else if (level == WatchLevel::root) {
-    if (const std::optional<StreamRecord> record =
-            host_.find_registrar_record(name.get_main_id())) {
+    if (const std::optional<StreamRecord> record = host_.find_registrar_record(name)) {
       merge_record(entry, *record, true, now);
     }
   }
@@ -316,12 +333,12 @@ WatchEntry* Directory::ensure_entry(const StreamName& name, WatchLevel level, Ti
 
 void Directory::schedule_entry(WatchEntry& entry, TimePoint wakeup) {
   if (wakeup < entry.wakeup) {
-    schedule_.move_timer(entry.wakeup, wakeup, {entry.name.get_id(), entry.level});
+    schedule_.move_timer(entry.wakeup, wakeup, get_key(entry));
   }
 }
 
 void Directory::collect_metrics(MetricsSink& sink) const {
-  sink.add_gauge("directory_entries", "Watch entries held.", entries_.size());
+  sink.add_gauge("directory_entries", "Watch entries held.", get_entry_count());
   sink.add_counter("directory_entries_received_total", "Watches and records received.",
                    received_entry_count_);
   sink.add_counter("directory_entries_refused_total", "Watches refused by the entry limit.",

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
+#include <array>
 #include <deque>
 
+#include "base/stream_map.h"
 #include "base/timer_queue.h"
 #include "directory/directory_host.h"
 #include "directory/home_load_meter.h"
@@ -29,30 +29,32 @@ class Directory {
   void request_keyframe(StreamId stream, TimePoint now);
   /// For a viewer that has failed over to this node: its site's watch also goes directly to two
   /// registrars, past the watch tree's rate limits and failed parents.
-  void expedite_watch(StreamId stream, TimePoint now);
+  void expedite_watch(const StreamName& name, TimePoint now);
 
   /// Cancels the keyframe request that waits at `level` (`node` or `ingest`): a keyframe passed.
-  void handle_keyframe(StreamId stream, WatchLevel level);
+  void handle_keyframe(StreamId stream, const Epoch& epoch, WatchLevel level);
   /// Reports a change at a local registrar.
-  void handle_registrar_record(StreamId stream, const StreamRecord& record, TimePoint now);
+  void handle_registrar_record(const StreamName& name, const StreamRecord& record, TimePoint now);
 
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);
   void handle_network_change();
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
-  [[nodiscard]] const WatchEntry* find_entry(StreamId stream, WatchLevel level) const;
+  [[nodiscard]] const WatchEntry* find_entry(const StreamName& name, WatchLevel level) const;
   /// Without a quorum of the home cell of `name`, its records may be outdated.
   [[nodiscard]] bool has_home_quorum(const StreamName& name) const {
     return parent_selector_.has_home_quorum(name);
   }
-  [[nodiscard]] size_t get_entry_count() const { return entries_.size(); }
+  [[nodiscard]] size_t get_entry_count() const;
   /// Entries received from other sites as a stream's root site or ingest site.
   [[nodiscard]] const HomeLoadMeter& get_home_load() const { return home_load_; }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  using EntryKey = std::pair<StreamId, WatchLevel>;
+  using EntryMap = StreamMap<WatchEntry, &WatchEntry::name>;
+  /// The id, the level and the `collision_index` of an entry.
+  using EntryKey = std::tuple<StreamId, WatchLevel, uint32_t>;
 
   /// An unwatch for a former parent, delayed until the new parent's path has been set up.
   struct DelayedUnwatch {
@@ -63,7 +65,17 @@ class Directory {
     uint64_t generation;
   };
 
-  WatchEntry* find_mutable_entry(StreamId stream, WatchLevel level);
+  static EntryKey get_key(const WatchEntry& entry) {
+    return {entry.name.get_id(), entry.level, entry.collision_index};
+  }
+  [[nodiscard]] const EntryMap& get_entries(WatchLevel level) const {
+    return entries_.at(std::to_underlying(level));
+  }
+  WatchEntry* find_mutable_entry(const EntryKey& key);
+  /// `entry`, and the entries of its level whose names have the same id.
+  [[nodiscard]] EntryMap::ValueList list_entries_with_id_of(const WatchEntry& entry) const {
+    return get_entries(entry.level).list_values(entry.name.get_id());
+  }
   WatchEntry* ensure_entry(const StreamName& name, WatchLevel level, TimePoint now);
   void schedule_entry(WatchEntry& entry, TimePoint wakeup);
 
@@ -105,7 +117,8 @@ class Directory {
   ParentSelector parent_selector_;
   HomeLoadMeter home_load_;
 
-  absl::node_hash_map<EntryKey, WatchEntry> entries_;
+  /// By level.
+  std::array<EntryMap, std::to_underlying(WatchLevel::standby) + 1> entries_;
   /// Holds every entry once.
   TimerQueue<EntryKey> schedule_;
   /// Entries whose parent has not been checked since the last network change, last one first.

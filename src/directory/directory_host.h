@@ -5,6 +5,7 @@
 
 #include "base/frame.h"
 #include "base/site_set.h"
+#include "base/stream_name.h"
 
 namespace zephyr {
 
@@ -13,18 +14,18 @@ class DirectoryHost {
  public:
   virtual ~DirectoryHost() = default;
 
-  /// The highest record that a local registrar holds.
+  /// The highest record that a local registrar holds of the broadcast of `name`.
   [[nodiscard]] virtual std::optional<StreamRecord> find_registrar_record(
-      StreamId stream) const = 0;
+      const StreamName& name) const = 0;
 
   /// At a node with viewers.
-  virtual void set_receiving(StreamId stream, bool is_receiving, TimePoint now) = 0;
-  virtual void handle_stream_record(StreamId stream, const StreamRecord& record) = 0;
+  virtual void set_receiving(const StreamName& name, bool is_receiving, TimePoint now) = 0;
+  virtual void handle_stream_record(const StreamName& name, const StreamRecord& record) = 0;
   /// Without a quorum of the stream's home cell, a session may have started that no record names.
   /// A stream has a quorum until the first call.
-  virtual void handle_home_quorum_change(StreamId stream, bool has_quorum) = 0;
+  virtual void handle_home_quorum_change(const StreamName& name, bool has_quorum) = 0;
 
-  /// At the stream's owner in a site.
+  /// At the stream's owner in a site. From here on, names with the same id share the state.
   virtual void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) = 0;
   virtual bool try_add_graft(StreamId stream, SiteId site, TimePoint now) = 0;
   virtual void remove_graft(StreamId stream, SiteId site) = 0;

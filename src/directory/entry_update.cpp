@@ -37,6 +37,11 @@ TimePoint find_earliest_expiry(const Range& items) {
   return earliest;
 }
 
+void sort_unique_nodes(decltype(WatchEntry::receivers)& nodes) {
+  std::ranges::sort(nodes);
+  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
+}
+
 std::string encode_sites(const SiteSet& sites) {
   return std::string(to_string_view(sites.encode()));
 }
@@ -44,7 +49,7 @@ std::string encode_sites(const SiteSet& sites) {
 }  // namespace
 
 void Directory::update_entry(WatchEntry& entry, TimePoint now) {
-  const EntryKey key{entry.name.get_id(), entry.level};
+  const EntryKey key = get_key(entry);
   const auto expired = std::ranges::remove_if(
       entry.watchers, [now](const Watcher& watcher) { return watcher.expiry <= now; });
   entry.watchers.erase(expired.begin(), expired.end());
@@ -74,9 +79,9 @@ void Directory::update_entry(WatchEntry& entry, TimePoint now) {
       add_watch(entry.name, entry.level, *entry.parent, next_generation_++, now);
     }
     if (entry.level == WatchLevel::node) {
-      host_.set_receiving(key.first, false, now);
+      host_.set_receiving(entry.name, false, now);
     }
-    entries_.erase(key);
+    entries_.at(std::to_underlying(entry.level)).erase_value(entry.name);
     return;
   }
   entry.wakeup = entry.parent ? std::min(wakeup, report_interest(entry, interest, now)) : wakeup;
@@ -90,11 +95,14 @@ TimePoint Directory::update_site_media(WatchEntry& entry, const Interest& intere
       receivers.push_back(watcher.address.node.index);
     }
   }
-  std::ranges::sort(receivers);
-  receivers.erase(std::ranges::unique(receivers).begin(), receivers.end());
+  sort_unique_nodes(receivers);
   if (receivers != entry.receivers) {
-    entry.receivers = std::move(receivers);
-    host_.set_site_receivers(entry.name.get_id(), entry.receivers);
+    entry.receivers = std::exchange(receivers, {});
+    for (const WatchEntry* other : list_entries_with_id_of(entry)) {
+      std::ranges::copy(other->receivers, std::back_inserter(receivers));
+    }
+    sort_unique_nodes(receivers);
+    host_.set_site_receivers(entry.name.get_id(), receivers);
   }
   if (entry.receivers.empty()) {
     entry.has_location = false;
@@ -127,7 +135,13 @@ TimePoint Directory::update_ingest(WatchEntry& entry, const Interest& interest, 
   }
   if (destinations != entry.reported.sites || interest.audience != entry.reported.audience) {
     entry.reported = {destinations, interest.audience};
-    host_.set_destinations(entry.name.get_id(), destinations, interest.audience, now);
+    // The watch of this id's previous name may still linger.
+    uint32_t audience = 0;
+    for (const WatchEntry* other : list_entries_with_id_of(entry)) {
+      destinations |= other->reported.sites;
+      audience = std::max(audience, other->reported.audience);
+    }
+    host_.set_destinations(entry.name.get_id(), destinations, audience, now);
   }
 
   if (entry.needs_keyframe && entry.report_budget.get_debt(now) == 0us) {
@@ -186,7 +200,7 @@ void Directory::update_parent(WatchEntry& entry, TimePoint now) {
   if (entry.level == WatchLevel::node &&
       entry.has_home_quorum != parent_selector_.has_home_quorum(entry.name)) {
     entry.has_home_quorum = !entry.has_home_quorum;
-    host_.handle_home_quorum_change(entry.name.get_id(), entry.has_home_quorum);
+    host_.handle_home_quorum_change(entry.name, entry.has_home_quorum);
   }
   const std::optional<ParentChoice> choice = parent_selector_.select_parent(entry);
   const auto parent = choice.transform([](const ParentChoice& value) { return value.address; });

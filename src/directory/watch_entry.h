@@ -58,6 +58,8 @@ struct SiteExpiry {
 struct WatchEntry {
   StreamName name;
   WatchLevel level = WatchLevel::node;
+  /// Differs among the entries of one level whose names have the same id.
+  uint32_t collision_index = 0;
   TimePoint wakeup = never;
 
   absl::InlinedVector<Watcher, 1> watchers;

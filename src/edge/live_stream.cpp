@@ -6,7 +6,6 @@
 #include <cassert>
 
 #include "base/prefetch.h"
-#include "base/session_tag.h"
 
 namespace zephyr {
 namespace {
@@ -41,11 +40,6 @@ FramePosition get_last_position(const LiveStream::Entry& entry) {
   return {std::get<Gap>(entry).epoch, std::get<Gap>(entry).last};
 }
 
-std::string format_name_collision(const StreamName& name) {
-  return fmt::format("stream name \"{}\" has the same id as another stream; choose another name",
-                     name.get_text());
-}
-
 LiveStream::LiveStream(StreamTable& table, StreamName name)
     : table_(table), name_(std::move(name)), entries_(initial_entry_capacity) {
   while (get_rendition_id(name_.get_main_id(), rendition_) != name_.get_id()) {
@@ -53,20 +47,9 @@ LiveStream::LiveStream(StreamTable& table, StreamName name)
   }
 }
 
-bool LiveStream::try_accept_session(const Epoch& epoch) {
-  if (epoch.connection_id != accepted_connection_id_) {
-    if (has_tag_of_other_name(epoch, name_)) {
-      return false;
-    }
-    accepted_connection_id_ = epoch.connection_id;
-  }
-  return true;
-}
-
 void LiveStream::append_frame(FramePtr frame, TimePoint now) {
   // After a quick resubscription, the core's replay can overlap frames that were still queued.
-  if (newest_position_ >= FramePosition{frame->epoch, frame->sequence} ||
-      !try_accept_session(frame->epoch)) {
+  if (newest_position_ >= FramePosition{frame->epoch, frame->sequence}) {
     return;
   }
   if (frame->media.is_keyframe && !has_fast_start_request_) {
@@ -92,15 +75,10 @@ void LiveStream::append_frame(FramePtr frame, TimePoint now) {
 }
 
 void LiveStream::append_gap(const Gap& gap, TimePoint now) {
-  if (try_accept_session(gap.epoch)) {
-    append_entry(gap, now, now);
-  }
+  append_entry(gap, now, now);
 }
 
 void LiveStream::set_watermark(const ReceivedWatermark& received, TimePoint now) {
-  if (!try_accept_session(received.watermark.epoch)) {
-    return;
-  }
   flow_.record_watermark(received, now);
   update_flow(now);
 }
@@ -158,10 +136,6 @@ void LiveStream::append_entry(Entry entry, TimePoint ingest_time, TimePoint now)
 }
 
 void LiveStream::set_state(const StreamStateChanged& state, TimePoint now) {
-  has_name_collision_ = !try_accept_session(state.epoch);
-  if (has_name_collision_) {
-    return;
-  }
   if (state.epoch != state_.epoch || state.state != state_.state) {
     ++state_version_;
   }
@@ -211,17 +185,12 @@ uint64_t LiveStream::find_entry_index(const FramePosition& position) const {
   return begin_index_ + index;
 }
 
-LiveStream* LiveStream::open_rendition(RenditionIndex rendition) {
-  const StreamName name = name_.derive_rendition_name(rendition);
-  LiveStream* stream = table_.find_stream(name.get_id());
-  if (stream == nullptr) {
-    return table_.open_stream(name).value_or(nullptr);
-  }
-  return stream->name_ == name ? stream : nullptr;
+LiveStream& LiveStream::open_rendition(RenditionIndex rendition) {
+  return table_.open_stream(name_.derive_rendition_name(rendition));
 }
 
 const LiveStream* LiveStream::find_rendition(RenditionIndex rendition) const {
-  return table_.find_stream(get_rendition_id(name_.get_main_id(), rendition));
+  return table_.find_stream(name_.derive_rendition_name(rendition));
 }
 
 std::optional<uint64_t> LiveStream::find_start_index(TimePoint now) const {
@@ -259,15 +228,12 @@ std::span<const FramePtr> LiveStream::request_reference_frames(const Frame& fram
                           : std::span<const FramePtr>();
   if (frames.empty() && now >= next_fetch_time_) {
     next_fetch_time_ = now + fetch_command_interval;
-    table_.requests_.emplace_back(frame.stream, FetchReferenceFrames{frame.stream});
+    table_.requests_.emplace_back(name_, FetchReferenceFrames{frame.stream});
   }
   return frames;
 }
 
 void LiveStream::set_group_of_pictures(std::span<const FramePtr> frames) {
-  if (!try_accept_session(frames.front()->epoch)) {
-    return;
-  }
   group_of_pictures_.emplace();
   for (const FramePtr& frame : frames) {
     group_of_pictures_->append_frame(frame);
@@ -293,7 +259,7 @@ void LiveStream::remove_viewer() {
 void LiveStream::request_keyframe(TimePoint now) {
   if (now >= next_keyframe_request_time_) {
     next_keyframe_request_time_ = now + keyframe_request_interval;
-    table_.requests_.emplace_back(name_.get_id(), RequestKeyframe{name_.get_id()});
+    table_.requests_.emplace_back(name_, RequestKeyframe{name_.get_id()});
   }
 }
 
@@ -312,21 +278,14 @@ EdgeStatistics& LiveStream::get_statistics() const {
 StreamTable::StreamTable(EdgeStatistics& statistics, std::function<void(EdgeCommand)> send_command)
     : statistics_(statistics), send_command_(std::move(send_command)) {}
 
-Result<LiveStream*> StreamTable::open_stream(const StreamName& name) {
-  std::unique_ptr<LiveStream>& stream = streams_[name.get_id()];
-  if (!stream) {
-    stream = std::make_unique<LiveStream>(*this, name);
+LiveStream& StreamTable::open_stream(const StreamName& name) {
+  LiveStream* stream = find_stream(name);
+  if (stream == nullptr) {
+    stream = &streams_.add_value(*this, name);
     statistics_.streams.add();
     mark_changed(*stream);
-  } else if (stream->get_name() != name || stream->has_name_collision()) {
-    return std::unexpected(Error{format_name_collision(name)});
   }
-  return stream.get();
-}
-
-LiveStream* StreamTable::find_stream(StreamId id) const {
-  const auto iterator = streams_.find(id);
-  return iterator == streams_.end() ? nullptr : iterator->second.get();
+  return *stream;
 }
 
 void StreamTable::prefetch_streams(std::span<const CoreEvent> events) const {
@@ -338,7 +297,7 @@ void StreamTable::prefetch_streams(std::span<const CoreEvent> events) const {
   }
   absl::InlinedVector<const LiveStream*, prefetch_group_size> streams;
   for (const Frame* frame : frames) {
-    if (const LiveStream* stream = find_stream(frame->stream)) {
+    if (const LiveStream* stream = streams_.find_first(frame->stream)) {
       prefetch_object(*streams.emplace_back(stream));
     }
   }
@@ -372,13 +331,13 @@ void StreamTable::report_changes() {
                                    std::exchange(stream->has_resumed_viewer_, false)});
     }
     if (stream->viewer_count_ == 0) {
-      streams_.erase(stream->name_.get_id());
+      streams_.erase_value(stream->name_);
       statistics_.streams.add(-1);
     }
   }
   changed_streams_.clear();
-  for (auto& [stream, command] : requests_) {
-    if (streams_.contains(stream)) {
+  for (auto& [name, command] : requests_) {
+    if (find_stream(name) != nullptr) {
       send_command_(std::move(command));
     }
   }
@@ -387,17 +346,18 @@ void StreamTable::report_changes() {
 
 void StreamTable::advance_time(TimePoint now) {
   const auto prefetch_flow = [this](StreamId id) {
-    if (const LiveStream* stream = find_stream(id)) {
+    if (const LiveStream* stream = streams_.find_first(id)) {
       prefetch_object(stream->flow_);
       prefetch_object(stream->wakeup_);
       prefetch_object(stream->name_);
     }
   };
   timers_.handle_due_timers(now, prefetch_flow, [&](const auto& timer) {
-    if (LiveStream* stream = find_stream(timer.key);
-        stream != nullptr && stream->wakeup_ == timer.time) {
-      stream->wakeup_ = never;
-      stream->update_flow(now);
+    for (LiveStream* stream : streams_.list_values(timer.key)) {
+      if (stream->wakeup_ == timer.time) {
+        stream->wakeup_ = never;
+        stream->update_flow(now);
+      }
     }
   });
 }
@@ -407,9 +367,7 @@ TimePoint StreamTable::get_next_wakeup() const {
 }
 
 void StreamTable::evict_expired_entries(TimePoint now) {
-  for (const auto& [id, stream] : streams_) {
-    stream->evict_expired_entries(now);
-  }
+  streams_.visit_values([now](LiveStream& stream) { stream.evict_expired_entries(now); });
 }
 
 }  // namespace zephyr

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <boost/circular_buffer.hpp>
 #include <functional>
 #include <memory>
@@ -10,6 +8,7 @@
 
 #include "base/edge_messages.h"
 #include "base/group_of_pictures.h"
+#include "base/stream_map.h"
 #include "base/timer_queue.h"
 #include "base/token_bucket.h"
 #include "edge/edge_statistics.h"
@@ -77,8 +76,8 @@ class LiveStream {
     return evicted_position_;
   }
 
-  /// These return the stream of another rendition of the same broadcast, or null.
-  LiveStream* open_rendition(RenditionIndex rendition);
+  /// These return the stream of another rendition of the same broadcast.
+  LiveStream& open_rendition(RenditionIndex rendition);
   [[nodiscard]] const LiveStream* find_rendition(RenditionIndex rendition) const;
   [[nodiscard]] RenditionIndex get_rendition() const { return rendition_; }
   /// Of the newest frame's session.
@@ -89,15 +88,12 @@ class LiveStream {
   [[nodiscard]] const StreamStateChanged& get_state() const { return state_; }
   /// Rises with each change of the epoch or the state; 0 before the first.
   [[nodiscard]] uint64_t get_state_version() const { return state_version_; }
-  /// The last `set_state` showed that another name is published under this stream's id.
-  [[nodiscard]] bool has_name_collision() const { return has_name_collision_; }
   [[nodiscard]] const FlowMonitor& get_flow() const { return flow_; }
   [[nodiscard]] EdgeStatistics& get_statistics() const;
 
  private:
   friend class StreamTable;
 
-  bool try_accept_session(const Epoch& epoch);
   void prefetch_entries() const;
   void prefetch_oldest_frames() const;
   void append_entry(Entry entry, TimePoint ingest_time, TimePoint now);
@@ -121,7 +117,6 @@ class LiveStream {
   bool has_resumed_viewer_ = false;
   bool is_report_pending_ = false;
   bool has_fast_start_request_ = false;
-  bool has_name_collision_ = false;
   TimePoint next_keyframe_request_time_ = TimePoint::min();
   TimePoint next_fetch_time_ = TimePoint::min();
 
@@ -131,8 +126,6 @@ class LiveStream {
   /// The earliest entry for this stream in the table's timers.
   TimePoint wakeup_ = never;
   std::optional<FramePosition> newest_position_;
-  /// Of the last session that `try_accept_session` accepted.
-  uint64_t accepted_connection_id_ = 0;
   StreamFrameBuilder frame_builder_;
   StreamRateMeter rate_meter_;
   /// Kept from the first fast start request on, or from a fetch until the next keyframe, so other
@@ -141,16 +134,20 @@ class LiveStream {
 };
 
 FramePosition get_last_position(const LiveStream::Entry& entry);
-std::string format_name_collision(const StreamName& name);
 
 /// The streams that one worker's viewers watch. Sans-I/O.
 class StreamTable {
  public:
   StreamTable(EdgeStatistics& statistics, std::function<void(EdgeCommand)> send_command);
 
-  /// Fails if another name with the same `StreamId` is in use or is published.
-  Result<LiveStream*> open_stream(const StreamName& name);
-  [[nodiscard]] LiveStream* find_stream(StreamId id) const;
+  LiveStream& open_stream(const StreamName& name);
+  [[nodiscard]] LiveStream* find_stream(const StreamName& name) const {
+    return streams_.find_by_name(name);
+  }
+  /// The stream that an event of the session `epoch` belongs to.
+  [[nodiscard]] LiveStream* find_stream(StreamId id, const Epoch& epoch) const {
+    return streams_.find_by_session(id, epoch);
+  }
   /// Starts loading what `LiveStream::append_frame` reads for the frames among `events`.
   void prefetch_streams(std::span<const CoreEvent> events) const;
 
@@ -172,9 +169,9 @@ class StreamTable {
 
   EdgeStatistics& statistics_;
   std::function<void(EdgeCommand)> send_command_;
-  absl::flat_hash_map<StreamId, std::unique_ptr<LiveStream>> streams_;
+  StreamMap<LiveStream, &LiveStream::get_name> streams_;
   std::vector<LiveStream*> changed_streams_;
-  std::vector<std::pair<StreamId, EdgeCommand>> requests_;
+  std::vector<std::pair<StreamName, EdgeCommand>> requests_;
   /// A frame does not move its stream's entry, which is renewed when it expires.
   TimerQueue<StreamId> timers_;
   TokenBucket recovery_request_budget_;

@@ -32,7 +32,7 @@ void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudg
   first_frame_deadline_ = std::min(first_frame_deadline_, now + max_join_delay);
   is_first_frame_overdue_ = !current.get_newest_position() && now >= first_frame_deadline_;
   if (is_fallback_) {
-    set_candidate(current.open_rendition(0), now);
+    set_candidate(&current.open_rendition(0), now);
     // If `current` resumes, the selection must replace this candidate before its next keyframe.
     next_selection_time_ = TimePoint::min();
     return;
@@ -50,7 +50,7 @@ void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudg
                            : selector_.select_first_rendition(budget, index, count, rate);
   }
   LiveStream* const previous_candidate = candidate_;
-  set_candidate(selected == index ? nullptr : current.open_rendition(selected), now);
+  set_candidate(selected == index ? nullptr : &current.open_rendition(selected), now);
   if (candidate_ != previous_candidate) {
     keyframe_request_time_ = selected > index ? now : now + scheduled_keyframe_timeout;
   }

@@ -27,10 +27,8 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
       prefers_low_delay_(options.prefers_low_delay),
       accepts_decode_only_frames_(options.accepts_decode_only_frames),
       is_adaptive_(options.is_adaptive) {
-  if (LiveStream* const rendition = options.resume_rendition > 0
-                                        ? stream.open_rendition(options.resume_rendition)
-                                        : nullptr) {
-    stream_ = rendition;
+  if (options.resume_rendition > 0) {
+    stream_ = &stream.open_rendition(options.resume_rendition);
     switcher_ = std::make_unique<RenditionSwitcher>(*this);
     has_picture_ = true;
     video_start_time_ = now - max_slow_resume_backlog;

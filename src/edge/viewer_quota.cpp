@@ -17,6 +17,10 @@ bool is_next_subscription_bulk(const WriteTarget& target) {
   return target.subscription_count >= ViewerQuota::max_player_subscription_count;
 }
 
+std::string get_main_name(const LiveStream& stream) {
+  return stream.get_name().derive_rendition_name(0).get_text();
+}
+
 }  // namespace
 
 ViewerQuota::Viewer::Viewer(ViewerQuota& owner, LiveStream& stream, WriteTarget& write_target,
@@ -40,8 +44,8 @@ ViewerQuota::ViewerQuota(const EdgeConfig& config, EdgeStatistics& statistics,
                          std::atomic<size_t>& edge_waiting_count)
     : config_(config), statistics_(statistics), edge_waiting_count_(edge_waiting_count) {}
 
-void ViewerQuota::update_audience(StreamId stream, const auto& change_audience) {
-  Audience& audience = audiences_[stream];
+void ViewerQuota::update_audience(const std::string& name, const auto& change_audience) {
+  Audience& audience = audiences_[name];
   const auto is_charged = [&] { return !audience.empty() && audience.size() < min_audience_size; };
   if (is_charged()) {
     waiting_streams_.remove_item(audience.front(), get_owner(audience.front().target));
@@ -52,7 +56,7 @@ void ViewerQuota::update_audience(StreamId stream, const auto& change_audience) 
     waiting_streams_.add_item(audience.front(), get_owner(audience.front().target));
     ++edge_waiting_count_;
   } else if (audience.empty()) {
-    audiences_.erase(stream);
+    audiences_.erase(name);
   }
   statistics_.waiting_streams.set(static_cast<int64_t>(audiences_.size()));
 }
@@ -67,7 +71,7 @@ std::unique_ptr<Subscription> ViewerQuota::create_subscription(
     bulk_viewers_.add_item(*viewer, get_owner(target));
   }
   if (!has_publisher(stream.get_state().state)) {
-    update_audience(stream.get_name().get_id(), [&](Audience& audience) {
+    update_audience(get_main_name(stream), [&](Audience& audience) {
       audience.insert(is_bulk ? audience.end() : audience.begin(), *viewer);
     });
   }
@@ -79,7 +83,7 @@ void ViewerQuota::remove_viewer(Viewer& viewer) {
     bulk_viewers_.remove_item(viewer, get_owner(viewer.target));
   }
   if (viewer.AudienceHook::is_linked()) {
-    update_audience(viewer.get_stream().get_name().get_main_id(),
+    update_audience(get_main_name(viewer.get_stream()),
                     [&](Audience& audience) { audience.erase(audience.iterator_to(viewer)); });
   }
 }
@@ -113,9 +117,9 @@ Result<void> ViewerQuota::reserve_waiting_stream(WriteTarget& target) {
       return std::unexpected(Error{reason});
     }
   }
-  const StreamId stream = victim.get_stream().get_name().get_main_id();
-  while (audiences_.contains(stream)) {
-    evict_viewer(audiences_.at(stream).back(), reason);
+  const std::string name = get_main_name(victim.get_stream());
+  while (audiences_.contains(name)) {
+    evict_viewer(audiences_.at(name).back(), reason);
   }
   return {};
 }
@@ -147,20 +151,14 @@ bool ViewerQuota::try_reserve_viewer(const WriteTarget& target) {
   return victim != nullptr;
 }
 
-void ViewerQuota::handle_stream_start(StreamId stream) {
-  // These viewers would keep those of the published name from this worker.
-  while (audiences_.contains(stream) &&
-         audiences_.at(stream).back().get_stream().has_name_collision()) {
-    Viewer& viewer = audiences_.at(stream).back();
-    evict_viewer(viewer, format_name_collision(viewer.get_stream().get_name()));
-  }
-  if (audiences_.contains(stream)) {
-    update_audience(stream, [](Audience& audience) { audience.clear(); });
+void ViewerQuota::handle_stream_start(const StreamName& name) {
+  if (audiences_.contains(name.get_text())) {
+    update_audience(name.get_text(), [](Audience& audience) { audience.clear(); });
   }
 }
 
-bool ViewerQuota::has_waiting_player(StreamId stream) const {
-  const auto entry = audiences_.find(stream);
+bool ViewerQuota::has_waiting_player(const StreamName& name) const {
+  const auto entry = audiences_.find(name.get_text());
   return entry != audiences_.end() && !entry->second.front().BulkHook::is_linked();
 }
 

@@ -39,10 +39,10 @@ class ViewerQuota {
   bool try_reserve_viewer(const WriteTarget& target);
   [[nodiscard]] bool has_evictable_viewer() { return find_evictable_viewer() != nullptr; }
 
-  /// The viewers of `stream` no longer wait. They are evicted if another name has started.
-  void handle_stream_start(StreamId stream);
-  /// True if a viewer that is not a bulk subscription waits for `stream`.
-  [[nodiscard]] bool has_waiting_player(StreamId stream) const;
+  /// The viewers of `name` no longer wait.
+  void handle_stream_start(const StreamName& name);
+  /// True if a viewer that is not a bulk subscription waits for `name`.
+  [[nodiscard]] bool has_waiting_player(const StreamName& name) const;
 
  private:
   template <typename Tag>
@@ -69,7 +69,7 @@ class ViewerQuota {
   /// The viewers of a waiting stream, players first. The stream is charged to the first one.
   using Audience = boost::intrusive::list<Viewer, boost::intrusive::base_hook<AudienceHook>>;
 
-  void update_audience(StreamId stream, const auto& change_audience);
+  void update_audience(const std::string& name, const auto& change_audience);
   void remove_viewer(Viewer& viewer);
   void evict_viewer(Viewer& viewer, const std::string& reason);
   Viewer* find_evictable_viewer();
@@ -77,7 +77,8 @@ class ViewerQuota {
   const EdgeConfig& config_;
   EdgeStatistics& statistics_;
   std::atomic<size_t>& edge_waiting_count_;
-  absl::node_hash_map<StreamId, Audience> audiences_;
+  /// By the name of the main rendition.
+  absl::node_hash_map<std::string, Audience> audiences_;
   /// One viewer for each waiting stream that is charged to a client.
   FairShareIndex<Viewer, WaitingHook> waiting_streams_;
   FairShareIndex<Viewer, BulkHook> bulk_viewers_;

@@ -3,7 +3,7 @@
 namespace zephyr {
 
 WatchPacer::WatchPacer(std::atomic<TokenBucket>& edge_budget,
-                       std::function<bool(StreamId)> has_player,
+                       std::function<bool(const StreamName&)> has_player,
                        std::function<void(EdgeCommand)> send_command)
     : edge_budget_(edge_budget),
       has_player_(std::move(has_player)),
@@ -15,27 +15,27 @@ void WatchPacer::submit_command(EdgeCommand command) {
     return;
   }
   const auto* request = std::get_if<RequestKeyframe>(&command);
-  const auto entry = request != nullptr ? watches_.find(request->stream) : watches_.end();
-  if (entry == watches_.end()) {
+  if (request == nullptr || watches_.find_first(request->stream) == nullptr) {
     send_command_(std::move(command));
     return;
   }
-  entry->second.has_queued_keyframe_request = true;
-  enqueue_watch(entry->second);
+  for (Watch* watch : watches_.list_values(request->stream)) {
+    watch->has_queued_keyframe_request = true;
+    enqueue_watch(*watch);
+  }
 }
 
 void WatchPacer::submit_viewer_count(SetViewerCount command) {
-  const StreamId stream = command.name.get_id();
-  Watch& watch = watches_[stream];
+  Watch* const existing_watch = watches_.find_by_name(command.name);
+  Watch& watch = existing_watch != nullptr ? *existing_watch : watches_.add_value(command.name);
   if (command.viewer_count == 0) {
     if (watch.is_started) {
       send_command_(std::move(command));
     }
-    watches_.erase(stream);
+    watches_.erase_value(watch.name);
     return;
   }
   command.has_resumed_viewer |= watch.queued_count && watch.queued_count->has_resumed_viewer;
-  watch.stream = stream;
   watch.queued_count = std::move(command);
   enqueue_watch(watch);
 }
@@ -43,7 +43,7 @@ void WatchPacer::submit_viewer_count(SetViewerCount command) {
 void WatchPacer::enqueue_watch(Watch& watch) {
   if (watch.has_publisher) {
     send_queued_commands(watch);
-  } else if (!watch.is_started && !watch.is_in_player_queue && has_player_(watch.stream)) {
+  } else if (!watch.is_started && !watch.is_in_player_queue && has_player_(watch.name)) {
     watch.unlink();
     watch.is_in_player_queue = true;
     player_queue_.push_back(watch);
@@ -52,12 +52,12 @@ void WatchPacer::enqueue_watch(Watch& watch) {
   }
 }
 
-void WatchPacer::handle_stream_state(StreamId stream, StreamState state) {
-  const auto entry = watches_.find(stream);
-  if (entry == watches_.end()) {
+void WatchPacer::handle_stream_state(const StreamName& name, StreamState state) {
+  Watch* const entry = watches_.find_by_name(name);
+  if (entry == nullptr) {
     return;
   }
-  Watch& watch = entry->second;
+  Watch& watch = *entry;
   watch.has_publisher = has_publisher(state);
   if (watch.has_publisher) {
     refund_count_ += std::exchange(watch.is_refundable, false) ? 1 : 0;
@@ -72,7 +72,7 @@ void WatchPacer::send_queued_commands(Watch& watch) {
     send_command_(*std::exchange(watch.queued_count, std::nullopt));
   }
   if (std::exchange(watch.has_queued_keyframe_request, false)) {
-    send_command_(RequestKeyframe{watch.stream});
+    send_command_(RequestKeyframe{watch.name.get_id()});
   }
 }
 

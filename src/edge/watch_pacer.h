@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <functional>
 
 #include "base/edge_messages.h"
+#include "base/stream_map.h"
 #include "base/token_bucket.h"
 
 namespace zephyr {
@@ -29,13 +28,14 @@ class WatchPacer {
 
   /// `edge_budget` is shared by the workers.
   /// `has_player` says whether a player, as opposed to a bulk subscription, waits for a stream.
-  WatchPacer(std::atomic<TokenBucket>& edge_budget, std::function<bool(StreamId)> has_player,
+  WatchPacer(std::atomic<TokenBucket>& edge_budget,
+             std::function<bool(const StreamName&)> has_player,
              std::function<void(EdgeCommand)> send_command);
 
   /// Sends a command of the `StreamTable`, now or from `send_due_commands`.
   void submit_command(EdgeCommand command);
   /// A stream that proves to have a publisher is not paced, and its first command is refunded.
-  void handle_stream_state(StreamId stream, StreamState state);
+  void handle_stream_state(const StreamName& name, StreamState state);
 
   void send_due_commands(TimePoint now);
   [[nodiscard]] bool has_queued_commands() const {
@@ -45,7 +45,9 @@ class WatchPacer {
  private:
   struct Watch : boost::intrusive::list_base_hook<
                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    StreamId stream{};
+    explicit Watch(StreamName watched_name) : name(std::move(watched_name)) {}
+
+    StreamName name;
     std::optional<SetViewerCount> queued_count;
     bool has_queued_keyframe_request = false;
     bool is_in_player_queue = false;
@@ -65,11 +67,11 @@ class WatchPacer {
   bool try_charge_budget(int count, Duration max_debt, TimePoint now);
 
   std::atomic<TokenBucket>& edge_budget_;
-  std::function<bool(StreamId)> has_player_;
+  std::function<bool(const StreamName&)> has_player_;
   std::function<void(EdgeCommand)> send_command_;
   WatchQueue player_queue_;
   WatchQueue bulk_queue_;
-  absl::node_hash_map<StreamId, Watch> watches_;
+  StreamMap<Watch, &Watch::name> watches_;
   int refund_count_ = 0;
 };
 

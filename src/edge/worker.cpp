@@ -297,23 +297,28 @@ void Worker::handle_event(CoreEvent& event, TimePoint now) {
   std::visit(
       [&]<typename Event>(Event& content) {
         if constexpr (std::is_same_v<Event, FrameDelivered>) {
-          if (LiveStream* stream = streams_.find_stream(content.frame->stream)) {
+          if (LiveStream* stream =
+                  streams_.find_stream(content.frame->stream, content.frame->epoch)) {
             stream->append_frame(std::move(content.frame), now);
           }
         } else if constexpr (std::is_same_v<Event, GapReported>) {
-          if (LiveStream* stream = streams_.find_stream(content.gap.stream)) {
+          if (LiveStream* stream = streams_.find_stream(content.gap.stream, content.gap.epoch)) {
             stream->append_gap(content.gap, now);
           }
         } else if constexpr (std::is_same_v<Event, WatermarkReached>) {
-          if (LiveStream* stream = streams_.find_stream(content.received.stream)) {
+          if (LiveStream* stream =
+                  streams_.find_stream(content.received.stream, content.received.watermark.epoch)) {
             stream->set_watermark(content.received, now);
           }
         } else if constexpr (std::is_same_v<Event, ReferenceFramesFetched>) {
-          if (LiveStream* stream = streams_.find_stream(content.frames.front()->stream)) {
+          const Frame& keyframe = *content.frames.front();
+          if (LiveStream* stream = streams_.find_stream(keyframe.stream, keyframe.epoch)) {
             stream->set_group_of_pictures(content.frames);
           }
         } else if constexpr (std::is_same_v<Event, StreamStateChanged>) {
-          if (LiveStream* stream = streams_.find_stream(content.stream)) {
+          if (LiveStream* stream = streams_.find_stream(content.stream, content.epoch)) {
+            // The epoch of an unknown state only identifies the name.
+            content.epoch = content.state == StreamState::unknown ? Epoch{} : content.epoch;
             handle_stream_state(*stream, content, now);
           }
         } else if constexpr (std::is_same_v<Event, ConnectivityChanged>) {
@@ -347,9 +352,9 @@ void Worker::notify_publication(PublisherId publisher, const CoreEvent& event) {
 void Worker::handle_stream_state(LiveStream& stream, const StreamStateChanged& state,
                                  TimePoint now) {
   stream.set_state(state, now);
-  watch_pacer_.handle_stream_state(state.stream, state.state);
+  watch_pacer_.handle_stream_state(stream.get_name(), state.state);
   if (has_publisher(state.state)) {
-    viewer_quota_.handle_stream_start(state.stream);
+    viewer_quota_.handle_stream_start(stream.get_name());
   }
 }
 
@@ -406,9 +411,8 @@ Result<void> Worker::admit_viewer(WriteTarget& target, const StreamName& name) {
       !limit && !viewer_quota_.try_reserve_viewer(target)) {
     return limit;
   }
-  return streams_.find_stream(name.get_id()) == nullptr
-             ? viewer_quota_.reserve_waiting_stream(target)
-             : Result<void>();
+  return streams_.find_stream(name) == nullptr ? viewer_quota_.reserve_waiting_stream(target)
+                                               : Result<void>();
 }
 
 Result<std::unique_ptr<Subscription>> Worker::open_subscription(WriteTarget& target,
@@ -420,12 +424,8 @@ Result<std::unique_ptr<Subscription>> Worker::open_subscription(WriteTarget& tar
     statistics_.refused_viewers.add();
     return std::unexpected(admission.error());
   }
-  const Result<LiveStream*> stream = streams_.open_stream(name);
-  if (!stream) {
-    return std::unexpected(stream.error());
-  }
-  return viewer_quota_.create_subscription(**stream, target, encoder, options, std::move(evict),
-                                           get_time());
+  return viewer_quota_.create_subscription(streams_.open_stream(name), target, encoder, options,
+                                           std::move(evict), get_time());
 }
 
 void Worker::restart_subscription(std::unique_ptr<Subscription>& subscription, WriteTarget& target,
@@ -466,11 +466,11 @@ NodeSpec Worker::find_alternate_edge(bool is_tls) const {
   return is_tls ? select_tls_addresses(addresses) : addresses;
 }
 
-NodeSpec Worker::find_stream_edge(StreamId stream, bool is_tls) const {
-  if (streams_.find_stream(stream) != nullptr) {
+NodeSpec Worker::find_stream_edge(const StreamName& name, bool is_tls) const {
+  if (streams_.find_stream(name) != nullptr) {
     return {};
   }
-  const NodeSpec addresses = config_.find_stream_edge(stream).value_or(NodeSpec{});
+  const NodeSpec addresses = config_.find_stream_edge(name.get_id()).value_or(NodeSpec{});
   return is_tls ? select_tls_addresses(addresses) : addresses;
 }
 

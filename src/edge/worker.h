@@ -74,7 +74,7 @@ class Worker {
   /// came over TLS gets only TLS addresses.
   [[nodiscard]] NodeSpec find_alternate_edge(bool is_tls) const;
   /// The same for a node of this site that has `stream`; empty if this worker has it.
-  [[nodiscard]] NodeSpec find_stream_edge(StreamId stream, bool is_tls) const;
+  [[nodiscard]] NodeSpec find_stream_edge(const StreamName& name, bool is_tls) const;
 
   [[nodiscard]] WorkerIndex get_index() const { return index_; }
   [[nodiscard]] TimePoint get_time() const { return clock_.get_time(); }

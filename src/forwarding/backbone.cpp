@@ -97,7 +97,7 @@ class Backbone::Implementation {
   }
 
   void handle_message(const MediaEvent& event, TimePoint now) {
-    if (!egress.accepts_event(get_event_stream(event))) {
+    if (!egress.accepts_event(event)) {
       return;
     }
     if (const auto* const frame = std::get_if<FramePtr>(&event)) {
@@ -123,7 +123,9 @@ class Backbone::Implementation {
   void handle_message(const StreamSourceChange& change, TimePoint /*now*/) {
     egress.handle_source_change(change);
   }
-  void handle_message(ReceivingStop stop, TimePoint /*now*/) { egress.confirm_stop(stop.stream); }
+  void handle_message(const ReceivingStop& stop, TimePoint /*now*/) {
+    egress.confirm_stop(stop.stream);
+  }
   void handle_message(OutgoingMessage& message, TimePoint now) {
     transport.send_message(message.destination, message.service, std::move(message.payload),
                            message.options, now);
@@ -252,14 +254,14 @@ void Backbone::set_site_receivers(StreamId stream, std::span<const NodeIndex> no
   implementation_->egress.set_site_receivers(stream, nodes);
 }
 
-void Backbone::start_receiving(StreamId stream, TimePoint now) {
-  if (implementation_->egress.start_receiving(stream)) {
+void Backbone::start_receiving(StreamId stream, TimePoint now, const StreamName& name) {
+  if (implementation_->egress.start_receiving(stream, name)) {
     implementation_->ingest.send_history_locally(stream, now);
   }
 }
 
-void Backbone::stop_receiving(StreamId stream) {
-  implementation_->egress.stop_receiving(stream);
+void Backbone::stop_receiving(StreamId stream, const StreamName& name) {
+  implementation_->egress.stop_receiving(stream, name);
 }
 
 std::optional<NodeId> Backbone::find_ingest_node(StreamId stream) const {

@@ -8,6 +8,7 @@
 #include "base/message_sender.h"
 #include "base/metrics.h"
 #include "base/site_set.h"
+#include "base/stream_name.h"
 #include "base/watermark.h"
 #include "forwarding/backbone_config.h"
 #include "forwarding/session_end.h"
@@ -117,9 +118,10 @@ class Backbone final : public MessageSender {
   /// index is ignored. An empty list releases the state.
   void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes);
 
-  /// At a node with viewers. Both are idempotent.
-  void start_receiving(StreamId stream, TimePoint now);
-  void stop_receiving(StreamId stream);
+  /// At a node with viewers. Both are idempotent. The sessions of each `name` with the id `stream`
+  /// are ordered apart; the empty name gets only sessions without a tag.
+  void start_receiving(StreamId stream, TimePoint now, const StreamName& name = {});
+  void stop_receiving(StreamId stream, const StreamName& name = {});
   /// At a node with viewers: the source of the stream's latest fragment.
   [[nodiscard]] std::optional<NodeId> find_ingest_node(StreamId stream) const;
 

@@ -20,20 +20,23 @@ void EgressClient::set_site_receivers(StreamId stream, std::span<const NodeIndex
   });
 }
 
-bool EgressClient::start_receiving(StreamId stream) {
-  if (std::exchange(streams_[stream].is_receiving, true)) {
+bool EgressClient::start_receiving(StreamId stream, const StreamName& name) {
+  std::vector<StreamName>& names = streams_[stream].names;
+  if (std::ranges::find(names, name) != names.end()) {
     return false;
   }
-  post_command(
-      stream, [stream](MediaEgress& egress, TimePoint /*now*/) { egress.start_receiving(stream); });
+  names.push_back(name);
+  post_command(stream, [stream, name](MediaEgress& egress, TimePoint /*now*/) {
+    egress.start_receiving(stream, name);
+  });
   return true;
 }
 
-void EgressClient::stop_receiving(StreamId stream) {
+void EgressClient::stop_receiving(StreamId stream, const StreamName& name) {
   const auto entry = streams_.find(stream);
-  if (entry != streams_.end() && std::exchange(entry->second.is_receiving, false)) {
-    ++pending_stop_counts_[stream];
-    context_.outbox.post_to_stream(stream, ReceivingStop{stream});
+  if (entry != streams_.end() && std::erase(entry->second.names, name) > 0) {
+    pending_stops_[stream].push_back(name);
+    context_.outbox.post_to_stream(stream, ReceivingStop{stream, name});
     erase_if_unused(entry);
   }
 }
@@ -87,14 +90,26 @@ void EgressClient::handle_source_change(const StreamSourceChange& change) {
 }
 
 void EgressClient::confirm_stop(StreamId stream) {
-  if (--pending_stop_counts_.at(stream) == 0) {
-    pending_stop_counts_.erase(stream);
+  std::vector<StreamName>& names = pending_stops_.at(stream);
+  names.erase(names.begin());
+  if (names.empty()) {
+    pending_stops_.erase(stream);
   }
+}
+
+bool EgressClient::accepts_event(const MediaEvent& event) const {
+  if (pending_stops_.empty()) {
+    return true;
+  }
+  const auto entry = pending_stops_.find(get_event_stream(event));
+  return entry == pending_stops_.end() ||
+         std::ranges::all_of(entry->second,
+                             std::bind_front(has_tag_of_other_name, get_event_epoch(event)));
 }
 
 bool EgressClient::is_receiving(StreamId stream) const {
   const auto entry = streams_.find(stream);
-  return entry != streams_.end() && entry->second.is_receiving;
+  return entry != streams_.end() && !entry->second.names.empty();
 }
 
 const StreamSource* EgressClient::find_source(StreamId stream) const {
@@ -103,7 +118,7 @@ const StreamSource* EgressClient::find_source(StreamId stream) const {
 }
 
 void EgressClient::erase_if_unused(StreamMap::iterator entry) {
-  if (!entry->second.is_receiving && !entry->second.source) {
+  if (entry->second.names.empty() && !entry->second.source) {
     streams_.erase(entry);
   }
 }

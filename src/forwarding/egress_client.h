@@ -15,8 +15,8 @@ class EgressClient {
 
   void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes);
   /// Returns false if the node was already receiving the stream.
-  bool start_receiving(StreamId stream);
-  void stop_receiving(StreamId stream);
+  bool start_receiving(StreamId stream, const StreamName& name);
+  void stop_receiving(StreamId stream, const StreamName& name);
   bool try_add_graft(StreamId stream, SiteId child, TimePoint now);
   void remove_graft(StreamId stream, SiteId child);
   [[nodiscard]] std::optional<NodeId> find_ingest_node(StreamId stream) const;
@@ -28,15 +28,14 @@ class EgressClient {
   void handle_source_change(const StreamSourceChange& change);
   void confirm_stop(StreamId stream);
   /// False for an event that the shard had emitted before it learned of `stop_receiving`.
-  [[nodiscard]] bool accepts_event(StreamId stream) const {
-    return pending_stop_counts_.empty() || !pending_stop_counts_.contains(stream);
-  }
+  [[nodiscard]] bool accepts_event(const MediaEvent& event) const;
 
   [[nodiscard]] size_t get_stream_count() const { return streams_.size(); }
 
  private:
   struct Stream {
-    bool is_receiving = false;
+    /// Those that the node receives.
+    std::vector<StreamName> names;
     std::optional<StreamSource> source;
   };
   using StreamMap = absl::flat_hash_map<StreamId, Stream>;
@@ -50,7 +49,8 @@ class EgressClient {
 
   ForwardingContext& context_;
   StreamMap streams_;
-  absl::flat_hash_map<StreamId, int> pending_stop_counts_;
+  /// Oldest first, as the shard confirms them.
+  absl::flat_hash_map<StreamId, std::vector<StreamName>> pending_stops_;
 };
 
 }  // namespace zephyr

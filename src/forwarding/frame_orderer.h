@@ -22,6 +22,14 @@ inline StreamId get_event_stream(const MediaEvent& event) {
   return gap != nullptr ? gap->stream : std::get<ReceivedWatermark>(event).stream;
 }
 
+inline const Epoch& get_event_epoch(const MediaEvent& event) {
+  if (const auto* const frame = std::get_if<FramePtr>(&event)) {
+    return (*frame)->epoch;
+  }
+  const auto* const gap = std::get_if<Gap>(&event);
+  return gap != nullptr ? gap->epoch : std::get<ReceivedWatermark>(event).watermark.epoch;
+}
+
 inline Gap make_frame_gap(const Frame& frame, GapReason reason) {
   return {frame.stream, frame.epoch, frame.sequence, frame.sequence, reason};
 }

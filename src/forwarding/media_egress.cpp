@@ -38,16 +38,28 @@ void MediaEgress::set_site_receivers(StreamId stream, std::span<const NodeIndex>
   update_stream_state(stream, state);
 }
 
-void MediaEgress::start_receiving(StreamId stream) {
+void MediaEgress::start_receiving(StreamId stream, const StreamName& name) {
   Stream& state = streams_[stream];
-  state.has_local_viewers = true;
+  if (state.viewer_name ||
+      (state.orderer && has_tag_of_other_name(state.orderer->get_epoch(), name))) {
+    if (!overflow_egress_) {
+      overflow_egress_ = std::make_unique<MediaEgress>(context_, forwarder_);
+    }
+    overflow_egress_->start_receiving(stream, name);
+    return;
+  }
+  state.viewer_name = std::make_unique<StreamName>(name);
+  state.session_filter = {};
   update_stream_state(stream, state);
 }
 
-void MediaEgress::stop_receiving(StreamId stream) {
-  if (Stream* const state = find_stream(stream)) {
-    state->has_local_viewers = false;
+void MediaEgress::stop_receiving(StreamId stream, const StreamName& name) {
+  if (Stream* const state = find_stream(stream);
+      state != nullptr && state->viewer_name && *state->viewer_name == name) {
+    state->viewer_name.reset();
     update_stream_state(stream, *state);
+  } else if (overflow_egress_) {
+    overflow_egress_->stop_receiving(stream, name);
   }
 }
 
@@ -72,21 +84,15 @@ void MediaEgress::prefetch_stream(StreamId stream) const {
 }
 
 void MediaEgress::handle_packet(const Packet& packet, const Arrival& arrival, TimePoint now) {
+  const bool is_in_overflow = overflow_egress_ && overflow_egress_->has_stream(packet.get_stream());
+  if (is_in_overflow) {
+    overflow_egress_->handle_packet(packet, arrival, now);
+  }
   Stream* const stream = find_stream(packet.get_stream());
   if (stream == nullptr) {
-    ++unsubscribed_count_;
+    unsubscribed_count_ += is_in_overflow ? 0 : 1;
     return;
   }
-  // A watermark takes its own path, and may come from the previous session's ingest node.
-  if (packet.prefix.type == BodyType::frame_fragment) {
-    const Duration age = now - (packet.deadline - relay_frame_deadline);
-    const Duration previous_age = stream->source ? stream->source->arrival_age : age;
-    record_source(
-        packet.get_stream(), *stream,
-        {packet.prefix.source, now, std::min(age, previous_age + (age - previous_age) / 16)});
-    stream->newest_deadline = std::max(stream->newest_deadline, packet.deadline);
-  }
-
   if (arrival.is_for_site && !stream->site_receivers.empty()) {
     NodeList receivers;
     for (const auto& [index, filter] : stream->site_receivers) {
@@ -100,11 +106,31 @@ void MediaEgress::handle_packet(const Packet& packet, const Arrival& arrival, Ti
   }
   if (stream->orderer && stream->orderer_filter.accepts_packet(packet)) {
     order_packet(*stream, packet, arrival, now);
+  } else if (packet.prefix.type == BodyType::frame_fragment) {
+    record_fragment(*stream, packet, now);
   }
 }
 
+bool MediaEgress::has_stream(StreamId stream) const {
+  return streams_.contains(stream) || (overflow_egress_ && overflow_egress_->has_stream(stream));
+}
+
+// A watermark does not count: it takes its own path, and may come from the previous ingest node.
+void MediaEgress::record_fragment(Stream& stream, const Packet& packet, TimePoint now) {
+  const Duration age = now - (packet.deadline - relay_frame_deadline);
+  const Duration previous_age = stream.source ? stream.source->arrival_age : age;
+  record_source(
+      packet.get_stream(), stream,
+      {packet.prefix.source, now, std::min(age, previous_age + (age - previous_age) / 16)});
+  stream.newest_deadline = std::max(stream.newest_deadline, packet.deadline);
+}
+
 void MediaEgress::handle_local_frame(const FramePtr& frame, TimePoint now) {
-  if (Stream* const stream = find_stream(frame->stream); stream != nullptr && stream->orderer) {
+  if (overflow_egress_) {
+    overflow_egress_->handle_local_frame(frame, now);
+  }
+  if (Stream* const stream = find_stream(frame->stream);
+      stream != nullptr && stream->orderer && stream->accepts_session(frame->epoch)) {
     if (stream->source) {
       record_source(frame->stream, *stream, {local_node_, now});
     }
@@ -115,7 +141,11 @@ void MediaEgress::handle_local_frame(const FramePtr& frame, TimePoint now) {
 
 void MediaEgress::handle_local_watermark(StreamId stream, const Watermark& watermark,
                                          TimePoint now) {
-  if (Stream* const state = find_stream(stream); state != nullptr && state->orderer) {
+  if (overflow_egress_) {
+    overflow_egress_->handle_local_watermark(stream, watermark, now);
+  }
+  if (Stream* const state = find_stream(stream);
+      state != nullptr && state->orderer && state->accepts_session(watermark.epoch)) {
     state->orderer->add_watermark(watermark, now, now);
     schedule_wakeup(stream, *state);
   }
@@ -133,7 +163,7 @@ void MediaEgress::record_source(StreamId id, Stream& stream, const StreamSource&
 void MediaEgress::post_events() {
   for (MediaEvent& event : events_) {
     const Stream* const stream = find_stream(get_event_stream(event));
-    if (stream == nullptr || !stream->has_local_viewers) {
+    if (stream == nullptr || !stream->viewer_name) {
       continue;
     }
     if (const auto* const gap = std::get_if<Gap>(&event)) {
@@ -156,6 +186,9 @@ void MediaEgress::update_view(TimePoint now) {
 }
 
 void MediaEgress::advance_time(TimePoint now) {
+  if (overflow_egress_) {
+    overflow_egress_->advance_time(now);
+  }
   while (const auto timer = timers_.pop_due_timer(now)) {
     const auto [time, id] = *timer;
     Stream* const stream = find_stream(id);
@@ -182,10 +215,14 @@ void MediaEgress::advance_time(TimePoint now) {
 }
 
 TimePoint MediaEgress::get_next_wakeup() const {
-  return timers_.get_next_wakeup();
+  return std::min(timers_.get_next_wakeup(),
+                  overflow_egress_ ? overflow_egress_->get_next_wakeup() : never);
 }
 
 void MediaEgress::collect_metrics(MetricsSink& sink) const {
+  if (overflow_egress_) {
+    overflow_egress_->collect_metrics(sink);
+  }
   sink.add_gauge("egress_streams", "Streams with viewers, site receivers or grafts at this node.",
                  streams_.size());
   sink.add_counter("egress_frames_total", "Frames passed to the edge.", delivered_frame_count_);
@@ -211,7 +248,7 @@ MediaEgress::JoinFilter MediaEgress::create_join_filter(const Stream& stream) co
 }
 
 void MediaEgress::update_stream_state(StreamId id, Stream& stream) {
-  if (stream.has_local_viewers || !stream.graft_children.empty()) {
+  if (stream.viewer_name || !stream.graft_children.empty()) {
     if (!stream.orderer) {
       stream.orderer = std::make_unique<FrameOrderer>(id, events_);
       stream.orderer_filter = create_join_filter(stream);
@@ -236,11 +273,18 @@ void MediaEgress::order_packet(Stream& stream, const Packet& packet, const Arriv
   const TimePoint ingest_time = std::min(now, packet.deadline - relay_frame_deadline);
   if (packet.prefix.type == BodyType::watermark) {
     if (const std::optional<Watermark> watermark = parse_watermark(packet.body)) {
+      if (!stream.accepts_session(watermark->epoch)) {
+        return;
+      }
       stream.orderer->add_watermark(*watermark, ingest_time, now);
     } else {
       ++malformed_count_;
     }
   } else if (std::optional<FrameFragment> fragment = parse_frame_fragment(packet.body)) {
+    if (!stream.accepts_session(fragment->epoch)) {
+      return;
+    }
+    record_fragment(stream, packet, now);
     if (stream.orderer->add_fragment(std::move(*fragment), ingest_time, now)) {
       forward_to_grafts(stream, packet, arrival.route, now);
     } else {

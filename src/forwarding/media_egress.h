@@ -7,6 +7,7 @@
 #include <map>
 #include <vector>
 
+#include "base/session_tag.h"
 #include "base/timer_queue.h"
 #include "forwarding/frame_orderer.h"
 #include "forwarding/packet_forwarder.h"
@@ -30,8 +31,8 @@ class MediaEgress {
   void update_view(TimePoint now);
 
   void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes);
-  void start_receiving(StreamId stream);
-  void stop_receiving(StreamId stream);
+  void start_receiving(StreamId stream, const StreamName& name);
+  void stop_receiving(StreamId stream, const StreamName& name);
   void add_graft(StreamId stream, SiteId child);
   void remove_graft(StreamId stream, SiteId child);
 
@@ -61,7 +62,9 @@ class MediaEgress {
   struct Stream {
     /// Exists while there are local viewers or grafts.
     std::unique_ptr<FrameOrderer> orderer;
-    bool has_local_viewers = false;
+    /// The name that local viewers watch; null without any.
+    std::unique_ptr<const StreamName> viewer_name;
+    SessionFilter session_filter;
     JoinFilter orderer_filter;
     boost::container::small_flat_map<NodeIndex, JoinFilter, 2> site_receivers;
     boost::container::flat_map<SiteId, JoinFilter> graft_children;
@@ -71,11 +74,18 @@ class MediaEgress {
     TimePoint next_source_report_time = TimePoint::min();
     /// The earliest entry for this stream in `timers_`.
     TimePoint wakeup = never;
+
+    [[nodiscard]] bool accepts_session(const Epoch& epoch) const {
+      return !viewer_name || session_filter.accepts_session(epoch, *viewer_name);
+    }
   };
 
   void record_source(StreamId id, Stream& stream, const StreamSource& source);
+  void record_fragment(Stream& stream, const Packet& packet, TimePoint now);
   void post_events();
   Stream* find_stream(StreamId stream);
+  /// Here or in `overflow_egress_`.
+  [[nodiscard]] bool has_stream(StreamId stream) const;
   /// For a node that joins the stream now.
   [[nodiscard]] JoinFilter create_join_filter(const Stream& stream) const;
   /// Creates or destroys the orderer as needed, and erases the entry if nothing uses it.
@@ -95,6 +105,8 @@ class MediaEgress {
   std::vector<MediaEvent> events_;
   absl::flat_hash_map<StreamId, Stream> streams_;
   TimerQueue<StreamId> timers_;
+  /// Orders the names whose id is in use for another name in `streams_`. Null until there is one.
+  std::unique_ptr<MediaEgress> overflow_egress_;
   /// Batched by ingest node until the next `advance_time`.
   std::map<NodeId, proto::media_repair::RepairRequest> repair_requests_;
   uint64_t view_version_ = 0;

@@ -40,6 +40,11 @@ MediaIngest::MediaIngest(const ForwardingConfig& config, Router& router, PacketF
       repair_budget_bytes_(max_repair_budget_bytes) {}
 
 void MediaIngest::start_sending(StreamId stream, const Epoch& epoch, TimePoint now) {
+  // A finished session with a higher epoch belongs to another name with the same id.
+  if (Stream& state = find_or_add_stream(stream);
+      state.session && !state.is_sending() && state.session->epoch > epoch) {
+    state.session.reset();
+  }
   open_session(stream, epoch, now);
 }
 

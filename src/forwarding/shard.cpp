@@ -108,8 +108,8 @@ class Shard::Implementation {
   void handle_message(const EgressCommand& command, TimePoint now) {
     command.execute(egress_, now);
   }
-  void handle_message(ReceivingStop stop, TimePoint /*now*/) {
-    egress_.stop_receiving(stop.stream);
+  void handle_message(const ReceivingStop& stop, TimePoint /*now*/) {
+    egress_.stop_receiving(stop.stream, stop.name);
     context_.outbox.post_to_control(stop, Urgency::deferred);
   }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <variant>
 
+#include "base/stream_name.h"
 #include "forwarding/frame_orderer.h"
 #include "forwarding/lane.h"
 #include "forwarding/packet.h"
@@ -86,6 +87,7 @@ struct EgressCommand {
 /// The shard returns it after the stream's last event.
 struct ReceivingStop {
   StreamId stream{};
+  StreamName name;
 };
 
 using ShardMessage =

@@ -4,6 +4,7 @@
 
 #include <cassert>
 
+#include "base/session_tag.h"
 #include "session/claimant.h"
 #include "session/incarnation.h"
 #include "session/registrar.h"
@@ -68,9 +69,10 @@ void Sessions::prefetch_publisher(PublisherId publisher) const {
   claimant_->prefetch_publisher(publisher);
 }
 
-std::optional<StreamRecord> Sessions::find_record(StreamId stream) const {
+std::optional<StreamRecord> Sessions::find_record(const StreamName& name) const {
   for (const auto& registrar : registrars_) {
-    if (auto record = registrar->find_record(stream)) {
+    if (auto record = registrar->find_record(name.get_main_id());
+        record && !has_tag_of_other_name(record->epoch, name)) {
       return record;
     }
   }

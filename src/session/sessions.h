@@ -51,7 +51,7 @@ class Sessions {
   void prefetch_publisher(PublisherId publisher) const;
 
   /// The highest record that a local registrar knows for `stream`.
-  [[nodiscard]] std::optional<StreamRecord> find_record(StreamId stream) const;
+  [[nodiscard]] std::optional<StreamRecord> find_record(const StreamName& name) const;
 
   /// Every local registrar votes; true on a node without one. For `NodeStatus`; poll it.
   [[nodiscard]] bool is_recovered() const;

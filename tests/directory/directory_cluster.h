@@ -98,16 +98,16 @@ class DirectoryNode final : NetworkView, MessageSender, DirectoryHost {
                               DirectoryNetwork::Message{node_, destination, std::move(payload)});
   }
 
-  std::optional<StreamRecord> find_registrar_record(StreamId /*stream*/) const override {
+  std::optional<StreamRecord> find_registrar_record(const StreamName& /*name*/) const override {
     return network_.record;
   }
-  void set_receiving(StreamId /*stream*/, bool value, TimePoint /*now*/) override {
+  void set_receiving(const StreamName& /*name*/, bool value, TimePoint /*now*/) override {
     is_receiving = value;
   }
-  void handle_stream_record(StreamId /*stream*/, const StreamRecord& value) override {
+  void handle_stream_record(const StreamName& /*name*/, const StreamRecord& value) override {
     state = value.state;
   }
-  void handle_home_quorum_change(StreamId /*stream*/, bool has_quorum) override {
+  void handle_home_quorum_change(const StreamName& /*name*/, bool has_quorum) override {
     has_home_quorum = has_quorum;
   }
   void set_site_receivers(StreamId /*stream*/, std::span<const NodeIndex> nodes) override {
@@ -180,11 +180,11 @@ class DirectoryCluster {
     get_node(site, index).directory.request_keyframe(name_.get_id(), now_);
   }
   void expedite_watch(int site, int index) {
-    get_node(site, index).directory.expedite_watch(name_.get_id(), now_);
+    get_node(site, index).directory.expedite_watch(name_, now_);
   }
   void publish_stream(int site, uint64_t generation) {
     network_.record = {{generation}, StreamState::live, {static_cast<SiteId>(site), 0}};
-    get_node(0).directory.handle_registrar_record(name_.get_id(), *network_.record, now_);
+    get_node(0).directory.handle_registrar_record(name_, *network_.record, now_);
   }
   void fail_site(int site) {
     network_.failed_sites.insert(static_cast<SiteId>(site));

@@ -37,7 +37,7 @@ TEST_F(DirectoryTest, StoresLocationOnlyAtWatchersAndNothingOffThePath) {
   cluster.set_viewer_count(2, 0, 1);
   cluster.run_for(1s);
   const auto find_site_entry = [&](int site) {
-    return cluster.get_owner(site).directory.find_entry(name.get_id(), WatchLevel::site);
+    return cluster.get_owner(site).directory.find_entry(name, WatchLevel::site);
   };
   EXPECT_TRUE(find_site_entry(2)->has_location);
   EXPECT_EQ(find_site_entry(2)->record.ingest_node.site, get_site(5));
@@ -57,9 +57,7 @@ TEST_F(DirectoryTest, CoalescesTheNodesOfASite) {
   cluster.set_viewer_count(2, 1, 4);
   cluster.run_for(10s);
   EXPECT_THAT(cluster.get_owner(2).receivers, ElementsAre(0, 1));
-  EXPECT_EQ(
-      cluster.get_owner(1).directory.find_entry(name.get_id(), WatchLevel::site)->watchers.size(),
-      1);
+  EXPECT_EQ(cluster.get_owner(1).directory.find_entry(name, WatchLevel::site)->watchers.size(), 1);
   EXPECT_EQ(ingest.audience, 5);
 }
 
@@ -261,9 +259,8 @@ TEST_F(ExhaustedBudgetTest, ExpeditedWatchReachesIngestWithoutDelay) {
   const int change_count = cluster.get_node(2).destination_change_count;
   cluster.run_for(10s);
   EXPECT_EQ(cluster.get_node(2).destination_change_count, change_count);
-  EXPECT_EQ(
-      cluster.get_node(0).directory.find_entry(cluster.get_name().get_id(), WatchLevel::standby),
-      nullptr);
+  EXPECT_EQ(cluster.get_node(0).directory.find_entry(cluster.get_name(), WatchLevel::standby),
+            nullptr);
 }
 
 TEST_F(ExhaustedBudgetTest, ExpeditedWatchAvoidsUndetectedFailure) {
@@ -296,7 +293,7 @@ TEST_F(ExhaustedBudgetTest, NewSiteReachesChildOfRootWithinTransitInterval) {
   cluster.set_viewer_count(18, 0, 1);
   cluster.run_for(150ms);
   const WatchEntry* entry =
-      cluster.get_owner(1).directory.find_entry(cluster.get_name().get_id(), WatchLevel::site);
+      cluster.get_owner(1).directory.find_entry(cluster.get_name(), WatchLevel::site);
   EXPECT_TRUE(entry->watchers.front().interest.sites.contains(get_site(18)));
 }
 
@@ -309,7 +306,7 @@ TEST(TransitIntervalTest, AppliesToReportsSentBeforeLocationWasKnown) {
   }
   cluster.run_for(200ms);
   const WatchEntry* entry =
-      cluster.get_owner(1).directory.find_entry(cluster.get_name().get_id(), WatchLevel::site);
+      cluster.get_owner(1).directory.find_entry(cluster.get_name(), WatchLevel::site);
   EXPECT_EQ(entry->watchers.front().interest.sites.size(), 3);
 }
 

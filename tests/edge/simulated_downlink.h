@@ -138,7 +138,7 @@ class SecondChannel final : public ViewerEncoder {
   SecondChannel(ShapedViewer& viewer, VirtualWorker& worker,
                 const SubscriptionOptions& options = {})
       : viewer_(viewer),
-        subscription_(**worker.table.open_stream(worker.name), viewer, *this, options, worker.now) {
+        subscription_(worker.table.open_stream(worker.name), viewer, *this, options, worker.now) {
     viewer.subscription_count = 2;
   }
 
@@ -175,7 +175,7 @@ class SimulatedBroadcast {
   ShapedViewer& add_viewer(double rate_mbps, const SubscriptionOptions& options = {}) {
     ShapedViewer& viewer = *viewers_.emplace_back(std::make_unique<ShapedViewer>(worker.scheduler));
     viewer.rate_mbps = rate_mbps;
-    viewer.subscription = std::make_unique<Subscription>(**worker.table.open_stream(worker.name),
+    viewer.subscription = std::make_unique<Subscription>(worker.table.open_stream(worker.name),
                                                          viewer, viewer, options, worker.now);
     return viewer;
   }
@@ -192,7 +192,7 @@ class SimulatedBroadcast {
       for (; !in_flight_.empty() && in_flight_.begin()->first <= worker.now;
            in_flight_.erase(in_flight_.begin())) {
         const FramePtr& frame = in_flight_.begin()->second;
-        if (LiveStream* stream = worker.table.find_stream(frame->stream)) {
+        if (LiveStream* stream = worker.table.find_stream(frame->stream, frame->epoch)) {
           stream->append_frame(frame, worker.now);
         }
       }
@@ -223,7 +223,7 @@ class SimulatedBroadcast {
   }
 
   [[nodiscard]] LiveStream* find_stream(RenditionIndex index) const {
-    return worker.table.find_stream(get_rendition_id(worker.name.get_id(), index));
+    return worker.table.find_stream(worker.name.derive_rendition_name(index));
   }
 
   VirtualWorker worker;

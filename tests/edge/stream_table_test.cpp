@@ -12,7 +12,7 @@ TEST(StreamTableTest, CoalescesViewerCountsAndForgetsUnwatchedStreams) {
   worker.advance_time({});
   ASSERT_EQ(worker.commands.size(), 1);
   EXPECT_EQ(std::get<SetViewerCount>(worker.commands[0]).viewer_count, 0);
-  EXPECT_EQ(worker.table.find_stream(worker.name.get_id()), nullptr);
+  EXPECT_EQ(worker.table.find_stream(worker.name), nullptr);
   EXPECT_EQ(worker.statistics.streams.get(), 0);
   EXPECT_EQ(worker.statistics.viewers.get(), 0);
 }

@@ -4,7 +4,6 @@
 
 #include "base/session_tag.h"
 #include "edge/virtual_worker.h"
-#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -31,13 +30,12 @@ class ViewerQuotaTest : public testing::Test {
   /// Admits as `Worker::open_subscription` does below the limit of viewers.
   bool try_subscribe(Client& client, const std::string& text) {
     const StreamName name = *StreamName::parse(text);
-    if (worker_.table.find_stream(name.get_id()) == nullptr &&
-        !quota_.reserve_waiting_stream(client)) {
+    if (worker_.table.find_stream(name) == nullptr && !quota_.reserve_waiting_stream(client)) {
       return false;
     }
     const int id = ++last_id_;
     client.subscriptions[id] = quota_.create_subscription(
-        **worker_.table.open_stream(name), client, client, {},
+        worker_.table.open_stream(name), client, client, {},
         [&client, id](const std::string& /*reason*/) { client.subscriptions.erase(id); },
         worker_.now);
     worker_.table.report_changes();
@@ -71,28 +69,20 @@ TEST_F(ViewerQuotaTest, SharesWaitingStreamsAmongAddressesAndThenConnections) {
   EXPECT_EQ(waiting_count_, 100);
 }
 
-TEST_F(ViewerQuotaTest, ViewerOfCollidingNameGetsNoFrameAndIsEvicted) {
+TEST_F(ViewerQuotaTest, AdmitsViewerWhileAnotherWaitsForACollidingName) {
   const StreamName name = *StreamName::parse("e2cd405791ee6d82");
-  const StreamId id = name.get_id();
+  const StreamName colliding_name = *StreamName::parse("ffd3356230bef6c1");
+  ASSERT_EQ(name.get_id(), colliding_name.get_id());
+  Client& waiting_client = add_client(1);
+  ASSERT_TRUE(try_subscribe(waiting_client, colliding_name.get_text()));
+  ASSERT_TRUE(try_subscribe(add_client(2), name.get_text()));
   const Epoch epoch{1, 2, 0, create_connection_id(name, 2, 0x1234'5678'9abc)};
-  const auto start_broadcast = [&] {
-    LiveStream& stream = *worker_.table.find_stream(id);
-    stream.append_frame(std::make_shared<Frame>(Frame{id, epoch, {}, worker_.now, keyframe}),
-                        worker_.now);
-    stream.set_state({id, epoch, StreamState::live}, worker_.now);
-    quota_.handle_stream_start(id);
-    const uint64_t frame_count = stream.get_end_index();
-    worker_.table.report_changes();
-    return frame_count;
-  };
-  Client& client = add_client(1);
-  ASSERT_TRUE(try_subscribe(client, "ffd3356230bef6c1"));
-  EXPECT_EQ(start_broadcast(), 0);
-  ASSERT_TRUE(client.subscriptions.empty());
-  ASSERT_TRUE(try_subscribe(client, name.get_text()));
-  EXPECT_EQ(start_broadcast(), 1);
-  EXPECT_EQ(client.subscriptions.size(), 1);
+  EXPECT_EQ(worker_.table.find_stream(name.get_id(), epoch)->get_name(), name);
   EXPECT_FALSE(has_tag_of_other_name(epoch, name.derive_rendition_name(1)));
+  quota_.handle_stream_start(name);
+  EXPECT_FALSE(quota_.has_waiting_player(name));
+  EXPECT_TRUE(quota_.has_waiting_player(colliding_name));
+  EXPECT_EQ(waiting_client.subscriptions.size(), 1);
 }
 
 TEST_F(ViewerQuotaTest, OpensNoRenditionOfACollidingName) {
@@ -100,7 +90,7 @@ TEST_F(ViewerQuotaTest, OpensNoRenditionOfACollidingName) {
   Client& client = add_client(1);
   const auto subscribe_to_rendition = [&](const StreamName& requested_name) {
     auto subscription =
-        quota_.create_subscription(**worker_.table.open_stream(requested_name), client, client,
+        quota_.create_subscription(worker_.table.open_stream(requested_name), client, client,
                                    {.resume_rendition = 1}, nullptr, worker_.now);
     worker_.table.report_changes();
     return subscription;
@@ -110,15 +100,6 @@ TEST_F(ViewerQuotaTest, OpensNoRenditionOfACollidingName) {
   EXPECT_EQ(&subscribe_to_rendition(name)->get_stream(), &first->get_stream());
   const auto second = subscribe_to_rendition(*StreamName::parse("ffd3356230bef6c1"));
   EXPECT_NE(&second->get_stream(), &first->get_stream());
-}
-
-TEST_F(ViewerQuotaTest, KnownIssueAdmitsViewerWhileAnotherWaitsForACollidingName) {
-  const StreamName name = *StreamName::parse("e2cd405791ee6d82");
-  const StreamName colliding_name = *StreamName::parse("ffd3356230bef6c1");
-  ASSERT_EQ(name.get_id(), colliding_name.get_id());
-  ASSERT_TRUE(try_subscribe(add_client(1), colliding_name.get_text()));
-  const Result<LiveStream*> stream = worker_.table.open_stream(name);
-  expect_known_issue([&] { EXPECT_TRUE(stream) << stream.error().message; });
 }
 
 TEST_F(ViewerQuotaTest, KeepsAudienceAndOtherAddressesDuringFloodOfConnections) {
@@ -154,7 +135,7 @@ TEST_F(ViewerQuotaTest, FullEdgeEvictsBulkSubscriptionsButNoAudience) {
 TEST_F(ViewerQuotaTest, StartedStreamIsNoLongerCharged) {
   try_subscribe(add_client(1), "show");
   EXPECT_EQ(waiting_count_, 1);
-  quota_.handle_stream_start(StreamName::parse("show")->get_id());
+  quota_.handle_stream_start(*StreamName::parse("show"));
   EXPECT_EQ(waiting_count_, 0);
 }
 
@@ -173,7 +154,7 @@ TEST_F(ViewerQuotaTest, RandomOperationsLeaveNoState) {
     } else if (choice < 19) {
       quota_.try_reserve_viewer(client);
     } else {
-      quota_.handle_stream_start(StreamName::parse(name)->get_id());
+      quota_.handle_stream_start(*StreamName::parse(name));
     }
   }
   EXPECT_GT(worker_.statistics.evicted_viewers.get(), 1000);

@@ -82,7 +82,7 @@ struct VirtualWorker {
   RecordingViewer& add_viewer(const SubscriptionOptions& options = {}) {
     RecordingViewer& viewer = *viewers.emplace_back(std::make_unique<RecordingViewer>(scheduler));
     viewer.subscription =
-        std::make_unique<Subscription>(**table.open_stream(name), viewer, viewer, options, now);
+        std::make_unique<Subscription>(table.open_stream(name), viewer, viewer, options, now);
     advance_time({});
     return viewer;
   }
@@ -131,7 +131,7 @@ struct VirtualWorker {
     table.report_changes();
   }
 
-  [[nodiscard]] LiveStream& get_stream() const { return *table.find_stream(name.get_id()); }
+  [[nodiscard]] LiveStream& get_stream() const { return *table.find_stream(name); }
 
   template <typename Command>
   [[nodiscard]] size_t count_commands() const {

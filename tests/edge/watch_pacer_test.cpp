@@ -29,7 +29,7 @@ class WatchPacerTest : public testing::Test {
   StreamName player_name_ = *StreamName::parse("player");
   std::atomic<TokenBucket> budget_;
   std::vector<EdgeCommand> commands_;
-  WatchPacer pacer_{budget_, [this](StreamId id) { return id == player_name_.get_id(); },
+  WatchPacer pacer_{budget_, [this](const StreamName& name) { return name == player_name_; },
                     [this](EdgeCommand command) { commands_.push_back(std::move(command)); }};
 };
 
@@ -48,8 +48,8 @@ TEST_F(WatchPacerTest, PacesBulkNamesAndLetsPlayerPass) {
 
 TEST_F(WatchPacerTest, LiveStreamIsRefundedAndNotPaced) {
   submit_names(5000);
-  pacer_.handle_stream_state(make_name(0).get_id(), StreamState::live);
-  pacer_.handle_stream_state(make_name(1).get_id(), StreamState::ended);
+  pacer_.handle_stream_state(make_name(0), StreamState::live);
+  pacer_.handle_stream_state(make_name(1), StreamState::ended);
   EXPECT_EQ(count_due_commands(), 1);
   commands_.clear();
   pacer_.submit_command(SetViewerCount{make_name(0), 2});

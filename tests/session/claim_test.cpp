@@ -249,7 +249,7 @@ TEST_F(ClaimTest, KeepsTheEndSequenceThatOneRegistrarReceivedAcrossACellRestart)
   for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
     cluster_.restart_node(registrar);
     const StreamRecord record =
-        cluster_.get_sessions(registrar).find_record(StreamName::parse(stream)->get_id()).value();
+        cluster_.get_sessions(registrar).find_record(*StreamName::parse(stream)).value();
     EXPECT_EQ(record.state, StreamState::ended);
     EXPECT_EQ(record.end_sequence, SessionCluster::end_sequence);
   }
@@ -418,8 +418,8 @@ TEST_F(EpochQueryReleaseTest, ReleaseOutlastsItsTimeoutDuringTheQuery) {
   cluster_.run_for(3 * SessionConfig().release_timeout);
   cluster_.restore_links();
   cluster_.run_for(1s);
-  const StreamId id = cluster_.get_history(publisher).name.get_id();
-  EXPECT_EQ(cluster_.get_sessions(registrar_a).find_record(id).value().end_sequence,
+  const StreamName name = cluster_.get_history(publisher).name;
+  EXPECT_EQ(cluster_.get_sessions(registrar_a).find_record(name).value().end_sequence,
             SessionCluster::end_sequence);
   EXPECT_EQ(cluster_.get_metric(first_edge, "session_requests"), 0);
 }

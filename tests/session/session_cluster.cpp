@@ -93,7 +93,7 @@ class SessionCluster::Node final : public NetworkView,
   }
   void handle_record_change(const StreamName& name, const StreamRecord& record,
                             TimePoint) override {
-    if (sessions->find_record(name.get_id()) != record) {
+    if (sessions->find_record(name) != record) {
       cluster_.violations_.emplace_back("find_record differs from the reported record");
     }
   }
@@ -408,7 +408,7 @@ MemoryKeyValueStore& SessionCluster::get_disk(size_t node) {
 }
 
 StreamState SessionCluster::get_state(size_t node, std::string_view name) {
-  const StreamId stream = get_value_or_throw(StreamName::parse(name)).get_id();
+  const StreamName stream = get_value_or_throw(StreamName::parse(name));
   return get_sessions(node).find_record(stream).value_or(StreamRecord{}).state;
 }
 

@@ -59,7 +59,7 @@ class WatchedBroadcast final : SimulationListener {
       SCOPED_TRACE(fmt::format("at node {:x}", pack_node_id(node)));
       const NodeCore& core = *simulation.find_core(node);
       EXPECT_EQ(state, expected);
-      if (const auto record = core.get_sessions().find_record(name.get_id())) {
+      if (const auto record = core.get_sessions().find_record(name)) {
         EXPECT_EQ(record->state, expected);
       }
     }

@@ -57,8 +57,8 @@ bool try_redirect_to_stream_edge(HttpExchange& exchange, const StreamName& name)
   if (find_query_parameter(target, "affinity") == "0") {
     return false;
   }
-  const NodeSpec edge = exchange.get_connection().get_worker().find_stream_edge(
-      name.get_id(), is_tls_request(exchange));
+  const NodeSpec edge =
+      exchange.get_connection().get_worker().find_stream_edge(name, is_tls_request(exchange));
   if (edge.http_url.empty()) {
     return false;
   }

@@ -176,12 +176,11 @@ json describe_stream(const NodeCore& core, const StreamName& name) {
     return describe_record(topology, record, has_location);
   };
   json stream = json::object();
-  if (const std::optional<StreamRecord> record = core.get_sessions().find_record(name.get_id())) {
+  if (const std::optional<StreamRecord> record = core.get_sessions().find_record(name)) {
     stream["registrar"] = describe_current_record(*record, true);
   }
   for (size_t level = 0; level < level_names.size(); ++level) {
-    const WatchEntry* entry =
-        core.get_directory().find_entry(name.get_id(), static_cast<WatchLevel>(level));
+    const WatchEntry* entry = core.get_directory().find_entry(name, static_cast<WatchLevel>(level));
     if (entry != nullptr) {
       stream["watches"][level_names.at(level)] = {
           {"record", describe_current_record(entry->record, entry->has_location)},
@@ -195,7 +194,7 @@ json describe_stream(const NodeCore& core, const StreamName& name) {
     stream["hops"] =
         describe_hops(topology, tree, core.get_backbone().get_router().take_snapshot());
   }
-  if (const auto delivery = core.get_fan_out().find_statistics(name.get_id())) {
+  if (const auto delivery = core.get_fan_out().find_statistics(name)) {
     stream["delivery"] = {{"frames", delivery->frame_count},
                           {"expired_frames", delivery->expired_frame_count},
                           {"shed_frames", delivery->shed_frame_count},

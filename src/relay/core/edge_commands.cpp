@@ -49,11 +49,11 @@ void NodeCore::prefetch_publishers(std::span<const EdgeCommand> commands) {
 }
 
 void NodeCore::execute_command(WorkerIndex worker, const SetViewerCount& command, TimePoint now) {
-  const uint32_t total = fan_out_.set_viewer_count(
-      command.name.get_id(), worker, command.viewer_count, command.has_resumed_viewer, now);
+  const uint32_t total = fan_out_.set_viewer_count(command.name, worker, command.viewer_count,
+                                                   command.has_resumed_viewer, now);
   directory_.set_viewer_count(command.name, total, now);
   if (command.has_resumed_viewer) {
-    directory_.expedite_watch(command.name.get_id(), now);
+    directory_.expedite_watch(command.name, now);
   }
 }
 
@@ -80,7 +80,15 @@ void NodeCore::execute_command(WorkerIndex worker, const ClaimStream& command, T
   } else {
     publishers_.add_publisher(command.publisher, {worker, command.name, command.options});
   }
-  sessions_.claim_stream(command, now);
+  if (ingest_ids_.try_reserve_ids(command.publisher, command.name)) {
+    sessions_.claim_stream(command, now);
+    return;
+  }
+  sessions_.close_publisher({command.publisher}, now);
+  handle_publisher_closed({command.publisher, CloseReason::unavailable,
+                           "this edge ingests another stream whose name has the same id; "
+                           "connect to another edge, or choose another name"},
+                          now);
 }
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, PublishFrame& command, TimePoint now) {
@@ -206,7 +214,7 @@ void NodeCore::admit_frame(PublisherEntry& publisher, PublishFrame& frame, TimeP
 void NodeCore::send_frame(const PublisherEntry& publisher, StreamId stream,
                           const PublishFrame& command, MediaFrame&& media, TimePoint now) {
   if (media.is_keyframe) {
-    directory_.handle_keyframe(stream, WatchLevel::ingest);
+    directory_.handle_keyframe(stream, publisher.epoch, WatchLevel::ingest);
   }
   const FramePtr admitted_frame = make_slab_shared(
       Frame{stream, publisher.epoch, command.sequence, command.ingest_time, std::move(media)});
@@ -374,6 +382,7 @@ void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
 }
 
 void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, TimePoint now) {
+  ingest_ids_.release_ids(id);
   std::optional<PublisherEntry> publisher = publishers_.remove_publisher(id);
   if (!publisher || publisher->state == PublisherEntryState::claiming) {
     if (publisher && publisher->has_unclaimed_frames) {

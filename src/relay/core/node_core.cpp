@@ -119,7 +119,7 @@ void NodeCore::handle_message(NodeId source, Service service, ByteSpan payload, 
 
 void NodeCore::handle_frame(const FramePtr& frame, TimePoint now) {
   if (frame->media.is_keyframe) {
-    directory_.handle_keyframe(frame->stream, WatchLevel::node);
+    directory_.handle_keyframe(frame->stream, frame->epoch, WatchLevel::node);
   }
   reference_frame_repair_.handle_delivered_frame(frame, now);
   fan_out_.deliver_frame(frame, now);
@@ -135,25 +135,25 @@ void NodeCore::handle_network_change(TimePoint now) {
   storage_.handle_network_change();
 }
 
-std::optional<StreamRecord> NodeCore::find_registrar_record(StreamId stream) const {
-  return sessions_.find_record(stream);
+std::optional<StreamRecord> NodeCore::find_registrar_record(const StreamName& name) const {
+  return sessions_.find_record(name);
 }
 
-void NodeCore::set_receiving(StreamId stream, bool is_receiving, TimePoint now) {
+void NodeCore::set_receiving(const StreamName& name, bool is_receiving, TimePoint now) {
   if (is_receiving) {
-    backbone_.start_receiving(stream, now);
+    backbone_.start_receiving(name.get_id(), now, name);
   } else {
-    backbone_.stop_receiving(stream);
-    fan_out_.release_stream(stream);
+    backbone_.stop_receiving(name.get_id(), name);
+    fan_out_.release_stream(name);
   }
 }
 
-void NodeCore::handle_stream_record(StreamId stream, const StreamRecord& record) {
-  fan_out_.deliver_state({stream, record.epoch, record.state, record.end_sequence});
+void NodeCore::handle_stream_record(const StreamName& name, const StreamRecord& record) {
+  fan_out_.deliver_state(name, record);
 }
 
-void NodeCore::handle_home_quorum_change(StreamId stream, bool has_quorum) {
-  fan_out_.set_state_current(stream, has_quorum);
+void NodeCore::handle_home_quorum_change(const StreamName& name, bool has_quorum) {
+  fan_out_.set_state_current(name, has_quorum);
 }
 
 void NodeCore::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) {
@@ -175,7 +175,7 @@ void NodeCore::set_destinations(StreamId stream, const SiteSet& sites, uint32_t 
 
 void NodeCore::handle_record_change(const StreamName& name, const StreamRecord& record,
                                     TimePoint now) {
-  directory_.handle_registrar_record(name.get_id(), record, now);
+  directory_.handle_registrar_record(name, record, now);
   storage_.handle_record_change(name.get_id(), record);
 }
 

@@ -8,6 +8,7 @@
 #include "forwarding/backbone.h"
 #include "forwarding/reference_frame_repair.h"
 #include "relay/core/core_event_sink.h"
+#include "relay/core/ingest_id_table.h"
 #include "relay/core/publisher_table.h"
 #include "relay/core/storage_client.h"
 #include "relay/core/worker_fan_out.h"
@@ -144,10 +145,11 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void handle_network_change(TimePoint now) override;
 
   // DirectoryHost
-  [[nodiscard]] std::optional<StreamRecord> find_registrar_record(StreamId stream) const override;
-  void set_receiving(StreamId stream, bool is_receiving, TimePoint now) override;
-  void handle_stream_record(StreamId stream, const StreamRecord& record) override;
-  void handle_home_quorum_change(StreamId stream, bool has_quorum) override;
+  [[nodiscard]] std::optional<StreamRecord> find_registrar_record(
+      const StreamName& name) const override;
+  void set_receiving(const StreamName& name, bool is_receiving, TimePoint now) override;
+  void handle_stream_record(const StreamName& name, const StreamRecord& record) override;
+  void handle_home_quorum_change(const StreamName& name, bool has_quorum) override;
   void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) override;
   bool try_add_graft(StreamId stream, SiteId site, TimePoint now) override;
   void remove_graft(StreamId stream, SiteId site) override;
@@ -186,6 +188,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
 
   CoreEventSink& events_;
   WorkerFanOut fan_out_;
+  IngestIdTable ingest_ids_;
   PublisherTable publishers_;
   /// Not in `publishers_`. Their held frames wait in the spool for `handle_epoch_confirmed`.
   std::set<PublisherId> queried_publishers_;

@@ -7,13 +7,14 @@
 
 namespace zephyr {
 
-uint32_t WorkerFanOut::set_viewer_count(StreamId stream_id, WorkerIndex worker,
+uint32_t WorkerFanOut::set_viewer_count(const StreamName& name, WorkerIndex worker,
                                         uint32_t viewer_count, bool has_resumed_viewer,
                                         TimePoint now) {
-  if (viewer_count == 0 && !streams_.contains(stream_id)) {
+  Stream* const existing_stream = streams_.find_by_name(name);
+  if (viewer_count == 0 && existing_stream == nullptr) {
     return 0;
   }
-  Stream& stream = streams_[stream_id];
+  Stream& stream = existing_stream != nullptr ? *existing_stream : streams_.add_value(Stream{name});
   auto* position = std::ranges::find(stream.workers, worker, &WorkerViewers::worker);
   const bool is_new_worker = position == stream.workers.end();
   if (!is_new_worker) {
@@ -43,67 +44,71 @@ uint32_t WorkerFanOut::set_viewer_count(StreamId stream_id, WorkerIndex worker,
   return total;
 }
 
-void WorkerFanOut::prefetch_stream(StreamId stream) const {
-  if (const auto position = streams_.find(stream); position != streams_.end()) {
-    prefetch_object(position->second);
+void WorkerFanOut::prefetch_stream(StreamId id) const {
+  if (const Stream* const stream = streams_.find_first(id)) {
+    prefetch_object(*stream);
   }
 }
 
 void WorkerFanOut::deliver_frame(const FramePtr& frame, TimePoint now) {
-  const auto position = streams_.find(frame->stream);
-  if (position == streams_.end()) {
+  Stream* const stream = streams_.find_by_session(frame->stream, frame->epoch);
+  if (stream == nullptr) {
     return;
   }
-  ++position->second.statistics.frame_count;
-  position->second.statistics.frame_age = now - frame->ingest_time;
-  position->second.recent_frames.push_back(frame);
-  position->second.discard_expired_frames(now);
-  post_to_workers(position->second, FrameDelivered{frame});
+  ++stream->statistics.frame_count;
+  stream->statistics.frame_age = now - frame->ingest_time;
+  stream->recent_frames.push_back(frame);
+  stream->discard_expired_frames(now);
+  post_to_workers(*stream, FrameDelivered{frame});
 }
 
 void WorkerFanOut::deliver_gap(const Gap& gap) {
-  if (const auto position = streams_.find(gap.stream); position != streams_.end()) {
-    DeliveryStatistics& statistics = position->second.statistics;
+  if (Stream* const stream = streams_.find_by_session(gap.stream, gap.epoch)) {
+    DeliveryStatistics& statistics = stream->statistics;
     (gap.reason == GapReason::overload ? statistics.shed_frame_count
                                        : statistics.expired_frame_count) +=
         gap.last - gap.first + 1;
-    position->second.recent_frames.clear();
-    post_to_workers(position->second, GapReported{gap});
+    stream->recent_frames.clear();
+    post_to_workers(*stream, GapReported{gap});
   }
 }
 
 void WorkerFanOut::deliver_watermark(const ReceivedWatermark& received) {
-  if (const auto position = streams_.find(received.stream); position != streams_.end()) {
-    post_to_workers(position->second, WatermarkReached{received});
+  if (const Stream* stream = streams_.find_by_session(received.stream, received.watermark.epoch)) {
+    post_to_workers(*stream, WatermarkReached{received});
   }
 }
 
 void WorkerFanOut::deliver_reference_frames(std::vector<FramePtr> frames) {
-  if (const auto position = streams_.find(frames.front()->stream); position != streams_.end()) {
-    post_to_workers(position->second, ReferenceFramesFetched{std::move(frames)});
+  if (const Stream* stream =
+          streams_.find_by_session(frames.front()->stream, frames.front()->epoch)) {
+    post_to_workers(*stream, ReferenceFramesFetched{std::move(frames)});
   }
 }
 
-void WorkerFanOut::deliver_state(StreamStateChanged state) {
-  if (const auto position = streams_.find(state.stream); position != streams_.end()) {
-    state.is_current = position->second.state.value_or(state).is_current;
-    position->second.state = state;
-    post_to_workers(position->second, state);
+void WorkerFanOut::deliver_state(const StreamName& name, const StreamRecord& record) {
+  if (Stream* const stream = streams_.find_by_name(name)) {
+    StreamStateChanged state{name.get_id(), record.epoch, record.state, record.end_sequence};
+    state.is_current = stream->state.value_or(state).is_current;
+    stream->state = state;
+    post_to_workers(*stream, state);
   }
 }
 
-void WorkerFanOut::set_state_current(StreamId stream, bool is_current) {
-  if (const auto position = streams_.find(stream); position != streams_.end()) {
-    StreamStateChanged state = position->second.state.value_or(StreamStateChanged{stream});
-    state.is_current = is_current;
-    position->second.state = state;
-    post_to_workers(position->second, state);
+void WorkerFanOut::set_state_current(const StreamName& name, bool is_current) {
+  if (Stream* const stream = streams_.find_by_name(name)) {
+    if (!stream->state) {
+      // Workers find the name by the tag of the epoch, even if the state is unknown.
+      stream->state = {name.get_id(), {.connection_id = create_connection_id(name, 0, 0)}};
+    }
+    stream->state->is_current = is_current;
+    post_to_workers(*stream, *stream->state);
   }
 }
 
-std::optional<DeliveryStatistics> WorkerFanOut::find_statistics(StreamId stream) const {
-  const auto position = streams_.find(stream);
-  return position == streams_.end() ? std::nullopt : std::optional(position->second.statistics);
+std::optional<DeliveryStatistics> WorkerFanOut::find_statistics(const StreamName& name) const {
+  const Stream* const stream = streams_.find_by_name(name);
+  return stream == nullptr ? std::nullopt : std::optional(stream->statistics);
 }
 
 void WorkerFanOut::Stream::discard_expired_frames(TimePoint now) {

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
 #include <optional>
 #include <vector>
 
+#include "base/stream_map.h"
 #include "relay/core/core_event_sink.h"
 
 namespace zephyr {
@@ -28,23 +28,23 @@ class WorkerFanOut {
   /// A worker's first viewer gets the state, and the frames since a keyframe that is still within
   /// the deadline; with `has_resumed_viewer`, all frames within it. Returns the node's number of
   /// viewers of the stream.
-  uint32_t set_viewer_count(StreamId stream, WorkerIndex worker, uint32_t viewer_count,
+  uint32_t set_viewer_count(const StreamName& name, WorkerIndex worker, uint32_t viewer_count,
                             bool has_resumed_viewer, TimePoint now);
 
   /// The events of a stream are kept from `set_viewer_count` until this call.
-  void release_stream(StreamId stream) { streams_.erase(stream); }
+  void release_stream(const StreamName& name) { streams_.erase_value(name); }
 
-  void prefetch_stream(StreamId stream) const;
+  void prefetch_stream(StreamId id) const;
   void deliver_frame(const FramePtr& frame, TimePoint now);
   void deliver_gap(const Gap& gap);
   void deliver_watermark(const ReceivedWatermark& received);
   /// See `ReferenceFramesFetched`.
   void deliver_reference_frames(std::vector<FramePtr> frames);
   /// Keeps the stream's `is_current`, which `set_state_current` changes.
-  void deliver_state(StreamStateChanged state);
-  void set_state_current(StreamId stream, bool is_current);
+  void deliver_state(const StreamName& name, const StreamRecord& record);
+  void set_state_current(const StreamName& name, bool is_current);
 
-  [[nodiscard]] std::optional<DeliveryStatistics> find_statistics(StreamId stream) const;
+  [[nodiscard]] std::optional<DeliveryStatistics> find_statistics(const StreamName& name) const;
 
  private:
   /// Beyond this count a new worker waits for the next keyframe.
@@ -56,6 +56,7 @@ class WorkerFanOut {
   };
 
   struct Stream {
+    StreamName name;
     absl::InlinedVector<WorkerViewers, 2> workers;
     std::optional<StreamStateChanged> state;
     DeliveryStatistics statistics;
@@ -68,7 +69,7 @@ class WorkerFanOut {
   void post_to_workers(const Stream& stream, const CoreEvent& event);
 
   CoreEventSink& sink_;
-  absl::flat_hash_map<StreamId, Stream> streams_;
+  StreamMap<Stream, &Stream::name> streams_;
 };
 
 }  // namespace zephyr
