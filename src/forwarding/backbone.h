@@ -23,10 +23,14 @@ namespace zephyr {
 
 class StoragePort;
 
+inline Digest derive_link_secret(ByteSpan cluster_secret) {
+  return derive_key(cluster_secret, "link");
+}
+
 struct BackboneIdentity {
   NodeId local_node;
   BootId boot_id{};
-  /// The same on every node: `derive_key(cluster_secret, "link")`.
+  /// The result of `derive_link_secret`.
   Digest link_secret{};
   uint64_t seed = 0;
 };

@@ -30,7 +30,7 @@ class Channel::Implementation {
       : config_(config),
         identity_(identity),
         sink_(sink),
-        handshake_(identity, sink, now),
+        handshake_(identity, sink, now, config.secondary_link_secret),
         queue_(config.max_queue_bytes, counters_),
         rate_update_time_(now),
         next_wakeup_(now) {}

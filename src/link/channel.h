@@ -20,7 +20,7 @@ struct ChannelIdentity {
   NodeId local_node;
   BootId local_boot_id{};
   NodeId neighbor;
-  /// The same on every node: `derive_key(cluster_secret, "link")`.
+  /// The result of `derive_link_secret`.
   Digest link_secret{};
   LaneIndex lane = 0;
   /// For log messages, such as "sin/0".

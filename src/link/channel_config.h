@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <cstdint>
 
+#include "base/digest.h"
 #include "base/time.h"
 
 namespace zephyr {
@@ -66,6 +68,9 @@ struct ChannelConfig {
   /// The binary logarithm of the datagrams that one key seals, the same at both ends. Full ones
   /// make 2^32.5 AES blocks, a quarter of the limit that TLS 1.3 sets for AES-GCM.
   int key_lifetime_bits = 26;
+  /// A neighbor may use it as its `ChannelIdentity::link_secret`, while the secret is being
+  /// rotated.
+  std::optional<Digest> secondary_link_secret;
 
   /// Limit of the bytes waiting for their first transmission, per traffic class.
   size_t max_queue_bytes = size_t{64} << 20;

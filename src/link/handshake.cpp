@@ -78,14 +78,25 @@ KnownAsymmetry read_asymmetry(ByteReader& reader, TimePoint arrival_time) {
   return known;
 }
 
+Digest compute_tag(const Digest& secret, ByteSpan content, NodeId destination) {
+  Bytes input = to_bytes(content);
+  ByteWriter(input).write_uint<2>(pack_node_id(destination));
+  return compute_hmac_sha256(secret, input);
+}
+
 }  // namespace
 
-Handshake::Handshake(const ChannelIdentity& identity, DatagramSink& sink, TimePoint now)
-    : identity_(identity), sink_(sink), next_hello_time_(now) {
-  // Nonces, tags and keys derive from the secret, so no two lanes share any of them.
+Handshake::Handshake(const ChannelIdentity& identity, DatagramSink& sink, TimePoint now,
+                     const std::optional<Digest>& secondary_secret)
+    : identity_(identity), secrets_{identity.link_secret}, sink_(sink), next_hello_time_(now) {
+  if (secondary_secret) {
+    secrets_.push_back(*secondary_secret);
+  }
+  // Nonces, tags and keys derive from a secret, so no two lanes share any of them.
   if (identity.lane > 0) {
-    identity_.link_secret =
-        derive_key(identity.link_secret, "lane " + std::to_string(identity.lane));
+    for (Digest& secret : secrets_) {
+      secret = derive_key(secret, "lane " + std::to_string(identity.lane));
+    }
   }
   renew_nonce(now);
 }
@@ -98,34 +109,32 @@ void Handshake::renew_nonce(TimePoint now) {
   writer.write_uint<8>(unused_nonce_);
   write_time(writer, now);
   // 0 stands for no nonce.
-  const uint64_t value = ByteReader(compute_tag(input, identity_.neighbor)).read_uint<8>() | 1;
+  const uint64_t value =
+      ByteReader(compute_tag(secrets_.front(), input, identity_.neighbor)).read_uint<8>() | 1;
   unused_nonce_ = value << nonce_format_bits | versioned_nonce_format;
 }
 
-Digest Handshake::compute_tag(ByteSpan content, NodeId destination) const {
-  Bytes input = to_bytes(content);
-  ByteWriter(input).write_uint<2>(pack_node_id(destination));
-  return compute_hmac_sha256(identity_.link_secret, input);
-}
-
-Digest Handshake::derive_session_key(NodeId sender, const Hello& sender_hello,
-                                     const Hello& receiver_hello) const {
+Digest Handshake::derive_session_key(const Digest& secret, NodeId sender, const Hello& sender_hello,
+                                     const Hello& receiver_hello) {
   Bytes input = to_bytes(to_byte_span("session key"));
   ByteWriter writer(input);
   for (const Hello* hello : {&sender_hello, &receiver_hello}) {
     writer.write_uint<8>(std::to_underlying(hello->boot_id));
     writer.write_uint<8>(hello->nonce);
   }
-  return compute_tag(input, sender);
+  return compute_tag(secret, input, sender);
 }
 
 Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datagram,
                                                                   TimePoint arrival_time) {
   const ByteSpan content =
       datagram.first(std::max(datagram.size(), aead_tag_bytes) - aead_tag_bytes);
-  const Digest expected_tag = compute_tag(content, identity_.local_node);
-  if (!is_equal_secret(datagram.subspan(content.size()),
-                       ByteSpan(expected_tag).first(aead_tag_bytes))) {
+  const auto neighbor_secret = std::ranges::find_if(secrets_, [&](const Digest& secret) {
+    const Digest expected_tag = compute_tag(secret, content, identity_.local_node);
+    return is_equal_secret(datagram.subspan(content.size()),
+                           ByteSpan(expected_tag).first(aead_tag_bytes));
+  });
+  if (neighbor_secret == secrets_.end()) {
     return make_error("the hello's tag does not match the cluster secret and this node's id");
   }
   ByteReader reader(content);
@@ -172,8 +181,8 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
     renew_nonce(arrival_time);
     return SessionParameters{
         .neighbor_boot_id = hello.boot_id,
-        .send_key = derive_session_key(identity_.local_node, reply, hello),
-        .receive_key = derive_session_key(identity_.neighbor, hello, reply),
+        .send_key = derive_session_key(secrets_.front(), identity_.local_node, reply, hello),
+        .receive_key = derive_session_key(*neighbor_secret, identity_.neighbor, hello, reply),
         .neighbor_version = neighbor_version,
         .first_sample = {.outgoing = hello.echoed_arrival_time - hello.echoed_send_time,
                          .incoming = arrival_time - hello.send_time},
@@ -214,7 +223,7 @@ void Handshake::send_hello(Hello hello, TimePoint now) {
       writer.write_uint<1>(std::to_underlying(ProtocolVersion::current));
     }
   }
-  const Digest tag = compute_tag(content, identity_.neighbor);
+  const Digest tag = compute_tag(secrets_.front(), content, identity_.neighbor);
   writer.write_bytes(ByteSpan(tag).first(aead_tag_bytes));
   std::ranges::copy(content, sink_.allocate_datagram(identity_.neighbor, content.size()).begin());
 }

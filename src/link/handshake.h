@@ -25,7 +25,10 @@ struct SessionParameters {
 /// session only if it echoes a nonce that no session has used, so a replay changes nothing.
 class Handshake {
  public:
-  Handshake(const ChannelIdentity& identity, DatagramSink& sink, TimePoint now);
+  /// Each direction uses the secret of its sender, which for the neighbor may be
+  /// `secondary_secret`.
+  Handshake(const ChannelIdentity& identity, DatagramSink& sink, TimePoint now,
+            const std::optional<Digest>& secondary_secret = std::nullopt);
 
   /// Returns the parameters of a new session, nothing for a hello that starts none, or an error
   /// for a forged hello or one of an unsupported release.
@@ -60,11 +63,13 @@ class Handshake {
 
   void renew_nonce(TimePoint now);
   void send_hello(Hello hello, TimePoint now);
-  [[nodiscard]] Digest compute_tag(ByteSpan content, NodeId destination) const;
-  [[nodiscard]] Digest derive_session_key(NodeId sender, const Hello& sender_hello,
-                                          const Hello& receiver_hello) const;
+  [[nodiscard]] static Digest derive_session_key(const Digest& secret, NodeId sender,
+                                                 const Hello& sender_hello,
+                                                 const Hello& receiver_hello);
 
   ChannelIdentity identity_;
+  /// Of this lane. The first is the local one.
+  std::vector<Digest> secrets_;
   DatagramSink& sink_;
   std::optional<Duration> known_base_delay_;
   KnownAsymmetry known_asymmetry_;

@@ -130,6 +130,11 @@ void read_node(TomlTable table, const RelayArguments& arguments, RelayConfig& co
   const std::optional<path> topology_file = find_path(table, "topology_file");
   const path secret_file =
       find_path(table, "secret_file").value_or(arguments.data_directory / cluster_secret_file_name);
+  if (const std::optional<path> file = find_path(table, "secondary_secret_file")) {
+    const Bytes secret = read_cluster_secret_file(*file);
+    config.core.backbone.channel.secondary_link_secret = derive_link_secret(secret);
+    config.core.session.secondary_secret = secret;
+  }
   const bool has_name = table.find_string("name").has_value();
   read_seconds(table, "drain_timeout_s", config.drain_timeout);
   table.reject_unknown_keys();
@@ -150,7 +155,7 @@ void read_node(TomlTable table, const RelayArguments& arguments, RelayConfig& co
   config.token_key_source = {secret_file, /*is_cluster_secret=*/true};
 }
 
-TokenPolicy read_auth(TomlTable table, ByteSpan cluster_secret, TokenKeySource& key_source) {
+TokenPolicy read_auth(TomlTable table, const RelayConfig& config, TokenKeySource& key_source) {
   TokenPolicy policy;
   assign_if_present(policy.allows_anonymous_publish, table.find_bool("anonymous_publish"));
   assign_if_present(policy.allows_anonymous_play, table.find_bool("anonymous_play"));
@@ -165,7 +170,10 @@ TokenPolicy read_auth(TomlTable table, ByteSpan cluster_secret, TokenKeySource& 
       key_source = {resolve_path(table, "token_key_files", files->front())};
     }
   } else {
-    policy.keys = {derive_token_key(cluster_secret)};
+    policy.keys = {derive_token_key(config.cluster_secret)};
+    if (const std::optional<Bytes>& secret = config.core.session.secondary_secret) {
+      policy.keys.push_back(derive_token_key(*secret));
+    }
   }
   table.reject_unknown_keys();
   return policy;
@@ -376,8 +384,7 @@ RelayConfig load_relay_config(const RelayArguments& arguments) {
   const toml::table document = read_document(arguments, config);
   TomlTable root(document);
   read_node(root.get_table("node"), arguments, config);
-  config.token_policy =
-      read_auth(root.get_table("auth"), config.cluster_secret, config.token_key_source);
+  config.token_policy = read_auth(root.get_table("auth"), config, config.token_key_source);
   config.webhook = read_webhook(root.get_table("webhook"));
   read_backbone(root.get_table("backbone"), config);
   read_link(root.get_table("link"), config.core.backbone.channel);

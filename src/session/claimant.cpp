@@ -33,10 +33,16 @@ std::pair<CloseReason, const char*> describe_refusal(session_proto::RefusalReaso
   }
 }
 
+Digest derive_ticket_key(ByteSpan cluster_secret) {
+  return derive_key(cluster_secret, "ticket");
+}
+
 }  // namespace
 
-Claimant::Claimant(SessionContext& context, const Digest& ticket_key)
-    : context_(context), ticket_key_(ticket_key) {
+Claimant::Claimant(SessionContext& context, ByteSpan cluster_secret)
+    : context_(context),
+      ticket_key_(derive_ticket_key(cluster_secret)),
+      secondary_ticket_key_(context.config.secondary_secret.transform(derive_ticket_key)) {
   for (const CellSpec& spec : context.cell_map.get_cells()) {
     set_membership(spec, /*is_single_step=*/false);
   }
@@ -50,7 +56,10 @@ void Claimant::request_ticket(const RequestTicket& command, TimePoint now) {
 }
 
 void Claimant::claim_stream(const ClaimStream& command, TimePoint now) {
-  const Result<Ticket> ticket = verify_ticket(command.ticket, command.name, ticket_key_);
+  Result<Ticket> ticket = verify_ticket(command.ticket, command.name, ticket_key_);
+  if (!ticket && secondary_ticket_key_) {
+    ticket = verify_ticket(command.ticket, command.name, *secondary_ticket_key_);
+  }
   if (!ticket) {
     close_publisher({.publisher = command.publisher}, now);
     report_closure({command.publisher, CloseReason::rejected, ticket.error().message}, now);

@@ -16,7 +16,7 @@ namespace zephyr {
 /// The edge's side of the protocol: collects quorums for tickets and claims, and checks leases.
 class Claimant {
  public:
-  Claimant(SessionContext& context, const Digest& ticket_key);
+  Claimant(SessionContext& context, ByteSpan cluster_secret);
 
   void request_ticket(const RequestTicket& command, TimePoint now);
   void claim_stream(const ClaimStream& command, TimePoint now);
@@ -110,6 +110,7 @@ class Claimant {
 
   SessionContext& context_;
   Digest ticket_key_;
+  std::optional<Digest> secondary_ticket_key_;
   std::map<std::string, Cell, std::less<>> cells_;
   std::map<uint64_t, Request> requests_;
   /// The requests that are not releasing.

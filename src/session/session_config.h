@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstddef>
 #include <functional>
+#include <optional>
 
+#include "base/bytes.h"
 #include "base/time.h"
 
 namespace zephyr {
@@ -47,6 +49,9 @@ struct SessionConfig {
   size_t max_stream_count = 20'000'000;
   /// A name without a session is unused this long after its last request; above `release_timeout`.
   Duration unused_name_timeout = 30s;
+
+  /// Tickets of this cluster secret are valid too, while the secret is being rotated.
+  std::optional<Bytes> secondary_secret;
 
   /// If not 0, the operator has declared a lost or restored quorum: each local registrar that finds
   /// no recovered quorum resets its cell to this incarnation or a higher one.

@@ -25,7 +25,7 @@ Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster
       cell_map_(topology_),
       context_(std::make_unique<SessionContext>(
           SessionContext{config, boot_id, view, sender, listener, cell_map_})),
-      claimant_(std::make_unique<Claimant>(*context_, derive_key(cluster_secret, "ticket"))),
+      claimant_(std::make_unique<Claimant>(*context_, cluster_secret)),
       floor_(std::make_unique<GenerationFloor>(*context_, store)),
       witness_(std::make_unique<DiskWitness>(*context_, store)),
       survey_(std::make_unique<NodeSurvey>(*context_, store, *floor_, *witness_)),

@@ -161,6 +161,37 @@ TEST_F(HandshakeVersionTest, ReadsTheVersionOfALaterReleaseAndIgnoresItsFields) 
             ProtocolVersion{9});
 }
 
+TEST(HandshakeTest, AgreesOnKeysOnlyIfEachEndAcceptsTheSecretOfTheOther) {
+  const Digest old_secret{1};
+  const Digest new_secret{2};
+  const NodeId first{SiteId{0}, 0};
+  const NodeId second{SiteId{1}, 0};
+  for (const bool accepts_new_secret : {true, false}) {
+    TimePoint now{1h};
+    std::array<HelloSink, 2> sinks;
+    std::array ends{
+        Handshake({.local_node = first, .neighbor = second, .link_secret = new_secret, .lane = 1},
+                  sinks[0], now, old_secret),
+        Handshake({.local_node = second, .neighbor = first, .link_secret = old_secret, .lane = 1},
+                  sinks[1], now, accepts_new_secret ? std::optional(new_secret) : std::nullopt)};
+    std::array<std::optional<SessionParameters>, 2> sessions;
+    for (size_t step = 0; step < 10; ++step, now += 50ms) {
+      ends[step % 2].advance_time(now);
+      for (const Bytes& hello : std::exchange(sinks[step % 2].datagrams, {})) {
+        if (auto result = ends[1 - step % 2].receive_hello(hello, now); result && *result) {
+          sessions[1 - step % 2] = *result;
+        }
+      }
+    }
+    ASSERT_EQ(sessions[0].has_value(), accepts_new_secret);
+    ASSERT_EQ(sessions[1].has_value(), accepts_new_secret);
+    if (accepts_new_secret) {
+      EXPECT_EQ(sessions[0].value().send_key, sessions[1].value().receive_key);
+      EXPECT_EQ(sessions[1].value().send_key, sessions[0].value().receive_key);
+    }
+  }
+}
+
 TEST_F(ChannelTest, StaysDownWithDifferentSecret) {
   link.emplace(LinkConditions{.delay_ms = 10});
   link->ends[1].identity.link_secret[0] ^= 1;

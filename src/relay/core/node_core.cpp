@@ -10,7 +10,7 @@ NodeCore::NodeCore(const NodeCoreConfig& config, Topology topology, const NodeId
       backbone_(config.backbone, std::move(topology),
                 {.local_node = identity.node,
                  .boot_id = identity.boot_id,
-                 .link_secret = derive_key(identity.cluster_secret, "link"),
+                 .link_secret = derive_link_secret(identity.cluster_secret),
                  .seed = mix_bits(std::to_underlying(identity.boot_id))},
                 devices.shards, *this, now),
       directory_(identity.boot_id, backbone_.get_network_view(), backbone_, *this,

@@ -1,0 +1,42 @@
+"""The cluster secret changes in three rolling restarts, while a stream runs."""
+
+import secrets
+import subprocess
+
+from media_tools import decode_video
+from restartable_deployment import deployment, encode_short_clip, ports  # noqa: F401
+
+STREAM = "europe.show"
+OLD_SECRET, NEW_SECRET = "cluster.secret", "new.secret"
+
+
+def test_rotation_loses_no_frame(deployment, start_process, wait_until, tmp_path):  # noqa: F811
+    def build_command(command, *arguments):
+        edges = [f"--edge={deployment.get_address(site, ports.NATIVE_PORT)}" for site in "abc"]
+        token = deployment.create_token(STREAM, command).decode()
+        return [deployment.binary, command, STREAM, *edges, "--token", token, *arguments]
+
+    def restart_relays(secret_file, secondary_file=None):
+        settings = [f"node.secret_file={secret_file}"]
+        settings += [f"node.secondary_secret_file={secondary_file}"] if secondary_file else []
+        for site in "abc":
+            deployment.processes[site].terminate()
+            assert deployment.processes[site].wait(timeout=30) == 0
+            deployment.start_relays([site], settings)
+
+    (tmp_path / NEW_SECRET).write_text(secrets.token_hex())
+    clip = encode_short_clip(tmp_path / "clip.flv", 24)
+    deployment.write_topology({"europe": ["a", "b"], "asia": ["c"]})
+    deployment.start_relays()
+    log_path = tmp_path / "publisher.log"
+    with log_path.open("w") as log:
+        publisher = start_process(build_command("publish", clip), stderr=log)
+    wait_until(lambda: "live at" in log_path.read_text(), description="the publisher is accepted")
+
+    restart_relays(OLD_SECRET, NEW_SECRET)
+    restart_relays(NEW_SECRET, OLD_SECRET)
+    assert publisher.wait(timeout=60) == 0, log_path.read_text()
+    restart_relays(NEW_SECRET)
+
+    subprocess.check_call(build_command("replay", "-o", tmp_path / "replay.flv"), timeout=60)
+    assert decode_video(tmp_path / "replay.flv") == decode_video(clip)
