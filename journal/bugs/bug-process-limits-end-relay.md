@@ -10,3 +10,6 @@ Found by independent testing of dependencies.
 - SIGHUP kills the process while the dynamic loader runs, before any of our code. The unit now restarts it then
   (`RestartForceExitStatus`), which applies the new configuration. This was not run under systemd. Without systemd it stays open
   (`early_reload_ends_relay`): only the parent process can block a signal before the `exec`.
+
+**The early SIGHUP, later.** No process can block a signal before its first instruction, and a wrapper that blocks it has the same window. The unit now has `Type=notify`,
+so systemd treats the relay as started only once it has blocked the signal. `test_service_manager.py` plays the manager; the unit has not been run under systemd itself.

@@ -63,6 +63,11 @@ def test_service_runs_unprivileged(installed_prefix):
     assert {"User=zephyr", "NoNewPrivileges=yes"} <= set(unit)
 
 
+def test_service_is_not_reloaded_before_the_relay_handles_signals(installed_prefix):
+    unit = (installed_prefix / "lib/systemd/system/zephyr.service").read_text().splitlines()
+    assert "Type=notify" in unit
+
+
 def test_service_restarts_without_a_start_limit(installed_prefix):
     unit = (installed_prefix / "lib/systemd/system/zephyr.service").read_text().splitlines()
     assert "StartLimitIntervalSec=0" in unit[: unit.index("[Service]")]
