@@ -164,7 +164,8 @@ class SmallDisks:
     def set_free_space(self, free_mib):
         for directory in self.directories:
             used_kib = int(self.run_command("df", "-k", "--output=used", directory).split()[1])
-            self.run_command("mount", "-o", f"remount,size={used_kib + 1024 * free_mib}k", directory)
+            size_kib = used_kib + 1024 * free_mib
+            self.run_command("mount", "-o", f"remount,size={size_kib}k", directory)
 
 
 def publish_while_disks_fill(relays, start_process, wait_until, clip, free_mib):
