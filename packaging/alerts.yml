@@ -71,7 +71,7 @@ groups:
         annotations:
           summary: Datagrams wait over 30 ms at {{ $labels.instance }}; check its host's CPU and network.
       - alert: ZephyrRegistrarNotRecovered
-        expr: zephyr_registrar_recovered == 0 or zephyr_storage_index_recovered == 0
+        expr: zephyr_registrar_recovered == 0 or zephyr_storage_catalog_recovered == 0
         for: 1m
         labels: {severity: critical, promise: single_publisher}
         annotations:

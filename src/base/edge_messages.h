@@ -134,31 +134,6 @@ struct FetchSegment {
   bool allows_partial = false;
 };
 
-/// What edges have served of one pinned HLS playlist.
-struct PlaylistState {
-  /// Rises by 1 with each change. 0 if no quorum has accepted the state.
-  uint64_t version = 0;
-  /// The gaps that the playlist has gained since its redirect. Nodes write the state to their disks
-  /// when this changes.
-  uint64_t gap_count = 0;
-  /// Opaque to the core. Empty if no state exists.
-  std::string value;
-  /// A node has read the state from its disk, so later versions may have existed.
-  bool is_restored = false;
-
-  bool operator==(const PlaylistState&) const = default;
-};
-
-/// Stores `proposal` at a quorum of the stream's cell, unless that has a state of the same or a
-/// higher version. An empty `proposal` only reads, and may get an outdated state. Answered by
-/// `PlaylistStateExchanged`.
-struct ExchangePlaylistState {
-  RequestId request{};
-  StreamName name;
-  std::string key;
-  PlaylistState proposal;
-};
-
 /// Ends the work for a `ListSegments` or `FetchSegment`. Its answer may already be on its way.
 struct CancelRequest {
   RequestId request{};
@@ -167,7 +142,7 @@ struct CancelRequest {
 using EdgeCommand =
     std::variant<SetViewerCount, RequestKeyframe, FetchReferenceFrames, RequestTicket, ClaimStream,
                  PublishFrame, KeepUnclaimedFrame, DropFrame, UploadSegment, ClosePublisher,
-                 ListSegments, FetchSegment, ExchangePlaylistState, CancelRequest>;
+                 ListSegments, FetchSegment, CancelRequest>;
 
 /// Frames and gaps of one stream arrive in `(epoch, sequence)` order without duplicates.
 struct FrameDelivered {
@@ -307,6 +282,9 @@ struct SegmentsListed {
   /// Consecutive positions. Every edge has the same ones, and later listings only append entries or
   /// remove deleted ones from the front. Omits the segments that wait for an earlier one.
   std::vector<TimelineEntry> timeline;
+  /// Another edge may commit other positions, so no playlist may use `timeline`. Sets
+  /// `unavailability`.
+  bool is_order_provisional = false;
   /// The result of `advance_replay_cursor` for the entries before `timeline`.
   std::string trim_cursor;
   /// Ascending.
@@ -320,12 +298,6 @@ struct SegmentFetched {
   Result<SharedBytes> bytes;
 };
 
-struct PlaylistStateExchanged {
-  RequestId request{};
-  /// The cell's state. Without a quorum: this node's last one, or else a member's, or the proposal.
-  Result<PlaylistState> state;
-};
-
 /// Sent to every worker. Native clients of an isolated edge move to another one.
 struct ConnectivityChanged {
   bool is_isolated = false;
@@ -335,6 +307,6 @@ using CoreEvent =
     std::variant<FrameDelivered, GapReported, WatermarkReached, ReferenceFramesFetched,
                  StreamStateChanged, TicketIssued, ClaimAccepted, PublisherClosed,
                  KeyframeRequested, SegmentAcknowledged, SegmentsListed, SegmentFetched,
-                 PlaylistStateExchanged, ConnectivityChanged>;
+                 ConnectivityChanged>;
 
 }  // namespace zephyr

@@ -42,8 +42,7 @@ void ReplayReader::send_request(const std::string& address, TimePoint now) {
 }
 
 void ReplayReader::handle_control(const proto::native::EdgeMessage& message, TimePoint now) {
-  // An older edge rejects a grant for a listing.
-  if (is_rejection(message) && relisting_ != Relisting::requested && !partial_list_) {
+  if (is_rejection(message) && !partial_list_) {
     close_request();
     listener_.handle_finish(
         make_error("replay of {} was rejected: {}", name_.get_text(), message.closed().detail()));
@@ -64,10 +63,13 @@ void ReplayReader::handle_listing(const proto::native::SegmentList& list, TimePo
     start_fetching(list, now);
     return;
   }
-  if (!partial_list_ || list.entries_size() > partial_list_->entries_size()) {
+  if (config_.allows_partial &&
+      (!partial_list_ || list.entries_size() > partial_list_->entries_size())) {
     partial_list_ = list;
   }
-  handle_edge_failure({"the segment list is partial"}, now);
+  handle_edge_failure(
+      {"the edge cannot prove the segment list complete; retry later, or accept a partial replay"},
+      now);
 }
 
 void ReplayReader::start_fetching(const proto::native::SegmentList& list, TimePoint now) {

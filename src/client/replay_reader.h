@@ -24,12 +24,12 @@ class ReplayListener {
  public:
   virtual ~ReplayListener() = default;
 
-  /// Before the first segment, if no edge has a complete listing: a store that did not answer may
-  /// have segments that the replay omits.
+  /// Only with `allows_partial`, before the first segment, if no edge has a complete listing: a
+  /// store that did not answer may have segments that the replay omits.
   virtual void handle_partial_listing() {}
   /// In id order. `bytes` has a valid checksum and the listed id; an error names the last cause.
   virtual void handle_segment(const SegmentInfo& info, const Result<SharedBytes>& bytes) = 0;
-  /// The last call. Fails if the segments could not be listed or an edge rejected the token.
+  /// The last call. Fails if no edge gave a complete listing, or an edge rejected the token.
   virtual void handle_finish(const Result<void>& result) = 0;
 };
 

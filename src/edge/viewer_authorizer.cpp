@@ -53,18 +53,27 @@ Result<void> ViewerAuthorizer::authorize_replay(const StreamName& name, std::str
 std::string ViewerAuthorizer::create_replay_grant(const StreamName& name,
                                                   std::string_view credential,
                                                   std::span<const SegmentInfo> segments) const {
-  if (config_.token_verifier == nullptr || segments.empty()) {
+  if (segments.empty()) {
     return "";
   }
-  WallTime expiry = clock_.get_wall_time() + max_replay_pause;
+  Duration duration{};
   for (const SegmentInfo& segment : segments) {
-    expiry += segment.duration;
+    duration += segment.duration;
+  }
+  return create_replay_grant(
+      name, credential, {segments.front().id.generation, segments.back().id.generation}, duration);
+}
+
+std::string ViewerAuthorizer::create_replay_grant(const StreamName& name,
+                                                  std::string_view credential,
+                                                  GenerationRange generations,
+                                                  Duration duration) const {
+  if (config_.token_verifier == nullptr) {
+    return "";
   }
   return config_.token_verifier->create_grant(
       credential, name,
-      {TokenScope::replay,
-       expiry,
-       {segments.front().id.generation, segments.back().id.generation}});
+      {TokenScope::replay, clock_.get_wall_time() + max_replay_pause + duration, generations});
 }
 
 std::optional<GenerationRange> ViewerAuthorizer::find_replay_grant_generations(

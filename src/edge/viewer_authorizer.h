@@ -35,6 +35,10 @@ class ViewerAuthorizer {
   /// and the rest of their last broadcast, after `credential` expires. Empty if none is needed.
   [[nodiscard]] std::string create_replay_grant(const StreamName& name, std::string_view credential,
                                                 std::span<const SegmentInfo> segments) const;
+  /// The same for a recording of `generations` that lasts `duration`.
+  [[nodiscard]] std::string create_replay_grant(const StreamName& name, std::string_view credential,
+                                                GenerationRange generations,
+                                                Duration duration) const;
   /// Returns the generations that an authorized `credential` covers, if it is a grant.
   [[nodiscard]] std::optional<GenerationRange> find_replay_grant_generations(
       std::string_view credential) const;

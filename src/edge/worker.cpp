@@ -534,16 +534,6 @@ RequestHandle Worker::fetch_segment(FetchSegment command,
   });
 }
 
-RequestHandle Worker::exchange_playlist_state(const StreamName& name, std::string key,
-                                              PlaylistState proposal,
-                                              std::function<void(Result<PlaylistState>)> callback) {
-  const RequestId request{allocate_id()};
-  send_command(ExchangePlaylistState{request, name, std::move(key), std::move(proposal)});
-  return add_request(request, [callback = std::move(callback)](CoreEvent& event) {
-    deliver_result(callback, std::move(std::get<PlaylistStateExchanged>(event).state));
-  });
-}
-
 RequestHandle Worker::add_request(RequestId request, std::function<void(CoreEvent&)> callback) {
   requests_[request] = std::move(callback);
   return {this, [request](Worker* worker) {

@@ -65,10 +65,6 @@ class Worker {
   /// `callback` runs as above.
   [[nodiscard]] RequestHandle fetch_segment(FetchSegment command,
                                             std::function<void(Result<SharedBytes>)> callback);
-  /// See `ExchangePlaylistState`. `callback` runs as above.
-  [[nodiscard]] RequestHandle exchange_playlist_state(
-      const StreamName& name, std::string key, PlaylistState proposal,
-      std::function<void(Result<PlaylistState>)> callback);
 
   /// The addresses of the edge that a refused client is sent to; each may be empty. A client that
   /// came over TLS gets only TLS addresses.

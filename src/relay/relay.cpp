@@ -20,7 +20,6 @@ constexpr Duration candidate_load_interval = 500ms;
 
 SegmentLogConfig create_segment_log_config(SegmentLogConfig config,
                                            const LmdbKeyValueStore& metadata) {
-  config.is_metadata_new = metadata.is_new();
   metadata.scan_prefix(older_release_key, [&](std::string_view, ByteSpan) {
     config.was_used_by_older_release = true;
   });

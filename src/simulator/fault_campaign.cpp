@@ -17,6 +17,9 @@ constexpr Duration fault_phase_duration = 12s;
 constexpr Duration recovery_timeout = 90s;
 constexpr Duration poll_interval = 500ms;
 constexpr Duration replay_timeout = 30s;
+/// Each stream is listed at this interval, at the nodes in turn.
+constexpr Duration listing_interval = 1s;
+constexpr Duration short_retention_age = 10s;
 
 SimulationConfig make_simulation_config(const NodeCoreConfig& node_config, RandomSource& random) {
   SimulationConfig config{.node = node_config,
@@ -43,11 +46,12 @@ SimulationConfig make_simulation_config(const NodeCoreConfig& node_config, Rando
 
 class FaultCampaign final : public SimulationListener {
  public:
-  FaultCampaign(uint64_t seed, const NodeCoreConfig& node_config)
+  FaultCampaign(uint64_t seed, const NodeCoreConfig& node_config, Duration promised_retention_age)
       : random_(seed),
         scenario_(generate_random_scenario(random_)),
         nodes_(scenario_.list_nodes()),
         simulation_(make_simulation_config(node_config, random_), scenario_, seed, *this),
+        checker_(promised_retention_age),
         injector_(scenario_, simulation_, checker_, random_),
         viewers_(simulation_, checker_) {
     for (const char* name : {"region0.first", "region1.second", "unprefixed"}) {
@@ -61,12 +65,14 @@ class FaultCampaign final : public SimulationListener {
     CampaignResult result;
     try {
       run_client_tick();
+      run_listing_tick();
       for (int round = 0; round < round_count; ++round) {
         wait_for_recovery();
         run_fault_phase();
       }
       wait_for_recovery();
       count_recovered_packets();
+      is_listing_ = false;
       replay_after_site_loss();
     } catch (const std::exception& error) {
       result.violation =
@@ -74,6 +80,10 @@ class FaultCampaign final : public SimulationListener {
     }
     result.counters = counters_;
     result.counters.acknowledged_segment_count = checker_.get_acknowledgements().size();
+    for (const SimulatedPublisher& publisher : publishers_) {
+      result.counters.deleted_segment_count +=
+          checker_.get_listing_checker(publisher.get_name().get_id()).get_deleted_count();
+    }
     result.counters.simulated_time = simulation_.get_time();
     result.trace_hash = simulation_.get_trace_hash();
     return result;
@@ -84,6 +94,8 @@ class FaultCampaign final : public SimulationListener {
     counters_.delivered_frame_count += std::holds_alternative<FrameDelivered>(event) ? 1 : 0;
     const auto* fetched = std::get_if<SegmentFetched>(&event);
     counters_.replayed_segment_count += fetched != nullptr && fetched->bytes ? 1 : 0;
+    const auto* listed = std::get_if<SegmentsListed>(&event);
+    counters_.listing_count += listed != nullptr && listed->segments ? 1 : 0;
     for (SimulatedPublisher& publisher : publishers_) {
       publisher.handle_core_event(event);
     }
@@ -104,6 +116,19 @@ class FaultCampaign final : public SimulationListener {
     }
     simulation_.schedule_action(simulation_.get_time() + SimulatedPublisher::frame_interval,
                                 [this] { run_client_tick(); });
+  }
+
+  void run_listing_tick() {
+    if (!is_listing_) {
+      return;
+    }
+    for (const SimulatedPublisher& publisher : publishers_) {
+      viewers_.start_listing(nodes_[listing_node_index_++ % nodes_.size()], publisher.get_name());
+    }
+    // The turn would otherwise give each stream the same nodes if their number is a multiple of 3.
+    listing_node_index_ += nodes_.size() % publishers_.size() == 0 ? 1 : 0;
+    simulation_.schedule_action(simulation_.get_time() + listing_interval,
+                                [this] { run_listing_tick(); });
   }
 
   void run_fault_phase() {
@@ -173,6 +198,9 @@ class FaultCampaign final : public SimulationListener {
       }
     }
     for (const auto& [id, acknowledgement] : checker_.get_acknowledgements()) {
+      if (checker_.get_listing_checker(id.stream).may_be_deleted(id, simulation_.get_time())) {
+        continue;
+      }
       if (regions[id].empty()) {
         throw_error("durability: no disk has segment {}, acknowledged at {} s",
                     format_segment_id(id), to_seconds(acknowledgement.time));
@@ -245,6 +273,8 @@ class FaultCampaign final : public SimulationListener {
   SimulatedViewers viewers_;
   std::deque<SimulatedPublisher> publishers_;
   CampaignCounters counters_;
+  bool is_listing_ = true;
+  size_t listing_node_index_ = 0;
 };
 
 }  // namespace
@@ -255,13 +285,21 @@ CampaignCounters& CampaignCounters::operator+=(const CampaignCounters& other) {
   delivered_frame_count += other.delivered_frame_count;
   acknowledged_segment_count += other.acknowledged_segment_count;
   replayed_segment_count += other.replayed_segment_count;
+  listing_count += other.listing_count;
+  deleted_segment_count += other.deleted_segment_count;
   recovered_packet_count += other.recovered_packet_count;
   simulated_time += other.simulated_time;
   return *this;
 }
 
 CampaignResult run_fault_campaign(uint64_t seed, const NodeCoreConfig& node_config) {
-  return FaultCampaign(seed, node_config).run_rounds();
+  return FaultCampaign(seed, node_config, StorageConfig().retention_age).run_rounds();
+}
+
+CampaignResult run_retention_campaign(uint64_t seed) {
+  return FaultCampaign(seed, {.storage = {.retention_age = short_retention_age}},
+                       short_retention_age)
+      .run_rounds();
 }
 
 }  // namespace zephyr

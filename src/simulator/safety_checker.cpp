@@ -114,32 +114,23 @@ void SafetyChecker::check_watermark(NodeId node, const ReceivedWatermark& receiv
 
 void SafetyChecker::check_acknowledgement(const SegmentId& id, const SharedBytes& bytes,
                                           Duration time) {
-  acknowledgements_.try_emplace(id, Acknowledgement{bytes, time});
+  acknowledgements_.try_emplace(id, Acknowledgement{time});
+  // The client does not know the frames of a segment that the edge has cut.
+  Duration send_time = send_times_.lower_bound({id.stream, Epoch{id.generation}})->second.front();
   if (!bytes.empty()) {
     check_segment(id, bytes);
+    send_time = check_payload(id.stream, parse_segment(bytes)->frames.back().payload).send_time;
   }
+  get_listing_checker(id.stream).record_acknowledgement(id, bytes.size(), send_time, time);
 }
 
-void SafetyChecker::check_listing(StreamId stream, std::span<const SegmentInfo> segments,
-                                  Duration request_time,
-                                  std::span<const SegmentId> missing_segments) const {
-  for (const auto& [id, acknowledgement] : acknowledgements_) {
-    if (id.stream == stream && acknowledgement.time < request_time &&
-        !std::ranges::binary_search(segments, id, {}, &SegmentInfo::id) &&
-        !std::ranges::binary_search(missing_segments, id)) {
-      throw_error("durability: a listing requested at {} s lacks segment {}, acknowledged at {} s",
-                  to_seconds(request_time), format_segment_id(id),
-                  to_seconds(acknowledgement.time));
-    }
-  }
+ListingChecker& SafetyChecker::get_listing_checker(StreamId stream) {
+  return listing_checkers_.try_emplace(stream, retention_age_).first->second;
 }
 
-void SafetyChecker::check_segment(const SegmentId& id, const SharedBytes& bytes) const {
+void SafetyChecker::check_segment(const SegmentId& id, const SharedBytes& bytes) {
   const Result<Segment> segment = parse_segment(bytes);
-  const auto acknowledgement = acknowledgements_.find(id);
-  const bool has_expected_bytes = acknowledgement == acknowledgements_.end() ||
-                                  acknowledgement->second.bytes.empty() ||
-                                  acknowledgement->second.bytes == bytes;
+  const bool has_expected_bytes = segment_bytes_.try_emplace(id, bytes).first->second == bytes;
   if (!segment || segment->header.id != id || !has_expected_bytes) {
     throw_error("durability: segment {} has wrong bytes", format_segment_id(id));
   }

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/edge_messages.h"
+#include "simulator/listing_checker.h"
 
 namespace zephyr {
 
@@ -14,6 +14,9 @@ namespace zephyr {
 /// violation; the message starts with the name of the promise.
 class SafetyChecker {
  public:
+  /// No acknowledged segment may be deleted before `retention_age`; 0 sets no limit.
+  explicit SafetyChecker(Duration retention_age = {}) : retention_age_(retention_age) {}
+
   /// Call it when a fault breaks what deadlines assume: see "Clocks" in docs/simulator.md.
   void stop_checking_deadlines() { checks_deadlines_ = false; }
   void resume_checking_deadlines() { checks_deadlines_ = true; }
@@ -38,15 +41,12 @@ class SafetyChecker {
 
   /// `bytes` is empty if the edge chose the segment's boundaries.
   void check_acknowledgement(const SegmentId& id, const SharedBytes& bytes, Duration time);
-  /// `segments` or `missing_segments` must include every segment of `stream` acknowledged before
-  /// `request_time`.
-  void check_listing(StreamId stream, std::span<const SegmentInfo> segments, Duration request_time,
-                     std::span<const SegmentId> missing_segments = {}) const;
-  /// The segment must consist of admissible frames, and equal what was acknowledged under `id`.
-  void check_segment(const SegmentId& id, const SharedBytes& bytes) const;
+  ListingChecker& get_listing_checker(StreamId stream);
+  /// The segment must consist of admissible frames, and equal what was acknowledged or replayed
+  /// under `id`.
+  void check_segment(const SegmentId& id, const SharedBytes& bytes);
 
   struct Acknowledgement {
-    SharedBytes bytes;
     Duration time{};
   };
   [[nodiscard]] const std::map<SegmentId, Acknowledgement>& get_acknowledgements() const {
@@ -72,6 +72,7 @@ class SafetyChecker {
   void check_position(NodeId node, StreamId stream, const Epoch& epoch, FrameSequence first,
                       FrameSequence last);
 
+  Duration retention_age_;
   bool checks_deadlines_ = true;
   std::vector<SentFrame> sent_frames_;
   /// By sequence number.
@@ -79,6 +80,9 @@ class SafetyChecker {
   std::map<StreamId, Epoch> accepted_epochs_;
   std::map<std::pair<NodeId, StreamId>, std::pair<Epoch, FrameSequence>> next_positions_;
   std::map<SegmentId, Acknowledgement> acknowledgements_;
+  /// Of the segments that a client has sent and had acknowledged, or has fetched.
+  std::map<SegmentId, SharedBytes> segment_bytes_;
+  std::map<StreamId, ListingChecker> listing_checkers_;
 };
 
 }  // namespace zephyr

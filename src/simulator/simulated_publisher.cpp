@@ -194,7 +194,10 @@ std::optional<Epoch> SimulatedPublisher::find_current_epoch() const {
 
 bool SimulatedPublisher::is_acknowledged_until(Duration time) const {
   return !start_ || std::ranges::all_of(start_->unacknowledged_segments, [&](const auto& segment) {
-    return !segment.second.upload_time || segment.second.end_time >= time;
+    // An upload below the trim point is never acknowledged.
+    return !segment.second.upload_time || segment.second.end_time >= time ||
+           checker_.get_listing_checker(name_.get_id())
+               .may_have_expired(segment.second.end_time, simulation_.get_time());
   });
 }
 

@@ -39,6 +39,21 @@ void SimulatedViewers::start_replay(NodeId node, const StreamName& name, size_t 
   }
 }
 
+void SimulatedViewers::start_listing(NodeId node, const StreamName& name) {
+  if (simulation_.find_core(node) != nullptr) {
+    const RequestId id = add_request({.node = node,
+                                      .name = name,
+                                      .may_be_incomplete = true,
+                                      .start_time = simulation_.get_time()});
+    simulation_.submit_command(node, ListSegments{id, name});
+  }
+}
+
+bool SimulatedViewers::is_promised(const SegmentId& id) {
+  return checker_.get_acknowledgements().contains(id) &&
+         !checker_.get_listing_checker(id.stream).may_be_deleted(id, simulation_.get_time());
+}
+
 void SimulatedViewers::allow_incomplete_listings() {
   for (auto& [id, request] : requests_) {
     request.may_be_incomplete = true;
@@ -81,14 +96,13 @@ void SimulatedViewers::handle_listing(const SegmentsListed& event) {
     }
     return;
   }
-  if (!request.may_be_incomplete) {
-    checker_.check_listing(request.name.get_id(), *event.segments, request.start_time);
-  } else if (event.has_index_quorum) {
-    checker_.check_listing(request.name.get_id(), *event.segments, request.start_time,
-                           event.missing_segments);
+  if (event.is_partial) {
+    throw_error("durability: a listing is partial, although its request did not allow that");
   }
+  checker_.get_listing_checker(request.name.get_id())
+      .check_listing(event, request.start_time, simulation_.get_time(), request.may_be_incomplete);
   for (const SegmentId& id : event.missing_segments) {
-    if (request.is_required && checker_.get_acknowledgements().contains(id)) {
+    if (request.is_required && is_promised(id)) {
       throw_error("durability: no store lists segment {}", format_segment_id(id));
     }
   }
@@ -105,7 +119,7 @@ void SimulatedViewers::handle_fetch(const SegmentFetched& event) {
   requests_.erase(event.request);
   if (event.bytes) {
     checker_.check_segment(request.segment, *event.bytes);
-  } else if (request.is_required && checker_.get_acknowledgements().contains(request.segment)) {
+  } else if (request.is_required && is_promised(request.segment)) {
     throw_error("durability: {}", event.bytes.error().message);
   }
 }

@@ -20,10 +20,11 @@ class SimulatedViewers {
   /// Lists the stream's segments and fetches the last `fetch_percent` percent of them. If
   /// `is_required`, a failed request is a violation. No effect on a dead node.
   void start_replay(NodeId node, const StreamName& name, size_t fetch_percent, bool is_required);
-  /// Call it when a disk loses data. A listing that is in progress and gets no index quorum may
-  /// then lack the segments whose other holder is unreachable: no node that it reaches knows of
-  /// them.
+  /// Call it when a disk loses data. A listing that is in progress may then state the segments
+  /// whose other holder is unreachable as missing.
   void allow_incomplete_listings();
+  /// Lists the stream's segments for the `ListingChecker` only; they may be stated as missing.
+  void start_listing(NodeId node, const StreamName& name);
   [[nodiscard]] size_t get_pending_request_count() const { return requests_.size(); }
 
   void handle_core_event(NodeId node, const CoreEvent& event);
@@ -49,6 +50,8 @@ class SimulatedViewers {
   RequestId add_request(const Request& request);
   void handle_listing(const SegmentsListed& event);
   void handle_fetch(const SegmentFetched& event);
+  /// The segment is acknowledged, and too young for retention.
+  bool is_promised(const SegmentId& id);
 
   Simulation& simulation_;
   SafetyChecker& checker_;

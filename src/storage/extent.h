@@ -18,7 +18,7 @@ namespace pb = proto::storage;
 /// An extent is an aligned range of this many segment indexes: about four minutes of media.
 inline constexpr uint32_t segments_per_extent = 128;
 
-/// The unit of indexing, repair and retention.
+/// The unit of repair and retention.
 struct ExtentId {
   SegmentId first_segment;
 
@@ -75,43 +75,11 @@ inline uint32_t get_segment_offset(uint32_t segment_index) {
   return segment_index % segments_per_extent;
 }
 
+/// The lowest index among the `segments` of extent `id`.
+std::optional<uint32_t> find_first_index(const ExtentId& id, const SegmentSet& segments);
+std::optional<uint32_t> find_last_index(const ExtentId& id, const SegmentSet& segments);
+
 using SegmentsByExtent = absl::btree_map<ExtentId, SegmentSet>;
-
-/// What the index knows about an extent. Every field only grows, `retained_segments` within one
-/// `expiry_count`, so merges commute.
-struct ExtentRecord {
-  HolderSet holders;
-  /// Segments that have been seen in two regions. Empty in an entry of an older relay, for which
-  /// any segment may be durable.
-  std::optional<SegmentSet> durable_segments;
-  /// A holder's retention has deleted the extent.
-  bool is_expired = false;
-  /// A node that has marked the newest segment. Replicas may name different ones.
-  NodeId marking_node;
-  /// The deletions that holders have reported while `retained_segments` was not empty.
-  uint32_t expiry_count = 0;
-  /// The segments that holders have reported since the last deletion, or that the deleting holder
-  /// has reported for an absent one.
-  SegmentSet retained_segments;
-  /// The longest `retention_age` of the nodes that have registered the extent.
-  Duration retention_age{};
-  /// The total uptime of `marking_node` at that mark; 0 if unknown.
-  Duration marking_uptime{};
-  /// Segments that a holder has synced while the deployment had one region.
-  SegmentSet stored_segments;
-
-  /// False if retention may have deleted every copy.
-  [[nodiscard]] bool is_retained() const { return !is_expired || retained_segments.any(); }
-  /// The durable segments that retention has not deleted.
-  [[nodiscard]] SegmentSet get_expected_segments() const;
-  /// Those of `segments` that retention has not deleted.
-  [[nodiscard]] SegmentSet filter_retained_segments(const SegmentSet& segments) const;
-
-  /// Returns whether this record changed.
-  bool merge_record(const ExtentRecord& other);
-
-  bool operator==(const ExtentRecord&) const = default;
-};
 
 inline void to_proto(const SegmentId& id, pb::SegmentId* output) {
   output->set_stream(std::to_underlying(id.stream));
@@ -127,8 +95,5 @@ inline SegmentId from_proto(const pb::SegmentId& id) {
 /// Metadata keys that end with an extent's id.
 std::string format_extent_key(std::string_view prefix, const ExtentId& id);
 ExtentId parse_extent_key(std::string_view prefix, std::string_view key);
-
-void to_proto(const ExtentId& id, const ExtentRecord& record, pb::Extent* output);
-ExtentRecord from_proto(const pb::Extent& extent);
 
 }  // namespace zephyr::storage

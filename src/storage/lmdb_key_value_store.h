@@ -22,9 +22,6 @@ class LmdbKeyValueStore final : public KeyValueStore {
   void scan_prefix(std::string_view prefix, const Visitor& visitor) const override;
   void commit_writes(std::vector<KeyValueWrite> writes, CommitCallback callback) override;
 
-  /// There was no database at the start.
-  [[nodiscard]] bool is_new() const { return is_new_; }
-
  private:
   struct Commit {
     std::vector<KeyValueWrite> writes;
@@ -39,7 +36,6 @@ class LmdbKeyValueStore final : public KeyValueStore {
   void commit_batch(std::vector<Commit>& batch);
 
   std::filesystem::path directory_;
-  const bool is_new_ = !std::filesystem::exists(directory_ / storage::lmdb_file_name);
   DamageReport& damage_report_;
   PostCompletion post_;
   mutable std::mutex mutex_;

@@ -112,7 +112,6 @@ class LogScanner {
       auto record = read_record(
           offset, offset == last_record_end || (!is_salt_known_ && !is_inside_record(offset)));
       if (record) {
-        record->may_be_torn = !synced_ranges.contains(offset);
         last_record_end = offset + get_log_record_size(record->size_bytes);
         scan_.records.emplace_back(std::move(*record), std::exchange(offset, last_record_end));
       } else {

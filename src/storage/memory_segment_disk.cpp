@@ -5,7 +5,6 @@
 namespace zephyr {
 
 void MemorySegmentDisk::scan_segments(const Visitor& visitor) {
-  ++scan_count_;
   for (const auto& [location, entry] : entries_) {
     visitor(entry.record, location);
   }

@@ -23,10 +23,6 @@ class MemorySegmentDisk final : public SegmentDisk {
   void read_segment(DiskRange range, ReadCallback callback) override;
   void report_corruption(DiskRange /*range*/) override {}
   void erase_segments(std::vector<DiskRange> ranges) override;
-  [[nodiscard]] bool is_new() const override { return scan_count_ <= 1; }
-  [[nodiscard]] DiskLocation get_end_location() const override {
-    return static_cast<DiskLocation>(next_location_);
-  }
   [[nodiscard]] bool is_hung() const override { return is_hung_; }
   [[nodiscard]] bool is_writable() const override { return !is_full_ && !is_hung_; }
 
@@ -57,7 +53,6 @@ class MemorySegmentDisk final : public SegmentDisk {
   [[nodiscard]] const Entries& get_snapshot() const { return entries_; }
   void restore_snapshot(Entries entries) {
     entries_ = std::move(entries);
-    scan_count_ = entries_.empty() ? 0 : 1;
     next_location_ = entries_.empty() ? 0 : std::to_underlying(entries_.rbegin()->first) + 1;
   }
 
@@ -66,7 +61,6 @@ class MemorySegmentDisk final : public SegmentDisk {
   FailureCallback failure_callback_;
   std::vector<std::function<void(TimePoint)>> pending_;
   uint64_t next_location_ = 0;
-  uint64_t scan_count_ = 0;
   bool is_full_ = false;
   bool is_hung_ = false;
 };

@@ -4,9 +4,13 @@
 
 namespace zephyr::storage {
 
-Recorder::Recorder(StorageContext& context, Replicator& replicator, Spool& spool,
-                   StorageListener& listener, TimePoint now)
-    : context_(context), replicator_(replicator), spool_(spool), listener_(listener) {
+Recorder::Recorder(StorageContext& context, Replicator& replicator, BroadcastWriter& broadcasts,
+                   Spool& spool, StorageListener& listener, TimePoint now)
+    : context_(context),
+      replicator_(replicator),
+      broadcasts_(broadcasts),
+      spool_(spool),
+      listener_(listener) {
   restore_spooled_files(now);
 }
 
@@ -134,16 +138,9 @@ void Recorder::erase_first_unstored_id(const SegmentId& id) {
 }
 
 std::optional<SegmentId> Recorder::find_first_unstored_id(StreamId stream) const {
-  std::optional<SegmentId> pending_id;
-  if (!context_.has_two_regions()) {
-    pending_id = replicator_.find_first_pending_id(stream);
-    const std::optional<SegmentId> spooled_id = submissions_.find_first_waiting_id(stream);
-    const bool is_same_generation =
-        pending_id && spooled_id && pending_id->generation == spooled_id->generation;
-    pending_id =
-        is_same_generation ? std::min(pending_id, spooled_id) : std::max(pending_id, spooled_id);
-  }
-  return std::max(find_newest_id(first_unstored_ids_, stream), pending_id);
+  return std::max(
+      find_newest_id(first_unstored_ids_, stream),
+      context_.has_two_regions() ? std::nullopt : replicator_.find_first_pending_id(stream));
 }
 
 Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now) {
@@ -167,25 +164,22 @@ Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now
 }
 
 void Recorder::stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames,
-                              InterruptedBroadcasts& broadcasts, TimePoint now) {
+                              TimePoint now) {
   if (const auto recording = recordings_.find(publisher); recording != recordings_.end()) {
     recording->second.segmenter->finish_session(now);
     const Session& session = recording->second.session;
     if (has_held_frames) {
       // The frames wait for a quorum of the cell, which may never return.
-      broadcasts.add_broadcast(session.name, session.epoch.generation, now);
       schedule_close(publisher, now);
       return;
     }
     close_session(publisher);
     // Only a publisher that keeps its ticket counts its attempts, and can resume.
     if (ends_stream || session.epoch.attempt == 0) {
-      // Follows the encoding of the last segment, which may select the stores.
-      submissions_.call_after_submission(
-          session.get_segment_id(0), std::bind_front(&Recorder::send_broadcast_end, this, session),
-          now);
-    } else {
-      broadcasts.add_broadcast(session.name, session.epoch.generation, now);
+      // Follows the encoding of the last segment.
+      context_.timers.schedule_timer(
+          now, std::bind_front(&BroadcastWriter::seal_broadcast, &broadcasts_, session.name,
+                               session.epoch.generation));
     }
     if (const std::optional<SegmentId>& id = recording->second.first_unstored_id) {
       context_.timers.schedule_timer(now + context_.config.replacement_delay,
@@ -207,20 +201,8 @@ void Recorder::close_session(PublisherId publisher) {
   }
 }
 
-void Recorder::send_broadcast_end(const Session& session, TimePoint now) {
-  pb::Request request;
-  request.mutable_end_broadcast()->set_stream_name(session.name.get_text());
-  request.mutable_end_broadcast()->set_generation(session.epoch.generation);
-  for (const NodeId store : session.placement->stores) {
-    context_.rpc.start_call(store, request, {}, {}, [](const Reply&, TimePoint) {}, now);
-  }
-}
-
 std::optional<uint64_t> Recorder::find_recording_generation(StreamId stream) const {
-  const std::optional<SegmentId> spooled_id = submissions_.find_first_waiting_id(stream);
-  return std::max({find_newest_generation(open_sessions_, stream),
-                   spooled_id ? std::optional(spooled_id->generation) : std::nullopt,
-                   replicator_.find_unsent_generation(stream)});
+  return find_newest_generation(open_sessions_, stream);
 }
 
 void Recorder::schedule_encoding(const Session& session, uint32_t index,

@@ -3,7 +3,6 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include "storage/interrupted_broadcasts.h"
 #include "storage/spool/spooling_segmenter.h"
 #include "storage/spool/submission_queue.h"
 #include "storage/storage.h"
@@ -15,8 +14,8 @@ namespace zephyr::storage {
 class Recorder {
  public:
   /// Submits the proven segments that earlier boots have left in `spool`.
-  Recorder(StorageContext& context, Replicator& replicator, Spool& spool, StorageListener& listener,
-           TimePoint now);
+  Recorder(StorageContext& context, Replicator& replicator, BroadcastWriter& broadcasts,
+           Spool& spool, StorageListener& listener, TimePoint now);
 
   [[nodiscard]] const std::vector<HeldSession>& get_restored_sessions() const {
     return restored_sessions_;
@@ -28,12 +27,11 @@ class Recorder {
   void hold_frame(const PublishFrame& frame, TimePoint arrival_time, TimePoint now);
   void resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now);
   Result<void> upload_segment(const UploadSegment& upload, TimePoint now);
-  /// Tells the stores that the broadcast has ended, or else adds it to `broadcasts`.
-  void stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames,
-                      InterruptedBroadcasts& broadcasts, TimePoint now);
+  /// Seals the broadcast unless its publisher can resume.
+  void stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames, TimePoint now);
   [[nodiscard]] bool has_pending_segments() const {
     return scheduled_encoding_count_ != 0 || replicator_.has_pending_segments() ||
-           submissions_.is_loading();
+           broadcasts_.has_pending_seals() || submissions_.is_loading();
   }
   void abandon_pending_segments();
   /// The newest generation of `stream` for which this node will still submit a segment.
@@ -83,14 +81,14 @@ class Recorder {
   void schedule_close(PublisherId publisher, TimePoint now);
   /// Removes the session from `open_sessions_`, if it is still there.
   void close_session(PublisherId publisher);
-  void send_broadcast_end(const Session& session, TimePoint now);
   [[nodiscard]] SubmissionQueue::Submission create_submission(const Session& session);
 
   StorageContext& context_;
   Replicator& replicator_;
+  BroadcastWriter& broadcasts_;
   Spool& spool_;
   StorageListener& listener_;
-  SubmissionQueue submissions_{context_.timers, spool_, replicator_};
+  SubmissionQueue submissions_{context_.timers, spool_, replicator_, broadcasts_};
   std::vector<HeldSession> restored_sessions_;
   absl::flat_hash_map<PublisherId, Recording> recordings_;
   /// The first id of the session of each recording, and of each segment that waits for encoding.

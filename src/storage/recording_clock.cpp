@@ -9,17 +9,17 @@ namespace {
 constexpr std::string_view time_key = "storage/1/recording_clock/time";
 constexpr std::string_view wall_time_key = "storage/1/recording_clock/wall_time";
 /// A step of the wall clock counts as downtime if the node stops before the next checkpoint.
-constexpr Duration checkpoint_interval = 60s;
+constexpr Duration clock_checkpoint_interval = 60s;
 
 }  // namespace
 
 RecordingClock::RecordingClock(const StorageConfig& config, KeyValueStore& metadata,
                                TimerQueue& timers, TimePoint now)
     : config_(config), metadata_(metadata), timers_(timers) {
-  // Without a checkpoint, the clock starts at the wall time.
-  const Duration downtime =
-      read_wall_clock(now) - load_duration(metadata, wall_time_key).value_or(0s);
-  origin_ = now - load_duration(metadata, time_key).value_or(0s) - std::max<Duration>(downtime, 0s);
+  const Duration wall_time = read_wall_clock(now);
+  const Duration downtime = std::max<Duration>(
+      wall_time - load_duration(metadata, wall_time_key).value_or(wall_time), 0s);
+  origin_ = now - load_duration(metadata, time_key).value_or(wall_time) - downtime;
   save_checkpoint(now);
 }
 
@@ -31,7 +31,7 @@ void RecordingClock::save_checkpoint(TimePoint now) {
   metadata_.commit_writes({encode_duration(time_key, get_time(now)),
                            encode_duration(wall_time_key, read_wall_clock(now))},
                           [](const Result<void>&, TimePoint) {});
-  timers_.schedule_timer(now + checkpoint_interval,
+  timers_.schedule_timer(now + clock_checkpoint_interval,
                          [this](TimePoint time) { save_checkpoint(time); });
 }
 

@@ -32,11 +32,11 @@ Result<SharedBytes> assign_complete_id(const SharedBytes& bytes) {
 
 }  // namespace
 
-Replayer::Replayer(StorageContext& context, const RepairReports& reports, StorageListener& listener)
+Replayer::Replayer(StorageContext& context, StorageListener& listener)
     : context_(context),
       listener_(listener),
-      locator_(context),
-      lister_(context, locator_, reports, listener),
+      extent_cache_(context),
+      lister_(context, listener),
       segment_cache_(context.timers, segment_cache_lifetime) {}
 
 void Replayer::fetch_segment(const FetchSegment& request, TimePoint now) {
@@ -48,14 +48,16 @@ void Replayer::fetch_segment(const FetchSegment& request, TimePoint now) {
                     max_fetch_requests)});
     return;
   }
-  SegmentId id = get_complete_id(request.id);
+  SegmentId id = request.id;
   // The name decides which stream a client may read.
   id.stream = request.name.get_id();
-  const FetchKey key{id, request.name.get_text(), request.accepts_incomplete};
+  const FetchKey key{id, request.name.get_text(), request.accepts_incomplete,
+                     request.allows_partial};
   requested_ids_.emplace(request.request, key);
   FetchPtr& fetch = fetches_[key];
   if (!fetch) {
-    fetch = std::make_shared<Fetch>(request.name, id, request.accepts_incomplete);
+    fetch = std::make_shared<Fetch>(request.name, id, request.accepts_incomplete,
+                                    request.allows_partial);
     enqueue_fetch(fetch);
   }
   (fetch->deadline ? fetch->late_requests : fetch->requests).push_back(request.request);
@@ -89,38 +91,43 @@ void Replayer::start_waiting_fetches(TimePoint now) {
     fetch->is_round_active = true;
     fetch->is_proof_of_absence = false;
     fetch->is_absent_from_live_stores = false;
-    const Locations cached =
-        fetch->deadline ? nullptr : locator_.find_cached_locations(fetch->id.stream);
+    const ExtentRead cached =
+        fetch->deadline ? nullptr : extent_cache_.find_entry(fetch->name, fetch->id);
     fetch->deadline = fetch->deadline.value_or(now + fetch_timeout);
-    if (cached && cached->value.contains(get_extent_id(fetch->id))) {
+    if (cached) {
       start_round(fetch, cached, now);
-      continue;
+    } else {
+      fetch->is_proof_of_absence = true;
+      fetch->is_absent_from_live_stores = true;
+      read_entry(fetch, now);
     }
-    locator_.look_up_locations(
-        fetch->name,
-        [this, fetch](const Locations& locations, TimePoint time) {
-          fetch->is_proof_of_absence = true;
-          fetch->is_absent_from_live_stores = true;
-          start_round(fetch, locations, time);
-        },
-        now);
   }
 }
 
-void Replayer::start_round(const FetchPtr& fetch, const Locations& locations, TimePoint now) {
+void Replayer::read_entry(const FetchPtr& fetch, TimePoint now) {
+  extent_cache_.read_extent(fetch->name, get_extent_id(fetch->id),
+                            std::bind_front(&Replayer::start_round, this, fetch), now);
+}
+
+void Replayer::start_round(const FetchPtr& fetch, const ExtentRead& read, TimePoint now) {
   const NetworkView& view = context_.view;
-  fetch->locations = locations;
-  if (const auto extent = locations->value.find(get_extent_id(fetch->id));
-      extent != locations->value.end()) {
-    const ExtentRecord& record = extent->second;
-    fetch->holders.assign(record.holders.begin(), record.holders.end());
-    fetch->is_expected = record.get_expected_segments().test(get_segment_offset(fetch->id.index));
+  const CatalogEntry* entry = read->record.find_entry(fetch->id);
+  fetch->entry = entry != nullptr ? *entry : CatalogEntry();
+  if (fetch->id == fetch->requested_id) {
+    fetch->is_expected = entry != nullptr;
+  }
+  if (read->record.is_trimmed(fetch->id)) {
+    fetch->holders.clear();
+  } else if (read->has_older_release || (!read->has_quorum && fetch->allows_partial)) {
+    fetch->holders = view.get_topology().list_nodes();
+  } else if (!read->has_quorum) {
+    fetch->is_proof_of_absence = false;
+    fetch->is_absent_from_live_stores = false;
+  } else if (fetch->entry.has_bytes()) {
+    fetch->holders.assign(fetch->entry.holders.begin(), fetch->entry.holders.end());
   }
   if (std::erase_if(fetch->holders, [&](NodeId node) { return !context_.find_region(node); }) > 0) {
-    fetch->is_proof_of_absence &= !fetch->is_expected;
-  }
-  if (!locations->has_quorum) {
-    fetch->holders = view.get_topology().list_nodes();
+    fetch->is_proof_of_absence = false;
   }
   std::ranges::sort(fetch->holders, std::greater(), [&](NodeId node) {
     const auto end_time = avoidance_end_times_.find(node);
@@ -139,24 +146,7 @@ void Replayer::try_next_holder(const FetchPtr& fetch, TimePoint now) {
   if (!fetch->holders.empty()) {
     const NodeId holder = fetch->holders.back();
     fetch->holders.pop_back();
-    const auto handle_result = [this, fetch, holder](pb::Status status, const SharedBytes& bytes,
-                                                     TimePoint time) {
-      if (status == pb::STATUS_OK) {
-        if (holder != context_.view.get_local_node() &&
-            segment_cache_.find_segment(fetch->id) == nullptr) {
-          segment_cache_.insert_segment(fetch->id, bytes, time);
-        }
-        finish_round(fetch, is_incomplete_id(fetch->id) ? assign_complete_id(bytes) : bytes, time);
-        return;
-      }
-      if (status == pb::STATUS_UNAVAILABLE) {
-        avoidance_end_times_[holder] = time + avoidance_duration;
-      }
-      fetch->is_proof_of_absence &= status == pb::STATUS_NOT_FOUND;
-      fetch->is_absent_from_live_stores &=
-          status == pb::STATUS_NOT_FOUND || !context_.view.find_node_status(holder);
-      try_next_holder(fetch, time);
-    };
+    const auto handle_result = std::bind_front(&Replayer::handle_download, this, fetch, holder);
     if (const SharedBytes* cached = segment_cache_.find_segment(fetch->id)) {
       revalidate_segment(context_, holder, fetch->name, fetch->id, *cached, handle_result, now);
     } else {
@@ -164,9 +154,10 @@ void Replayer::try_next_holder(const FetchPtr& fetch, TimePoint now) {
     }
   } else if (const auto index = find_incomplete_index(fetch->id.index);
              index && fetch->accepts_incomplete && fetch->is_absent_from_live_stores &&
-             !fetch->is_expected && (fetch->is_proof_of_absence || !context_.has_two_regions())) {
+             !fetch->entry.is_durable &&
+             (fetch->is_proof_of_absence || !context_.has_two_regions())) {
     fetch->id.index = *index;
-    start_round(fetch, fetch->locations, now);
+    read_entry(fetch, now);
   } else if (fetch->is_proof_of_absence) {
     finish_round(fetch,
                  make_error("stream {} has no segment {}{}", fetch->name.get_text(),
@@ -183,13 +174,36 @@ void Replayer::try_next_holder(const FetchPtr& fetch, TimePoint now) {
   }
 }
 
+void Replayer::handle_download(const FetchPtr& fetch, NodeId holder, pb::Status status,
+                               const SharedBytes& bytes, TimePoint now) {
+  if (status == pb::STATUS_OK &&
+      fetch->entry.conflicts_with({.size_bytes = static_cast<uint32_t>(bytes.size()),
+                                   .checksum = read_segment_checksum(bytes.get_span())})) {
+    status = pb::STATUS_NOT_FOUND;
+  }
+  if (status == pb::STATUS_OK) {
+    if (holder != context_.view.get_local_node() &&
+        segment_cache_.find_segment(fetch->id) == nullptr) {
+      segment_cache_.insert_segment(fetch->id, bytes, now);
+    }
+    finish_round(fetch, is_incomplete_id(fetch->id) ? assign_complete_id(bytes) : bytes, now);
+    return;
+  }
+  if (status == pb::STATUS_UNAVAILABLE) {
+    avoidance_end_times_[holder] = now + avoidance_duration;
+  }
+  fetch->is_proof_of_absence &= status == pb::STATUS_NOT_FOUND;
+  fetch->is_absent_from_live_stores &=
+      status == pb::STATUS_NOT_FOUND || !context_.view.find_node_status(holder);
+  try_next_holder(fetch, now);
+}
+
 void Replayer::finish_round(const FetchPtr& fetch, const std::optional<Result<SharedBytes>>& result,
                             TimePoint now) {
   --active_round_count_;
   fetch->is_round_active = false;
   fetch->holders.clear();
-  fetch->locations.reset();
-  fetch->id = get_complete_id(fetch->id);
+  fetch->id = fetch->requested_id;
   if (result) {
     answer_requests(std::exchange(fetch->requests, std::exchange(fetch->late_requests, {})),
                     *result);
@@ -232,8 +246,9 @@ void Replayer::collect_metrics(MetricsSink& sink) const {
   sink.add_counter("storage_refused_replay_requests_total",
                    "Listings and fetches refused at the concurrency limit.",
                    overflow_count_ + lister_.get_overflow_count());
-  sink.add_counter("storage_lookups_without_quorum_total", "Lookups that had to ask every store.",
-                   locator_.get_missing_quorum_count());
+  sink.add_counter("storage_lookups_without_quorum_total",
+                   "Listings for which the catalog had no quorum.",
+                   lister_.get_missing_quorum_count());
 }
 
 }  // namespace zephyr::storage

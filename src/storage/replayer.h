@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/extent_cache.h"
 #include "storage/segment_cache.h"
 #include "storage/segment_lister.h"
 
@@ -8,7 +9,7 @@ namespace zephyr::storage {
 /// Lists and fetches a stream's segments for this node's clients, wherever they are stored.
 class Replayer {
  public:
-  Replayer(StorageContext& context, const RepairReports& reports, StorageListener& listener);
+  Replayer(StorageContext& context, StorageListener& listener);
 
   void list_segments(const ListSegments& request, TimePoint now) {
     lister_.list_segments(request, now);
@@ -19,15 +20,17 @@ class Replayer {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  /// Includes the name, because two names can have the same `StreamId`, and `accepts_incomplete`.
-  using FetchKey = std::tuple<SegmentId, std::string, bool>;
+  /// The id, the name, which tells two streams with the same `StreamId` apart, and the two options.
+  using FetchKey = std::tuple<SegmentId, std::string, bool, bool>;
 
   /// The requests for one segment share a fetch, which runs in rounds over the holders.
   struct Fetch {
     StreamName name;
-    /// Becomes the incomplete id for the rest of a round in which no live store has the segment.
-    SegmentId id;
+    SegmentId requested_id;
     bool accepts_incomplete = false;
+    bool allows_partial = false;
+    /// Becomes the incomplete id for the rest of a round in which no live store has the segment.
+    SegmentId id = requested_id;
     std::vector<RequestId> requests;
     /// Requests that join after the first round has started may be newer than the segment, so they
     /// do not share a failure.
@@ -38,18 +41,18 @@ class Replayer {
     uint64_t queue_position = 0;
     /// The holders that this round has not tried yet; the nearest is last.
     std::vector<NodeId> holders;
-    /// Of the active round.
-    Locations locations;
+    /// Of `id`, in the active round. Without bytes, it matches every copy.
+    CatalogEntry entry;
     bool is_round_active = false;
     /// This round's holders come from a new lookup, and all that were tried said "not found".
     bool is_proof_of_absence = false;
     /// The same, apart from holders that are down.
     bool is_absent_from_live_stores = false;
-    /// The index marks the segment as durable and unexpired.
+    /// The catalog has an entry for `requested_id`.
     bool is_expected = false;
 
     [[nodiscard]] FetchKey get_key() const {
-      return {get_complete_id(id), name.get_text(), accepts_incomplete};
+      return {requested_id, name.get_text(), accepts_incomplete, allows_partial};
     }
     [[nodiscard]] bool has_requests() const { return !requests.empty() || !late_requests.empty(); }
   };
@@ -57,7 +60,10 @@ class Replayer {
 
   void enqueue_fetch(const FetchPtr& fetch);
   void start_waiting_fetches(TimePoint now);
-  void start_round(const FetchPtr& fetch, const Locations& locations, TimePoint now);
+  void read_entry(const FetchPtr& fetch, TimePoint now);
+  void start_round(const FetchPtr& fetch, const ExtentRead& read, TimePoint now);
+  void handle_download(const FetchPtr& fetch, NodeId holder, pb::Status status,
+                       const SharedBytes& bytes, TimePoint now);
   void try_next_holder(const FetchPtr& fetch, TimePoint now);
   /// Without `result`, another round follows after a delay.
   void finish_round(const FetchPtr& fetch, const std::optional<Result<SharedBytes>>& result,
@@ -66,7 +72,7 @@ class Replayer {
 
   StorageContext& context_;
   StorageListener& listener_;
-  ExtentLocator locator_;
+  ExtentCache extent_cache_;
   SegmentLister lister_;
   /// Downloaded segments. A holder confirms each before it is served again.
   SegmentCache segment_cache_;

@@ -2,27 +2,24 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "base/publisher_log.h"
-#include "storage/index_client.h"
-#include "storage/newest_generation.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
 namespace {
 
 constexpr Duration failure_retry_delay = 100ms;
-/// Applies while a store or the index's quorum is missing.
+/// Applies while a store or the catalog's quorum is missing.
 constexpr Duration selection_retry_delay = 500ms;
 /// A segment is reported if writable stores have failed to sync any copy for this long.
 constexpr Duration first_copy_timeout = 5s;
+/// A segment whose second copy takes longer is committed with its first, so that replays get it.
+constexpr Duration first_commit_delay = 1s;
 /// A call's own timeout starts only when the store's window has room for it.
 constexpr Duration queue_timeout = 5s;
 /// Segments beyond `max_pending_bytes` that wait for the local disk; one group commit.
 constexpr uint64_t max_overflow_bytes = uint64_t{64} << 20;
-constexpr size_t max_remembered_extents = 4;
-/// All sessions share the queues to the stores and the index, so this bounds the delay that one
+/// All sessions share the queues to the stores and the catalog, so this bounds the delay that one
 /// session's burst causes for the others.
 constexpr size_t max_active_segments_per_session = 256;
 /// The memory of a pending segment's state, which a small segment is charged for.
@@ -30,17 +27,6 @@ constexpr uint64_t min_segment_cost_bytes = 1024;
 
 uint64_t get_cost_bytes(const OutgoingSegment& segment) {
   return std::max<uint64_t>(segment.bytes.size(), min_segment_cost_bytes);
-}
-
-SessionPlacement::Extent& remember_extent(SessionPlacement& placement, const ExtentId& id,
-                                          const ExtentRecord& record) {
-  auto& extents = placement.extents;
-  if (extents.size() >= max_remembered_extents && !extents.contains(id)) {
-    extents.erase(extents.begin());
-  }
-  SessionPlacement::Extent& extent = extents[id];
-  extent.record.merge_record(record);
-  return extent;
 }
 
 }  // namespace
@@ -70,9 +56,10 @@ void Replicator::replicate_segment(OutgoingSegment segment,
   const auto pending = std::make_shared<PendingSegment>(
       PendingSegment{std::move(segment), std::move(placement), std::move(callback), now});
   pending_[pending->segment.id] = pending;
-  unsent_ids_.insert(pending->segment.id);
+  broadcasts_.add_pending_segment(pending->segment.id);
   pending->placement->queued_ids.push_back(pending->segment.id);
   start_queued_segments(pending->placement, now);
+  broadcasts_.announce_nodes(pending->segment, pending->placement, {}, now);
 }
 
 void Replicator::start_queued_segments(const std::shared_ptr<SessionPlacement>& placement,
@@ -100,15 +87,15 @@ void Replicator::deactivate_segment(PendingSegment& pending, TimePoint now) {
 }
 
 void Replicator::admit_segment(const PendingPtr& pending, TimePoint now) {
-  const auto handle_result = [this, pending](Conflict conflict, TimePoint time) {
+  const auto handle_result = [this, pending](const Admission& admission, TimePoint time) {
     if (pending->is_finished) {
       return;
     }
-    if (conflict == Conflict::none) {
-      uint64_t& first_unused_index = pending->placement->first_unused_index;
-      first_unused_index = std::max(first_unused_index, uint64_t{pending->segment.id.index} + 1);
-      send_first_copies(pending, time);
-    } else if (conflict == Conflict::found) {
+    if (admission.result == Admission::Result::admitted) {
+      pending->entry = create_entry(pending->segment);
+      pending->entry.ballot = admission.ballot;
+      advance_segment(pending, time);
+    } else if (admission.result == Admission::Result::conflict) {
       report_conflict(pending->segment, pending->callback);
       finish_segment(*pending, time);
     } else {
@@ -117,88 +104,7 @@ void Replicator::admit_segment(const PendingPtr& pending, TimePoint now) {
                                      std::bind_front(&Replicator::admit_segment, this, pending));
     }
   };
-  check_conflict(pending->segment, pending->placement, handle_result, now);
-}
-
-void Replicator::check_conflict(const OutgoingSegment& segment,
-                                const std::shared_ptr<SessionPlacement>& placement,
-                                ConflictCallback callback, TimePoint now) {
-  const ExtentId id = get_extent_id(segment.id);
-  if (segment.id.index >= placement->first_unused_index) {
-    callback(Conflict::none, now);
-  } else if (const auto extent = placement->extents.find(id); extent != placement->extents.end()) {
-    compare_with_durable_copies(segment, extent->second.record, std::move(callback), now);
-  } else {
-    const auto handle_result = [this, segment, placement, id, callback = std::move(callback)](
-                                   const Registration& registration, TimePoint time) {
-      if (registration.has_quorum) {
-        remember_extent(*placement, id, registration.value);
-        compare_with_durable_copies(segment, registration.value, callback, time);
-      } else {
-        // With one region no segment is durable, so the index knows of no conflict.
-        callback(context_.has_two_regions() ? Conflict::unknown : Conflict::none, time);
-      }
-    };
-    register_extent(context_, segment.name, id, {{}, SegmentSet()}, handle_result, now);
-  }
-}
-
-void Replicator::compare_with_durable_copies(const OutgoingSegment& segment,
-                                             const ExtentRecord& record, ConflictCallback callback,
-                                             TimePoint now) {
-  const SegmentId& id = segment.id;
-  if (record.holders.empty() ||
-      !record.durable_segments.value_or(SegmentSet()).test(get_segment_offset(id.index))) {
-    callback(Conflict::none, now);
-    return;
-  }
-  struct Comparison {
-    size_t pending_count = 0;
-    size_t equal_count = 0;
-    size_t different_count = 0;
-    /// A holder that did not answer has not been absent for `replacement_delay`.
-    bool has_awaited_holder = false;
-  };
-  const auto comparison = std::make_shared<Comparison>(record.holders.size());
-  const auto handle_reply = [this, segment, comparison, callback = std::move(callback)](
-                                NodeId holder, const Reply& reply, TimePoint time) {
-    const pb::Response& inventory = reply.response;
-    const auto position = std::ranges::find(inventory.segment_indexes(), segment.id.index) -
-                          inventory.segment_indexes().begin();
-    if (position < std::min(inventory.segment_indexes_size(), inventory.segment_checksums_size())) {
-      const bool is_equal = inventory.segment_checksums(static_cast<int>(position)) ==
-                            read_segment_checksum(segment.bytes.get_span());
-      ++(is_equal ? comparison->equal_count : comparison->different_count);
-    }
-    comparison->has_awaited_holder |=
-        inventory.status() == pb::STATUS_UNAVAILABLE &&
-        context_.peers.find_absence(holder, time) < context_.config.replacement_delay;
-    if (--comparison->pending_count != 0) {
-      return;
-    }
-    // One holder may have a refused copy that the repairer has not discarded yet.
-    if (comparison->equal_count > comparison->different_count) {
-      callback(Conflict::none, time);
-    } else if (comparison->different_count != 0) {
-      callback(Conflict::found, time);
-    } else {
-      callback(comparison->has_awaited_holder ? Conflict::unknown : Conflict::none, time);
-    }
-  };
-  pb::Request request;
-  to_proto(get_extent_id(id).first_segment, request.mutable_get_inventory()->mutable_extent());
-  for (const NodeId holder : record.holders) {
-    context_.rpc.start_call(holder, request, {}, {}, std::bind_front(handle_reply, holder), now);
-  }
-}
-
-void Replicator::send_first_copies(const PendingPtr& pending, TimePoint now) {
-  unsent_ids_.erase(pending->segment.id);
-  advance_segment(pending, now);
-}
-
-std::optional<uint64_t> Replicator::find_unsent_generation(StreamId stream) const {
-  return find_newest_generation(unsent_ids_, stream);
+  broadcasts_.admit_segment(pending->segment, pending->placement, handle_result, now);
 }
 
 std::optional<SegmentId> Replicator::find_first_pending_id(StreamId stream) const {
@@ -212,20 +118,6 @@ std::optional<SegmentId> Replicator::find_first_pending_id(StreamId stream) cons
   return pending->placement->has_edge_segments ? std::optional(id) : std::nullopt;
 }
 
-void Replicator::add_unsynced_segments(StreamId stream, pb::Response& page, TimePoint now) const {
-  const std::ranges::subrange entries(pending_.lower_bound({stream}),
-                                      pending_.lower_bound({stream, UINT64_MAX}));
-  for (const auto& [id, pending] :
-       entries | std::views::reverse | std::views::take(max_active_segments_per_session)) {
-    if (pending->placement->has_edge_segments &&
-        std::ranges::none_of(pending->copies, &Copy::is_synced)) {
-      pb::ListedSegment& segment = *page.add_unsynced_segments();
-      to_proto(id, segment.mutable_id());
-      segment.set_age_us((now - pending->start_time).count());
-    }
-  }
-}
-
 bool Replicator::can_accept_segment() const {
   return overflow_bytes_ < max_overflow_bytes;
 }
@@ -235,10 +127,11 @@ void Replicator::abandon_pending_segments() {
   while (!pending_.empty()) {
     const PendingPtr pending = pending_.begin()->second;
     pending->placement->queued_ids.clear();
-    finish_segment(*pending, pending->start_time);
     if (std::ranges::none_of(pending->copies, &Copy::is_synced)) {
       pending->callback(pending->segment.id.index, SegmentOutcome::lost);
     }
+    // After the report, so that the spool can delay the seal.
+    finish_segment(*pending, pending->start_time);
   }
 }
 
@@ -246,34 +139,59 @@ void Replicator::write_overflow_segment(const OutgoingSegment& segment,
                                         const std::shared_ptr<SessionPlacement>& placement,
                                         OutcomeCallback callback, TimePoint now) {
   overflow_bytes_ += get_cost_bytes(segment);
+  broadcasts_.add_pending_segment(segment.id);
   const auto handle_status = [this, segment, placement, callback = std::move(callback)](
-                                 pb::Status status, TimePoint time) {
+                                 Ballot ballot, pb::Status status, TimePoint time) {
     if (status == pb::STATUS_UNAVAILABLE && store_.is_writable() && !is_abandoned_) {
       context_.timers.schedule_timer(time + failure_retry_delay, [=, this](TimePoint retry_time) {
         overflow_bytes_ -= get_cost_bytes(segment);
         replicate_segment(segment, placement, callback, retry_time);
+        broadcasts_.remove_pending_segment(segment.id, retry_time);
       });
       return;
     }
     overflow_bytes_ -= get_cost_bytes(segment);
     if (status == pb::STATUS_OK) {
-      defer_second_copy(segment.id, callback, time);
-    } else if (status == pb::STATUS_CONFLICT) {
+      commit_overflow_segment(segment, ballot, callback, time);
+      return;
+    }
+    if (status == pb::STATUS_CONFLICT) {
       report_conflict(segment, callback);
     } else {
       callback(segment.id.index, SegmentOutcome::lost);
     }
+    broadcasts_.remove_pending_segment(segment.id, time);
   };
-  const auto handle_conflict = [this, segment, handle_status](Conflict conflict, TimePoint time) {
-    if (conflict == Conflict::none) {
+  const auto handle_admission = [this, segment, handle_status](const Admission& admission,
+                                                               TimePoint time) {
+    if (admission.result == Admission::Result::admitted) {
       send_segment(context_, context_.view.get_local_node(), segment, TransferPriority::recording,
-                   handle_status, time);
+                   std::bind_front(handle_status, admission.ballot), time);
     } else {
       // Only a client that keeps its unacknowledged segments repeats an index.
-      handle_status(conflict == Conflict::found ? pb::STATUS_CONFLICT : pb::STATUS_INVALID, time);
+      handle_status(Ballot::none,
+                    admission.result == Admission::Result::conflict ? pb::STATUS_CONFLICT
+                                                                    : pb::STATUS_INVALID,
+                    time);
     }
   };
-  check_conflict(segment, placement, handle_conflict, now);
+  broadcasts_.announce_nodes(segment, placement, {}, now);
+  broadcasts_.admit_segment(segment, placement, handle_admission, now);
+}
+
+void Replicator::commit_overflow_segment(const OutgoingSegment& segment, Ballot ballot,
+                                         OutcomeCallback callback, TimePoint now) {
+  CatalogEntry entry = create_entry(segment);
+  entry.ballot = ballot;
+  entry.holders = {context_.view.get_local_node()};
+  // After a failure, repair commits the entry.
+  auto handle_result = [this, id = segment.id, callback = std::move(callback)](const CatalogWrite&,
+                                                                               TimePoint time) {
+    defer_second_copy(id, callback, time);
+    broadcasts_.remove_pending_segment(id, time);
+  };
+  context_.catalog.commit_entries(segment.name, {{segment.id, entry}}, std::move(handle_result),
+                                  now);
 }
 
 void Replicator::advance_segment(const PendingPtr& pending, TimePoint now) {
@@ -297,15 +215,16 @@ void Replicator::advance_segment(const PendingPtr& pending, TimePoint now) {
     schedule_retry(pending, selection_retry_delay, now);
     return;
   }
-  SessionPlacement& placement = *pending->placement;
-  const auto extent = placement.extents.find(get_extent_id(pending->segment.id));
+  broadcasts_.announce_nodes(pending->segment, pending->placement, stores, now);
+  if (synced_count != stores.size()) {
+    return;
+  }
   const bool has_both_copies = synced_count == pending->copies.size();
-  if (extent == placement.extents.end() || !std::ranges::includes(extent->second.stores, stores) ||
-      (has_both_copies && !pending->is_marked)) {
-    start_registration(pending, stores, now);
+  if (pending->entry.holders != stores || pending->entry.is_durable != has_both_copies) {
+    start_commit(pending, stores, now);
   } else if (has_both_copies) {
     acknowledge_segment(*pending, now);
-  } else if (synced_count == stores.size()) {
+  } else {
     finish_single_copy(pending, *stores.begin(), now);
   }
 }
@@ -357,6 +276,14 @@ void Replicator::start_copy(const PendingPtr& pending, size_t copy_index, NodeId
     }
     if (status == pb::STATUS_OK) {
       pending->copies[copy_index].is_synced = true;
+      context_.timers.schedule_timer(
+          time + first_commit_delay,
+          [this, weak = std::weak_ptr(pending), store](TimePoint end_time) {
+            if (const PendingPtr current = weak.lock();
+                current && !current->is_finished && current->entry.holders.empty()) {
+              start_commit(current, {store}, end_time);
+            }
+          });
       advance_segment(pending, time);
     } else if (status == pb::STATUS_CONFLICT) {
       report_conflict(pending->segment, pending->callback);
@@ -402,28 +329,36 @@ void Replicator::requeue_copy(const PendingPtr& pending, size_t copy_index,
   advance_segment(pending, now);
 }
 
-void Replicator::start_registration(const PendingPtr& pending, const HolderSet& holders,
-                                    TimePoint now) {
-  if (std::exchange(pending->is_registering, true)) {
+void Replicator::start_commit(const PendingPtr& pending, const HolderSet& holders, TimePoint now) {
+  if (std::exchange(pending->is_committing, true)) {
     return;
   }
-  const ExtentId id = get_extent_id(pending->segment.id);
-  SegmentSet marks;
-  marks[get_segment_offset(pending->segment.id.index)] =
-      std::ranges::all_of(pending->copies, &Copy::is_synced);
-  const auto handle_result = [this, pending, id, holders, marks](const Registration& registration,
-                                                                 TimePoint time) {
-    pending->is_registering = false;
-    if (!registration.has_quorum) {
-      schedule_retry(pending, selection_retry_delay, time);
+  CatalogEntry entry = pending->entry;
+  entry.holders = holders;
+  entry.is_durable = holders.size() == pending->copies.size();
+  const auto handle_result = [this, pending, entry](const CatalogWrite& result, TimePoint time) {
+    pending->is_committing = false;
+    if (pending->is_finished) {
       return;
     }
-    // Other holders in `registration` may be known to a minority only.
-    remember_extent(*pending->placement, id, registration.value).stores.insert_all(holders);
-    pending->is_marked |= marks.any();
-    advance_segment(pending, time);
+    const SegmentId& id = pending->segment.id;
+    // Repair commits a local copy later, so it need not wait in memory for the quorum.
+    const bool is_sole_local_copy = entry.holders == HolderSet{context_.view.get_local_node()};
+    if (!result.conflicting_ids.empty() || result.record.is_trimmed(id)) {
+      report_conflict(
+          pending->segment, pending->callback,
+          result.record.is_trimmed(id) ? SegmentOutcome::deleted : SegmentOutcome::conflict);
+      finish_segment(*pending, time);
+      repairer_.schedule_verification(get_extent_id(id), time);
+    } else if (entry.is_durable ? result.has_quorum : result.is_visible || is_sole_local_copy) {
+      pending->entry = entry;
+      advance_segment(pending, time);
+    } else {
+      schedule_retry(pending, selection_retry_delay, time);
+    }
   };
-  register_extent(context_, pending->segment.name, id, {holders, marks}, handle_result, now);
+  context_.catalog.commit_entries(pending->segment.name, {{pending->segment.id, entry}},
+                                  handle_result, now);
 }
 
 void Replicator::acknowledge_segment(PendingSegment& pending, TimePoint now) {
@@ -495,19 +430,20 @@ std::optional<BootId> Replicator::find_boot_id(NodeId store) const {
 
 void Replicator::finish_segment(PendingSegment& pending, TimePoint now) {
   deactivate_segment(pending, now);
-  unsent_ids_.erase(pending.segment.id);
+  broadcasts_.remove_pending_segment(pending.segment.id, now);
   pending.is_finished = true;
   set_unstored(pending, false);
   pending_bytes_ -= get_cost_bytes(pending.segment);
   pending_.erase(pending.segment.id);
 }
 
-void Replicator::report_conflict(const OutgoingSegment& segment, const OutcomeCallback& callback) {
+void Replicator::report_conflict(const OutgoingSegment& segment, const OutcomeCallback& callback,
+                                 SegmentOutcome outcome) {
   ++conflict_count_;
   spdlog::log(select_publisher_log_level(spdlog::level::warn),
-              "segment {} of stream {} is not recorded: different bytes exist under this id",
+              "segment {} of stream {} is not recorded: its id is deleted or has different bytes",
               format_segment_id(segment.id), segment.name.get_text());
-  callback(segment.id.index, SegmentOutcome::conflict);
+  callback(segment.id.index, outcome);
 }
 
 void Replicator::collect_metrics(MetricsSink& sink) const {

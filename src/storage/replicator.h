@@ -2,26 +2,16 @@
 
 #include <deque>
 
+#include "storage/broadcast_writer.h"
 #include "storage/repairer.h"
 #include "storage/segment_transfer.h"
 #include "storage/storage.h"
 
 namespace zephyr::storage {
 
-/// The stores that one session uses, which stay the same until one fails, and what it has
-/// registered for its recent extents.
-struct SessionPlacement {
-  struct Extent {
-    /// The stores that a quorum has registered for this session.
-    HolderSet stores;
-    /// The union of the index's answers.
-    ExtentRecord record;
-  };
-
+/// The stores that one session uses, which stay the same until one fails.
+struct SessionPlacement : SessionFence {
   std::vector<NodeId> stores;
-  absl::btree_map<ExtentId, Extent> extents;
-  /// Segments below this index may exist already, from this session or from an earlier one.
-  uint64_t first_unused_index = 0;
   /// Segments in their first attempt, and those that wait because of the limit on that number.
   size_t active_segment_count = 0;
   /// The edge cuts the segments, so they are submitted in the order of their indexes.
@@ -29,17 +19,21 @@ struct SessionPlacement {
   std::deque<SegmentId> queued_ids;
 };
 
-/// Makes new segments durable: two synced copies in different regions, both stores registered at a
-/// quorum, and then the segment's mark in the index. Each step is retried until it succeeds. A
-/// segment that cannot get its second copy now leaves memory, and the `Repairer` completes it.
+/// Makes new segments durable: two synced copies in different regions, and then the segment's entry
+/// at a quorum of the catalog. Each step is retried until it succeeds. A segment that cannot get
+/// its second copy now leaves memory, and the `Repairer` completes it.
 class Replicator {
  public:
   /// Also gets the outcomes of other segments that the same start submitted earlier.
   using OutcomeCallback = std::function<void(uint32_t segment_index, SegmentOutcome outcome)>;
 
   Replicator(StorageContext& context, const SegmentStore& store, StoreSelector& selector,
-             Repairer& repairer)
-      : context_(context), store_(store), selector_(selector), repairer_(repairer) {}
+             Repairer& repairer, BroadcastWriter& broadcasts)
+      : context_(context),
+        store_(store),
+        selector_(selector),
+        repairer_(repairer),
+        broadcasts_(broadcasts) {}
 
   void replicate_segment(OutgoingSegment segment, std::shared_ptr<SessionPlacement> placement,
                          OutcomeCallback callback, TimePoint now);
@@ -50,13 +44,8 @@ class Replicator {
   [[nodiscard]] bool has_pending_segments() const {
     return !pending_.empty() || overflow_bytes_ != 0;
   }
-  /// The newest generation of `stream` with a segment that has not been sent to any store.
-  [[nodiscard]] std::optional<uint64_t> find_unsent_generation(StreamId stream) const;
   /// The oldest pending segment of the newest start of `stream`, if the edge has cut it.
   [[nodiscard]] std::optional<SegmentId> find_first_pending_id(StreamId stream) const;
-  /// Adds the ids and ages of the newest segments of `stream` that the edge has cut, in any start,
-  /// and that no store has synced yet.
-  void add_unsynced_segments(StreamId stream, pb::Response& page, TimePoint now) const;
   [[nodiscard]] bool can_accept_segment() const;
   [[nodiscard]] uint64_t get_unstored_count() const { return unstored_count_; }
   void collect_metrics(MetricsSink& sink) const;
@@ -75,12 +64,13 @@ class Replicator {
     OutcomeCallback callback;
     TimePoint start_time;
     std::array<Copy, 2> copies;
+    /// Its `holders` and `is_durable` are those of the last commit that has succeeded.
+    CatalogEntry entry;
     /// `SegmentOutcome::store_failed` has been reported, and no copy has been synced since.
     bool is_unstored = false;
     /// Counted in `SessionPlacement::active_segment_count`.
     bool is_active = false;
-    bool is_registering = false;
-    bool is_marked = false;
+    bool is_committing = false;
     /// A copy has left the queue of one store for that of another.
     bool is_requeued = false;
     bool is_retry_scheduled = false;
@@ -88,27 +78,20 @@ class Replicator {
   };
   using PendingPtr = std::shared_ptr<PendingSegment>;
 
-  /// Whether other bytes are durable under a segment's id.
-  enum class Conflict : uint8_t { none, found, unknown };
-  using ConflictCallback = std::function<void(Conflict conflict, TimePoint now)>;
+  using Admission = BroadcastWriter::Admission;
 
   /// Stores a segment that exceeds `max_pending_bytes`. It is lost only if the disk is unwritable,
-  /// or if it may conflict with a durable one.
+  /// or if it may conflict with a committed one.
   void write_overflow_segment(const OutgoingSegment& segment,
                               const std::shared_ptr<SessionPlacement>& placement,
                               OutcomeCallback callback, TimePoint now);
+  void commit_overflow_segment(const OutgoingSegment& segment, Ballot ballot,
+                               OutcomeCallback callback, TimePoint now);
   void start_queued_segments(const std::shared_ptr<SessionPlacement>& placement, TimePoint now);
   /// Ends the first attempt of `pending`, so that the session's next segment can start.
   void deactivate_segment(PendingSegment& pending, TimePoint now);
-  /// Sends `pending` to the stores, unless other bytes are durable under its id.
+  /// Sends `pending` to the stores, unless the catalog has other bytes under its id.
   void admit_segment(const PendingPtr& pending, TimePoint now);
-  /// `callback` may run before the function returns.
-  void check_conflict(const OutgoingSegment& segment,
-                      const std::shared_ptr<SessionPlacement>& placement, ConflictCallback callback,
-                      TimePoint now);
-  void compare_with_durable_copies(const OutgoingSegment& segment, const ExtentRecord& record,
-                                   ConflictCallback callback, TimePoint now);
-  void send_first_copies(const PendingPtr& pending, TimePoint now);
   /// Starts whichever steps are missing, or finishes the segment.
   void advance_segment(const PendingPtr& pending, TimePoint now);
   void start_missing_copies(const PendingPtr& pending, TimePoint now);
@@ -116,8 +99,8 @@ class Replicator {
   /// Replaces the copy's store if none of `calls` has started and another store is usable.
   void requeue_copy(const PendingPtr& pending, size_t copy_index, const std::vector<CallId>& calls,
                     TimePoint now);
-  /// Also marks the segment as durable if both of its copies are synced.
-  void start_registration(const PendingPtr& pending, const HolderSet& holders, TimePoint now);
+  /// `holders` have synced their copies.
+  void start_commit(const PendingPtr& pending, const HolderSet& holders, TimePoint now);
   void acknowledge_segment(PendingSegment& pending, TimePoint now);
   void finish_single_copy(const PendingPtr& pending, NodeId store, TimePoint now);
   void defer_second_copy(const SegmentId& id, OutcomeCallback callback, TimePoint now);
@@ -125,15 +108,15 @@ class Replicator {
   void schedule_retry(const PendingPtr& pending, Duration delay, TimePoint now);
   [[nodiscard]] std::optional<BootId> find_boot_id(NodeId store) const;
   void finish_segment(PendingSegment& pending, TimePoint now);
-  void report_conflict(const OutgoingSegment& segment, const OutcomeCallback& callback);
+  void report_conflict(const OutgoingSegment& segment, const OutcomeCallback& callback,
+                       SegmentOutcome outcome = SegmentOutcome::conflict);
 
   StorageContext& context_;
   const SegmentStore& store_;
   StoreSelector& selector_;
   Repairer& repairer_;
+  BroadcastWriter& broadcasts_;
   absl::btree_map<SegmentId, PendingPtr> pending_;
-  /// The keys of `pending_` that have not reached `send_first_copies`.
-  absl::btree_set<SegmentId> unsent_ids_;
   uint64_t pending_bytes_ = 0;
   uint64_t durable_count_ = 0;
   uint64_t overflow_bytes_ = 0;

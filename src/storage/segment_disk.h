@@ -34,8 +34,6 @@ struct SegmentRecord {
   bool is_salvaged = false;
   /// Not stored: a scan found the segment's bytes torn, corrupt or unreadable.
   bool is_suspect = false;
-  /// Not stored: a scan found no evidence that the write of the segment has finished.
-  bool may_be_torn = false;
   /// Not stored: the highest `recorded_uptime` in the last file of a scan. An earlier record
   /// exceeds it if restored metadata has set the clock back in between.
   Duration last_file_uptime = Duration::max();
@@ -83,13 +81,6 @@ class SegmentDisk {
 
   /// Frees the space. A crash may undo it.
   virtual void erase_segments(std::vector<DiskRange> ranges) = 0;
-
-  /// True if no earlier boot, of any release, has used the disk.
-  [[nodiscard]] virtual bool is_new() const = 0;
-
-  /// Exceeds the location of every synced write. Neither a restart nor an erasure lowers it, so a
-  /// lower value reveals a replaced disk or a restored backup.
-  [[nodiscard]] virtual DiskLocation get_end_location() const = 0;
 
   /// True while a write, a read or a periodic check does not return.
   [[nodiscard]] virtual bool is_hung() const = 0;

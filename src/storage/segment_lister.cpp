@@ -2,47 +2,74 @@
 
 #include <fmt/format.h>
 
-#include "wire/segment_timeline.h"
-
 namespace zephyr::storage {
 namespace {
 
 /// Further requests fail at once.
 constexpr size_t max_active_listings = 1024;
-/// A holder is read in one more parallel range for each such one-way delay, so the rate of pages
-/// does not fall with the distance.
-constexpr Duration delay_per_range = 20ms;
-constexpr size_t max_ranges_per_holder = 8;
-/// One page of full extents.
-constexpr size_t min_range_extent_count = 16;
+/// Further listings wait for one lookup to end, and share the next.
+constexpr size_t max_lookups_per_stream = 4;
+/// Each failed attempt means that another listing or a trim has changed the order.
+constexpr size_t max_order_attempt_count = 8;
+/// A listing states a loss only if two probes in a row have found it, or after this many.
+constexpr size_t max_probe_attempt_count = 4;
+/// The order must fit in a message. Further positions are computed at each listing.
+constexpr size_t max_committed_run_count = 3000;
 
-void mark_successor_of_awaited_upload(SegmentInfo& info) {
-  info.follows_awaited_upload |= !std::exchange(info.is_incomplete, true);
+/// The committed segments that no store has listed, although one of their holders has answered.
+std::vector<SegmentId> list_absent_ids(const ListingState& listing) {
+  std::vector<SegmentId> ids;
+  for (const auto& [id, entry] : listing.catalog.record.entries) {
+    if (!listing.is_provisional && entry.has_bytes() && !listing.catalog.record.is_trimmed(id) &&
+        !listing.answers.copies.contains(id) &&
+        !std::ranges::includes(listing.answers.silent_nodes, entry.holders)) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
-/// Positions the segments of `event` in id order.
-void fill_timeline(SegmentsListed& event, bool is_running) {
-  auto& timeline = event.timeline;
-  for (const SegmentInfo& info : *event.segments) {
-    if (event.broadcasts.empty() || event.broadcasts.back().generation != info.id.generation) {
-      event.broadcasts.push_back(
-          {.generation = info.id.generation, .is_finished = info.is_generation_finished});
+HolderSet list_known_nodes(const CatalogRecord& record) {
+  HolderSet nodes;
+  for (const auto& [id, entry] : record.entries) {
+    nodes.insert_all(entry.holders);
+  }
+  for (const auto& [generation, broadcast] : record.broadcasts) {
+    nodes.insert_all(broadcast.unverified_holders);
+    if (generation >= record.order.next_id.generation) {
+      nodes.insert_all(broadcast.nodes);
     }
-    if (info.is_incomplete && info.is_stream_recording) {
-      break;
+  }
+  return nodes;
+}
+
+/// Records of release 0.2.0 have no `MediaInfo` until their store reads them. Returns the entries
+/// that have gained it.
+CatalogEntries add_media_info(const CatalogEntries& copies, CatalogRecord& record) {
+  CatalogEntries completed_entries;
+  for (auto& [id, entry] : record.entries) {
+    if (const auto copy = entry.media_info ? copies.end() : copies.find(id);
+        copy != copies.end() && copy->second.media_info) {
+      entry.media_info = copy->second.media_info;
+      completed_entries[id] = entry;
     }
-    timeline.push_back(
-        {.state = info.is_incomplete ? SegmentState::truncated : SegmentState::complete,
-         .info = info});
   }
-  for (const SegmentId& id : event.missing_segments) {
-    timeline.push_back({.state = SegmentState::lost, .info = {id}});
+  return completed_entries;
+}
+
+/// The lowest id that has a position but no entry, as after adopting another listing's order.
+std::optional<SegmentId> find_first_unread_id(const CatalogRecord& record) {
+  std::optional<SegmentId> first_id;
+  for (const SegmentOrder::Run& run : record.order.runs) {
+    for (uint32_t offset = 0; offset < run.count; ++offset) {
+      const SegmentId id = run.get_id(offset);
+      const CatalogEntry* entry = record.find_entry(id);
+      if (entry == nullptr || (!run.gap_duration && !entry->has_bytes())) {
+        first_id = std::min(first_id.value_or(id), id);
+      }
+    }
   }
-  std::ranges::stable_sort(timeline, {}, [](const TimelineEntry& entry) { return entry.info.id; });
-  for (size_t position = 0; position < timeline.size(); ++position) {
-    timeline[position].position = position;
-  }
-  event.is_finished = !is_running;
+  return first_id;
 }
 
 }  // namespace
@@ -56,176 +83,275 @@ void SegmentLister::list_segments(const ListSegments& request, TimePoint now) {
                     max_active_listings)});
     return;
   }
-  const std::weak_ptr weak = listings_[request.request] = std::make_shared<Listing>(request);
-  locator_.look_up_locations(
-      request.name,
-      [this, weak](const Locations& locations, TimePoint time) {
-        if (const ListingPtr listing = weak.lock()) {
-          listing->locations = locations;
-          listing->answers.stream = listing->request.name.get_id();
-          query_holders(listing, time);
-        }
-      },
-      now);
+  const ListingPtr listing = listings_[request.request] = std::make_shared<Listing>();
+  listing->request = request;
+  await_lookup(listing, now);
 }
 
-void SegmentLister::query_holders(const ListingPtr& listing, TimePoint now) {
-  HolderSet holders;
-  for (const auto& [id, record] : listing->locations->value) {
-    holders.insert_all(record.holders);
-  }
-  if (!listing->locations->has_quorum) {
-    holders.insert_all(context_.view.get_topology().list_nodes());
-  }
-  for (const NodeId holder : holders) {
-    start_range(listing, {holder, {.stream = listing->request.name.get_id()}}, now);
-  }
-  if (holders.empty()) {
-    finish_listing(*listing, now);
+void SegmentLister::await_lookup(const ListingPtr& listing, TimePoint now) {
+  const StreamName name = listing->request.name;
+  StreamLookups& lookups = lookups_[name.get_text()];
+  std::erase_if(lookups.waiting_listings, std::mem_fn(&std::weak_ptr<Listing>::expired));
+  lookups.waiting_listings.push_back(listing);
+  if (lookups.active_count < max_lookups_per_stream) {
+    start_lookup(name, now);
   }
 }
 
-void SegmentLister::start_range(const ListingPtr& listing, const Range& range, TimePoint now) {
-  ++listing->range_counts[range.holder];
-  ++listing->total_range_count;
-  request_page(listing, range, now);
-}
-
-void SegmentLister::continue_range(const ListingPtr& listing, Range range, TimePoint now) {
-  const Duration delay = context_.view.find_path_delay(range.holder.site).value_or(0ms);
-  const size_t max_count = std::min<size_t>(1 + delay / delay_per_range, max_ranges_per_holder);
-  const auto& extents = listing->locations->value;
-  auto boundary = range.end ? extents.lower_bound({*range.end}) : extents.end();
-  const size_t extent_count = std::distance(extents.lower_bound({range.first}), boundary);
-  const size_t part_count =
-      std::min(1 + max_count - std::min(max_count, listing->range_counts.at(range.holder)),
-               extent_count / min_range_extent_count);
-  for (size_t part = 1; part < part_count; ++part) {
-    boundary = std::prev(boundary, static_cast<ptrdiff_t>(extent_count / part_count));
-    const SegmentId& first = boundary->first.first_segment;
-    start_range(listing, {range.holder, first, std::exchange(range.end, first)}, now);
+void SegmentLister::start_lookup(const StreamName& name, TimePoint now) {
+  StreamLookups& lookups = lookups_.at(name.get_text());
+  ++lookups.active_count;
+  const auto lookup = std::make_shared<Lookup>(std::exchange(lookups.waiting_listings, {}));
+  CatalogRange range{.includes_order = true, .max_entry_count = 0, .is_cancelled = [lookup] {
+                       return std::ranges::all_of(lookup->listings,
+                                                  &std::weak_ptr<Listing>::expired);
+                     }};
+  for (const std::weak_ptr<Listing>& weak : lookup->listings) {
+    if (const ListingPtr listing = weak.lock()) {
+      range.max_entry_count = std::max(range.max_entry_count, listing->request.max_segment_count);
+    }
   }
-  request_page(listing, range, now);
+  const auto handle_read = [this, name, lookup](CatalogRead read, TimePoint time) {
+    lookup->catalog = std::move(read);
+    try_finish_lookup(name, *lookup, time);
+  };
+  const auto handle_session = [this, name, lookup](const SessionLookup& session, TimePoint time) {
+    lookup->session = session;
+    try_finish_lookup(name, *lookup, time);
+  };
+  context_.catalog.read_range(name, std::move(range), handle_read, now);
+  look_up_session(context_, name, handle_session, now);
 }
 
-void SegmentLister::request_page(const ListingPtr& listing, const Range& range, TimePoint now) {
-  pb::Request request;
-  to_proto(range.first, request.mutable_list_segments()->mutable_first());
-  request.mutable_list_segments()->set_stream_name(listing->request.name.get_text());
-  request.mutable_list_segments()->set_requests_departed_nodes(!listing->locations->has_quorum);
-  request.mutable_list_segments()->set_requests_incomplete_segments(true);
-  context_.rpc.start_call(
-      range.holder, std::move(request), {}, {},
-      [this, weak = std::weak_ptr(listing), range](const Reply& reply, TimePoint time) {
-        if (const ListingPtr current = weak.lock()) {
-          handle_page(current, range, reply, time);
-        }
-      },
-      now);
-}
-
-void SegmentLister::handle_page(const ListingPtr& listing, const Range& range, const Reply& reply,
-                                TimePoint now) {
-  const pb::Response& page = reply.response;
-  merge_page(*listing, range.holder, page);
-  if (try_refuse_size(*listing, listing->segments.size())) {
+void SegmentLister::try_finish_lookup(const StreamName& name, Lookup& lookup, TimePoint now) {
+  if (!lookup.catalog || !lookup.session) {
     return;
   }
-  if (const NodeId node = unpack_node_id(page.ingest_node());
-      page.has_ingest_node() && !listing->range_counts.contains(node)) {
-    start_range(listing, {node, {.stream = listing->request.name.get_id()}}, now);
+  for (const std::weak_ptr<Listing>& weak : lookup.listings) {
+    if (const ListingPtr listing = weak.lock()) {
+      listing->catalog = &weak == &lookup.listings.back() ? std::move(*lookup.catalog)
+                                                          : CatalogRead(*lookup.catalog);
+      listing->session = *lookup.session;
+      start_probe(listing, now);
+    }
   }
-  if (const SegmentId next = from_proto(page.next());
-      page.has_next() && (!range.end || next < *range.end)) {
-    continue_range(listing, {range.holder, next, range.end}, now);
-    return;
-  }
-  if (!reply.is_ok()) {
-    listing->answers.silent_stores.insert(range.holder);
-  }
-  --listing->range_counts.at(range.holder);
-  if (--listing->total_range_count == 0) {
-    finish_listing(*listing, now);
+  StreamLookups& lookups = lookups_.at(name.get_text());
+  --lookups.active_count;
+  if (!std::ranges::all_of(lookups.waiting_listings, &std::weak_ptr<Listing>::expired)) {
+    start_lookup(name, now);
+  } else if (lookups.active_count == 0) {
+    lookups_.erase(name.get_text());
   }
 }
 
-void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Response& page) const {
-  for (const pb::ListedSegment& segment : page.segments()) {
-    const SegmentInfo info{from_proto(segment.id()), Duration(segment.duration_us()),
-                           segment.size_bytes()};
-    ListedSegment& listed =
-        listing.segments.try_emplace(info.id, ListedSegment{info, holder}).first->second;
-    listed.info.is_durable |= context_.are_in_different_regions(holder, listed.first_holder);
-    listed.age =
-        std::max(listed.age, segment.has_age_us() ? Duration(segment.age_us()) : Duration::max());
-    listing.answers.listed_segments[get_extent_id(info.id)].set(get_segment_offset(info.id.index));
-    if (const auto media_info = parse_media_info(to_byte_span(segment.media_info()))) {
-      listed.info.media_info = media_info;
-      listed.info.duration = correct_segment_duration(info.duration, *media_info);
+void SegmentLister::start_probe(const ListingPtr& listing, TimePoint now) {
+  if (try_refuse_size(*listing, listing->catalog.entry_count)) {
+    return;
+  }
+  const CatalogRead& catalog = listing->catalog;
+  missing_quorum_count_ += catalog.has_quorum ? 0 : 1;
+  listing->is_provisional = !catalog.has_quorum || catalog.has_older_release;
+  listing->is_partial = !catalog.has_quorum && !catalog.has_older_release;
+  if (listing->is_partial && !listing->request.allows_partial) {
+    send_result({listing->request.request, std::unexpected(describe_missing_quorum(*listing))});
+    return;
+  }
+  HolderSet nodes = list_known_nodes(catalog.record);
+  if (listing->is_provisional) {
+    nodes.insert_all(context_.view.get_topology().list_nodes());
+  }
+  const auto should_continue = [this, weak = std::weak_ptr(listing)](const StoreAnswers& answers) {
+    return !try_refuse_size(*weak.lock(),
+                            answers.copies.size() + answers.uncommitted_copies.size());
+  };
+  probe_stores(context_, listing->request.name, nodes,
+               std::shared_ptr<const CatalogRecord>(listing, &catalog.record), should_continue,
+               guard_callback(listing, std::bind_front(&SegmentLister::handle_answers, this)), now);
+}
+
+void SegmentLister::handle_answers(const ListingPtr& listing, StoreAnswers answers, TimePoint now) {
+  const StreamName& name = listing->request.name;
+  CatalogRecord& record = listing->catalog.record;
+  listing->answers = std::move(answers);
+  record.trim_point = std::max(record.trim_point, listing->answers.trim_point);
+  // A store that has moved a segment since the lookup has committed its new holder before.
+  if (std::vector<SegmentId> ids = list_absent_ids(*listing);
+      !std::ranges::includes(listing->absent_ids, ids) &&
+      ++listing->probe_count < max_probe_attempt_count) {
+    listing->absent_ids = std::move(ids);
+    await_lookup(listing, now);
+    return;
+  }
+  if (CatalogEntries entries = add_media_info(listing->answers.copies, record); !entries.empty()) {
+    context_.catalog.merge_entries(name, std::move(entries), [](bool, TimePoint) {}, now);
+  }
+  if (const HolderSet stores = find_hiding_stores(context_, *listing); !stores.empty()) {
+    if (!listing->request.allows_partial) {
+      send_result({listing->request.request,
+                   std::unexpected(describe_silent_nodes(context_, name, stores))});
+      return;
+    }
+    listing->is_partial = listing->is_provisional = true;
+  }
+  if (listing->is_provisional) {
+    CatalogRecord copies;
+    copies.entries = listing->answers.uncommitted_copies;
+    record.merge_record(copies);
+  }
+  listing->hints = derive_order_hints(context_, *listing);
+  if (listing->is_provisional) {
+    finish_without_commit(*listing, now);
+  } else if (const auto id =
+                 extend_order(name.get_id(), record, listing->hints).first_excluded_id) {
+    listing->first_excluded_id = *id;
+    recover_broadcasts(listing, now);
+  } else {
+    commit_order(listing, now);
+  }
+}
+
+void SegmentLister::recover_broadcasts(const ListingPtr& listing, TimePoint now) {
+  const StreamName& name = listing->request.name;
+  const CatalogRecord& record = listing->catalog.record;
+  // After a failure, repair commits the copies.
+  const auto finish_step = guard_callback(
+      listing, [this](const ListingPtr& current, const CatalogWrite&, TimePoint time) {
+        if (--current->pending_step_count == 0) {
+          reread_catalog(current, time);
+        }
+      });
+  CatalogRecord seals;
+  for (const uint64_t generation : listing->hints.ended_generations) {
+    if (!record.broadcasts.at(generation).is_sealed &&
+        seals.broadcasts.size() < max_page_value_count) {
+      seals.broadcasts[generation].is_sealed = true;
     }
   }
-  for (const pb::Extent& extent : page.extents()) {
-    listing.answers.deleted_extents.insert(get_extent_id(from_proto(extent.id())));
+  if (!seals.broadcasts.empty()) {
+    // The order implies these seals, so the listing does not wait for them.
+    context_.catalog.merge_record(name, seals, [](const CatalogWrite&, TimePoint) {}, now);
   }
-  for (const uint32_t node : page.departed_nodes()) {
-    listing.answers.departed_nodes.insert(unpack_node_id(node));
-  }
-  for (const uint32_t store : page.single_region_stores()) {
-    listing.answers.single_region_stores.insert(unpack_node_id(store));
-  }
-  for (const uint32_t store : page.unconfirmed_stores()) {
-    listing.answers.unconfirmed_stores[holder].insert(unpack_node_id(store));
-  }
-  for (const pb::RepairReports::Report& report : page.refill_dependencies()) {
-    SegmentsByExtent& segments =
-        listing.answers.dependent_segments[{holder, unpack_node_id(report.reporter())}];
-    for (const pb::Extent& extent : report.dependent_extents()) {
-      segments[get_extent_id(from_proto(extent.id()))] = from_proto(extent).get_expected_segments();
+  std::vector<CatalogEntries> batches;
+  for (const auto& [id, copy] : listing->answers.uncommitted_copies) {
+    if (!listing->answers.unverified_ids.contains(id)) {
+      if (batches.empty() || batches.back().size() == max_page_value_count) {
+        batches.emplace_back();
+      }
+      batches.back()[id] = copy;
     }
   }
-  for (const pb::Extent& extent : page.suspect_extents()) {
-    listing.answers.suspect_segments[holder][get_extent_id(from_proto(extent.id()))] =
-        from_proto(extent).get_expected_segments();
+  for (CatalogEntries& batch : batches) {
+    ++listing->pending_step_count;
+    context_.catalog.commit_entries(name, std::move(batch), finish_step, now);
   }
-  listing.answers.total_uptimes[holder] = Duration(page.total_uptime_us());
-  if (!page.segments().empty() && !page.has_unchanged_node_id()) {
-    HolderSet& removed_peers = listing.answers.renumbered_stores[holder];
-    for (const uint32_t peer : page.removed_peers()) {
-      removed_peers.insert(unpack_node_id(peer));
+  if (listing->pending_step_count == 0) {
+    reread_catalog(listing, now);
+  }
+}
+
+void SegmentLister::reread_catalog(const ListingPtr& listing, TimePoint now) {
+  const auto handle_read = [this](const ListingPtr& current, const CatalogRead& read,
+                                  TimePoint time) {
+    CatalogRead& catalog = current->catalog;
+    for (const auto& [id, entry] : read.record.entries) {
+      if (const CatalogEntry* known = catalog.record.find_entry(id);
+          known == nullptr || !known->has_bytes()) {
+        current->later_ids.insert(id);
+      }
+    }
+    // Compaction would erase entries to which the order of the first read refers.
+    CatalogRecord values = read.record;
+    values.compaction_point = {};
+    catalog.record.merge_record(values);
+    if (read.has_quorum) {
+      commit_order(current, time);
+    } else {
+      finish_without_commit(*current, time);
+    }
+  };
+  context_.catalog.read_range(listing->request.name, {listing->first_excluded_id},
+                              guard_callback(listing, handle_read), now);
+}
+
+void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
+  const StreamName& name = listing->request.name;
+  CatalogRead& catalog = listing->catalog;
+  OrderExtension extension = extend_order(name.get_id(), catalog.record, listing->hints);
+  const bool is_current = extension.order == catalog.record.order &&
+                          (catalog.is_order_committed || extension.order == SegmentOrder());
+  if (is_current || extension.order.runs.size() > max_committed_run_count) {
+    catalog.record.order = std::move(extension.order);
+    send_result(build_listing_result(context_, *listing, now));
+    return;
+  }
+  if (listing->order_attempt_count++ == max_order_attempt_count) {
+    finish_without_commit(*listing, now);
+    return;
+  }
+  const auto handle_order = [this](const ListingPtr& current,
+                                   const std::optional<SegmentOrder>& order, TimePoint time) {
+    if (order) {
+      current->catalog.record.order = *order;
+      current->catalog.is_order_committed = true;
+      if (const std::optional<SegmentId> id = find_first_unread_id(current->catalog.record)) {
+        current->first_excluded_id = *id;
+        reread_catalog(current, time);
+      } else {
+        commit_order(current, time);
+      }
+    } else {
+      finish_without_commit(*current, time);
+    }
+  };
+  const auto propose_order = [this, handle_order, order = std::move(extension.order)](
+                                 const ListingPtr& current, bool is_visible, TimePoint time) {
+    if (is_visible) {
+      context_.catalog.replace_order(current->request.name, current->catalog.record.order, order,
+                                     current->catalog.voters, guard_callback(current, handle_order),
+                                     time);
+    } else {
+      finish_without_commit(*current, time);
+    }
+  };
+  // Every later read must find the entries to which the order refers.
+  CatalogEntries entries;
+  for (const SegmentId& id : extension.added_ids) {
+    if (!catalog.are_entries_committed || listing->later_ids.contains(id)) {
+      entries[id] = catalog.record.entries.at(id);
     }
   }
-  for (const pb::ListedSegment& segment : page.unsynced_segments()) {
-    listing.unsynced_ages[from_proto(segment.id())] = Duration(segment.age_us());
+  if (entries.empty()) {
+    propose_order(listing, /*is_visible=*/true, now);
+  } else {
+    context_.catalog.merge_entries(name, std::move(entries), guard_callback(listing, propose_order),
+                                   now);
   }
-  listing.has_other_name |= page.has_other_name();
-  // A store's ages exclude its downtime, during which a restored generation may have ended.
-  if (page.has_newest_age_us() && !page.is_generation_restored()) {
-    listing.newest_age = std::min(listing.newest_age, Duration(page.newest_age_us()));
+}
+
+void SegmentLister::finish_without_commit(Listing& listing, TimePoint now) {
+  const StreamName& name = listing.request.name;
+  CatalogRecord& record = listing.catalog.record;
+  record.order = extend_order(name.get_id(), record, listing.hints).order;
+  SegmentsListed event = build_listing_result(context_, listing, now);
+  if (!listing.is_provisional && context_.catalog.get_shard_map().get_members(name).size() > 2) {
+    event.is_order_provisional = true;
+    event.unavailability = Error{fmt::format(
+        "the catalog of stream {} could not commit the order of its segments; retry later",
+        name.get_text())};
   }
-  if (page.has_recording_generation()) {
-    (page.is_generation_restored() ? listing.restored_generations : listing.recording_generations)
-        .insert(page.recording_generation());
-  }
-  if (page.has_ended_generation()) {
-    listing.ended_generations.insert(page.ended_generation());
-  }
-  if (page.has_pending_segment()) {
-    listing.pending_segments.insert(from_proto(page.pending_segment()));
-  }
-  if (page.has_first_unstored_segment()) {
-    listing.first_unstored_id = std::max(listing.first_unstored_id,
-                                         std::optional(from_proto(page.first_unstored_segment())));
-  }
+  send_result(std::move(event));
 }
 
 bool SegmentLister::try_refuse_size(const Listing& listing, size_t segment_count) {
   if (segment_count <= listing.request.max_segment_count) {
     return false;
   }
-  // Doubling bounds the number of attempts if the lookup lacks extents.
-  const size_t estimate =
-      std::max(listing.locations->value.size() * segments_per_extent, 2 * segment_count);
-  send_result(
+  // Doubling bounds the number of attempts if the stores have more than the catalog.
+  const size_t estimate = segment_count == listing.catalog.entry_count
+                              ? segment_count + segments_per_extent
+                              : 2 * segment_count;
+  listings_.erase(listing.request.request);
+  listener_.handle_segments_listed(
       {.request = listing.request.request,
        .segments = make_error("stream {} has more than {} segments",
                               listing.request.name.get_text(), listing.request.max_segment_count),
@@ -233,153 +359,23 @@ bool SegmentLister::try_refuse_size(const Listing& listing, size_t segment_count
   return true;
 }
 
-void SegmentLister::merge_incomplete_segments(Listing& listing) {
-  auto& segments = listing.segments;
-  std::vector<ListedSegment> unreplaced_segments;
-  for (auto entry = segments.begin(); entry != segments.end();) {
-    if (!is_incomplete_id(entry->first)) {
-      ++entry;
-      continue;
-    }
-    if (const SegmentId id = get_complete_id(entry->first); !segments.contains(id)) {
-      unreplaced_segments.emplace_back(entry->second).info.id = id;
-    }
-    entry = segments.erase(entry);
-  }
-  for (ListedSegment& listed : unreplaced_segments) {
-    const SegmentId& id = listed.info.id;
-    listed.info.is_durable = false;
-    listed.info.is_incomplete = true;
-    // The publisher of an open session will upload the segment.
-    if (!listing.recording_generations.contains(id.generation)) {
-      segments.emplace(id, listed);
+Error SegmentLister::describe_missing_quorum(const Listing& listing) const {
+  const StreamName& name = listing.request.name;
+  const HolderSet& members = context_.catalog.get_shard_map().get_members(name);
+  const bool has_voters = listing.catalog.voters.size() >= get_read_quorum_size(members.size());
+  // Members that vote but lack the history wait for the nodes that are absent.
+  HolderSet nodes;
+  for (const NodeId node : context_.view.get_topology().list_nodes()) {
+    if (has_voters ? !context_.view.find_node_status(node)
+                   : members.contains(node) && !listing.catalog.voters.contains(node)) {
+      nodes.insert(node);
     }
   }
-}
-
-std::optional<SegmentId> SegmentLister::find_awaited_upload(const Listing& listing) {
-  const auto& segments = listing.segments;
-  if (segments.empty()) {
-    return std::nullopt;
-  }
-  SegmentId start_id = segments.rbegin()->first;
-  start_id.index = 0;
-  if (std::optional<SegmentId> id = listing.first_unstored_id; id && *id >= start_id) {
-    while (segments.contains(*id)) {
-      ++id->index;
-    }
-    return id;
-  }
-  // The publisher's edge has restarted or is down.
-  start_id.index = incomplete_index_bits;
-  for (auto entry = segments.lower_bound(start_id); entry != segments.end(); ++entry) {
-    const SegmentId id = get_complete_id(entry->first);
-    const auto extent = listing.locations->value.find(get_extent_id(id));
-    const bool has_silent_holder = extent != listing.locations->value.end() &&
-                                   std::ranges::any_of(extent->second.holders, [&](NodeId holder) {
-                                     return listing.answers.silent_stores.contains(holder);
-                                   });
-    // Each store has its own uptime, so the upload can expire before the incomplete segment.
-    const bool is_expired = listing.answers.deleted_extents.contains(get_extent_id(id)) ||
-                            (extent != listing.locations->value.end() && extent->second.is_expired);
-    if (!segments.contains(id) && !has_silent_holder && !is_expired) {
-      return id;
-    }
-  }
-  return std::nullopt;
-}
-
-void SegmentLister::mark_successors_of_unsynced_segments(Listing& listing) {
-  for (const auto& [unsynced_id, age] : listing.unsynced_ages) {
-    if (listing.segments.contains(unsynced_id)) {
-      continue;
-    }
-    for (auto entry = listing.segments.rbegin();
-         entry != listing.segments.rend() && entry->first > unsynced_id && entry->second.age < age;
-         ++entry) {
-      mark_successor_of_awaited_upload(entry->second.info);
-      listing.recording_generations.insert({unsynced_id.generation, entry->first.generation});
-    }
-  }
-}
-
-void SegmentLister::finish_listing(Listing& listing, TimePoint now) {
-  for (const uint64_t generation : listing.restored_generations) {
-    if (!listing.ended_generations.contains(generation)) {
-      listing.recording_generations.insert(generation);
-    }
-  }
-  const std::optional<SegmentId> awaited_id = find_awaited_upload(listing);
-  merge_incomplete_segments(listing);
-  mark_successors_of_unsynced_segments(listing);
-  // The index then describes the other name's recording, of which nothing is missing.
-  if (listing.has_other_name && listing.segments.empty()) {
-    send_result(
-        {.request = listing.request.request, .has_index_quorum = listing.locations->has_quorum});
-    return;
-  }
-  ListingCheck check = check_listing(context_, reports_, *listing.locations, listing.answers, now);
-  if (!check.hiding_stores.empty()) {
-    ++failed_count_;
-    send_result({listing.request.request,
-                 std::unexpected(describe_hiding_stores(listing, check.hiding_stores))});
-    return;
-  }
-  if (try_refuse_size(listing, listing.segments.size() + check.missing_segments.size())) {
-    return;
-  }
-  absl::btree_set<uint64_t> generations = listing.recording_generations;
-  if (listing.locations->live_generation != 0) {
-    generations.insert(listing.locations->live_generation);
-  }
-  // Only a quorum of the registrars knows that no session runs or can resume. One that stays
-  // silent is taken as lost, or no playlist would end after the loss of a cell.
-  const StorageConfig& config = context_.config;
-  if (!listing.locations->has_quorum && !listing.segments.empty() &&
-      context_.cells.get_home_cell(listing.request.name).members.size() >= min_trusted_cell_size &&
-      listing.newest_age < std::max(config.replacement_delay, config.max_segment_duration)) {
-    generations.insert(listing.segments.rbegin()->first.generation);
-  }
-  for (const SegmentId& id : listing.pending_segments) {
-    // A hung disk never finishes its copy of a segment that other stores have.
-    if (!listing.segments.contains(get_complete_id(id))) {
-      generations.insert(id.generation);
-    }
-  }
-  SegmentsListed event{.request = listing.request.request,
-                       .missing_segments = std::move(check.missing_segments),
-                       .has_index_quorum = listing.locations->has_quorum,
-                       .is_partial = check.is_partial};
-  if (!check.awaited_stores.empty()) {
-    event.unavailability = describe_hiding_stores(listing, check.awaited_stores);
-  }
-  event.segments->reserve(listing.segments.size());
-  for (const auto& [id, listed] : listing.segments) {
-    SegmentInfo& info = event.segments->emplace_back(listed.info);
-    const auto generation = generations.lower_bound(id.generation);
-    info.is_stream_recording = generation != generations.end();
-    info.is_generation_finished = !info.is_stream_recording || *generation != id.generation;
-    // An edge of version 0.3.0 cuts segments in a later range, and reports no unstored one.
-    if (!info.is_generation_finished && awaited_id && id > *awaited_id &&
-        id.index / indexes_per_attempt == awaited_id->index / indexes_per_attempt) {
-      mark_successor_of_awaited_upload(info);
-    }
-  }
-  fill_timeline(event, !event.segments->empty() && event.segments->back().is_stream_recording);
-  send_result(std::move(event));
-}
-
-Error SegmentLister::describe_hiding_stores(const Listing& listing, const HolderSet& stores) const {
-  std::vector<std::string> names;
-  for (const NodeId store : stores) {
-    names.push_back(context_.view.get_topology().format_node(store));
-  }
-  return {fmt::format(
-      "the segment list of stream {} could be incomplete because {} did not answer; retry later",
-      listing.request.name.get_text(), fmt::join(names, " and "))};
+  return describe_silent_nodes(context_, name, nodes.empty() ? members : nodes);
 }
 
 void SegmentLister::send_result(SegmentsListed event) {
+  failed_count_ += event.segments ? 0 : 1;
   listings_.erase(event.request);
   listener_.handle_segments_listed(std::move(event));
 }

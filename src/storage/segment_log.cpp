@@ -104,10 +104,6 @@ class SegmentLog final : public SegmentDisk {
     writer_.submit_operation(std::move(ranges));
   }
 
-  [[nodiscard]] bool is_new() const override { return is_new_; }
-
-  [[nodiscard]] DiskLocation get_end_location() const override { return end_location_; }
-
   [[nodiscard]] bool is_hung() const override {
     return std::chrono::steady_clock::now() >
            std::min(operation_deadline_.load(), read_deadline_.load());
@@ -161,15 +157,9 @@ class SegmentLog final : public SegmentDisk {
     Records records;
     std::deque<std::future<storage::LogScan>> scans;
     const auto manifest = storage::read_manifest(directory_, damage_report_);
-    is_new_ |= config_.is_metadata_new && !manifest && files_.empty();
     if (manifest && !manifest->empty()) {
       file_number_ = std::max(file_number_, manifest->rbegin()->first);
     }
-    std::error_code error;
-    const uint64_t last_file_bytes = std::filesystem::file_size(get_path(file_number_), error);
-    // Retention may have removed the last file.
-    end_location_ =
-        error ? pack_location(file_number_ + 1, 0) : pack_location(file_number_, last_file_bytes);
     storage::Manifest adopted_salts;
     const auto find_salt = [&](uint64_t number) {
       return manifest && manifest->contains(number) ? std::optional(manifest->at(number))
@@ -392,7 +382,6 @@ class SegmentLog final : public SegmentDisk {
       state.last_record_offset = get_file_offset(locations.back());
       state.last_record_size_bytes = storage::log_header_bytes + group.back().bytes.size();
       state.is_last_record_valid = true;
-      end_location_ = pack_location(file_number_, file_->get_size());
     }
     return locations;
   }
@@ -502,8 +491,6 @@ class SegmentLog final : public SegmentDisk {
   DamageReport& damage_report_;
   const PostCompletion post_;
   FailureCallback failure_callback_;
-  bool is_new_ = !std::filesystem::exists(directory_);
-  std::atomic<DiskLocation> end_location_{};
   std::atomic<bool> is_writable_ = true;
   /// Of the writer thread's current operation.
   std::atomic<SteadyTime> operation_deadline_ = SteadyTime::max();

@@ -14,8 +14,6 @@ struct SegmentLogConfig {
   uint64_t min_free_bytes = uint64_t{1} << 30;
   /// A new log file starts after this size. Start-up verifies the newest file in full.
   uint64_t max_file_bytes = uint64_t{256} << 20;
-  /// The node had no metadata database, so an empty directory is not that of an older release.
-  bool is_metadata_new = false;
   /// A release up to 0.3.0 has run since the last boot. It omits its files from the manifest.
   bool was_used_by_older_release = false;
 };

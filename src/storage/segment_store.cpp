@@ -12,9 +12,9 @@ constexpr std::string_view uptime_offset_key = "storage/1/recording_clock/uptime
 constexpr std::string_view adoption_key_prefix = "storage/1/adoption/";
 /// Beyond this a slow disk refuses writes, and the senders choose another store.
 constexpr uint64_t max_pending_write_bytes = uint64_t{512} << 20;
-constexpr Duration retention_interval = 1s;
-/// Bounds the work of one retention step on the storage thread.
-constexpr int max_erased_extents_per_step = 256;
+constexpr Duration readability_interval = 1s;
+/// About 10 MB, and ten days of a node's broadcasts at the design point.
+constexpr size_t max_trim_point_count = 65'536;
 /// After a failed read of a suspect copy, which can occupy a failing disk for seconds.
 constexpr Duration suspect_review_delay = 5s;
 /// Replays queue behind these reads after a disk failure.
@@ -34,21 +34,22 @@ SegmentStore::SegmentStore(StorageContext& context, SegmentDisk& disk, ChangeCal
     : context_(context),
       disk_(disk),
       report_change_(std::move(report_change)),
-      clock_(context.config, context.metadata, context.timers, now) {
+      clock_(context.config, context.metadata, context.timers, now),
+      trim_points_(context.metadata, max_trim_point_count) {
   disk_.set_failure_callback(std::bind_front(&SegmentStore::handle_disk_failure, this));
   scan_disk(now);
-  date_extents(now);
-  context_.timers.schedule_timer(now + retention_interval,
-                                 [this](TimePoint time) { apply_retention(time); });
+  update_readability(now);
   review_suspect({}, now);
 }
 
 void SegmentStore::scan_disk(TimePoint now) {
   std::vector<std::pair<SegmentRecord, DiskLocation>> undated_records;
+  absl::btree_map<ExtentId, Duration> stored_uptimes;
   const auto add_record = [&](const SegmentRecord& record, DiskLocation location) {
     highest_generation_ = std::max(highest_generation_, record.id.generation);
     if (record.is_suspect) {
       ++corrupt_segment_count_;
+      insert_extent(record);
       add_suspect(record, location);
       return;
     }
@@ -62,6 +63,11 @@ void SegmentStore::scan_disk(TimePoint now) {
     if (record.recorded_uptime == unknown_uptime) {
       undated_records.emplace_back(record, location);
     } else {
+      if (!record.recording_time) {
+        Duration& uptime =
+            stored_uptimes.try_emplace(get_extent_id(record.id), Duration::min()).first->second;
+        uptime = std::max(uptime, record.recorded_uptime);
+      }
       SegmentRecord dated_record = record;
       dated_record.recorded_uptime = context_.uptime.reconcile_uptime(record, now);
       add_record(dated_record, location);
@@ -85,19 +91,28 @@ void SegmentStore::scan_disk(TimePoint now) {
       disk_.erase_segments({{location, record.size_bytes}});
     }
   }
+  date_extents(stored_uptimes, now);
 }
 
-void SegmentStore::date_extents(TimePoint now) {
+void SegmentStore::date_extents(const absl::btree_map<ExtentId, Duration>& stored_uptimes,
+                                TimePoint now) {
   const Duration current_offset = clock_.get_time(now) - context_.uptime.get_uptime(now);
   std::optional<Duration> first_offset = load_duration(context_.metadata, uptime_offset_key);
   if (!first_offset) {
+    // After a crash, the newest records are beyond the uptime's checkpoint.
     first_offset = current_offset;
-    save_duration(context_.metadata, uptime_offset_key, current_offset);
+    for (const auto& [id, uptime] : stored_uptimes) {
+      first_offset = std::min(*first_offset, clock_.get_time(now) - uptime);
+    }
+    save_duration(context_.metadata, uptime_offset_key, *first_offset);
   }
   for (auto& [id, extent] : extents_) {
-    const Duration time = extent.newest_time == Duration::min()
-                              ? extent.newest_uptime + *first_offset
-                              : extent.newest_time;
+    Duration time = extent.newest_time;
+    if (time == Duration::min()) {
+      const auto uptime = stored_uptimes.find(id);
+      time =
+          (uptime != stored_uptimes.end() ? uptime->second : extent.newest_uptime) + *first_offset;
+    }
     set_newest_time(id, extent, std::min(time, extent.newest_uptime + current_offset));
   }
 }
@@ -166,17 +181,21 @@ void SegmentStore::remove_suspect(DiskLocation location) {
   suspects_by_id_.erase({suspects_.extract(location).mapped().id, location});
 }
 
-SegmentsByExtent SegmentStore::list_suspect_segments(const StreamName& name,
-                                                     size_t max_extent_count, TimePoint now) const {
-  SegmentsByExtent segments;
-  for (auto entry = suspects_by_id_.lower_bound({{name.get_id()}, {}});
-       entry != suspects_by_id_.end() && entry->first.stream == name.get_id() &&
-       segments.size() < max_extent_count;
-       ++entry) {
-    const SegmentRecord& record = suspects_.at(entry->second);
-    if (!record.may_be_torn && record.name == name && !is_expired(record, now)) {
-      segments[get_extent_id(record.id)].set(get_segment_offset(record.id.index));
+SegmentSet SegmentStore::get_segments(const ExtentId& id) const {
+  SegmentSet segments;
+  if (const StoredExtent* extent = find_extent(id)) {
+    for (const auto& [index, segment] : extent->segments) {
+      segments.set(get_segment_offset(index));
     }
+  }
+  return segments;
+}
+
+SegmentSet SegmentStore::get_suspect_segments(const ExtentId& id) const {
+  SegmentSet segments;
+  for (auto entry = suspects_by_id_.lower_bound({id.first_segment, {}});
+       entry != suspects_by_id_.end() && get_extent_id(entry->first) == id; ++entry) {
+    segments.set(get_segment_offset(entry->first.index));
   }
   return segments;
 }
@@ -194,21 +213,20 @@ void SegmentStore::review_suspect(DiskLocation first, TimePoint now) {
   const SegmentRecord record = suspect->second;
   const DiskRange range{suspect->first, record.size_bytes};
   const auto next = static_cast<DiskLocation>(std::to_underlying(range.location) + 1);
-  if (find_segment(record.id) != nullptr || is_expired(record, now)) {
+  if (find_segment(record.id) != nullptr) {
     disk_.erase_segments({range});
     remove_suspect(range.location);
     schedule_review(next, now + 1ms);
     return;
   }
   disk_.read_segment(range, [=, this](const Result<SharedBytes>& bytes, TimePoint time) {
-    const bool is_restored = bytes && is_intact_copy(*bytes, record.id, record.checksum) &&
+    const bool is_restored = suspects_.contains(range.location) && bytes &&
+                             is_intact_copy(*bytes, record.id, record.checksum) &&
                              find_segment(record.id) == nullptr &&
                              !pending_writes_.contains(record.id);
     if (is_restored) {
       remove_suspect(range.location);
-      SegmentRecord dated_record = record;
-      dated_record.recording_time = record.recording_time.value_or(clock_.get_time(time));
-      insert_segment(dated_record, range.location);
+      insert_segment(record, range.location);
       report_change_(get_extent_id(record.id), ExtentChange::segment_written, time);
     }
     schedule_review(next, is_restored ? time : time + suspect_review_delay);
@@ -327,10 +345,70 @@ void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, Time
   });
 }
 
-void SegmentStore::discard_segment(const SegmentId& id, TimePoint now) {
-  if (find_segment(id) != nullptr) {
-    disk_.erase_segments({remove_segment(id)});
-    report_change_(get_extent_id(id), ExtentChange::segment_lost, now);
+void SegmentStore::erase_segments(const ExtentId& id, const SegmentSet& segments, TimePoint now) {
+  const auto extent = extents_.find(id);
+  if (extent == extents_.end()) {
+    return;
+  }
+  std::vector<DiskRange> ranges;
+  for (uint32_t offset = 0; offset < segments_per_extent; ++offset) {
+    if (!segments.test(offset)) {
+      continue;
+    }
+    const SegmentId segment_id = id.get_segment_id(id.first_segment.index + offset);
+    if (extent->second.segments.contains(segment_id.index)) {
+      ranges.push_back(remove_segment(segment_id));
+    }
+    for (auto suspect = suspects_by_id_.lower_bound({segment_id, {}});
+         suspect != suspects_by_id_.end() && suspect->first == segment_id;
+         suspect = suspects_by_id_.erase(suspect)) {
+      ranges.push_back({suspect->second, suspects_.extract(suspect->second).mapped().size_bytes});
+    }
+  }
+  if (extent->second.segments.empty() && get_suspect_segments(id).none()) {
+    // The same records may be restored from a backup.
+    if (adoption_uptimes_.erase(id) != 0) {
+      context_.metadata.commit_writes({{format_extent_key(adoption_key_prefix, id), std::nullopt}},
+                                      [](const Result<void>&, TimePoint) {});
+    }
+    extents_by_time_.erase({extent->second.newest_time, id});
+    extents_.erase(extent);
+    ++erased_extent_count_;
+  } else if (ranges.empty()) {
+    return;
+  }
+  disk_.erase_segments(std::move(ranges));
+  report_change_(id, ExtentChange::segments_erased, now);
+}
+
+void SegmentStore::erase_trimmed_segments(const StreamName& name, const SegmentId& trim_point,
+                                          TimePoint now) {
+  // The incomplete ids of the last start are above `trim_point`.
+  SegmentId last_id = trim_point;
+  last_id.index = UINT32_MAX;
+  SegmentsByExtent trimmed_segments;
+  for (auto extent = extents_.lower_bound({{.stream = name.get_id()}});
+       extent != extents_.end() && extent->first.first_segment <= last_id; ++extent) {
+    const ExtentId& id = extent->first;
+    for (uint32_t offset = 0;
+         offset < segments_per_extent &&
+         get_complete_id(id.get_segment_id(id.first_segment.index + offset)) < trim_point &&
+         extent->second.name == name;
+         ++offset) {
+      trimmed_segments[id].set(offset);
+    }
+  }
+  if (!trimmed_segments.empty()) {
+    trim_points_.record_trim_point(name, trim_point);
+  }
+  for (const auto& [id, segments] : trimmed_segments) {
+    erase_segments(id, segments, now);
+  }
+}
+
+void SegmentStore::add_trim_point(const std::string& stream_name, pb::Response& response) const {
+  if (const std::optional<SegmentId> point = trim_points_.find_trim_point(stream_name)) {
+    to_proto(*point, response.mutable_trim_point());
   }
 }
 
@@ -346,11 +424,6 @@ std::optional<SegmentId> SegmentStore::find_pending_segment(StreamId stream) con
     return std::nullopt;
   }
   return std::prev(next)->first;
-}
-
-bool SegmentStore::is_expired(const SegmentRecord& record, TimePoint now) const {
-  const Duration age = context_.uptime.get_uptime(now) - record.recorded_uptime;
-  return !can_retain(get_extent_id(record.id), {age, age}, record.size_bytes, now);
 }
 
 bool SegmentStore::can_retain(const ExtentId& id, const RecordingAge& age, uint64_t added_bytes,
@@ -377,6 +450,50 @@ RecordingAge SegmentStore::get_age(const StoredExtent& extent, TimePoint now) co
           clock_.get_time(now) - extent.newest_time};
 }
 
+void SegmentStore::raise_estimated_age(const ExtentId& id, Duration age, TimePoint now) {
+  StoredExtent& extent = extents_.at(id);
+  set_newest_time(id, extent, std::min(extent.newest_time, clock_.get_time(now) - age));
+}
+
+void SegmentStore::lower_estimated_age(const ExtentId& id, Duration age, TimePoint now) {
+  if (const auto extent = extents_.find(id); extent != extents_.end()) {
+    const RecordingAge local_age = get_age(extent->second, now);
+    set_newest_time(
+        id, extent->second,
+        clock_.get_time(now) - std::max(local_age.minimum, std::min(local_age.estimate, age)));
+  }
+}
+
+std::vector<ExtentId> SegmentStore::list_excess_extents(size_t max_count) const {
+  std::vector<ExtentId> ids;
+  const uint64_t limit_bytes = context_.config.retention_bytes;
+  uint64_t total_bytes = stored_bytes_;
+  for (const auto& [time, id] : extents_by_time_) {
+    if (limit_bytes == 0 || total_bytes <= limit_bytes || ids.size() == max_count) {
+      break;
+    }
+    ids.push_back(id);
+    total_bytes -= extents_.at(id).size_bytes;
+  }
+  return ids;
+}
+
+void SegmentStore::set_quota_exceeded(bool is_exceeded) {
+  if (std::exchange(is_quota_exceeded_, is_exceeded) == is_exceeded) {
+    return;
+  }
+  if (!is_exceeded) {
+    spdlog::info("the store is within record.retention_bytes again, and accepts writes");
+    return;
+  }
+  spdlog::error(
+      "the store refuses writes: it has {} bytes, record.retention_bytes is {}, and its oldest "
+      "recording, of stream {}, has been neither moved nor deleted; deletion needs a quorum of the "
+      "stream's catalog, and record.retention_bytes at every holder",
+      stored_bytes_, context_.config.retention_bytes,
+      extents_.at(extents_by_time_.begin()->second).name.get_text());
+}
+
 const StoredExtent* SegmentStore::find_extent(const ExtentId& id) const {
   const auto extent = extents_.find(id);
   return extent == extents_.end() ? nullptr : &extent->second;
@@ -385,7 +502,8 @@ const StoredExtent* SegmentStore::find_extent(const ExtentId& id) const {
 void SegmentStore::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("storage_stored_bytes", "Segment bytes on this node's disk.", stored_bytes_);
   sink.add_gauge("storage_stored_segments", "Segments on this node's disk.", stored_segment_count_);
-  sink.add_gauge("storage_disk_writable", "0 while the disk is full or failing.", is_writable());
+  sink.add_gauge("storage_disk_writable", "0 while the store is full or its disk is failing.",
+                 is_writable());
   sink.add_counter("storage_refused_writes_total",
                    "Segment writes that a full, failing or slow disk refused.",
                    refused_write_count_);
@@ -395,8 +513,8 @@ void SegmentStore::collect_metrics(MetricsSink& sink) const {
                    corrupt_segment_count_);
   sink.add_gauge("storage_suspect_segments", "Corrupt or unreadable copies not yet replaced.",
                  suspects_.size());
-  sink.add_counter("storage_expired_extents_total", "Extents that retention deleted.",
-                   expired_extent_count_);
+  sink.add_counter("storage_expired_extents_total",
+                   "Extents that retention removed from this node.", erased_extent_count_);
 }
 
 const StoredSegment* SegmentStore::find_segment(const SegmentId& id) const {
@@ -408,18 +526,21 @@ const StoredSegment* SegmentStore::find_segment(const SegmentId& id) const {
   return segment == extent->segments.end() ? nullptr : &segment->second;
 }
 
-void SegmentStore::insert_segment(const SegmentRecord& record, DiskLocation location) {
+StoredExtent& SegmentStore::insert_extent(const SegmentRecord& record) {
   const ExtentId id = get_extent_id(record.id);
   StoredExtent& extent = extents_[id];
   extent.name = record.name;
+  extent.newest_uptime = std::max(extent.newest_uptime, record.recorded_uptime);
+  set_newest_time(id, extent,
+                  std::max(extent.newest_time, record.recording_time.value_or(Duration::min())));
+  return extent;
+}
+
+void SegmentStore::insert_segment(const SegmentRecord& record, DiskLocation location) {
+  StoredExtent& extent = insert_extent(record);
   extent.segments[record.id.index] = {
       {location, record.size_bytes}, record.checksum,  record.is_salvaged, record.duration,
       record.recorded_uptime,        record.media_info};
-  extents_by_uptime_.erase({extent.newest_uptime, id});
-  extent.newest_uptime = std::max(extent.newest_uptime, record.recorded_uptime);
-  extents_by_uptime_.emplace(extent.newest_uptime, id);
-  set_newest_time(id, extent,
-                  std::max(extent.newest_time, record.recording_time.value_or(Duration::min())));
   extent.size_bytes += record.size_bytes;
   highest_generation_ = std::max(highest_generation_, record.id.generation);
   stored_bytes_ += record.size_bytes;
@@ -450,6 +571,8 @@ void SegmentStore::probe_disk() {
 }
 
 void SegmentStore::update_readability(TimePoint now) {
+  context_.timers.schedule_timer(now + readability_interval,
+                                 [this](TimePoint time) { update_readability(time); });
   hang_start_time_ = disk_.is_hung() ? std::optional(hang_start_time_.value_or(now)) : std::nullopt;
   if (hang_start_time_ && !is_probe_pending_) {
     probe_disk();
@@ -468,42 +591,6 @@ void SegmentStore::update_readability(TimePoint now) {
   for (const auto& [id, extent] : extents_) {
     report_change_(id, ExtentChange::segment_lost, now);
   }
-}
-
-void SegmentStore::apply_retention(TimePoint now) {
-  update_readability(now);
-  const StorageConfig& config = context_.config;
-  std::vector<DiskRange> ranges;
-  for (int count = 0; count < max_erased_extents_per_step && !extents_by_uptime_.empty(); ++count) {
-    const bool is_over_limit =
-        config.retention_bytes != 0 && stored_bytes_ > config.retention_bytes;
-    const ExtentId id = (is_over_limit ? extents_by_time_ : extents_by_uptime_).begin()->second;
-    const Duration newest_uptime = extents_.at(id).newest_uptime;
-    if (!is_over_limit && context_.uptime.get_uptime(now) - newest_uptime < config.retention_age) {
-      break;
-    }
-    for (const auto& [index, segment] : extents_.at(id).segments) {
-      ranges.push_back(segment.range);
-      stored_bytes_ -= segment.range.size_bytes;
-      --stored_segment_count_;
-    }
-    tombstones_.add_tombstone(id, {extents_.at(id).name, newest_uptime});
-    // The same records may be restored from a backup.
-    if (adoption_uptimes_.erase(id) != 0) {
-      context_.metadata.commit_writes({{format_extent_key(adoption_key_prefix, id), std::nullopt}},
-                                      [](const Result<void>&, TimePoint) {});
-    }
-    extents_by_uptime_.erase({newest_uptime, id});
-    extents_by_time_.erase({extents_.at(id).newest_time, id});
-    extents_.erase(id);
-    ++expired_extent_count_;
-    report_change_(id, ExtentChange::erased, now);
-  }
-  if (!ranges.empty()) {
-    disk_.erase_segments(std::move(ranges));
-  }
-  context_.timers.schedule_timer(now + retention_interval,
-                                 [this](TimePoint time) { apply_retention(time); });
 }
 
 }  // namespace zephyr::storage

@@ -2,10 +2,10 @@
 
 #include <absl/container/btree_set.h>
 
-#include "storage/extent_tombstones.h"
 #include "storage/recording_clock.h"
 #include "storage/segment_disk.h"
 #include "storage/storage_context.h"
+#include "storage/trim_point_cache.h"
 
 namespace zephyr::storage {
 
@@ -26,11 +26,14 @@ struct StoredExtent {
   /// On the `RecordingClock`.
   Duration newest_time = Duration::min();
   uint64_t size_bytes = 0;
+  /// Retention is about to remove the extent from this store.
+  bool is_evicting = false;
 };
 
-enum class ExtentChange : uint8_t { segment_written, segment_lost, erased };
+enum class ExtentChange : uint8_t { segment_written, segment_lost, segments_erased };
 
-/// The catalog of this node's segments, with deduplication, corruption checks and retention.
+/// The table of this node's segments, with deduplication and corruption checks. It erases a copy
+/// only when it is told to.
 class SegmentStore {
  public:
   using ChangeCallback = std::function<void(const ExtentId& id, ExtentChange change, TimePoint)>;
@@ -60,19 +63,23 @@ class SegmentStore {
   /// in progress. Returns false if there is none for these bytes.
   bool try_join_write(const SegmentId& id, uint32_t checksum, StatusCallback callback);
 
-  /// Deletes the copy of `id`, if there is one, because other bytes are durable under that id.
-  void discard_segment(const SegmentId& id, TimePoint now);
+  /// Erases the intact and the suspect copies of `segments`. The catalog must have committed that
+  /// they are trimmed or replaced.
+  void erase_segments(const ExtentId& id, const SegmentSet& segments, TimePoint now);
+  /// Erases the copies below `trim_point`, which the catalog must have committed.
+  void erase_trimmed_segments(const StreamName& name, const SegmentId& trim_point, TimePoint now);
+  /// Sets `response.trim_point` if this store has erased copies of the stream, and remembers it.
+  void add_trim_point(const std::string& stream_name, pb::Response& response) const;
 
-  /// Completes the catalog entry of `id`, if there is one. The record header does not change.
+  /// Completes the entry of `id`, if there is one. The record header does not change.
   void set_media_info(const SegmentId& id, const MediaInfo& info);
   /// The newest segment of `stream` with a write in progress.
   [[nodiscard]] std::optional<SegmentId> find_pending_segment(StreamId stream) const;
 
-  /// The unexpired segments of `name` whose synced copies are corrupt or unreadable, in at most
-  /// `max_extent_count` extents.
-  [[nodiscard]] SegmentsByExtent list_suspect_segments(const StreamName& name,
-                                                       size_t max_extent_count,
-                                                       TimePoint now) const;
+  /// The intact copies.
+  [[nodiscard]] SegmentSet get_segments(const ExtentId& id) const;
+  /// The corrupt or unreadable copies.
+  [[nodiscard]] SegmentSet get_suspect_segments(const ExtentId& id) const;
 
   /// True if retention would keep `added_bytes` more of an extent of this age: they fit, or fit in
   /// place of older extents.
@@ -80,23 +87,35 @@ class SegmentStore {
                                 TimePoint now) const;
   /// Of the newest segment of `extent`.
   [[nodiscard]] RecordingAge get_age(const StoredExtent& extent, TimePoint now) const;
+  /// Adopts the age that the catalog has committed, if the estimate is lower.
+  void raise_estimated_age(const ExtentId& id, Duration age, TimePoint now);
+  /// Adopts the estimate of another holder if it is lower, as far as the minimum allows. So one
+  /// wrong wall clock makes no extent seem older than it is.
+  void lower_estimated_age(const ExtentId& id, Duration age, TimePoint now);
 
-  [[nodiscard]] bool is_disk_new() const { return disk_.is_new(); }
-  [[nodiscard]] DiskLocation get_end_location() const { return disk_.get_end_location(); }
+  /// The oldest extents, without which the others fit in `retention_bytes`; at most `max_count`.
+  [[nodiscard]] std::vector<ExtentId> list_excess_extents(size_t max_count) const;
+  void set_evicting(const ExtentId& id, bool is_evicting) {
+    extents_.at(id).is_evicting = is_evicting;
+  }
+  /// While it is set, the store refuses writes.
+  void set_quota_exceeded(bool is_exceeded);
+
   /// False while reads have been hung for `replacement_delay`. Its copies then stay in the
-  /// catalog, but do not count as copies.
+  /// table, but do not count as copies.
   [[nodiscard]] bool is_readable() const { return is_readable_; }
-  [[nodiscard]] bool is_writable() const { return disk_.is_writable() && is_readable_; }
+  [[nodiscard]] bool is_writable() const {
+    return disk_.is_writable() && is_readable_ && !is_quota_exceeded_;
+  }
   [[nodiscard]] const absl::btree_map<ExtentId, StoredExtent>& get_extents() const {
     return extents_;
   }
   [[nodiscard]] const StoredExtent* find_extent(const ExtentId& id) const;
-  /// The extent has records without an age, such as those of another data directory.
-  [[nodiscard]] bool is_adopted(const ExtentId& id) const { return adoption_uptimes_.contains(id); }
-  [[nodiscard]] ExtentTombstones& get_tombstones() { return tombstones_; }
-  [[nodiscard]] const ExtentTombstones& get_tombstones() const { return tombstones_; }
-  /// Of all segments that this boot has seen.
-  [[nodiscard]] uint64_t get_highest_generation() const { return highest_generation_; }
+  /// Of all segments that this boot has seen, and of the trim points, below which no new
+  /// broadcast may start.
+  [[nodiscard]] uint64_t get_highest_generation() const {
+    return std::max(highest_generation_, trim_points_.get_highest_generation());
+  }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -107,16 +126,18 @@ class SegmentStore {
 
   [[nodiscard]] const StoredSegment* find_segment(const SegmentId& id) const;
   void insert_segment(const SegmentRecord& record, DiskLocation location);
-  /// Removes the segment from the catalog, not from the disk.
+  /// Creates the extent of `record` or renews its times.
+  StoredExtent& insert_extent(const SegmentRecord& record);
+  /// Removes the segment from the table, not from the disk.
   DiskRange remove_segment(const SegmentId& id);
   void set_newest_time(const ExtentId& id, StoredExtent& extent, Duration time);
-  [[nodiscard]] bool is_expired(const SegmentRecord& record, TimePoint now) const;
   void scan_disk(TimePoint now);
   /// Dates the extents whose records have no `recording_time`, and limits the others' times.
-  void date_extents(TimePoint now);
+  /// `stored_uptimes` has the highest `recorded_uptime` of such records, before its reconciliation.
+  void date_extents(const absl::btree_map<ExtentId, Duration>& stored_uptimes, TimePoint now);
   /// Loads or creates the entries of `adoption_uptimes_` for `ids`, and deletes all others.
   void adopt_extents(const absl::btree_set<ExtentId>& ids, TimePoint now);
-  /// Reads every segment in `intervals`, so that the unreadable ones leave the catalog.
+  /// Reads every segment in `intervals`, so that the unreadable ones leave the table.
   void handle_disk_failure(const std::vector<LocationInterval>& intervals, TimePoint now);
   void verify_queued_segments(TimePoint now);
   void add_suspect(const SegmentRecord& record, DiskLocation location);
@@ -129,20 +150,18 @@ class SegmentStore {
   void probe_disk();
   /// Fails the pending loads and reports each extent when the store becomes unreadable.
   void update_readability(TimePoint now);
-  void apply_retention(TimePoint now);
 
   StorageContext& context_;
   SegmentDisk& disk_;
   ChangeCallback report_change_;
   RecordingClock clock_;
-  ExtentTombstones tombstones_{context_};
+  TrimPointCache trim_points_;
   absl::btree_map<ExtentId, StoredExtent> extents_;
-  absl::btree_set<std::pair<Duration, ExtentId>> extents_by_uptime_;
   absl::btree_set<std::pair<Duration, ExtentId>> extents_by_time_;
   /// For the extents with records of unknown age: the uptime of the first boot that found them.
   absl::btree_map<ExtentId, Duration> adoption_uptimes_;
   /// Copies that failed a read. Each may be the only one and the failure may be transient, so its
-  /// bytes stay on the disk until repair has replaced it or retention has ended.
+  /// bytes stay on the disk until repair has replaced it or a trim point has passed it.
   absl::btree_map<DiskLocation, SegmentRecord> suspects_;
   absl::btree_set<std::pair<SegmentId, DiskLocation>> suspects_by_id_;
   /// Segments in failed parts of the disk that have not been read since the failure.
@@ -156,13 +175,14 @@ class SegmentStore {
   std::optional<TimePoint> hang_start_time_;
   bool is_readable_ = true;
   bool is_probe_pending_ = false;
+  bool is_quota_exceeded_ = false;
   uint64_t pending_write_bytes_ = 0;
   uint64_t stored_bytes_ = 0;
   uint64_t stored_segment_count_ = 0;
   uint64_t refused_write_count_ = 0;
   uint64_t written_bytes_ = 0;
   uint64_t corrupt_segment_count_ = 0;
-  uint64_t expired_extent_count_ = 0;
+  uint64_t erased_extent_count_ = 0;
 };
 
 }  // namespace zephyr::storage

@@ -25,6 +25,8 @@ enum class SegmentOutcome : uint8_t {
   stored,
   /// Other bytes exist under the segment's id. Never passed on either.
   conflict,
+  /// The segment's id is below the stream's trim point. Never passed on either.
+  deleted,
 };
 
 /// A closed session whose held frames wait in the spool for `Storage::resolve_held_frames`.
@@ -68,7 +70,6 @@ class StorageListener {
   /// Each request that is not cancelled gets exactly one of these.
   virtual void handle_segments_listed(SegmentsListed event) = 0;
   virtual void handle_segment_fetched(SegmentFetched event) = 0;
-  virtual void handle_playlist_state(PlaylistStateExchanged event) = 0;
   /// The generation of the session that a local registrar knows to be running.
   [[nodiscard]] virtual std::optional<uint64_t> find_live_generation(StreamId /*stream*/,
                                                                      TimePoint /*now*/) const {
@@ -76,7 +77,7 @@ class StorageListener {
   }
 };
 
-/// The sans-I/O recording subsystem of one node: recorder, store, extent index, repair and replay.
+/// The sans-I/O recording subsystem of one node: recorder, store, catalog, repair and replay.
 /// `docs/storage.md` describes the protocol.
 class Storage {
  public:
@@ -130,10 +131,12 @@ class Storage {
 
   void list_segments(const ListSegments& request, TimePoint now);
   void fetch_segment(const FetchSegment& request, TimePoint now);
+  /// See `Trimmer::delete_recordings`.
+  void delete_recordings(const StreamName& name, uint64_t last_generation,
+                         std::function<void(const Result<void>&, TimePoint)> callback,
+                         TimePoint now);
   /// Ends the work for `request`, which then gets no answer, unless it has had one.
   void cancel_request(RequestId request);
-  /// Cannot be cancelled.
-  void exchange_playlist_state(const ExchangePlaylistState& request, TimePoint now);
 
   /// Receives `Service::storage`.
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);
@@ -148,8 +151,11 @@ class Storage {
   /// Of the local segments; 0 for none.
   [[nodiscard]] uint64_t get_highest_generation() const;
 
-  /// For the health check: a rolling restart keeps the index quorums if it waits for this.
+  /// Every catalog shard of this node votes.
   [[nodiscard]] bool is_recovered() const;
+  /// For the health check: a rolling restart keeps the catalog's quorums if it waits until this is
+  /// false. It is also false while a shard waits for an absent member, since live video needs none.
+  [[nodiscard]] bool is_catching_up() const;
 
   [[nodiscard]] StorageStatus get_status() const;
   void collect_metrics(MetricsSink& sink) const;

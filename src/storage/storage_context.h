@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/catalog/catalog_client.h"
 #include "storage/recording_mode.h"
 #include "storage/rpc_endpoint.h"
 #include "storage/storage_config.h"
@@ -27,7 +28,8 @@ struct StorageContext {
         cells(view.get_topology()),
         peers(view, now),
         uptime(metadata, timers, now),
-        rpc(boot_id, view, peers, sender, timers, std::move(handler)) {}
+        rpc(boot_id, view, peers, sender, timers, std::move(handler)),
+        catalog(boot_id, view, rpc, timers) {}
 
   /// Empty for a node that is not in the topology. Valid until the topology changes.
   [[nodiscard]] std::optional<std::string_view> find_region(NodeId node) const {
@@ -58,6 +60,7 @@ struct StorageContext {
   PeerTracker peers;
   UptimeClock uptime;
   RpcEndpoint rpc;
+  CatalogClient catalog;
 };
 
 }  // namespace zephyr::storage

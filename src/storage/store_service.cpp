@@ -15,50 +15,6 @@ constexpr Duration cache_lifetime = 3s;
 /// An ingest node is forgotten after this long without a new segment.
 constexpr Duration ingest_node_lifetime = 2min;
 constexpr int page_segment_count = 2048;
-/// A listing states no further ones, and is partial in any case.
-constexpr size_t max_suspect_extent_count = 256;
-
-constexpr std::string_view node_id_key = "storage/1/node_id";
-/// The saved uptime can lag behind that of the newest segment by this much.
-constexpr Duration max_uptime_lag = 2min;
-
-NodeIdRecord update_node_id_record(StorageContext& context, const SegmentStore& store,
-                                   TimePoint now) {
-  const NodeId node = context.view.get_local_node();
-  std::optional<NodeId> recorded_node;
-  NodeIdRecord record;
-  context.metadata.scan_prefix(node_id_key, [&](std::string_view, ByteSpan value) {
-    ByteReader reader(value);
-    recorded_node = unpack_node_id(reader.read_uint<2>());
-    record.uptime = Duration(reader.read_signed_varint());
-    while (reader.get_remaining().size() >= 2) {
-      if (const NodeId peer = unpack_node_id(reader.read_uint<2>()); peer != node) {
-        record.peers.insert(peer);
-      }
-    }
-  });
-  if (recorded_node == node) {
-    return record;
-  }
-  record.uptime =
-      store.get_extents().empty() ? 0s : context.uptime.get_uptime(now) + max_uptime_lag;
-  // A renumbering removes the former id from the topology.
-  for (const NodeId peer : context.view.get_topology().list_nodes()) {
-    if (peer != node && peer != recorded_node) {
-      record.peers.insert(peer);
-    }
-  }
-  Bytes value;
-  ByteWriter writer(value);
-  writer.write_uint<2>(pack_node_id(node));
-  writer.write_signed_varint(record.uptime.count());
-  for (const NodeId peer : record.peers) {
-    writer.write_uint<2>(pack_node_id(peer));
-  }
-  context.metadata.commit_writes({{std::string(node_id_key), std::move(value)}},
-                                 [](const Result<void>&, TimePoint) {});
-  return record;
-}
 
 /// Of a `WriteChunk` or a `GetInventory`.
 RecordingAge get_age(const auto& request) {
@@ -73,13 +29,10 @@ bool has_other_name(const StoredExtent& extent, const std::string& requested_nam
 
 }  // namespace
 
-StoreService::StoreService(StorageContext& context, SegmentStore& store, TimePoint now,
-                           InterruptedBroadcasts& broadcasts)
+StoreService::StoreService(StorageContext& context, SegmentStore& store, TimePoint now)
     : context_(context),
       store_(store),
-      node_id_record_(update_node_id_record(context, store, now)),
       boot_uptime_(context.uptime.get_uptime(now)),
-      broadcasts_(broadcasts),
       cache_(context.timers, cache_lifetime) {}
 
 void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& request,
@@ -119,7 +72,6 @@ void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& requ
   }
   if (age.estimate == 0s) {
     record_ingest_node(id.stream, caller.node, now);
-    broadcasts_.record_segment(*name, id, caller.node, request.reports_broadcast_end(), now);
   }
   store_.write_segment({.name = *name,
                         .id = id,
@@ -172,18 +124,6 @@ void StoreService::record_ingest_node(StreamId stream, NodeId node, TimePoint no
            context_.timers.schedule_timer(now + ingest_node_lifetime, [this, stream](TimePoint) {
              ingest_nodes_.erase(stream);
            })};
-}
-
-void StoreService::handle_broadcast_end(const Caller& caller, const pb::EndBroadcast& request,
-                                        TimePoint now) {
-  const auto name = StreamName::parse(request.stream_name());
-  if (name) {
-    if (!ingest_nodes_.contains(name->get_id())) {
-      record_ingest_node(name->get_id(), caller.node, now);
-    }
-    broadcasts_.record_end(*name, request.generation(), now);
-  }
-  context_.rpc.send_status(caller, name ? pb::STATUS_OK : pb::STATUS_INVALID, now);
 }
 
 void StoreService::erase_upload(const UploadKey& key) {
@@ -249,8 +189,7 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   const auto& extents = store_.get_extents();
   const bool has_two_regions = context_.has_two_regions();
   response.set_status(pb::STATUS_OK);
-  response.set_total_uptime_us(context_.uptime.get_total_uptime(now).count());
-  response.set_has_unchanged_node_id(true);
+  store_.add_trim_point(request.stream_name(), response);
   if (recording_generation) {
     response.set_recording_generation(*recording_generation);
   }
@@ -262,9 +201,6 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   }
   for (auto extent = extents.lower_bound(get_extent_id(first));
        extent != extents.end() && extent->first.first_segment.stream == first.stream; ++extent) {
-    if (is_incomplete_id(extent->first.first_segment) && !request.requests_incomplete_segments()) {
-      continue;
-    }
     if (response.segments_size() >= page_segment_count) {
       to_proto(extent->first.first_segment, response.mutable_next());
       break;
@@ -278,9 +214,6 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
       response.set_newest_age_us(age_us);
     }
     for (const auto& [index, segment] : extent->second.segments) {
-      if (segment.recorded_uptime < node_id_record_.uptime || store_.is_adopted(extent->first)) {
-        response.set_has_unchanged_node_id(false);
-      }
       pb::ListedSegment& listed = *response.add_segments();
       to_proto(extent->first.get_segment_id(index), listed.mutable_id());
       listed.set_duration_us(segment.duration.count());
@@ -300,33 +233,7 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
       }
     }
   }
-  add_removed_peers(response);
-  if (const auto name = StreamName::parse(request.stream_name());
-      name && request.requests_departed_nodes() && first == SegmentId{first.stream}) {
-    for (const auto& [id, segments] :
-         store_.list_suspect_segments(*name, max_suspect_extent_count, now)) {
-      to_proto(id, {.durable_segments = segments}, response.add_suspect_extents());
-    }
-  }
-  const auto& tombstones = store_.get_tombstones().get_entries();
-  for (auto entry = tombstones.lower_bound(get_extent_id(first));
-       entry != tombstones.end() && entry->first.first_segment.stream == first.stream &&
-       response.extents_size() < page_segment_count;
-       ++entry) {
-    to_proto(entry->first, {.is_expired = true}, response.add_extents());
-  }
   context_.rpc.send_response(caller, std::move(response), {}, now);
-}
-
-void StoreService::add_removed_peers(pb::Response& page) const {
-  if (page.has_unchanged_node_id()) {
-    return;
-  }
-  for (const NodeId peer : node_id_record_.peers) {
-    if (!context_.find_region(peer)) {
-      page.add_removed_peers(pack_node_id(peer));
-    }
-  }
 }
 
 void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory& request,
@@ -337,9 +244,16 @@ void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory
   const uint64_t added_bytes =
       request.size_bytes() -
       std::min(request.size_bytes(), extent != nullptr ? extent->size_bytes : 0);
-  response.set_status(store_.can_retain(id, get_age(request), added_bytes, now)
+  response.set_status((extent == nullptr || !extent->is_evicting) &&
+                              store_.can_retain(id, get_age(request), added_bytes, now)
                           ? pb::STATUS_OK
                           : pb::STATUS_EXPIRED);
+  store_.add_trim_point(request.stream_name(), response);
+  if (extent != nullptr) {
+    response.set_estimated_age_us(store_.get_age(*extent, now).estimate.count());
+    response.set_has_unreadable_copies(!store_.is_readable() ||
+                                       store_.get_suspect_segments(id).any());
+  }
   if (extent != nullptr && store_.is_readable()) {
     for (const auto& [index, segment] : extent->segments) {
       response.add_segment_indexes(index);

@@ -1,29 +1,18 @@
 #pragma once
 
-#include "storage/interrupted_broadcasts.h"
 #include "storage/segment_cache.h"
 #include "storage/segment_store.h"
 #include "storage/segment_transfer.h"
 
 namespace zephyr::storage {
 
-/// What a store knows about its former node ids.
-struct NodeIdRecord {
-  /// Earlier segments may have been stored under another node id.
-  Duration uptime{};
-  /// The ids that the store has not had.
-  HolderSet peers;
-};
-
 /// Answers the requests that other nodes, and this one, send to the local store.
 class StoreService {
  public:
-  StoreService(StorageContext& context, SegmentStore& store, TimePoint now,
-               InterruptedBroadcasts& broadcasts);
+  StoreService(StorageContext& context, SegmentStore& store, TimePoint now);
 
   void handle_write(const Caller& caller, const pb::WriteChunk& request, const SharedBytes& chunk,
                     TimePoint now);
-  void handle_broadcast_end(const Caller& caller, const pb::EndBroadcast& request, TimePoint now);
   void handle_read(const Caller& caller, const pb::ReadChunk& request, TimePoint now);
   /// Adds one page to `response`, and sends it.
   void handle_list(const Caller& caller, const pb::ListSegments& request,
@@ -52,22 +41,20 @@ class StoreService {
   std::expected<SharedBytes, pb::Status> assemble_segment(const UploadKey& key, size_t offset,
                                                           ByteSpan chunk, TimePoint now);
   void record_ingest_node(StreamId stream, NodeId node, TimePoint now);
-  void add_removed_peers(pb::Response& page) const;
   void erase_upload(const UploadKey& key);
   void finish_load(const SegmentId& id, pb::Status status, const SharedBytes& bytes, TimePoint now);
   void send_chunk(const Reader& reader, const SharedBytes& bytes, TimePoint now) const;
 
   StorageContext& context_;
   SegmentStore& store_;
-  NodeIdRecord node_id_record_;
   Duration boot_uptime_;
-  InterruptedBroadcasts& broadcasts_;
   std::map<UploadKey, Upload> uploads_;
   uint64_t upload_bytes_ = 0;
   std::map<SegmentId, std::vector<Reader>> loads_;
   /// Keeps a segment in memory while its chunks are requested one by one.
   SegmentCache cache_;
-  /// It may hold no copy, so a listing would not otherwise ask whether it is still recording.
+  /// For the listings of release f418d12, which would not otherwise ask a node without a copy
+  /// whether it is still recording.
   absl::btree_map<StreamId, IngestNode> ingest_nodes_;
   uint64_t overflow_count_ = 0;
 };

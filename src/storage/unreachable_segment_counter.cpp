@@ -1,69 +1,55 @@
 #include "storage/unreachable_segment_counter.h"
 
-#include "storage/repair_reports.h"
-
 namespace zephyr::storage {
 namespace {
 
-constexpr size_t scan_batch_size = 4096;
+/// A batch ends with the stream in which it reaches this many entries.
+constexpr size_t scan_batch_entry_count = 65'536;
 constexpr Duration scan_batch_interval = 1ms;
 constexpr size_t max_check_count = 64;
+/// While an extent is counted.
+constexpr Duration check_interval = 10s;
+constexpr Duration recovery_poll_interval = 250ms;
 
 }  // namespace
 
+UnreachableSegmentCounter::UnreachableSegmentCounter(StorageContext& context,
+                                                     const CatalogReplica& replica, TimePoint now)
+    : context_(context),
+      replica_(replica),
+      scheduler_(context.timers, max_check_count,
+                 std::bind_front(&UnreachableSegmentCounter::start_check, this)) {
+  handle_network_change(now);
+}
+
+void UnreachableSegmentCounter::await_recovery(TimePoint now) {
+  is_awaiting_recovery_ = !replica_.is_recovered();
+  if (is_awaiting_recovery_) {
+    context_.timers.schedule_timer(
+        now + recovery_poll_interval,
+        std::bind_front(&UnreachableSegmentCounter::await_recovery, this));
+  } else {
+    std::erase_if(boot_ids_, [](const auto& node) { return !node.second; });
+    handle_network_change(now);
+  }
+}
+
 void UnreachableSegmentCounter::handle_network_change(TimePoint now) {
+  if (!is_awaiting_recovery_ && !replica_.is_recovered()) {
+    await_recovery(now);
+  }
   // A running scan is followed by another.
-  if (changed_nodes_.empty()) {
-    start_scan(now);
+  if (!changed_nodes_.empty()) {
+    return;
   }
-}
-
-void UnreachableSegmentCounter::handle_record_change(const ExtentId& id, const ExtentRecord& record,
-                                                     TimePoint now) {
-  update_extent(id, record, /*has_lost_holder=*/false);
-  start_checks(now);
-}
-
-void UnreachableSegmentCounter::erase_extent(const ExtentId& id) {
-  queued_extents_.erase(id);
-  checks_.erase(id);
-  set_count(id, 0);
-}
-
-std::optional<StreamId> UnreachableSegmentCounter::take_unconfirmed_stream() {
-  while (!unconfirmed_streams_.empty()) {
-    const StreamId stream = unconfirmed_streams_.extract(unconfirmed_streams_.begin()).value();
-    if (const auto count = counts_.lower_bound({{.stream = stream}});
-        count != counts_.end() && count->first.first_segment.stream == stream) {
-      return stream;
-    }
-  }
-  return std::nullopt;
-}
-
-bool UnreachableSegmentCounter::is_absent(NodeId node) const {
-  return node != context_.view.get_local_node() && !context_.view.find_node_status(node) &&
-         context_.find_region(node);
-}
-
-bool UnreachableSegmentCounter::has_absent_holder(const ExtentRecord& record) const {
-  return std::ranges::any_of(record.holders, [&](NodeId holder) { return is_absent(holder); });
-}
-
-void UnreachableSegmentCounter::start_scan(TimePoint now) {
-  changed_nodes_.clear();
-  departed_nodes_.clear();
   auto previous_boot_ids = std::exchange(boot_ids_, {});
   for (const NodeId node : context_.view.get_topology().list_nodes()) {
     const auto status = context_.view.find_node_status(node);
     const std::optional<BootId> boot_id = status ? std::optional(status->boot_id) : std::nullopt;
     boot_ids_.emplace(node, boot_id);
-    const auto previous = previous_boot_ids.extract(node);
-    if (!previous || previous.mapped() != boot_id) {
+    if (const auto previous = previous_boot_ids.extract(node);
+        previous ? previous.mapped() != boot_id : !boot_id) {
       changed_nodes_.insert(node);
-      if (!boot_id) {
-        departed_nodes_.insert(node);
-      }
     }
   }
   for (const auto& [removed_node, boot_id] : previous_boot_ids) {
@@ -74,148 +60,130 @@ void UnreachableSegmentCounter::start_scan(TimePoint now) {
   }
 }
 
-void UnreachableSegmentCounter::scan_batch(const ExtentId& first, TimePoint now) {
-  std::optional<ExtentId> next;
+void UnreachableSegmentCounter::scan_batch(StreamId first, TimePoint now) {
+  std::optional<StreamId> next;
   size_t entry_count = 0;
-  scan_records_(first, [&](const ExtentId& id, const ExtentRecord& record) {
-    if (++entry_count > scan_batch_size) {
-      next = id;
+  const auto visit = [&](const StreamName& name, const CatalogRecord& record, Duration) {
+    if (entry_count >= scan_batch_entry_count && name.get_id() != first) {
+      next = name.get_id();
       return false;
     }
-    const auto has_holder_in = [&](const absl::btree_set<NodeId>& nodes) {
-      return std::ranges::any_of(record.holders, [&](NodeId node) { return nodes.contains(node); });
-    };
-    if (has_holder_in(changed_nodes_) || counts_.contains(id)) {
-      update_extent(id, record, has_holder_in(departed_nodes_));
-    }
+    entry_count += 1 + record.entries.size();
+    scan_record(name, record, now);
     return true;
-  });
-  start_checks(now);
-  if (!next) {
-    start_scan(now);
-    return;
-  }
-  context_.timers.schedule_timer(now + scan_batch_interval,
-                                 [weak = weak_from_this(), id = *next](TimePoint time) {
-                                   if (const auto self = weak.lock()) {
-                                     self->scan_batch(id, time);
-                                   }
-                                 });
-}
-
-void UnreachableSegmentCounter::update_extent(const ExtentId& id, const ExtentRecord& record,
-                                              bool has_lost_holder) {
-  if (!record.is_retained() || !has_absent_holder(record)) {
-    erase_extent(id);
-    return;
-  }
-  HolderSet absent_holders;
-  bool has_reachable_holder = false;
-  for (const NodeId holder : record.holders) {
-    if (is_absent(holder)) {
-      absent_holders.insert(holder);
-    } else {
-      has_reachable_holder |= context_.find_region(holder).has_value();
-    }
-  }
-  checks_.erase(id);
-  const size_t expected_count = record.get_expected_segments().count();
-  if (!has_reachable_holder) {
-    queued_extents_.erase(id);
-    // The index has no marks for segments that have never had a second copy.
-    set_count(id, std::max<size_t>(expected_count, 1));
-  } else if (expected_count == 0) {
-    erase_extent(id);
-  } else {
-    // A holder need not have every segment of the extent. Beside the absent holders of one region,
-    // it counts its own copies without waiting for the check.
-    queued_extents_.insert(id);
-    if (has_lost_holder &&
-        !find_store_pair(context_, absent_holders, [](NodeId, NodeId) { return true; }).empty()) {
-      set_count(id, expected_count);
-    }
-  }
-}
-
-void UnreachableSegmentCounter::start_checks(TimePoint now) {
-  while (checks_.size() < max_check_count && !queued_extents_.empty()) {
-    scan_records_(queued_extents_.extract(queued_extents_.begin()).value(),
-                  [&](const ExtentId& id, const ExtentRecord& record) {
-                    start_check(id, record, now);
-                    return false;
-                  });
-  }
-}
-
-void UnreachableSegmentCounter::start_check(const ExtentId& id, const ExtentRecord& record,
-                                            TimePoint now) {
-  const auto check = std::make_shared<Check>(Check{id, record.get_expected_segments()});
-  for (const NodeId holder : record.holders) {
-    if (context_.find_region(holder) && !is_absent(holder)) {
-      ++check->pending_count;
-      request_inventory(check, holder, /*uses_listing=*/false, now);
-    }
-  }
-  // Otherwise the next scan counts the extent.
-  if (check->pending_count > 0) {
-    checks_[id] = check;
-  }
-}
-
-void UnreachableSegmentCounter::request_inventory(const std::shared_ptr<Check>& check,
-                                                  NodeId holder, bool uses_listing, TimePoint now) {
-  pb::Request request;
-  if (uses_listing) {
-    to_proto(check->id.first_segment, request.mutable_list_segments()->mutable_first());
-  } else {
-    to_proto(check->id.first_segment, request.mutable_list_copies()->mutable_extent());
-  }
-  const auto handle_reply = [weak = weak_from_this(), weak_check = std::weak_ptr(check), holder,
-                             uses_listing](const Reply& reply, TimePoint time) {
-    const auto self = weak.lock();
-    if (!self) {
-      return;
-    }
-    const bool is_refused =
-        reply.response.status() == pb::STATUS_UNAVAILABLE && reply.boot_id != BootId{};
-    if (const auto current = weak_check.lock(); current && is_refused && !uses_listing) {
-      self->request_inventory(current, holder, /*uses_listing=*/true, time);
-    } else if (current) {
-      self->handle_inventory(*current, reply);
-    }
-    self->start_checks(time);
   };
-  context_.rpc.start_call(holder, std::move(request), {}, {}, handle_reply, now);
-}
-
-void UnreachableSegmentCounter::handle_inventory(Check& check, const Reply& reply) {
-  for (const uint32_t index : reply.response.segment_indexes()) {
-    check.missing_segments.reset(get_segment_offset(index));
-  }
-  for (const pb::ListedSegment& segment : reply.response.segments()) {
-    if (get_extent_id(from_proto(segment.id())) == check.id) {
-      check.missing_segments.reset(get_segment_offset(segment.id().index()));
-    }
-  }
-  check.has_timed_out |= reply.response.status() == pb::STATUS_UNAVAILABLE;
-  if (--check.pending_count == 0) {
-    set_count(check.id, check.missing_segments.count());
-    if (check.has_timed_out && check.missing_segments.any()) {
-      queued_extents_.insert(check.id);
-    }
-    checks_.erase(check.id);
+  replica_.visit_streams(first, visit, now);
+  if (next) {
+    context_.timers.schedule_timer(
+        now + scan_batch_interval,
+        std::bind_front(&UnreachableSegmentCounter::scan_batch, this, *next));
+  } else {
+    changed_nodes_.clear();
+    handle_network_change(now);
   }
 }
 
-void UnreachableSegmentCounter::set_count(const ExtentId& id, size_t count) {
-  if (const auto previous = counts_.extract(id)) {
-    total_count_ -= previous.mapped();
+void UnreachableSegmentCounter::scan_record(const StreamName& name, const CatalogRecord& record,
+                                            TimePoint now) {
+  std::optional<ExtentId> last_id;
+  for (const auto& [segment_id, entry] : record.entries) {
+    const ExtentId id = get_extent_id(segment_id);
+    if (id == last_id || std::ranges::none_of(entry.holders, [&](NodeId holder) {
+          return changed_nodes_.contains(holder);
+        })) {
+      continue;
+    }
+    last_id = id;
+    const Candidates candidates = find_candidates(record, id);
+    const SegmentSet segments = candidates.unreachable_segments | candidates.unconfirmed_segments;
+    if (segments.any() || extents_.contains(id)) {
+      Extent& extent = extents_.try_emplace(id, Extent{name}).first->second;
+      // The previous count stands for the unconfirmed segments until the check.
+      set_count(extent, std::clamp(extent.count, candidates.unreachable_segments.count(),
+                                   segments.count()));
+      scheduler_.schedule_task(id, now);
+    }
   }
-  if (count > 0) {
-    counts_.emplace(id, count);
-    total_count_ += count;
-    unconfirmed_streams_.insert(id.first_segment.stream);
+}
+
+UnreachableSegmentCounter::Candidates UnreachableSegmentCounter::find_candidates(
+    const CatalogRecord& record, const ExtentId& id) const {
+  Candidates candidates;
+  for (auto entry = record.entries.lower_bound(id.first_segment);
+       entry != record.entries.end() && get_extent_id(entry->first) == id; ++entry) {
+    HolderSet reachable_holders;
+    bool has_absent_holder = false;
+    for (const NodeId holder : entry->second.holders) {
+      if (!context_.find_region(holder)) {
+        continue;
+      }
+      if (holder == context_.view.get_local_node() || context_.view.find_node_status(holder)) {
+        reachable_holders.insert(holder);
+      } else {
+        has_absent_holder = true;
+      }
+    }
+    if (!has_absent_holder || record.is_trimmed(entry->first)) {
+      continue;
+    }
+    const uint32_t offset = get_segment_offset(entry->first.index);
+    if (reachable_holders.empty()) {
+      candidates.unreachable_segments.set(offset);
+    } else if (entry->second.is_durable) {
+      candidates.unconfirmed_segments.set(offset);
+      candidates.reachable_holders.insert_all(reachable_holders);
+    }
   }
+  return candidates;
+}
+
+void UnreachableSegmentCounter::start_check(const ExtentId& id, TimePoint now) {
+  context_.catalog.read_range(extents_.at(id).name, get_extent_range(id),
+                              std::bind_front(&UnreachableSegmentCounter::query_holders, this, id),
+                              now);
+}
+
+void UnreachableSegmentCounter::query_holders(const ExtentId& id, const CatalogRead& read,
+                                              TimePoint now) {
+  const auto check = std::make_shared<Check>(id, find_candidates(read.record, id));
+  check->pending_count = check->candidates.reachable_holders.size();
+  const auto handle_reply = [this, check](const Reply& reply, TimePoint time) {
+    for (const uint32_t index : reply.response.segment_indexes()) {
+      check->candidates.unconfirmed_segments.reset(get_segment_offset(index));
+    }
+    if (--check->pending_count == 0) {
+      finish_check(*check, time);
+    }
+  };
+  pb::Request request;
+  to_proto(id.first_segment, request.mutable_list_copies()->mutable_extent());
+  for (const NodeId holder : check->candidates.reachable_holders) {
+    context_.rpc.start_call(holder, request, {}, {}, handle_reply, now);
+  }
+  if (check->pending_count == 0) {
+    finish_check(*check, now);
+  }
+}
+
+void UnreachableSegmentCounter::finish_check(const Check& check, TimePoint now) {
+  scheduler_.finish_task(check.id);
+  // A holder has changed during the check, so its result is outdated.
+  if (scheduler_.is_scheduled(check.id)) {
+    return;
+  }
+  const size_t count =
+      (check.candidates.unreachable_segments | check.candidates.unconfirmed_segments).count();
+  set_count(extents_.at(check.id), count);
+  if (count == 0) {
+    extents_.erase(check.id);
+  } else {
+    scheduler_.schedule_task(check.id, now + check_interval);
+  }
+}
+
+void UnreachableSegmentCounter::set_count(Extent& extent, size_t count) {
+  total_count_ += count;
+  total_count_ -= std::exchange(extent.count, count);
 }
 
 }  // namespace zephyr::storage

@@ -8,11 +8,6 @@ namespace {
 /// Version 1 had no checksum, and a value that is too high would expire every recording. Without a
 /// checkpoint, the clock resumes at the newest stored segment.
 constexpr std::string_view uptime_key = "storage/2/uptime";
-/// A relay that reads only this key would otherwise resume at a stale value after a rollback, and
-/// age the newer segments by the difference.
-constexpr std::string_view version_1_uptime_key = "storage/1/uptime";
-/// The total uptime minus the uptime.
-constexpr std::string_view rollback_uptime_key = "storage/2/rollback_uptime";
 constexpr Duration checkpoint_interval = 60s;
 
 void ignore_commit_result(const Result<void>&, TimePoint) {}
@@ -22,13 +17,8 @@ void ignore_commit_result(const Result<void>&, TimePoint) {}
 UptimeClock::UptimeClock(KeyValueStore& metadata, TimerQueue& timers, TimePoint now)
     : metadata_(metadata), timers_(timers) {
   const std::optional<Duration> checkpoint = load_duration(metadata, uptime_key);
-  const std::optional<Duration> version_1_checkpoint =
-      load_duration(metadata, version_1_uptime_key);
   origin_ = now - checkpoint.value_or(0s);
-  total_origin_ = now - std::max(checkpoint, version_1_checkpoint).value_or(0s) -
-                  load_duration(metadata, rollback_uptime_key).value_or(0s);
-  // The keys differ if another release has run since the checkpoint.
-  has_checkpoint_ = checkpoint && checkpoint == version_1_checkpoint;
+  has_checkpoint_ = checkpoint.has_value();
   schedule_checkpoint(now);
 }
 
@@ -54,11 +44,7 @@ void UptimeClock::schedule_checkpoint(TimePoint now) {
 
 void UptimeClock::save_checkpoint(TimePoint now) {
   has_checkpoint_ = true;
-  metadata_.commit_writes(
-      {encode_duration(uptime_key, get_uptime(now)),
-       encode_duration(version_1_uptime_key, get_uptime(now)),
-       encode_duration(rollback_uptime_key, get_total_uptime(now) - get_uptime(now))},
-      ignore_commit_result);
+  save_duration(metadata_, uptime_key, get_uptime(now));
 }
 
 std::optional<Duration> load_duration(const KeyValueStore& metadata, std::string_view key) {

@@ -13,11 +13,6 @@ class UptimeClock {
   UptimeClock(KeyValueStore& metadata, TimerQueue& timers, TimePoint now);
 
   [[nodiscard]] Duration get_uptime(TimePoint now) const { return now - origin_; }
-  /// Also counts rollbacks to release 0.2.0. Its checkpoint has no checksum, so this must not cause
-  /// a deletion.
-  [[nodiscard]] Duration get_total_uptime(TimePoint now) const {
-    return now - std::min(origin_, total_origin_);
-  }
 
   /// At start-up, returns the uptime from which the segment of `record` ages. A value
   /// beyond the checkpoint may come from another data directory's clock, so it is limited to the
@@ -35,7 +30,6 @@ class UptimeClock {
   KeyValueStore& metadata_;
   TimerQueue& timers_;
   TimePoint origin_;
-  TimePoint total_origin_;
   bool has_checkpoint_ = false;
 };
 

@@ -48,11 +48,9 @@ class StateTransfer {
     transfer_values(state.open_segments, state.segment_count, state.is_late,
                     state.last_described_id, state.offset, state.placed_end_times,
                     state.last_video_checksum, state.start_times, state.frames_end_times,
-                    state.has_previous_video, state.follows_interruption, state.sources,
-                    state.references, state.reference_bytes, state.discontinuity_number);
-    for (uint64_t& number : state.sequence_numbers) {
-      transfer_value(number);
-    }
+                    state.has_previous_video, state.follows_interruption, state.video_source,
+                    state.audio_sources, state.discontinuity_numbers, state.references,
+                    state.reference_bytes, state.sequence_numbers);
   }
 
  private:
@@ -94,6 +92,13 @@ class StateTransfer {
   template <typename Value>
   void transfer_value(TrackMap<Value>& values) {
     transfer_values(values.video, values.audio);
+  }
+
+  template <typename Value, size_t Size>
+  void transfer_value(std::array<Value, Size>& values) {
+    for (Value& value : values) {
+      transfer_value(value);
+    }
   }
 
   template <typename Value>

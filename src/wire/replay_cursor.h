@@ -7,7 +7,7 @@
 
 /// A replay cursor is the encoded `TimelineState` after a stream's trimmed segments. The catalog
 /// stores it, so that the remaining playlist entries keep their times and sequence numbers. It is
-/// empty before the first trim, typically has 200 bytes, and is at most 4 kB.
+/// empty before the first trim, typically has 250 bytes, and is at most 4 kB.
 namespace zephyr {
 
 /// Advances `cursor` over `trimmed`, the first remaining segment. Deterministic. An invalid

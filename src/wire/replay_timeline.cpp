@@ -124,9 +124,11 @@ struct SegmentGroup {
            next.info.video.start_time - *end_times.video < max_video_frame_interval;
   }
 
-  [[nodiscard]] std::optional<TrackSource> find_source(Track track) const {
+  [[nodiscard]] std::optional<TrackSource> find_source(
+      Track track, AudioSelection selection = AudioSelection::all) const {
     for (const TimelineSegment& segment : segments) {
-      if (is_track_source(track, segment.info)) {
+      if (is_track_source(track, segment.info) &&
+          (track == Track::video || is_selected_codec(selection, segment.info.audio.codec))) {
         const TrackInfo& info = segment.info[track];
         return TrackSource{segment.id, info.codec, info.record_checksum};
       }
@@ -203,18 +205,26 @@ void assign_references(TimelineState& state, const SegmentGroup& group, JoinedEn
   state.has_previous_video = group.end_times.video.has_value();
 }
 
-void assign_sources(TimelineState& state, const SegmentGroup& group, JoinedEntry& entry) {
-  bool has_new_configuration = false;
-  for (const Track track : all_tracks) {
-    if (const std::optional<TrackSource> source = group.find_source(track)) {
-      has_new_configuration |=
-          !source->has_same_configuration(state.sources[track].value_or(*source));
-      state.sources[track] = source;
-    }
+/// Returns true if `next` has another configuration than `source`, which it then replaces.
+bool update_source(std::optional<TrackSource>& source, const std::optional<TrackSource>& next) {
+  const bool is_changed = source && next && !source->has_same_configuration(*next);
+  source = next ? next : source;
+  return is_changed;
+}
+
+/// hls.js can leave a hole at a discontinuity, so a playlist has none for audio that it omits.
+void assign_sources(TimelineState& state, const SegmentGroup& group, AudioSelection selection,
+                    JoinedEntry& entry) {
+  const bool has_new_video = update_source(state.video_source, group.find_source(Track::video));
+  for (size_t index = 0; index < audio_selection_count; ++index) {
+    const bool has_new_audio =
+        update_source(state.audio_sources[index],
+                      group.find_source(Track::audio, static_cast<AudioSelection>(index)));
+    state.discontinuity_numbers[index] +=
+        entry.follows_interruption || has_new_video || has_new_audio ? 1 : 0;
   }
-  entry.sources = state.sources;
-  state.discontinuity_number += entry.follows_interruption || has_new_configuration ? 1 : 0;
-  entry.discontinuity_number = state.discontinuity_number;
+  entry.sources = {state.video_source, state.audio_sources[std::to_underlying(selection)]};
+  entry.discontinuity_number = state.discontinuity_numbers[std::to_underlying(selection)];
 }
 
 void assign_intervals(TimelineState& state, const SegmentGroup& group, const TimelineSegment* next,
@@ -241,7 +251,7 @@ void assign_intervals(TimelineState& state, const SegmentGroup& group, const Tim
 
 /// Ends the entry of `group`, the open segments of `state`, before `next`, which can be null.
 JoinedEntry close_entry(TimelineState& state, const SegmentGroup& group,
-                        const TimelineSegment* next) {
+                        const TimelineSegment* next, AudioSelection selection) {
   JoinedEntry entry{
       .first_id = group.segments.front().id,
       .first_position = state.segment_count - group.segments.size(),
@@ -255,7 +265,7 @@ JoinedEntry close_entry(TimelineState& state, const SegmentGroup& group,
     }
   }
   assign_references(state, group, entry);
-  assign_sources(state, group, entry);
+  assign_sources(state, group, selection, entry);
   assign_intervals(state, group, next, entry);
   for (size_t index = 0; index < target_durations.size(); ++index) {
     state.sequence_numbers[index] += count_slices(entry.duration, target_durations[index]);
@@ -266,6 +276,24 @@ JoinedEntry close_entry(TimelineState& state, const SegmentGroup& group,
 }
 
 }  // namespace
+
+bool is_selected_codec(AudioSelection selection, Codec codec) {
+  switch (selection) {
+    case AudioSelection::all:
+      return true;
+    case AudioSelection::aac_and_opus:
+      return codec != Codec::mp3;
+    case AudioSelection::aac:
+      return codec == Codec::aac;
+    case AudioSelection::mp3:
+      return codec == Codec::mp3;
+    case AudioSelection::opus:
+      return codec == Codec::opus;
+    case AudioSelection::none:
+      break;
+  }
+  return false;
+}
 
 bool is_hls_codec(Track track, Codec codec) {
   return track == Track::video ? codec == Codec::h264 || codec == Codec::hevc || codec == Codec::av1
@@ -281,12 +309,13 @@ int64_t count_slices(Duration duration, std::chrono::seconds target) {
   return 1 + std::max<Duration>(duration - 500ms, 0s) / target;
 }
 
-std::optional<JoinedEntry> append_to_timeline(TimelineState& state, const TimelineEntry& segment) {
+std::optional<JoinedEntry> append_to_timeline(TimelineState& state, const TimelineEntry& segment,
+                                              AudioSelection selection) {
   std::optional<JoinedEntry> entry;
   // Players may have got the last entry with `EXT-X-ENDLIST`, so a late part leaves it unchanged.
   if (!state.open_segments.empty() && segment.is_late &&
       !(state.is_late && is_consecutive(state.open_segments.back().id, segment.info.id))) {
-    entry = close_entry(state, SegmentGroup(state.open_segments), nullptr);
+    entry = close_entry(state, SegmentGroup(state.open_segments), nullptr, selection);
     state.start_times.reset();
     state.last_described_id.reset();
     state.follows_interruption = true;
@@ -295,7 +324,7 @@ std::optional<JoinedEntry> append_to_timeline(TimelineState& state, const Timeli
   const TimelineSegment placed = place_segment(state, segment.info);
   if (!state.open_segments.empty()) {
     if (const SegmentGroup group(state.open_segments); group.ends_before(placed)) {
-      entry = close_entry(state, group, &placed);
+      entry = close_entry(state, group, &placed, selection);
     }
   }
   state.open_segments.push_back(placed);
@@ -303,8 +332,8 @@ std::optional<JoinedEntry> append_to_timeline(TimelineState& state, const Timeli
   return entry;
 }
 
-JoinedEntry finish_timeline(TimelineState state) {
-  JoinedEntry entry = close_entry(state, SegmentGroup(state.open_segments), nullptr);
+JoinedEntry finish_timeline(TimelineState state, AudioSelection selection) {
+  JoinedEntry entry = close_entry(state, SegmentGroup(state.open_segments), nullptr, selection);
   entry.is_open = true;
   return entry;
 }

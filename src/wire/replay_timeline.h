@@ -1,13 +1,14 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/edge_messages.h"
 
 /// Places the stored segments of a stream on one continuous timeline, and joins them into entries
-/// that start with a keyframe. The result depends on no player, so its sequence numbers are the
-/// same in every playlist. The catalog keeps the state at its trim point; see `replay_cursor.h`.
+/// that start with a keyframe. The state holds the sequence numbers of every format that a
+/// player can get. The catalog keeps the state at its trim point; see `replay_cursor.h`.
 namespace zephyr {
 
 /// An entry joins at most this many stored segments.
@@ -22,6 +23,12 @@ inline constexpr std::array<std::chrono::seconds, 5> target_durations = {10s, 20
 
 /// One value for each of `target_durations`.
 using SequenceNumbers = std::array<uint64_t, target_durations.size()>;
+
+/// The audio codecs that a playlist carries. It has silence in place of the others.
+enum class AudioSelection : uint8_t { all, aac_and_opus, aac, mp3, opus, none };
+inline constexpr size_t audio_selection_count = std::to_underlying(AudioSelection::none) + 1;
+
+bool is_selected_codec(AudioSelection selection, Codec codec);
 
 /// True if HLS carries `codec` as `track`.
 bool is_hls_codec(Track track, Codec codec);
@@ -115,18 +122,22 @@ struct TimelineState {
   TrackMap<Duration> frames_end_times;
   bool has_previous_video = false;
   bool follows_interruption = false;
-  TrackMap<std::optional<TrackSource>> sources;
+  std::optional<TrackSource> video_source;
+  /// By `AudioSelection`.
+  std::array<std::optional<TrackSource>, audio_selection_count> audio_sources;
+  std::array<uint64_t, audio_selection_count> discontinuity_numbers{};
   /// Since the last keyframe. Empty if that is missing or beyond the limits.
   std::vector<ReferenceSegment> references;
   uint64_t reference_bytes = 0;
   SequenceNumbers sequence_numbers{};
-  uint64_t discontinuity_number = 0;
 };
 
-/// Returns the entry that `segment` completes by starting the next one.
-std::optional<JoinedEntry> append_to_timeline(TimelineState& state, const TimelineEntry& segment);
+/// Returns the entry that `segment` completes by starting the next one. `selection` affects only
+/// its audio source and discontinuity number, and not `state`.
+std::optional<JoinedEntry> append_to_timeline(TimelineState& state, const TimelineEntry& segment,
+                                              AudioSelection selection = AudioSelection::all);
 
 /// Returns the entry of `state.open_segments`, which is not empty, as the end of the recording.
-JoinedEntry finish_timeline(TimelineState state);
+JoinedEntry finish_timeline(TimelineState state, AudioSelection selection = AudioSelection::all);
 
 }  // namespace zephyr

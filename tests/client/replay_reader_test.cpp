@@ -11,7 +11,8 @@ using testing::IsEmpty;
 
 class ReplayReaderTest : public ScriptedEdgeTest, private ReplayListener {
  protected:
-  ReplayReaderTest() {
+  explicit ReplayReaderTest(bool allows_partial = false)
+      : config{.request_timeout = 1s, .retry_period = 1s, .allows_partial = allows_partial} {
     reader.emplace(client, name, make_edge_list({"a", "b"}), get_listener(), config);
     reader->start_replay(now);
     advance_time();
@@ -51,7 +52,7 @@ class ReplayReaderTest : public ScriptedEdgeTest, private ReplayListener {
   }
 
   std::vector<std::string> events;
-  const ReplayConfig config{.request_timeout = 1s, .retry_period = 1s};
+  const ReplayConfig config;
   std::optional<ReplayReader> reader;
 
  private:
@@ -115,14 +116,29 @@ TEST_F(ReplayReaderTest, RetriesSegmentThatIsStillListed) {
   EXPECT_THAT(events, ElementsAre("0", "finished"));
 }
 
-TEST_F(ReplayReaderTest, StatesPartialListingAndFetchesItsSegments) {
+TEST_F(ReplayReaderTest, FailsWithoutCompleteListing) {
+  EXPECT_FALSE(edges["a"].requests.back().list_segments().allows_partial());
+  send_list(1, 0, /*is_partial=*/true);
+  send_list(1, 0, /*is_partial=*/true, "b");
+  advance_time(5s);
+  EXPECT_THAT(events, ElementsAre(HasSubstr("cannot list the segments")));
+}
+
+class PartialReplayReaderTest : public ReplayReaderTest {
+ protected:
+  PartialReplayReaderTest() : ReplayReaderTest(/*allows_partial=*/true) {}
+};
+
+TEST_F(PartialReplayReaderTest, StatesPartialListingAndFetchesItsSegments) {
+  EXPECT_TRUE(edges["a"].requests.back().list_segments().allows_partial());
   send_list(1, 0, /*is_partial=*/true);
   send_list(0, 0, /*is_partial=*/true, "b");
+  EXPECT_TRUE(edges["a"].requests.back().fetch_segment().allows_partial());
   send_segment("a", 0);
   EXPECT_THAT(events, ElementsAre("partial", "0", "finished"));
 }
 
-TEST_F(ReplayReaderTest, PrefersCompleteListingOfAnotherEdge) {
+TEST_F(PartialReplayReaderTest, PrefersCompleteListingOfAnotherEdge) {
   send_list(1, 0, /*is_partial=*/true);
   ASSERT_THAT(events, IsEmpty());
   send_list(2, 0, /*is_partial=*/false, "b");
@@ -132,7 +148,7 @@ TEST_F(ReplayReaderTest, PrefersCompleteListingOfAnotherEdge) {
   EXPECT_THAT(events, ElementsAre("0", "1", "finished"));
 }
 
-TEST_F(ReplayReaderTest, UsesPartialListingIfTheOtherEdgeFails) {
+TEST_F(PartialReplayReaderTest, UsesPartialListingIfTheOtherEdgeFails) {
   send_list(1, 0, /*is_partial=*/true);
   ASSERT_THAT(events, IsEmpty());
   send_closed("b", CloseReason::rejected);
@@ -149,16 +165,6 @@ TEST_F(ReplayReaderTest, RetriesSegmentThatPartialListingOmits) {
   advance_time(client.get_config().retry_delay);
   send_segment("b", 0);
   EXPECT_THAT(events, ElementsAre("0"));
-}
-
-TEST_F(ReplayReaderTest, RetriesSegmentIfOlderEdgeRejectsGrantForListing) {
-  send_list(1);
-  refuse_at_every_edge();
-  ASSERT_TRUE(edges["a"].requests.back().has_list_segments());
-  send_closed("a", CloseReason::rejected);
-  advance_time(client.get_config().retry_delay);
-  send_segment("b", 0);
-  EXPECT_THAT(events, ElementsAre("0", "finished"));
 }
 
 TEST_F(ReplayReaderTest, AcceptsListOfOver16MiB) {

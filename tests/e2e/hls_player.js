@@ -32,10 +32,15 @@ video.onerror = () => {
 };
 video.onresize = () => report.sizes.push(`${video.videoWidth}x${video.videoHeight}`);
 video.onended = stop;
+// hls.js loads nothing for 1 s after a gap, and can hang if playback reaches the gap meanwhile.
+const findLastGap = () => hls.latestLevelDetails.fragments.findLast((fragment) => fragment.gap);
+hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => {
+  if (frag.sn === findLastGap()?.sn + 1) video.play();
+});
 video.onloadeddata = () => {
   if (seekTime !== null) video.currentTime = seekTime;
   video.playbackRate = 8;
-  video.play();
+  if (!findLastGap()) video.play();
 };
 // With a short buffer, a seek loads its segment without the previous one.
 if (seekTime !== null) hls.config.maxMaxBufferLength = 2;

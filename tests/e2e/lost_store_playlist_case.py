@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""With one region, the loss of the ingest node must not renumber a pinned playlist.
+"""With one region, the loss of the ingest node must not renumber a reloaded playlist.
 
 The RTMP encoder reconnects to another edge. --control restarts the killed node after 5 s.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""With one region, a pinned playlist must regain no entry when a store returns after 40 s.
+"""With one region, a reloaded playlist must regain no entry when a store returns after 40 s.
 
 The broadcast is paused meanwhile. --control has no pause.
 """

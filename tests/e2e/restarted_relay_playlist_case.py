@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Restarts of a lone relay must not shorten the pinned playlist of a fast publisher.
+"""Restarts of a lone relay must not shorten the reloaded playlist of a fast publisher.
 
 --control has no restart.
 """

@@ -595,3 +595,30 @@ def test_reloaded_playlist_plays_past_a_change_from_mp3(
         publisher.send_packets(shift_packets(later_packets, 7.1))
     assert running_playlist.partition("#EXTINF")[2] in wait_for_end(wait_until, reload_url, 12.2)
     check_with_hls_js(browser, reload_url, Case(12.2, None))
+
+
+def test_reloaded_playlist_cuts_long_entries_at_its_target_duration(
+    start_cluster, browser, wait_until, tmp_path
+):
+    cluster = start_cluster("small")
+    first_packets = encode_packets(tmp_path / "first.mp4", 7)
+    options = f"-g 600 {pause_encoder(26, 50)}"
+    later_packets = encode_packets(tmp_path / "later.mp4", 53, options=options)
+    url = cluster.get_replay_url("cgk", STREAM)
+
+    def get_reload_url(user_agent):
+        request = urllib.request.Request(url, headers={"User-Agent": user_agent})
+        with urllib.request.urlopen(request, timeout=30) as response:
+            return response.url
+
+    with ScriptedPublisher(cluster, "sin", STREAM) as publisher:
+        publisher.send_packets(first_packets)
+        wait_until(lambda: sum_durations(fetch_playlist(url)) > 3)
+        reload_urls = [get_reload_url(user_agent) for user_agent in ("Mozilla/5.0", "Lavf/59.27")]
+        publisher.send_packets(shift_packets(later_packets, 7.1))
+    checksums = decode_video(tmp_path / "first.mp4") + decode_video(tmp_path / "later.mp4")
+    for reload_url in reload_urls:
+        playlist = wait_for_end(wait_until, reload_url, 60.1)
+        assert "TARGETDURATION:10\n" in playlist and playlist.count("slice=") >= 6, playlist
+        assert sorted(decode_video(reload_url)) == sorted(checksums)
+    check_with_hls_js(browser, reload_urls[0], Case(60.1, None))

@@ -90,7 +90,7 @@ def lose_holder(cluster, sites, region, wait_until):
 def test_replay_survives_permanent_loss_of_one_holder_after_another(
     start_mesh, source_file, wait_until
 ):
-    """The last losses also take the index's quorum, and then all of its members."""
+    """The last losses also take the catalog's quorum, and then all of its members."""
     cluster = start_mesh({"east": 3, "west": 4}, "record.replacement_delay_s=2")
     expected_frames = decode_video(source_file)
     sites = [node["site"] for node in cluster.list_nodes()]
@@ -98,7 +98,9 @@ def test_replay_survives_permanent_loss_of_one_holder_after_another(
 
     for region in ("west", "east") * 3:
         holder = lose_holder(cluster, sites, region, wait_until)
-        assert decode_video(cluster.get_replay_url(sites[-1], STREAM)) == expected_frames, holder
+        has_quorum = sum(site.startswith("east") for site in sites) >= 2
+        url = cluster.get_replay_url(sites[-1], STREAM) + ("" if has_quorum else "?partial=1")
+        assert decode_video(url) == expected_frames, holder
 
 
 def test_upgrade_reveals_recording_that_oldest_release_hides(start_mesh, source_file, wait_until):
@@ -111,7 +113,8 @@ def test_upgrade_reveals_recording_that_oldest_release_hides(start_mesh, source_
     publish_file(cluster.create_publish_url("east0", STREAM), source_file)
     for region in ("west", "east"):
         lose_holder(cluster, sites, region, wait_until)
-    replay_url = cluster.get_replay_url(sites[-1], STREAM)
+    # One member of the catalog is lost, and the others restart.
+    replay_url = cluster.get_replay_url(sites[-1], STREAM) + "?partial=1"
     for fault in ("kill_site", "restart_site"):
         for site in reversed(sites):
             cluster.apply_fault(type=fault, site=site)

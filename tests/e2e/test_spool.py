@@ -6,7 +6,7 @@ import time
 import types
 
 import pytest
-from http_tools import fetch_json
+from http_tools import fetch_json, fetch_url
 from media_tools import decode_video
 from restartable_deployment import deployment, ports  # noqa: F401
 from scripted_broadcast import ScriptedPublisher, encode_packets
@@ -46,6 +46,13 @@ def run_command(relays, *arguments):
 def run_replay(relays, site, path):
     edge, token = relays.get_address(site, ports.NATIVE_PORT), relays.create_token(STREAM, "replay")
     return run_command(relays, "replay", STREAM, "--edge", edge, "--token", token, "-o", path)
+
+
+def fetch_replay_playlist(relays, site):
+    address = relays.get_address(site, ports.HTTP_PORT)
+    token = relays.create_token(STREAM, "replay")
+    status, body = fetch_url(f"http://{address}/replay/{STREAM}/index.m3u8?token={token.decode()}")
+    return status, body.decode()
 
 
 def run_recovered(relays, *arguments):
@@ -209,9 +216,18 @@ def test_spool_keeps_segments_that_full_stores_refuse(
     ids=["below_the_reserve", "full_metadata_disks"],
 )
 def test_full_disks_state_their_loss(
-    deployment, start_process, wait_until, clip, free_mib, signal_number  # noqa: F811
+    deployment, start_process, wait_until, clip, tmp_path, free_mib, signal_number  # noqa: F811
 ):
     disks = publish_while_disks_fill(deployment, start_process, wait_until, clip, free_mib)
     wait_until(lambda: "0 lost, 3 only in memory" in read_status(deployment, "edge"))
+    assert run_replay(deployment, "other", tmp_path / "full.flv").returncode == 1
+    status, playlist = fetch_replay_playlist(deployment, "other")
+    assert status != 200 or "#EXT-X-ENDLIST" not in playlist
+
     restart_with_free_space(deployment, disks, signal_number)
     assert "segments: 3 lost, 0 only in memory" in read_status(deployment, "edge")
+    wait_until(lambda: "#EXT-X-ENDLIST" in fetch_replay_playlist(deployment, "other")[1])
+    assert "#EXT-X-GAP" in fetch_replay_playlist(deployment, "other")[1]
+    result = run_replay(deployment, "other", tmp_path / "replay.flv")
+    assert result.returncode == 1 and "3 of 4 segments" in result.stderr
+    assert decode_video(tmp_path / "replay.flv") == clip.checksums[:50]

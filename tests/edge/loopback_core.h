@@ -8,6 +8,7 @@
 
 #include "edge/edge_server.h"
 #include "metric_sum.h"
+#include "timeline_builder.h"
 
 namespace zephyr {
 
@@ -72,14 +73,8 @@ class LoopbackCore {
     const std::lock_guard lock(mutex_);
     listing_ = std::move(listing);
   }
-  void set_segments(std::vector<SegmentInfo> segments) {
-    set_listing({.segments = std::move(segments)});
-  }
-
-  /// The next exchange returns no state, as at an edge that does not reach the cell yet.
-  void omit_next_playlist_state() {
-    const std::lock_guard lock(mutex_);
-    omits_next_playlist_state_ = true;
+  void set_segments(const std::vector<SegmentInfo>& segments) {
+    set_listing(create_listing(create_timeline(segments)));
   }
 
   /// Sets the result of every fetch of `id`. A fetch of another segment gets no answer.
@@ -168,7 +163,7 @@ class LoopbackCore {
   }
 
   void handle_command(WorkerIndex worker, ListSegments& command) {
-    const size_t count = listing_.segments->size();
+    const size_t count = listing_.timeline.size();
     SegmentsListed event =
         count <= command.max_segment_count
             ? listing_
@@ -183,27 +178,13 @@ class LoopbackCore {
     }
   }
 
-  void handle_command(WorkerIndex worker, ExchangePlaylistState& command) {
-    if (std::exchange(omits_next_playlist_state_, false)) {
-      server_.post_event(worker, PlaylistStateExchanged{command.request});
-      return;
-    }
-    PlaylistState& state = playlist_states_[command.key];
-    if (command.proposal.version > state.version) {
-      state = command.proposal;
-    }
-    server_.post_event(worker, PlaylistStateExchanged{command.request, state});
-  }
-
   void handle_command(WorkerIndex /*worker*/, auto& /*command*/) {}
 
   Clock clock_;
   EdgeServer server_;
   std::mutex mutex_;
   bool is_paused_ = false;
-  bool omits_next_playlist_state_ = false;
-  SegmentsListed listing_{.segments = std::vector<SegmentInfo>(2)};
-  std::map<std::string, PlaylistState> playlist_states_;
+  SegmentsListed listing_ = create_listing(create_timeline(std::vector<SegmentInfo>(2)));
   std::map<SegmentId, Result<SharedBytes>> segment_bytes_;
   std::vector<EdgeCommand> commands_;
   std::map<StreamId, Stream> streams_;

@@ -1,6 +1,6 @@
 #include "fuzz_input.h"
 #include "protocols/hls/hls_mp4.h"
-#include "protocols/hls/hls_timeline.h"
+#include "protocols/hls/hls_playlist.h"
 #include "protocols/hls/hls_transport_stream.h"
 #include "storage/log_record.h"
 #include "wire/segment_format.h"
@@ -10,14 +10,20 @@ namespace zephyr {
 namespace {
 
 void convert_for_hls(const std::vector<MediaFrame>& frames) {
-  const std::vector segments = {SegmentInfo{.media_info = compute_media_info(frames)}};
+  const std::vector timeline = {TimelineEntry{.info = {.media_info = compute_media_info(frames)}}};
   const StoredFrames stored = {{{}, normalize_segment_frames(frames)}};
-  for (const HlsPlaylistEntry& entry : plan_hls_segments(segments)) {
-    if (const auto tracks = build_hls_tracks(entry.plan, stored, false)) {
-      std::ignore = mux_transport_stream(interleave_for_transport_stream(*tracks));
-      std::ignore = mux_mp4_fragments(*tracks);
-    }
-  }
+  const HlsPlayer player{.plays_mp3_from_mp4 = true};
+  const HlsPlaylistOptions options{select_hls_format({timeline}, player).value_or(HlsFormat()),
+                                   player};
+  visit_hls_entries(
+      {timeline}, AudioSelection::all, [&](const JoinedEntry& entry, auto /*segments*/) {
+        HlsSegmentPlan plan = create_segment_plan(entry, {}, options);
+        plan.slice = {.end_offset = target_durations.front()};
+        if (const auto tracks = build_hls_tracks(plan, stored, false)) {
+          std::ignore = mux_transport_stream(interleave_for_transport_stream(*tracks));
+          std::ignore = mux_mp4_fragments(*tracks);
+        }
+      });
   for (const Track track : all_tracks) {
     if (const auto frame = find_source_frame(stored.at({}), track)) {
       mux_mp4_initialization({&*frame, 1});

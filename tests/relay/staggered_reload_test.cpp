@@ -120,7 +120,7 @@ TEST_F(StaggeredReloadTest, AcknowledgesAtAnIngestNodeAndMembersThatMissedTheRel
 
   Simulation& simulation = workload.get_simulation();
   for (const NodeId member : cell.members) {
-    EXPECT_EQ(workload.get_metric(member, "storage_index_recovered"), 1);
+    EXPECT_EQ(workload.get_metric(member, "storage_catalog_recovered"), 1);
   }
   uint64_t request_count = 0;
   for (const StreamIndex stream : {StreamIndex{0}, late_stream}) {

@@ -26,12 +26,23 @@ TEST_P(FaultCampaignTest, KeepsEveryPromise) {
   EXPECT_GT(result.counters.fault_count, 0);
   EXPECT_GT(result.counters.delivered_frame_count, 0);
   EXPECT_GT(result.counters.replayed_segment_count, 0);
+  EXPECT_GT(result.counters.listing_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultCampaignTest, testing::Range<uint64_t>(1, 25));
 INSTANTIATE_TEST_SUITE_P(RegressionSeeds, FaultCampaignTest,
                          testing::Values(uint64_t{269}, uint64_t{468}, uint64_t{1402},
                                          uint64_t{7380}));
+
+class RetentionCampaignTest : public FaultCampaignTest {};
+
+TEST_P(RetentionCampaignTest, DeletesNothingEarlyAndBringsNothingBack) {
+  const CampaignResult result = run_retention_campaign(GetParam());
+  EXPECT_EQ(result.violation, "") << "reproduce with: zephyr simulate --seed " << GetParam();
+  EXPECT_GT(result.counters.deleted_segment_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RetentionCampaignTest, testing::Range<uint64_t>(2, 14, 2));
 
 TEST_F(FaultCampaignTest, RepeatsExactlyForOneSeed) {
   const uint64_t trace_hash = run_fault_campaign(1).trace_hash;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "simulator/violates_promise.h"
 #include "wire/segment_format.h"
 
 namespace zephyr {
@@ -12,10 +13,6 @@ constexpr NodeId node{};
 constexpr Epoch old_epoch{.generation = 1};
 constexpr Epoch new_epoch{.generation = 2};
 constexpr SegmentId segment_id{stream, 1, 0, 0};
-
-auto violates_promise(const std::string& promise) {
-  return testing::ThrowsMessage<std::runtime_error>(testing::StartsWith(promise + ": "));
-}
 
 class SafetyCheckerTest : public testing::Test {
  protected:
@@ -95,9 +92,12 @@ TEST_F(SafetyCheckerTest, RejectsWhatASupersededSessionSends) {
 
 TEST_F(SafetyCheckerTest, RejectsAMissingOrDifferentSegment) {
   checker_.check_acknowledgement(segment_id, encode_segment(send_frame(old_epoch, 0)), 1s);
-  EXPECT_NO_THROW(checker_.check_listing(stream, {}, 1s));
-  EXPECT_THAT([&] { checker_.check_listing(stream, {}, 2s); }, violates_promise("durability"));
-  EXPECT_NO_THROW(checker_.check_listing(stream, {}, 2s, std::array{segment_id}));
+  ListingChecker& listings = checker_.get_listing_checker(stream);
+  EXPECT_NO_THROW(listings.check_listing({}, 1s, 1s, /*allows_missing=*/false));
+  EXPECT_THAT([&] { listings.check_listing({}, 2s, 2s, /*allows_missing=*/true); },
+              violates_promise("durability"));
+  EXPECT_NO_THROW(
+      listings.check_listing({.missing_segments = {segment_id}}, 2s, 2s, /*allows_missing=*/true));
   EXPECT_THAT([&] { checker_.check_segment(segment_id, encode_segment(send_frame(old_epoch, 1))); },
               violates_promise("durability"));
 }

@@ -125,6 +125,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
   void handle_core_event(NodeId node, const CoreEvent& event) override {
     if (const auto* listed = std::get_if<SegmentsListed>(&event)) {
       listed_segments_ = listed->segments.value();
+      listed_timeline_ = listed->timeline;
     } else if (const auto* fetched = std::get_if<SegmentFetched>(&event)) {
       fetched_frame_count_ += parse_segment(fetched->bytes.value()).value().frames.size();
       add_sequences(*fetched->bytes, fetched_sequences_);
@@ -156,6 +157,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
   std::map<StreamId, Bytes> tickets_;
   MediaFrame media_{.payload = SharedBytes(Bytes(100))};
   std::vector<SegmentInfo> listed_segments_;
+  std::vector<TimelineEntry> listed_timeline_;
   uint64_t fetched_frame_count_ = 0;
   std::set<uint64_t> fetched_sequences_;
   size_t configuration_count_ = 0;
@@ -354,7 +356,7 @@ TEST_F(TakeoverTest, RecoversFramesThatWaitForATicketOnlyWithoutAnAcceptance) {
   EXPECT_TRUE(simulation_.get_spool_disk(get_node("bkk")).get_snapshot().files.empty());
 }
 
-TEST_F(TakeoverTest, KnownIssueFinishedBroadcastGainsNoSegmentWhenItsEdgeReturns) {
+TEST_F(TakeoverTest, FinishedBroadcastGainsOnlyALatePartWhenItsEdgeReturns) {
   const NodeId edge = get_node("sin");
   media_.is_keyframe = true;
   start_watched_sessions("sin", "sin");
@@ -365,10 +367,20 @@ TEST_F(TakeoverTest, KnownIssueFinishedBroadcastGainsNoSegmentWhenItsEdgeReturns
   simulation_.run_for(20s);
   const uint64_t finished_count = count_recorded_frames();
   ASSERT_FALSE(listed_segments_.at(0).is_stream_recording);
+  const std::vector<TimelineEntry> sealed_timeline = listed_timeline_;
   simulation_.set_node_isolated(edge, false);
   simulation_.run_for(10s);
-  const uint64_t count = count_recorded_frames();
-  expect_known_issue([&] { EXPECT_EQ(count, finished_count); });
+  EXPECT_GT(count_recorded_frames(), finished_count);
+  EXPECT_FALSE(listed_segments_.at(0).is_stream_recording);
+  ASSERT_GT(listed_timeline_.size(), sealed_timeline.size());
+  for (size_t index = 0; index < listed_timeline_.size(); ++index) {
+    const TimelineEntry& entry = listed_timeline_[index];
+    EXPECT_EQ(entry.is_late, index >= sealed_timeline.size());
+    if (!entry.is_late) {
+      EXPECT_EQ(entry.info.id, sealed_timeline.at(index).info.id);
+      EXPECT_EQ(entry.info.size_bytes, sealed_timeline.at(index).info.size_bytes);
+    }
+  }
 }
 
 /// The parameter says whether the publisher leaves during the lapse.

@@ -85,11 +85,12 @@ TEST_F(LossSequenceTest, ReplaysAfterBothOriginalHoldersAreLost) {
   EXPECT_TRUE(cluster.check_replay(2, name)) << "site 2 has never seen the lost holders";
 }
 
-TEST_F(LossSequenceTest, RepairsAndReplaysAfterEveryIndexMemberIsLost) {
+TEST_F(LossSequenceTest, RepairsAndReplaysAfterEveryCatalogMemberIsLost) {
   const SegmentId id = record_segments(3);
   for (const size_t site : {6, 7, 8}) {
     lose_site(site);
   }
+  cluster.allows_partial = true;
   for (int round = 0; round < 4; ++round) {
     const std::vector<size_t> holders = list_running_holders(cluster, id);
     ASSERT_EQ(holders.size(), 2) << "round " << round;
@@ -133,7 +134,7 @@ TEST_F(LossSequenceTest, IgnoresExpiredExtentOfLostHolders) {
   record_segments(1, 128);
   lose_site(0);
   lose_site(remote_site);
-  ASSERT_EQ(cluster.get_metric(6, "storage_index_entries"), 2);
+  ASSERT_EQ(cluster.get_metric(6, "storage_catalog_entries"), 1);
   EXPECT_TRUE(cluster.check_replay(8, name));
 }
 
@@ -285,6 +286,7 @@ TEST_F(LossSequenceTest, FailsListingWhileRebuiltIndexHasNotReadEitherHolder) {
   cluster.start_node(1);
   cluster.start_node(2);
   cluster.run_for(10s);
+  cluster.allows_partial = true;
   EXPECT_TRUE(cluster.check_replay(8, name));
 }
 
@@ -367,6 +369,8 @@ TEST_P(RandomLossSequenceTest, ReplaysEveryAcknowledgedSegment) {
     const auto segments = is_stale ? node.disk.get_snapshot() : MemorySegmentDisk::Entries{};
     upload_segments();
     cluster.kill_node(site);
+    // Only the loss of a second site can remove the catalog's quorum.
+    cluster.allows_partial = !lost_sites.empty();
     ASSERT_NO_FATAL_FAILURE(check_replay());
     cluster.run_for(1s * (cluster.random() % 10));
     finish_loss(site, loss, metadata, segments);

@@ -20,15 +20,21 @@ TEST_F(MediaInfoTest, ListingReadsSegmentsWhoseRecordsLackIt) {
   cluster.run_for(1s);
   const std::vector<SegmentInfo> expected = cluster.list_segments(1, name).value();
   ASSERT_EQ(expected.size(), 5);
-  for (const size_t site : cluster.find_holders(expected.front().id)) {
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
     cluster.kill_node(site);
     MemorySegmentDisk::Entries entries = cluster.get_node(site).disk.get_snapshot();
     for (auto& [location, entry] : entries) {
       entry.record.media_info.reset();
     }
     cluster.get_node(site).disk.restore_snapshot(entries);
+    // The release that wrote such records had no catalog.
+    cluster.get_node(site).metadata.restore_snapshot({});
+  }
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
     cluster.start_node(site);
-    cluster.run_for(3s);
+  }
+  cluster.run_for(3s);
+  for (const size_t site : cluster.find_holders(expected.front().id)) {
     cluster.get_node(site).is_disk_stalled = true;
   }
   EXPECT_FALSE(cluster.list_segments(1, name).value().at(4).media_info);

@@ -1,5 +1,4 @@
 #include "storage/storage_cluster.h"
-#include "storage/uptime_clock.h"
 
 namespace zephyr {
 namespace {
@@ -185,19 +184,19 @@ TEST_F(RepairTest, ReportsCorruptCopyToHolderThatReturnsAfterReplacementDelay) {
   EXPECT_EQ(cluster->count_regions(ids[0]), 2);
 }
 
-TEST_F(RepairTest, ReportsEarlyDeletionToHolderThatReturnsAfterReplacementDelay) {
+TEST_F(RepairTest, ShortRetentionKeepsTwoReachableCopiesWhileTheOtherHolderIsPaused) {
   start_cluster();
   restart_node(0, {.retention_age = 25s});
+  cluster->run_for(3s);
   const size_t site = record_segments(0, 1);
   cluster->run_for(20s);
   cluster->get_node(site).is_paused = true;
   cluster->set_isolated(site, true);
   cluster->run_for(60s);
-  ASSERT_EQ(count_copies(), 1);
-  cluster->get_node(site).is_paused = false;
-  cluster->set_isolated(site, false);
-  cluster->run_for(5s);
+  EXPECT_FALSE(cluster->get_node(0).disk.has_intact_segment(ids[0]));
+  cluster->get_node(site).disk.restore_snapshot({});
   EXPECT_EQ(cluster->count_regions(ids[0]), 2);
+  EXPECT_TRUE(cluster->check_replay(1, name));
 }
 
 TEST_F(RepairTest, CompletesSegmentWhoseIngestNodeDiedBetweenCopies) {
@@ -211,16 +210,16 @@ TEST_F(RepairTest, CompletesSegmentWhoseIngestNodeDiedBetweenCopies) {
   EXPECT_EQ(cluster->count_regions(id), 2);
 }
 
-TEST_F(RepairTest, ExpiresIndexEntriesSoonAfterShortRetention) {
+TEST_F(RepairTest, ErasesCatalogEntriesAtAShortRetentionAge) {
   StorageCluster short_lived({.retention_age = 30s});
   short_lived.upload_segment(0, make_stream_name("r2.show"), 0);
-  short_lived.run_for(60s);
-  EXPECT_EQ(short_lived.get_metric(6, "storage_index_entries"), 1);
-  short_lived.run_for(180s);
-  EXPECT_EQ(short_lived.get_metric(6, "storage_index_entries"), 0);
+  short_lived.run_for(29s);
+  EXPECT_EQ(short_lived.get_metric(6, "storage_catalog_entries"), 1);
+  short_lived.run_for(4s);
+  EXPECT_EQ(short_lived.get_metric(6, "storage_catalog_entries"), 0);
 }
 
-TEST_F(RepairTest, RetentionDeletesWholeExtentsAndTheirIndexEntries) {
+TEST_F(RepairTest, RetentionDeletesWholeExtentsAndTheirCatalogEntries) {
   start_cluster({.retention_age = 100s, .verification_interval = 10s});
   record_segments(127, 2);
   cluster->run_for(50s);
@@ -230,18 +229,20 @@ TEST_F(RepairTest, RetentionDeletesWholeExtentsAndTheirIndexEntries) {
   EXPECT_EQ(cluster->list_segments(1, name)->size(), 2);
   cluster->run_for(200s);
   EXPECT_EQ(count_copies(), 0);
-  EXPECT_EQ(cluster->get_metric(6, "storage_index_entries"), 0);
+  EXPECT_EQ(cluster->get_metric(6, "storage_catalog_entries"), 0);
 }
 
 TEST_F(RepairTest, RetentionCountsUptimeAcrossRestartsButNotDowntime) {
   start_cluster({.retention_age = 200s});
-  const size_t remote_site = record_segments(0, 1);
+  record_segments(0, 1);
   cluster->run_for(125s);
-  cluster->kill_node(0);
-  cluster->kill_node(remote_site);
+  for (size_t site = 0; site < cluster->get_site_count(); ++site) {
+    cluster->kill_node(site);
+  }
   cluster->run_for(500s);
-  cluster->start_node(0);
-  cluster->start_node(remote_site);
+  for (size_t site = 0; site < cluster->get_site_count(); ++site) {
+    cluster->start_node(site);
+  }
   cluster->run_for(60s);
   EXPECT_EQ(count_copies(), 2);
   cluster->run_for(30s);
@@ -265,23 +266,29 @@ TEST_F(RepairTest, RecordFromDiskWithHigherUptimeAgesNoOtherRecord) {
 }
 
 TEST_F(RepairTest, RecordWithUnknownUptimeAgesFromItsFirstBoot) {
-  start_cluster({.retention_age = 100s});
-  record_segments(0, 1);
+  cluster = std::make_unique<StorageCluster>(StorageConfig{.retention_age = 100s}, 1, 1);
+  cluster->upload_segment(0, name, 0);
+  cluster->run_for(90s);
   MemorySegmentDisk& disk = cluster->get_node(0).disk;
   MemorySegmentDisk::Entries entries = disk.get_snapshot();
   entries.begin()->second.record.recorded_uptime = unknown_uptime;
-  // The second round restores the same record after its deletion.
-  for (int round = 0; round < 2; ++round) {
-    cluster->kill_node(0);
-    disk.restore_snapshot(entries);
-    cluster->start_node(0);
-    cluster->run_for(65s);
-    restart_node(0, {.retention_age = 100s});
-    cluster->run_for(30s);
-    EXPECT_EQ(disk.get_snapshot().size(), 1);
-    cluster->run_for(35s);
-    EXPECT_TRUE(disk.get_snapshot().empty());
-  }
+  cluster->kill_node(0);
+  disk.restore_snapshot(entries);
+  cluster->get_node(0).metadata.restore_snapshot({});
+  cluster->start_node(0);
+  cluster->run_for(65s);
+  restart_node(0, {.retention_age = 100s});
+  cluster->run_for(30s);
+  EXPECT_EQ(disk.get_snapshot().size(), 1);
+  cluster->run_for(35s);
+  EXPECT_TRUE(disk.get_snapshot().empty());
+  // The same record is restored after its deletion.
+  cluster->kill_node(0);
+  disk.restore_snapshot(entries);
+  cluster->start_node(0);
+  EXPECT_TRUE(cluster->list_segments(0, name).value().empty());
+  cluster->run_for(5s);
+  EXPECT_TRUE(disk.get_snapshot().empty());
 }
 
 TEST_F(RepairTest, SalvagedSegmentDoesNotReplaceRecordWithValidHeader) {
@@ -313,19 +320,6 @@ TEST_F(RepairTest, RetentionResumesAtNewestSegmentAfterLossOfMetadata) {
   EXPECT_TRUE(cluster->get_node(0).disk.has_intact_segment(ids[1]));
 }
 
-TEST_F(RepairTest, ReplacesStaleUptimeOfVersion1AtFirstSegment) {
-  start_cluster();
-  constexpr std::string_view key = "storage/1/uptime";
-  MemoryKeyValueStore& metadata = cluster->get_node(0).metadata;
-  storage::save_duration(metadata, key, 1000h);
-  cluster->run_for(1s);
-  restart_node(0, {});
-  record_segments(0, 1);
-  EXPECT_LT(storage::load_duration(metadata, key).value(), 1s);
-  cluster->run_for(60s);
-  EXPECT_EQ(storage::load_duration(metadata, key), 60s);
-}
-
 TEST_F(RepairTest, RepairCopyKeepsItsAge) {
   start_cluster({.retention_age = 100s});
   const size_t site = record_segments(0, 1);
@@ -337,7 +331,7 @@ TEST_F(RepairTest, RepairCopyKeepsItsAge) {
   EXPECT_EQ(count_copies(), 0);
 }
 
-TEST_F(RepairTest, SizeLimitDeletesOldestExtentAndRepairCopiesItElsewhereOnce) {
+TEST_F(RepairTest, SizeLimitMovesOldestExtentOnce) {
   start_cluster({.retention_bytes = 350'000, .verification_interval = 10s});
   const size_t remote_site = record_segments(0, 2);
   cluster->run_for(5s);
@@ -350,7 +344,8 @@ TEST_F(RepairTest, SizeLimitDeletesOldestExtentAndRepairCopiesItElsewhereOnce) {
   EXPECT_EQ(cluster->count_regions(ids[0]), 2);
   EXPECT_EQ(cluster->count_regions(ids[2]), 2);
   EXPECT_LE(cluster->get_metric(0, "storage_stored_bytes"), 350'000);
-  EXPECT_EQ(cluster->get_metric(remote_site, "storage_repaired_segments_total"), 2);
+  EXPECT_EQ(cluster->get_metric(0, "storage_moved_extents_total"), 1);
+  EXPECT_EQ(count_copies(), 8);
 }
 
 TEST_F(RepairTest, ReplacesCopyThatOneStoresRetentionDeletes) {
@@ -376,7 +371,8 @@ TEST_F(RepairTest, MakesNoCopyWhenOneHolderReachesCommonRetentionAgeFirst) {
   cluster->run_for(10s);
   cluster->start_node(site);
   cluster->run_for(40s);
-  EXPECT_EQ(cluster->find_holders(ids[0]), std::vector{site});
+  EXPECT_EQ(count_copies(), 0);
+  EXPECT_EQ(cluster->get_metric(0, "storage_moved_extents_total"), 0);
   EXPECT_EQ(cluster->get_metric(site, "storage_repaired_segments_total"), 0);
 }
 
@@ -395,9 +391,9 @@ TEST_F(RepairTest, SkipsStoresWhoseRetentionRefusesTheCopy) {
   EXPECT_EQ(cluster->find_holders(ids[0]), (std::vector<size_t>{0, 8}));
 }
 
-TEST_F(RepairTest, StopsCopyingWhenEveryStoreHasEvictedTheExtentAndResumesWhenOneHasRoom) {
+TEST_F(RepairTest, StopsCopyingWhenEveryStoreRefusesTheExtentAndResumesWhenOneHasRoom) {
   start_cluster();
-  record_segments(0, 3);
+  cluster->get_node(record_segments(0, 3)).disk.restore_snapshot({});
   for (size_t site = 3; site < 9; ++site) {
     restart_node(site, {.retention_bytes = 1000});
   }

@@ -6,7 +6,7 @@
 namespace zephyr {
 namespace {
 
-/// Restarts `site` with the segments 0 to `count` - 1 of `name` on its disk.
+/// Restarts every node, with the segments 0 to `count` - 1 of `name` on the disk of `site`.
 void fill_store(StorageCluster& cluster, size_t site, const StreamName& name, uint32_t count) {
   const SharedBytes bytes = make_segment({name.get_id(), 1, 7, 0}, 10);
   MemorySegmentDisk::Entries entries;
@@ -20,10 +20,14 @@ void fill_store(StorageCluster& cluster, size_t site, const StreamName& name, ui
                                      MediaInfo{}},
                                     bytes};
   }
-  cluster.kill_node(site);
+  for (size_t other = 0; other < cluster.get_site_count(); ++other) {
+    cluster.kill_node(other);
+  }
   cluster.get_node(site).disk.restore_snapshot(std::move(entries));
   cluster.get_node(site).config = {.scrub_bytes_per_second = 0};
-  cluster.start_node(site);
+  for (size_t other = 0; other < cluster.get_site_count(); ++other) {
+    cluster.start_node(other);
+  }
 }
 
 /// The stream's cell is sites 6 to 8; publishing at site 0 stores at site 0 and in region r1.
@@ -40,13 +44,21 @@ class ReplayLoadTest : public testing::Test {
     return id;
   }
 
-  /// Requests `count` segments that do not exist, with request ids from 1, while a holder is down.
+  /// Requests `count` segments whose holders are down, with request ids from 1. Segment 0 is
+  /// intact.
   void request_absent_segments(uint32_t count) {
-    SegmentId id = record_segments(8, 128);
-    cluster.kill_node(cluster.find_holders(id).back());
-    for (uint32_t request = 1; request <= count; ++request) {
-      id.index = request + (request - 1) / 127;
-      get_storage().fetch_segment({RequestId{request}, name, id}, cluster.now);
+    const size_t remote_site = cluster.find_holders(record_segments(1)).back();
+    cluster.set_full(remote_site, true);
+    SegmentId id;
+    for (uint32_t index = 1; index <= count; ++index) {
+      id = cluster.upload_segment(1, name, index, 10);
+    }
+    cluster.run_for(2s);
+    for (const size_t site : cluster.find_holders(id)) {
+      cluster.kill_node(site);
+    }
+    for (id.index = 1; id.index <= count; ++id.index) {
+      get_storage().fetch_segment({RequestId{id.index}, name, id}, cluster.now);
     }
   }
 
@@ -62,6 +74,8 @@ TEST(LoneRelayListingTest, SpreadsLongListingOverIterations) {
   StorageCluster::Node& node = cluster.get_node(0);
   constexpr uint32_t segment_count = 12'000;
   fill_store(cluster, 0, name, segment_count);
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.list_segments(0, name));
   node.storage->list_segments({.name = name}, cluster.now);
   node.storage->advance_time(cluster.now);
   EXPECT_FALSE(node.listing);

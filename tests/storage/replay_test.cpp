@@ -41,6 +41,9 @@ TEST_F(ReplayTest, AsksEveryStoreWithoutQuorum) {
   record_segment(0);
   cluster.kill_node(6);
   cluster.kill_node(7);
+  EXPECT_THAT(cluster.list_segments(1, name).error().message,
+              HasSubstr("s6/0 and s7/0 did not answer"));
+  cluster.allows_partial = true;
   EXPECT_TRUE(cluster.check_replay(1, name));
   EXPECT_GT(cluster.get_metric(1, "storage_lookups_without_quorum_total"), 0);
 }
@@ -93,7 +96,7 @@ TEST_F(ReplayTest, ListsAndRecoversIndexOfSeveralPages) {
   EXPECT_EQ(cluster.list_segments(1, name)->size(), segment_count);
   cluster.wipe_node(6);
   cluster.run_for(3s);
-  EXPECT_EQ(cluster.get_metric(6, "storage_index_entries"), segment_count);
+  EXPECT_EQ(cluster.get_metric(6, "storage_catalog_entries"), segment_count);
 }
 
 TEST_F(ReplayTest, RecoversLargeIndexInFewRoundTrips) {
@@ -104,10 +107,10 @@ TEST_F(ReplayTest, RecoversLargeIndexInFewRoundTrips) {
   cluster.run_for(2s);
   cluster.filter = [](size_t, size_t) { return 100ms; };
   cluster.wipe_node(6);
-  // The silence of 2 s, and 7 round trips for the 14 pages.
-  cluster.run_for(3600ms);
+  // 7 round trips.
+  cluster.run_for(1600ms);
   EXPECT_TRUE(cluster.get_node(6).storage->is_recovered());
-  EXPECT_EQ(cluster.get_metric(6, "storage_index_entries"), extent_count);
+  EXPECT_EQ(cluster.get_metric(6, "storage_catalog_entries"), extent_count);
 }
 
 TEST_F(ReplayTest, DownloadsPopularSegmentOnce) {
@@ -142,6 +145,8 @@ TEST_F(ReplayTest, MemberWithEmptyDiskDoesNotVoteBeforeCatchingUp) {
   cluster.set_isolated(8, false);
   cluster.run_for(5s);
   EXPECT_FALSE(cluster.get_node(6).storage->is_recovered());
+  EXPECT_FALSE(cluster.list_segments(1, name));
+  cluster.allows_partial = true;
   EXPECT_TRUE(cluster.check_replay(1, name));
 }
 
@@ -160,9 +165,30 @@ TEST_F(ReplayTest, VoteDoesNotOutliveVoterDisk) {
     return source < 6 && destination >= 6 ? std::nullopt : std::optional<Duration>(0s);
   };
   cluster.run_for(10s);
-  ASSERT_EQ(cluster.get_metric(7, "storage_index_entries"), 1);
-  ASSERT_EQ(cluster.get_metric(6, "storage_index_entries"), 0);
+  ASSERT_EQ(cluster.get_metric(7, "storage_catalog_entries"), 1);
+  ASSERT_EQ(cluster.get_metric(6, "storage_catalog_entries"), 0);
   EXPECT_TRUE(cluster.acknowledged_ids.empty());
+}
+
+TEST_F(ReplayTest, VoteDoesNotOutliveVoterDiskWithinTheVoteTimeout) {
+  const SegmentId id = record_segment(0);
+  cluster.filter = [](size_t source, size_t destination) -> std::optional<Duration> {
+    if (source < 6 && destination == 8) {
+      return std::nullopt;
+    }
+    return source < 6 && destination == 7 ? 800ms : 0ms;
+  };
+  cluster.upload_segment(0, name, 1);
+  cluster.run_for(300ms);
+  ASSERT_EQ(cluster.get_metric(6, "storage_catalog_entries"), 2);
+  cluster.wipe_node(6);
+  cluster.filter = [](size_t source, size_t destination) {
+    return source < 6 && destination >= 6 ? std::nullopt : std::optional<Duration>(0s);
+  };
+  cluster.run_for(10s);
+  ASSERT_EQ(cluster.get_metric(7, "storage_catalog_entries"), 2);
+  ASSERT_EQ(cluster.get_metric(6, "storage_catalog_entries"), 1);
+  EXPECT_THAT(cluster.acknowledged_ids, testing::ElementsAre(id));
 }
 
 TEST_F(ReplayTest, RecoversFromRestartOfWholeClusterWithOneEmptyDisk) {
@@ -175,7 +201,7 @@ TEST_F(ReplayTest, RecoversFromRestartOfWholeClusterWithOneEmptyDisk) {
     cluster.start_node(site);
   }
   cluster.run_for(2500ms);
-  EXPECT_EQ(cluster.get_metric(7, "storage_index_entries"), 1);
+  EXPECT_EQ(cluster.get_metric(7, "storage_catalog_entries"), 1);
   record_segment(1);
   EXPECT_TRUE(cluster.check_replay(1, name));
   EXPECT_EQ(cluster.get_metric(1, "storage_lookups_without_quorum_total"), 0);

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 // Segments that cannot get their second copy at once, or any copy.
@@ -406,7 +405,7 @@ TEST_F(StoredSegmentTest, FetchOfACompleteSegmentFailsWhileOnlyItsIncompleteVers
   EXPECT_FALSE(results.at(2).has_value());
 }
 
-TEST_F(StoredSegmentTest, KnownIssueListsALostSegmentWithAnIncompleteVersionOnce) {
+TEST_F(StoredSegmentTest, ListsALostSegmentWithAnIncompleteVersionOnce) {
   send_frames({0, 2});
   stop_session();
   start_session(1, 2);
@@ -416,8 +415,7 @@ TEST_F(StoredSegmentTest, KnownIssueListsALostSegmentWithAnIncompleteVersionOnce
   cluster.run_for(StorageConfig().replacement_delay + 10s);
   const SegmentsListed listing = cluster.request_listing(2, {.name = name});
   const size_t entry_count = listing.segments.value().size() + listing.missing_segments.size();
-  ASSERT_GT(entry_count, 0);
-  expect_known_issue([&] { EXPECT_EQ(entry_count, 1); });
+  EXPECT_EQ(entry_count, 1);
 }
 
 TEST_F(StoredSegmentTest, MarksNoLaterSegmentIfTheHolderOfAnUploadIsDown) {
@@ -529,7 +527,7 @@ TEST(OneRegionListingTest, MarksALaterBroadcastWhileASegmentWaitsForAHungDisk) {
   EXPECT_EQ(cluster.list_segments(2, name).value().size(), 2);
 }
 
-TEST(OneRegionListingTest, MarksAFinishedBroadcastOnlyIfItWasStoredAfterThePendingSegment) {
+TEST(OneRegionListingTest, MarksAFinishedBroadcastOnlyIfItWasNotListedBeforeThePendingSegment) {
   for (const bool is_stored_later : {true, false}) {
     SCOPED_TRACE(is_stored_later);
     StorageCluster cluster{{}, 1, 3};
@@ -541,6 +539,7 @@ TEST(OneRegionListingTest, MarksAFinishedBroadcastOnlyIfItWasStoredAfterThePendi
       storage.record_frame({.media = make_keyframe(0s, 50, 0)}, cluster.now);
       storage.stop_recording({}, cluster.now);
       cluster.run_for(1s);
+      ASSERT_TRUE(cluster.list_segments(2, name));
     }
     std::vector<SegmentInfo> segments = cluster.list_segments(2, name).value();
     ASSERT_EQ(segments.size(), 1);
@@ -555,8 +554,7 @@ TEST(OneRegionListingTest, MarksAFinishedBroadcastOnlyIfItWasStoredAfterThePendi
   }
 }
 
-TEST(OneRegionListingTest, IsPartialWhileTheOnlyStoreOfASegmentIsDown) {
-  // With 2 sites, the store's outage also removes the index quorum.
+TEST(OneRegionListingTest, StatesASegmentWhileItsOnlyStoreIsDown) {
   for (const size_t site_count : {2, 3}) {
     SCOPED_TRACE(site_count);
     StorageCluster cluster{{}, 1, site_count};
@@ -572,13 +570,13 @@ TEST(OneRegionListingTest, IsPartialWhileTheOnlyStoreOfASegmentIsDown) {
     cluster.run_for(60s);
     const SegmentsListed partial = cluster.request_listing(1, {.name = name});
     EXPECT_EQ(partial.segments.value().size(), 1);
-    EXPECT_TRUE(partial.is_partial);
+    EXPECT_EQ(partial.missing_segments.size(), 1);
 
     cluster.start_node(0);
     cluster.run_for(5s);
     const SegmentsListed complete = cluster.request_listing(1, {.name = name});
     EXPECT_EQ(complete.segments.value().size(), 2);
-    EXPECT_FALSE(complete.is_partial);
+    EXPECT_THAT(complete.missing_segments, IsEmpty());
   }
 }
 

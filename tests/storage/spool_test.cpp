@@ -205,7 +205,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, HeldFrameTest, testing::Range<uint64_t>(0, 20));
 TEST(LedgerFormatTest, OmitsTheGapsThatExceedASlotAndKeepsTheCount) {
   const StreamName name = make_stream_name(std::string(StreamName::max_length, 'a'));
   storage::LedgerContent content{.version = 3, .lost_count = 5000};
-  content.uncommitted_gaps.assign(5000, {name, {name.get_id(), 1, 2, 3}, 2s, 4, 5});
+  content.uncommitted_gaps.assign(5000, {name, {name.get_id(), 1, 2, 3}, 2s});
   Bytes bytes = storage::encode_ledger(content);
   EXPECT_LE(bytes.size(), SpoolDisk::ledger_slot_bytes);
   const storage::LedgerContent parsed = storage::parse_ledger(bytes).value();

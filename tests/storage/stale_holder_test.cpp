@@ -1,4 +1,5 @@
 #include "storage/storage_cluster.h"
+#include "storage/uptime_clock.h"
 
 namespace zephyr {
 namespace {
@@ -70,17 +71,16 @@ TEST_F(StaleHolderTest, RestoredBackupEvictsNoNewerRecordingAtAPeer) {
 
 TEST_F(StaleHolderTest, ReturningHolderEvictsNoNewerRecordingAtAnyStore) {
   const std::vector<SegmentId> ids = record_during_outage();
-  // Site 0 reloads its evictions from the disk. Site 2 has never stored `stale_ids`.
   cluster.kill_node(0);
   cluster.start_node(0);
   cluster.start_node(1);
   cluster.run_for(60s);
   EXPECT_EQ(count_stored(ids, 2), retained_count);
-  EXPECT_EQ(count_stored(stale_ids, 1), retained_count);
-  EXPECT_LE(cluster.get_metric(1, "storage_repaired_segments_total"), retained_count);
+  EXPECT_EQ(count_stored(stale_ids, 1), 0);
+  EXPECT_EQ(cluster.get_metric(1, "storage_repaired_segments_total"), 0);
 }
 
-TEST_F(StaleHolderTest, StoreWithRaisedLimitAcceptsTheExtentsThatItHasEvicted) {
+TEST_F(StaleHolderTest, RaisedLimitBringsNoTrimmedExtentBack) {
   const std::vector<SegmentId> ids = record_during_outage();
   cluster.set_full(2, true);
   cluster.kill_node(0);
@@ -89,25 +89,20 @@ TEST_F(StaleHolderTest, StoreWithRaisedLimitAcceptsTheExtentsThatItHasEvicted) {
   cluster.start_node(1);
   cluster.run_for(60s);
   EXPECT_EQ(count_stored(ids, 2), retained_count);
-  EXPECT_EQ(count_stored(stale_ids, 2), retained_count);
+  EXPECT_EQ(count_stored(stale_ids, 1), 0);
 }
 
-TEST_F(StaleHolderTest, StoreAcceptsALaterSegmentOfAnExtentThatItHasEvicted) {
+TEST_F(StaleHolderTest, LateSegmentBelowTheTrimPointIsNeitherAcknowledgedNorKept) {
   cluster.set_full(2, true);
   const StreamName name = make_stream_name("r0.backfill");
   const SegmentId evicted_id = cluster.upload_segment(0, name, 1, payload_bytes);
   cluster.run_for(3s);
   record_streams(retained_count);
   ASSERT_EQ(cluster.count_regions(evicted_id), 0);
-  cluster.set_full(1, true);
   const SegmentId id = cluster.upload_segment(0, name, 0, payload_bytes);
-  cluster.run_for(37s);
-  // The restart leaves the second copy to repair.
-  cluster.kill_node(0);
-  cluster.start_node(0);
-  cluster.set_full(1, false);
   cluster.run_for(20s);
-  EXPECT_EQ(cluster.count_regions(id), 2);
+  EXPECT_FALSE(cluster.acknowledged_ids.contains(id));
+  EXPECT_EQ(cluster.count_regions(id), 0);
 }
 
 TEST_F(StaleHolderTest, StoreAcceptsANewSegmentAboveTheIndexesThatItHasEvicted) {
@@ -235,6 +230,8 @@ TEST_F(RecordingOrderTest, OrdersRecordsOfAnOlderReleaseByTheirUptime) {
   auto metadata = node.metadata.get_snapshot();
   std::erase_if(metadata,
                 [](const auto& entry) { return entry.first.contains("recording_clock"); });
+  // The node has crashed before any checkpoint that follows its first segment.
+  metadata["storage/2/uptime"] = *storage::encode_duration("", 3s).value;
   node.metadata.restore_snapshot(metadata);
   // The first boot after the upgrade ends before its first commit.
   cluster.start_node(0);

@@ -21,7 +21,9 @@ std::optional<NodeStatus> StorageCluster::Node::find_node_status(NodeId node) co
     return std::nullopt;
   }
   const Node& peer = cluster.get_node(peer_site);
-  return NodeStatus{.boot_id = peer.boot_id, .is_store_writable = peer.disk.is_writable()};
+  return NodeStatus{.boot_id = peer.boot_id,
+                    .is_registrar_recovered = true,
+                    .is_store_writable = peer.disk.is_writable()};
 }
 
 std::span<const NodeIndex> StorageCluster::Node::get_live_nodes(SiteId id) const {
@@ -192,7 +194,7 @@ SegmentsListed StorageCluster::request_listing(size_t site, const ListSegments& 
 
 Result<std::vector<SegmentInfo>> StorageCluster::list_segments(size_t site,
                                                                const StreamName& name) {
-  SegmentsListed event = request_listing(site, {.name = name});
+  SegmentsListed event = request_listing(site, {.name = name, .allows_partial = allows_partial});
   if (!event.missing_segments.empty()) {
     return make_error("{} segments are missing", event.missing_segments.size());
   }
@@ -202,7 +204,7 @@ Result<std::vector<SegmentInfo>> StorageCluster::list_segments(size_t site,
 Result<SharedBytes> StorageCluster::fetch_segment(size_t site, const StreamName& name,
                                                   const SegmentId& id) {
   Node& node = get_node(site);
-  node.storage->fetch_segment({.name = name, .id = id}, now);
+  node.storage->fetch_segment({.name = name, .id = id, .allows_partial = allows_partial}, now);
   run_until([&] { return !node.fetched.empty(); });
   return std::exchange(node.fetched, {}).at(0);
 }

@@ -38,6 +38,9 @@ class StorageCluster {
                       const SendOptions& options, TimePoint now) override;
     void handle_segment_acknowledged(const SegmentAcknowledged& event) override {
       (event.has_single_copy ? cluster.stored_ids : cluster.acknowledged_ids).insert(event.id);
+      if (!event.has_single_copy) {
+        acknowledged_ids.push_back(event.id);
+      }
     }
     void handle_segment_outcome(const StreamName&, const Epoch&, uint32_t segment_index,
                                 SegmentOutcome outcome) override {
@@ -46,9 +49,6 @@ class StorageCluster {
     void handle_segments_listed(SegmentsListed event) override { listing = std::move(event); }
     void handle_segment_fetched(SegmentFetched event) override {
       fetched.push_back(std::move(event.bytes));
-    }
-    void handle_playlist_state(PlaylistStateExchanged event) override {
-      playlist_states.push_back(std::move(event.state).value());
     }
     [[nodiscard]] std::optional<uint64_t> find_live_generation(StreamId, TimePoint) const override {
       return live_generation;
@@ -75,12 +75,12 @@ class StorageCluster {
     MemorySegmentDisk disk;
     MemorySpoolDisk spool;
     std::unique_ptr<Storage> storage;
+    std::vector<SegmentId> acknowledged_ids;
     std::optional<SegmentsListed> listing;
     std::vector<Result<SharedBytes>> fetched;
-    std::vector<PlaylistState> playlist_states;
   };
 
-  /// Returns after the index has recovered.
+  /// Returns after the catalog has recovered.
   explicit StorageCluster(const StorageConfig& config = {}, size_t region_count = 3,
                           size_t sites_per_region = 3, uint64_t seed = 1);
 
@@ -117,6 +117,8 @@ class StorageCluster {
 
   Topology topology;
   TimePoint now{1h};
+  /// Applies to `list_segments`, `fetch_segment` and `check_replay`.
+  bool allows_partial = false;
   uint64_t sent_bytes = 0;
   double loss_ratio = 0;
   double duplicate_ratio = 0;

@@ -1,4 +1,3 @@
-#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 namespace zephyr {
@@ -56,22 +55,6 @@ TEST_F(UnreachableSegmentTest, CountsWhatTheRemainingHolderOfTheExtentLacks) {
   cluster.kill_node(remote_site);
   EXPECT_GE(get_member_count(), 2);
   cluster.run_for(60s);
-  EXPECT_EQ(get_member_count(), 2);
-}
-
-TEST_F(UnreachableSegmentTest, CountsWhatAHolderOfAnOlderReleaseLacks) {
-  cluster.edit_envelope = [](proto::storage::Envelope& envelope) {
-    if (envelope.request().has_list_copies()) {
-      envelope.mutable_request()->clear_kind();
-    }
-  };
-  const size_t remote_site = record_segments(0, 2);
-  cluster.set_full(remote_site, true);
-  record_segments(2, 3);
-  record_segments(128, 1);
-  cluster.kill_node(0);
-  cluster.kill_node(remote_site);
-  cluster.run_for(5s);
   EXPECT_EQ(get_member_count(), 2);
 }
 
@@ -166,7 +149,7 @@ TEST(MovedStreamTest, FormerCellCountsNoExpiredSegmentAfterARegionIsAdded) {
   }
 }
 
-TEST(MovedStreamTest, KnownIssueCountsNoExpiredSegmentIfAMemberStartsLate) {
+TEST(MovedStreamTest, CountsNoExpiredSegmentIfAMemberStartsLate) {
   constexpr size_t late_site = 4;
   StorageCluster cluster({.retention_age = 30s}, 2, 5);
   for (int index = 0; index < 24; ++index) {
@@ -194,10 +177,10 @@ TEST(MovedStreamTest, KnownIssueCountsNoExpiredSegmentIfAMemberStartsLate) {
   for (size_t site = 1; site <= late_site; ++site) {
     unreachable_count += cluster.get_metric(site, "storage_unreachable_segments");
   }
-  expect_known_issue([&] { EXPECT_EQ(unreachable_count, 0); });
+  EXPECT_EQ(unreachable_count, 0);
 }
 
-TEST(MovedStreamTest, KnownIssueSoleMemberCountsNoExpiredSegment) {
+TEST(MovedStreamTest, SoleMemberCountsNoExpiredSegment) {
   StorageCluster cluster({.retention_age = 30s}, 1, 2);
   const std::vector members{StorageCluster::get_node_id(0)};
   cluster.topology.cells.push_back({.region = "r0", .version = 2, .members = members});
@@ -207,7 +190,7 @@ TEST(MovedStreamTest, KnownIssueSoleMemberCountsNoExpiredSegment) {
     cluster.upload_segment(1, make_stream_name(fmt::format("show{}", index)), 0, 100);
   }
   cluster.run_for(3s);
-  ASSERT_EQ(cluster.get_metric(0, "storage_index_entries"), 24);
+  ASSERT_EQ(cluster.get_metric(0, "storage_catalog_entries"), 24);
   cluster.kill_node(0);
   cluster.kill_node(1);
   cluster.topology.sites.back().region = "added";
@@ -218,7 +201,7 @@ TEST(MovedStreamTest, KnownIssueSoleMemberCountsNoExpiredSegment) {
   ASSERT_EQ(cluster.get_metric(1, "storage_stored_segments"), 0);
   cluster.kill_node(1);
   cluster.run_for(5s);
-  expect_known_issue([&] { EXPECT_EQ(cluster.get_metric(0, "storage_unreachable_segments"), 0); });
+  EXPECT_EQ(cluster.get_metric(0, "storage_unreachable_segments"), 0);
 }
 
 TEST_F(UnreachableSegmentTest, ReportsCellWithoutAReachableMember) {

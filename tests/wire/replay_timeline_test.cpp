@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "random_timeline.h"
+#include "timeline_builder.h"
 #include "wire/replay_cursor.h"
 
 namespace zephyr {

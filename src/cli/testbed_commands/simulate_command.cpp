@@ -12,21 +12,28 @@
 namespace zephyr {
 namespace {
 
+constexpr uint64_t retention_seed_interval = 2;
+
 struct SimulateOptions {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   unsigned job_count = count_usable_cores();
 };
 
-/// The campaign of overlapping faults, and then that of one long path fault.
+/// The campaign of overlapping faults, that of one long path fault, and for some seeds the first
+/// one again with a short retention.
 CampaignResult run_campaigns(uint64_t seed) {
   CampaignResult result = run_fault_campaign(seed);
+  const auto add_result = [&](const CampaignResult& next) {
+    result.violation = next.violation;
+    result.counters += next.counters;
+    result.trace_hash ^= next.trace_hash;
+  };
   if (result.violation.empty()) {
-    const CampaignResult path_result =
-        run_path_fault_campaign(seed, all_path_faults[seed % all_path_faults.size()]);
-    result.violation = path_result.violation;
-    result.counters += path_result.counters;
-    result.trace_hash ^= path_result.trace_hash;
+    add_result(run_path_fault_campaign(seed, all_path_faults[seed % all_path_faults.size()]));
+  }
+  if (result.violation.empty() && seed % retention_seed_interval == 0) {
+    add_result(run_retention_campaign(seed));
   }
   return result;
 }
@@ -60,12 +67,14 @@ void run_seeds(const SimulateOptions& options) {
   jobs.clear();
   fmt::print(
       "{} of {} seeds passed: {:.0f} simulated seconds, {} faults, {} sessions, {} frames "
-      "delivered, {} packets recovered across paths, {} segments acknowledged, {} replayed; trace "
+      "delivered, {} packets recovered across paths, {} segments acknowledged, {} replayed, {} "
+      "deleted, {} listings; trace "
       "hash {:016x}\n",
       options.seed_count - failure_count, options.seed_count, to_seconds(totals.simulated_time),
       totals.fault_count, totals.accepted_session_count, totals.delivered_frame_count,
       totals.recovered_packet_count, totals.acknowledged_segment_count,
-      totals.replayed_segment_count, trace_hash);
+      totals.replayed_segment_count, totals.deleted_segment_count, totals.listing_count,
+      trace_hash);
   if (failure_count != 0) {
     throw CLI::RuntimeError(1);
   }

@@ -306,7 +306,8 @@ typedef struct {
   void (*handle_finish)(void* user_data, const char* error_message);
 } ZephyrReplayConfig;
 
-/* Lists the stream's segments, then fetches and verifies each one. */
+/* Lists the stream's segments, then fetches and verifies each one. The listing fails if no edge can
+ * prove it complete. */
 ZephyrReplayReader* zephyr_create_replay_reader(ZephyrClient* client, const ZephyrEdgeList* edges,
                                                 const ZephyrReplayConfig* config,
                                                 ZephyrError* error);

@@ -11,7 +11,9 @@ HlsPlayer parse_hls_player(std::string_view user_agent) {
   if (!version) {
     return {};
   }
-  return {.seeks_in_mp4 = version->first >= first_seeking_version, .plays_mp3_from_mp4 = true};
+  return {.seeks_in_mp4 = version->first >= first_seeking_version,
+          .plays_mp3_from_mp4 = true,
+          .ends_in_gap = true};
 }
 
 }  // namespace zephyr

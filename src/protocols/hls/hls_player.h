@@ -4,10 +4,12 @@
 
 namespace zephyr {
 
-/// What a player can do with fragmented MP4. The defaults are those of hls.js.
+/// What a player can do. The defaults are those of hls.js.
 struct HlsPlayer {
   bool seeks_in_mp4 = true;
   bool plays_mp3_from_mp4 = false;
+  /// It ends a playlist whose last entry is a gap.
+  bool ends_in_gap = false;
 };
 
 /// Recognizes libavformat, which ffmpeg and ffplay use, in the value of a `User-Agent` header.

@@ -24,6 +24,8 @@ constexpr Duration max_held_duration = 2 * max_video_frame_interval;
 /// Frames that are further apart than this are not alike enough to stand in for each other.
 constexpr Duration max_moved_span = 1s;
 constexpr Duration min_frame_interval = 1ms;
+/// Divides all `target_durations`, and is below `max_video_frame_interval`.
+constexpr Duration slice_step = 5s;
 
 Codec get_codec(const MediaFrame& frame) {
   if (!frame.configuration) {
@@ -223,6 +225,17 @@ std::vector<MediaFrame> fill_video_pauses(const std::vector<MediaFrame>& frames,
   return output;
 }
 
+/// Returns the time that the offsets of `plan.slice` refer to, if `plan` has a track.
+std::optional<Duration> find_slice_origin(const HlsSegmentPlan& plan) {
+  std::optional<Duration> origin;
+  for (const Track track : all_tracks) {
+    if (const auto& track_plan = plan.tracks[track]) {
+      origin = std::min(origin.value_or(Duration::max()), track_plan->start_time);
+    }
+  }
+  return origin;
+}
+
 /// Divides each pause that exceeds `max_video_frame_interval` among the last frames before it, so
 /// the picture freezes a frame earlier and advances once in each part. Later frames keep their
 /// times.
@@ -248,6 +261,37 @@ void divide_video_pauses(std::vector<MediaFrame>& frames, Duration end_time) {
     };
     for (MediaFrame& frame : std::span(frames).first(next)) {
       set_times(frame, move_time(frame.decode_time), move_time(get_presentation_time(frame)));
+    }
+  }
+}
+
+/// hls.js shifts the playlist if the video of a segment starts late, or is presented beyond its
+/// end. So the last frames before a pause move to the slice boundaries in it, and to the times
+/// halfway between, and are presented at once. `boundary` is any one of those times.
+void anchor_video_at_slice_boundaries(std::vector<MediaFrame>& frames, Duration boundary,
+                                      Duration end_time) {
+  for (size_t next = 1; next <= frames.size(); ++next) {
+    const Duration last_time = frames[next - 1].decode_time;
+    const Duration resume_time = next < frames.size() ? frames[next].decode_time : end_time;
+    const Duration first_time =
+        last_time + slice_step - ((last_time - boundary) % slice_step + slice_step) % slice_step;
+    const Duration span = resume_time - max_track_skew - first_time;
+    const auto step_count = static_cast<size_t>(1 + span / slice_step);
+    if (span <= 0s || step_count >= next ||
+        last_time - frames[next - 1 - step_count].decode_time > max_moved_span) {
+      continue;
+    }
+    Duration time = first_time;
+    for (MediaFrame& frame : std::span(frames).subspan(next - step_count, step_count)) {
+      set_times(frame, time, time);
+      time += slice_step;
+    }
+    time = first_time;
+    for (MediaFrame& frame : std::views::reverse(std::span(frames).first(next - step_count))) {
+      if (get_presentation_time(frame) >= first_time) {
+        time = std::max(time - min_frame_interval, frame.decode_time);
+        set_times(frame, frame.decode_time, time);
+      }
     }
   }
 }
@@ -371,6 +415,11 @@ HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
   }
   if (is_video) {
     frames = fill_video_pauses(frames, source, track_plan);
+    if (const auto& slice = plan.slice) {
+      anchor_video_at_slice_boundaries(
+          frames, find_slice_origin(plan).value() + slice->end_offset.value_or(slice->start_offset),
+          track_plan.end_time);
+    }
     divide_video_pauses(frames, track_plan.end_time);
   } else {
     frames = fill_audio_pauses(frames, source, track_plan);
@@ -380,6 +429,23 @@ HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
     align_last_frames(track);
   }
   return track;
+}
+
+/// Removes the frames that other slices have.
+void cut_slice(const HlsSlice& slice, Duration origin, TrackMap<HlsTrack>& tracks) {
+  for (const Track track : all_tracks) {
+    std::vector<MediaFrame>& frames = tracks[track].frames;
+    const auto find_frame = [&](Duration offset) {
+      return std::ranges::find_if(
+          frames, [&](const MediaFrame& frame) { return frame.decode_time - origin >= offset; });
+    };
+    if (const auto end = find_frame(slice.end_offset.value_or(Duration::max()));
+        end != frames.end()) {
+      tracks[track].end_time = end->decode_time;
+      frames.erase(end, frames.end());
+    }
+    frames.erase(frames.begin(), find_frame(slice.start_offset));
+  }
 }
 
 /// Returns an upper bound of the record bytes that a muxer reads or copies: those of both tracks,
@@ -442,7 +508,7 @@ Result<TrackMap<HlsTrack>> build_hls_tracks(const HlsSegmentPlan& plan,
                                             bool has_fixed_audio_configuration,
                                             bool has_fixed_channel_layout) {
   TrackMap<HlsTrack> tracks;
-  if (plan.start_times.empty()) {
+  if (plan.start_times.empty() && !plan.is_filler) {
     for (const MediaFrame& frame : segments.at(plan.first_id)) {
       if (is_hls_codec(frame.track, get_codec(frame))) {
         tracks[frame.track].frames.push_back(frame);
@@ -463,6 +529,11 @@ Result<TrackMap<HlsTrack>> build_hls_tracks(const HlsSegmentPlan& plan,
       tracks[track] = build_track(plan, *track_plan, segments, *source,
                                   has_fixed_audio_configuration, has_fixed_channel_layout);
     }
+  }
+  if (plan.slice) {
+    const std::optional<Duration> origin = find_slice_origin(plan);
+    cut_slice(*plan.slice, origin ? *origin : segments.at(plan.first_id).front().decode_time,
+              tracks);
   }
   if (count_repeated_record_bytes(tracks) > max_hls_segment_bytes) {
     return make_error(

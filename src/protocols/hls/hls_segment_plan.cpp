@@ -39,6 +39,15 @@ std::optional<TrackPlan> parse_track_plan(const SegmentId& first_id,
   return TrackPlan{*start_time, *end_time, *source};
 }
 
+std::optional<HlsSlice> parse_slice(const std::vector<std::string>& fields) {
+  const auto start_offset = parse_time(fields.front());
+  const auto end_offset = fields.size() == 2 ? parse_time(fields.back()) : std::nullopt;
+  if (!start_offset || (fields.size() > 1 && end_offset <= start_offset)) {
+    return std::nullopt;
+  }
+  return HlsSlice{*start_offset, end_offset};
+}
+
 void append_text(std::string& output, std::string_view prefix, int64_t number) {
   const fmt::format_int digits(number);
   output.append(prefix).append(digits.data(), digits.size());
@@ -50,8 +59,14 @@ std::unexpected<Error> make_parameter_error(std::string_view name) {
 
 }  // namespace
 
+bool HlsSegmentPlan::is_joined_segment(const SegmentId& id) const {
+  return !is_filler && id.generation == first_id.generation &&
+         id.start_nonce == first_id.start_nonce &&
+         id.index - first_id.index < std::max<size_t>(start_times.size(), 1);
+}
+
 std::vector<SegmentId> HlsSegmentPlan::list_segment_ids() const {
-  std::vector<SegmentId> ids = {first_id};
+  std::vector<SegmentId> ids(is_filler ? 0 : 1, first_id);
   while (ids.size() < start_times.size()) {
     ++ids.emplace_back(ids.back()).index;
   }
@@ -59,7 +74,7 @@ std::vector<SegmentId> HlsSegmentPlan::list_segment_ids() const {
     ids.push_back(reference.id);
   }
   for (const Track track : all_tracks) {
-    if (const auto& plan = tracks[track]; plan && std::ranges::count(ids, plan->source) == 0) {
+    if (const auto& plan = tracks[track]) {
       ids.push_back(plan->source);
     }
   }
@@ -67,6 +82,13 @@ std::vector<SegmentId> HlsSegmentPlan::list_segment_ids() const {
 }
 
 void append_plan_query(const HlsSegmentPlan& plan, std::string& url) {
+  const size_t query_offset = url.size();
+  if (plan.is_gap) {
+    url += "?gap=1";
+  }
+  if (plan.is_filler) {
+    url += "?filler=1";
+  }
   std::string_view separator = "?start=";
   for (const Duration time : plan.start_times) {
     append_text(url, std::exchange(separator, ","), time.count());
@@ -97,7 +119,14 @@ void append_plan_query(const HlsSegmentPlan& plan, std::string& url) {
     append_text(url, std::exchange(separator, ","), reference.id.index);
     append_text(url, ",", reference.start_time.count());
   }
-  separator = plan.start_times.empty() ? "?incomplete=" : "&incomplete=";
+  if (plan.slice) {
+    append_text(
+        url, url.size() > query_offset ? "&slice=" : "?slice=", plan.slice->start_offset.count());
+    if (plan.slice->end_offset) {
+      append_text(url, ",", plan.slice->end_offset->count());
+    }
+  }
+  separator = url.size() > query_offset ? "&incomplete=" : "?incomplete=";
   for (const SegmentId& id : plan.incomplete_ids) {
     url.append(std::exchange(separator, ",")).append(format_segment_id(id));
   }
@@ -108,10 +137,12 @@ Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string
                       .continues_video = find_query_parameter(target, "continues") == "1",
                       .has_aligned_start = find_query_parameter(target, "first") == "1",
                       .has_aligned_end = find_query_parameter(target, "last") == "1",
-                      .is_final = find_query_parameter(target, "final") == "1"};
+                      .is_final = find_query_parameter(target, "final") == "1",
+                      .is_gap = find_query_parameter(target, "gap") == "1",
+                      .is_filler = find_query_parameter(target, "filler") == "1"};
   for (const std::string& text : split_parameter(target, "start")) {
     const auto time = parse_time(text);
-    if (!time || plan.start_times.size() == max_joined_segment_count) {
+    if (!time || plan.is_filler || plan.start_times.size() == max_joined_segment_count) {
       return make_parameter_error("start");
     }
     plan.start_times.push_back(*time);
@@ -119,10 +150,13 @@ Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string
   for (const Track track : all_tracks) {
     if (const auto fields = split_parameter(target, get_track_name(track)); !fields.empty()) {
       plan.tracks[track] = parse_track_plan(first_id, fields);
-      if (!plan.tracks[track] || plan.start_times.empty()) {
+      if (!plan.tracks[track] || (plan.start_times.empty() && !plan.is_filler)) {
         return make_parameter_error(get_track_name(track));
       }
     }
+  }
+  if (plan.is_filler && !plan.tracks.video && !plan.tracks.audio) {
+    return make_parameter_error("filler");
   }
   const std::vector<std::string> fields = split_parameter(target, "references");
   for (size_t index = 0; index < fields.size(); index += 2) {
@@ -134,6 +168,12 @@ Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string
       return make_parameter_error("references");
     }
     plan.references.push_back({id, *time});
+  }
+  if (const auto offsets = split_parameter(target, "slice"); !offsets.empty()) {
+    plan.slice = parse_slice(offsets);
+    if (!plan.slice) {
+      return make_parameter_error("slice");
+    }
   }
   for (const std::string& text : split_parameter(target, "incomplete")) {
     const Result<SegmentId> id = parse_segment_id(first_id.stream, text);

@@ -19,12 +19,21 @@ struct TrackPlan {
   bool operator==(const TrackPlan&) const = default;
 };
 
+/// A part of an HLS segment, in decode times since its start.
+struct HlsSlice {
+  Duration start_offset{};
+  /// Empty in the last slice.
+  std::optional<Duration> end_offset;
+
+  bool operator==(const HlsSlice&) const = default;
+};
+
 /// How to build one HLS segment from consecutive stored segments. The segment's URL carries it, so
 /// any edge can serve the segment without a listing.
 struct HlsSegmentPlan {
   SegmentId first_id;
   /// The timeline position of each stored segment. If empty, the one segment `first_id` keeps its
-  /// timestamps and tracks.
+  /// timestamps and tracks, unless `is_filler` is set.
   std::vector<Duration> start_times;
   TrackMap<std::optional<TrackPlan>> tracks;
   /// The video starts inside a group of pictures of the previous HLS segment.
@@ -37,10 +46,18 @@ struct HlsSegmentPlan {
   bool has_aligned_end = false;
   /// No segment follows, so the audio must last until the video is presented.
   bool is_final = false;
-  /// The stored segments that were listed as incomplete. Every other one must be complete.
+  /// The joined segments that were listed as incomplete. Every other one must be complete.
   std::vector<SegmentId> incomplete_ids;
+  /// Set if the segment exceeds the playlist's target duration.
+  std::optional<HlsSlice> slice;
+  /// The playlist has no media here, even if the stored segment arrives later.
+  bool is_gap = false;
+  /// No segment is joined, so the tracks have only their sources.
+  bool is_filler = false;
 
-  /// Returns the joined segments in order, then the references and any other source.
+  /// True for a segment that the plan cannot do without, unlike a reference or another source.
+  [[nodiscard]] bool is_joined_segment(const SegmentId& id) const;
+  /// Returns the joined segments in order, then the references and the sources.
   [[nodiscard]] std::vector<SegmentId> list_segment_ids() const;
 
   bool operator==(const HlsSegmentPlan&) const = default;

@@ -323,12 +323,6 @@ void NodeCore::execute_command(WorkerIndex worker, const FetchSegment& command, 
   storage_.fetch_segment(command);
 }
 
-void NodeCore::execute_command(WorkerIndex worker, const ExchangePlaylistState& command,
-                               TimePoint /*now*/) {
-  request_workers_[command.request] = worker;
-  storage_.exchange_playlist_state(command);
-}
-
 void NodeCore::execute_command(WorkerIndex /*worker*/, const CancelRequest& command,
                                TimePoint /*now*/) {
   if (request_workers_.erase(command.request) > 0) {
@@ -443,11 +437,6 @@ void NodeCore::handle_segments_listed(SegmentsListed event) {
 }
 
 void NodeCore::handle_segment_fetched(SegmentFetched event) {
-  const RequestId request = event.request;
-  post_reply(request, std::move(event));
-}
-
-void NodeCore::handle_playlist_state(PlaylistStateExchanged event) {
   const RequestId request = event.request;
   post_reply(request, std::move(event));
 }

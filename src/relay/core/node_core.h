@@ -108,7 +108,6 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void execute_command(WorkerIndex worker, const ClosePublisher& command, TimePoint now);
   void execute_command(WorkerIndex worker, const ListSegments& command, TimePoint now);
   void execute_command(WorkerIndex worker, const FetchSegment& command, TimePoint now);
-  void execute_command(WorkerIndex worker, const ExchangePlaylistState& command, TimePoint now);
   void execute_command(WorkerIndex worker, const CancelRequest& command, TimePoint now);
 
   void prefetch_publishers(std::span<const EdgeCommand> commands);
@@ -182,7 +181,6 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
                               SegmentOutcome outcome) override;
   void handle_segments_listed(SegmentsListed event) override;
   void handle_segment_fetched(SegmentFetched event) override;
-  void handle_playlist_state(PlaylistStateExchanged event) override;
   /// The other modules read the cells that `sessions_` uses from the topology in the view.
   void apply_topology(Topology topology, TimePoint now);
 

@@ -157,10 +157,6 @@ void StorageActor::execute_command(const FetchSegment& command, TimePoint now) {
   storage_.fetch_segment(command, now);
 }
 
-void StorageActor::execute_command(const ExchangePlaylistState& command, TimePoint now) {
-  storage_.exchange_playlist_state(command, now);
-}
-
 void StorageActor::execute_command(const CancelRequest& command, TimePoint /*now*/) {
   storage_.cancel_request(command.request);
 }
@@ -220,8 +216,12 @@ std::optional<uint64_t> StorageActor::find_live_generation(StreamId stream, Time
 }
 
 StorageState StorageActor::read_state() const {
-  return {storage_.get_status(),  storage_.is_recovered(), storage_.has_pending_segments(),
-          storage_.is_spooling(), queue_position_,         received_position_};
+  return {storage_.get_status(),
+          !storage_.is_catching_up(),
+          storage_.has_pending_segments(),
+          storage_.is_spooling(),
+          queue_position_,
+          received_position_};
 }
 
 void StorageActor::flush_events() {
@@ -247,10 +247,6 @@ void StorageActor::handle_segment_outcome(const StreamName& name, const Epoch& e
 }
 
 void StorageActor::handle_segments_listed(SegmentsListed event) {
-  events_.emplace_back(std::move(event));
-}
-
-void StorageActor::handle_playlist_state(PlaylistStateExchanged event) {
   events_.emplace_back(std::move(event));
 }
 

@@ -64,7 +64,6 @@ class StorageActor final : StorageListener, KeyValueStore {
   void execute_command(const AbandonSegments& command, TimePoint now);
   void execute_command(const ListSegments& command, TimePoint now);
   void execute_command(const FetchSegment& command, TimePoint now);
-  void execute_command(const ExchangePlaylistState& command, TimePoint now);
   void execute_command(const CancelRequest& command, TimePoint now);
   void execute_command(const ReceivedMessage& command, TimePoint now);
   void execute_command(NetworkSnapshot& command, TimePoint now);
@@ -81,7 +80,6 @@ class StorageActor final : StorageListener, KeyValueStore {
                               SegmentOutcome outcome) override;
   void handle_segments_listed(SegmentsListed event) override;
   void handle_segment_fetched(SegmentFetched event) override;
-  void handle_playlist_state(PlaylistStateExchanged event) override;
   [[nodiscard]] std::optional<uint64_t> find_live_generation(StreamId stream,
                                                              TimePoint now) const override;
 

@@ -103,14 +103,6 @@ void StorageClient::fetch_segment(const FetchSegment& request) {
   }
 }
 
-void StorageClient::exchange_playlist_state(const ExchangePlaylistState& request) {
-  if (check_overflow(config_.max_queued_bytes)) {
-    listener_.handle_playlist_state({request.request, make_error("{}", overflow_detail)});
-  } else {
-    queue_command(request, request.proposal.value.size());
-  }
-}
-
 void StorageClient::handle_message(NodeId source, ByteSpan payload) {
   // Messages overtake the frames that the actor has received, and responses release its memory.
   if (queue_position_ - state_.received_position >= config_.max_queued_bytes / 2) {
@@ -191,8 +183,6 @@ void StorageClient::deliver_event(StorageEvent& event, TimePoint now) {
     listener_.handle_segments_listed(std::move(*listed));
   } else if (auto* const fetched = std::get_if<SegmentFetched>(&event)) {
     listener_.handle_segment_fetched(std::move(*fetched));
-  } else if (auto* const exchanged = std::get_if<PlaylistStateExchanged>(&event)) {
-    listener_.handle_playlist_state(std::move(*exchanged));
   } else {
     listener_.handle_recording_failure(std::get<PublisherClosed>(std::move(event)), now);
   }

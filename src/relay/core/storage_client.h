@@ -52,7 +52,6 @@ class StorageClient {
 
   void list_segments(const ListSegments& request);
   void fetch_segment(const FetchSegment& request);
-  void exchange_playlist_state(const ExchangePlaylistState& request);
   void cancel_request(const CancelRequest& request) { queue_command(request); }
   void handle_message(NodeId source, ByteSpan payload);
   void handle_network_change();

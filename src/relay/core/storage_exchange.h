@@ -62,8 +62,8 @@ struct SessionRecordChanged {
 using StorageCommand =
     std::variant<StartRecording, PublishFrame, HoldFrame, ResolveHeldFrames, SpoolUnclaimedFrame,
                  FinishUnclaimedFrames, UploadSegment, StopRecording, AbandonSegments, ListSegments,
-                 FetchSegment, ExchangePlaylistState, CancelRequest, ReceivedMessage,
-                 NetworkSnapshot, MetadataCompletion, QueuePosition, SessionRecordChanged>;
+                 FetchSegment, CancelRequest, ReceivedMessage, NetworkSnapshot, MetadataCompletion,
+                 QueuePosition, SessionRecordChanged>;
 
 struct SegmentOutcomeReported {
   StreamName name;
@@ -86,9 +86,8 @@ struct StorageState {
 };
 
 /// A `PublisherClosed` rejects an upload.
-using StorageEvent =
-    std::variant<SegmentAcknowledged, SegmentOutcomeReported, SegmentsListed, SegmentFetched,
-                 PlaylistStateExchanged, PublisherClosed, StorageState>;
+using StorageEvent = std::variant<SegmentAcknowledged, SegmentOutcomeReported, SegmentsListed,
+                                  SegmentFetched, PublisherClosed, StorageState>;
 
 /// All the state that the control part and the storage actor share.
 struct StorageExchange {

@@ -26,8 +26,6 @@ Bytes encode_ledger(const LedgerContent& content) {
     writer.write_length_prefixed(to_byte_span(gap.name.get_text()));
     write_segment_id(writer, gap.id);
     writer.write_signed_varint(gap.duration.count());
-    writer.write_uint<4>(gap.size_bytes);
-    writer.write_uint<4>(gap.checksum);
   }
   Bytes slot;
   ByteWriter slot_writer(slot);
@@ -52,10 +50,8 @@ Result<LedgerContent> parse_ledger(ByteSpan bytes) {
     if (!name) {
       return std::unexpected(name.error());
     }
-    content.uncommitted_gaps.push_back({std::move(*name), read_segment_id(reader),
-                                        Duration(reader.read_signed_varint()),
-                                        static_cast<uint32_t>(reader.read_uint<4>()),
-                                        static_cast<uint32_t>(reader.read_uint<4>())});
+    content.uncommitted_gaps.push_back(
+        {std::move(*name), read_segment_id(reader), Duration(reader.read_signed_varint())});
   }
   if (!reader.is_valid()) {
     return make_error("the ledger's body of {} bytes is truncated", body.size());

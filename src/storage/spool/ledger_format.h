@@ -8,13 +8,11 @@
 
 namespace zephyr::storage {
 
-/// What remains known of a segment whose bytes are gone. Fields that are unknown are 0.
+/// What remains known of a segment whose bytes are gone. An unknown `duration` is 0.
 struct LostSegment {
   StreamName name;
   SegmentId id;
   Duration duration{};
-  uint32_t size_bytes = 0;
-  uint32_t checksum = 0;
 
   bool operator==(const LostSegment&) const = default;
 };

@@ -13,9 +13,9 @@ constexpr size_t max_ledger_record_count = 16'384;
 
 }  // namespace
 
-LossLedger::LossLedger(SpoolDisk& disk, TimerQueue& timers, GapCommitter commit_gap,
+LossLedger::LossLedger(SpoolDisk& disk, TimerQueue& timers, BroadcastWriter& broadcasts,
                        std::span<const SpoolFile> spooled_files, TimePoint now)
-    : disk_(disk), timers_(timers), commit_gap_(std::move(commit_gap)) {
+    : disk_(disk), timers_(timers), broadcasts_(broadcasts) {
   LedgerContent newest;
   for (const Bytes& slot : disk_.read_ledger()) {
     if (Result<LedgerContent> content = parse_ledger(slot);
@@ -34,7 +34,7 @@ LossLedger::LossLedger(SpoolDisk& disk, TimerQueue& timers, GapCommitter commit_
       continue;
     }
     records_[gap.id] = {.segment = gap, .is_proven = true, .is_lost = true};
-    timers_.schedule_timer(now, std::bind_front(&LossLedger::commit_record, this, gap.id));
+    start_commit(gap.id, now);
   }
   if (is_outdated) {
     write_ledger();
@@ -50,17 +50,25 @@ void LossLedger::record_risk(const LostSegment& segment, bool is_proven, TimePoi
   at_risk_count_ += is_new ? 1 : 0;
   const bool becomes_gap = is_proven && !std::exchange(entry->second.is_proven, true);
   if (becomes_gap) {
-    timers_.schedule_timer(now, std::bind_front(&LossLedger::commit_record, this, segment.id));
+    start_commit(segment.id, now);
   }
   if (is_new || becomes_gap) {
     write_ledger();
   }
 }
 
-void LossLedger::clear_risk(const SegmentId& id) {
-  if (const auto record = records_.extract(id)) {
-    at_risk_count_ -= record.mapped().is_lost ? 0 : 1;
+void LossLedger::clear_risk(const SegmentId& id, TimePoint now) {
+  if (records_.contains(id)) {
+    erase_record(id, now);
     write_ledger();
+  }
+}
+
+void LossLedger::erase_record(const SegmentId& id, TimePoint now) {
+  const Record record = std::move(records_.extract(id).mapped());
+  at_risk_count_ -= record.is_lost ? 0 : 1;
+  if (record.awaits_commit()) {
+    broadcasts_.remove_uncommitted_gap(id, now);
   }
 }
 
@@ -71,17 +79,21 @@ void LossLedger::record_loss(const LostSegment& segment, bool is_proven, TimePoi
     ++lost_count_;
     --at_risk_count_;
   }
-  const bool awaits_commit = record.is_proven && !record.is_committed;
-  if (!awaits_commit || records_.size() > max_ledger_record_count) {
-    overflow_count_ += awaits_commit ? 1 : 0;
-    records_.erase(segment.id);
+  if (!record.awaits_commit() || records_.size() > max_ledger_record_count) {
+    overflow_count_ += record.awaits_commit() ? 1 : 0;
+    erase_record(segment.id, now);
   }
+}
+
+void LossLedger::start_commit(const SegmentId& id, TimePoint now) {
+  broadcasts_.add_uncommitted_gap(id);
+  timers_.schedule_timer(now, std::bind_front(&LossLedger::commit_record, this, id));
 }
 
 void LossLedger::commit_record(const SegmentId& id, TimePoint now) {
   const auto handle_result = [this, id](bool is_committed, TimePoint time) {
     const auto record = records_.find(id);
-    if (record == records_.end()) {
+    if (record == records_.end() || !record->second.awaits_commit()) {
       return;
     }
     if (!is_committed) {
@@ -90,14 +102,16 @@ void LossLedger::commit_record(const SegmentId& id, TimePoint now) {
       return;
     }
     record->second.is_committed = true;
+    broadcasts_.remove_uncommitted_gap(id, time);
     if (record->second.is_lost) {
       records_.erase(record);
     }
     write_ledger();
   };
   if (const auto record = records_.find(id);
-      commit_gap_ && record != records_.end() && record->second.is_proven) {
-    commit_gap_(record->second.segment, handle_result, now);
+      record != records_.end() && record->second.awaits_commit()) {
+    const LostSegment& gap = record->second.segment;
+    broadcasts_.commit_gap(gap.name, id, gap.duration, handle_result, now);
   }
 }
 
@@ -108,7 +122,7 @@ void LossLedger::write_ledger() {
   }
   LedgerContent content{version_ + 1, lost_count_ + at_risk_count_};
   for (const auto& [id, record] : records_) {
-    if (record.is_proven && !record.is_committed) {
+    if (record.awaits_commit()) {
       content.uncommitted_gaps.push_back(record.segment);
     }
   }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/metrics.h"
+#include "storage/broadcast_writer.h"
 #include "storage/spool/ledger_format.h"
 #include "storage/spool/spool_disk.h"
 #include "storage/timer_queue.h"
@@ -11,21 +12,17 @@ namespace zephyr::storage {
 
 /// Counts lost segments across restarts, and commits those of a broadcast as gaps. A segment that
 /// only memory holds is *at risk*: the disk counts it as lost already, so a crash needs no write.
+/// A gap that is not committed yet delays the seal of its broadcast.
 class LossLedger {
  public:
-  using CommitCallback = std::function<void(bool is_committed, TimePoint now)>;
-  /// Must be idempotent, and must leave a segment playable that a store has or gets.
-  using GapCommitter =
-      std::function<void(const LostSegment& gap, CommitCallback callback, TimePoint now)>;
-
   /// `spooled_files` are those of `SpoolDisk::list_files`.
-  LossLedger(SpoolDisk& disk, TimerQueue& timers, GapCommitter commit_gap,
+  LossLedger(SpoolDisk& disk, TimerQueue& timers, BroadcastWriter& broadcasts,
              std::span<const SpoolFile> spooled_files, TimePoint now);
 
   /// Only a segment that `is_proven` becomes a gap. A later call can raise `is_proven`.
   void record_risk(const LostSegment& segment, bool is_proven, TimePoint now);
   /// A disk has the segment, or nothing needs it.
-  void clear_risk(const SegmentId& id);
+  void clear_risk(const SegmentId& id, TimePoint now);
   void record_loss(const LostSegment& segment, bool is_proven, TimePoint now);
 
   [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
@@ -42,14 +39,18 @@ class LossLedger {
     bool is_proven = false;
     bool is_committed = false;
     bool is_lost = false;
+
+    [[nodiscard]] bool awaits_commit() const { return is_proven && !is_committed; }
   };
 
+  void start_commit(const SegmentId& id, TimePoint now);
+  void erase_record(const SegmentId& id, TimePoint now);
   void commit_record(const SegmentId& id, TimePoint now);
   void write_ledger();
 
   SpoolDisk& disk_;
   TimerQueue& timers_;
-  GapCommitter commit_gap_;
+  BroadcastWriter& broadcasts_;
   /// The segments at risk, and the lost ones whose gap is not committed.
   std::map<SegmentId, Record> records_;
   uint64_t lost_count_ = 0;

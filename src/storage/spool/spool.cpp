@@ -9,17 +9,38 @@ namespace {
 
 constexpr Duration spool_retry_delay = 1s;
 
+bool is_part_of_broadcast(const SpoolKey& key) {
+  return !key.is_context && key.id.generation != 0;
+}
+
 }  // namespace
 
 Spool::Spool(const StorageConfig& config, SpoolDisk& disk, TimerQueue& timers,
-             LossLedger::GapCommitter commit_gap, TimePoint now)
+             BroadcastWriter& broadcasts, TimePoint now)
     : config_(config),
       disk_(disk),
       timers_(timers),
+      broadcasts_(broadcasts),
       restored_files_(disk.list_files()),
-      ledger_(disk, timers, std::move(commit_gap), restored_files_, now) {
+      ledger_(disk, timers, broadcasts, restored_files_, now) {
   for (const SpoolFile& file : restored_files_) {
-    entries_[file.key] = std::make_shared<Entry>(Entry{file, {file.name, file.key.id}});
+    insert_entry(std::make_shared<Entry>(Entry{file, {file.name, file.key.id}}));
+  }
+}
+
+void Spool::insert_entry(const EntryPtr& entry) {
+  const SpoolKey& key = entry->file.key;
+  if (const EntryPtr previous = std::exchange(entries_[key], entry)) {
+    release_bytes(*previous, Location::removed);
+  } else if (is_part_of_broadcast(key)) {
+    broadcasts_.add_pending_segment(key.id);
+  }
+}
+
+void Spool::erase_entry(const SpoolKey& key, TimePoint now) {
+  entries_.erase(key);
+  if (is_part_of_broadcast(key)) {
+    broadcasts_.remove_pending_segment(key.id, now);
   }
 }
 
@@ -46,14 +67,9 @@ bool Spool::is_writing(const SpoolKey& key) const {
 void Spool::save_segment(const SpoolFile& file, SharedBytes bytes, TimePoint now,
                          SaveCallback callback) {
   const SegmentHeader header = verify_segment(bytes.get_span()).value();
-  const auto entry =
-      std::make_shared<Entry>(Entry{file,
-                                    {file.name, file.key.id, header.duration,
-                                     static_cast<uint32_t>(bytes.size()), header.checksum},
-                                    Location::dropped});
-  if (const EntryPtr previous = std::exchange(entries_[file.key], entry)) {
-    release_bytes(*previous, Location::removed);
-  }
+  const auto entry = std::make_shared<Entry>(
+      Entry{file, {file.name, file.key.id, header.duration}, Location::dropped});
+  insert_entry(entry);
   // One segment of any size can wait for the disk.
   if (memory_bytes_ >= config_.max_pending_bytes) {
     record_risk(*entry, now);
@@ -76,7 +92,7 @@ void Spool::write_entry(const EntryPtr& entry, SaveCallback callback) {
     if (entry->location == Location::writing && result) {
       release_bytes(*entry, Location::disk);
       if (!entry->file.key.is_context) {
-        ledger_.clear_risk(entry->file.key.id);
+        ledger_.clear_risk(entry->file.key.id, now);
       }
     } else if (entry->location == Location::writing) {
       handle_write_failure(entry, result.error(), now);
@@ -166,29 +182,29 @@ void Spool::recover_segment(const SpoolKey& key, TimePoint now) {
   }
   entry->file.state = SpoolState::recovered;
   disk_.change_state(entry->file);
-  entries_.erase(key);
+  erase_entry(key, now);
   if (entry->location == Location::dropped && !key.is_context) {
     ledger_.record_loss(entry->summary, /*is_proven=*/false, now);
   }
 }
 
-void Spool::remove_segment(const SpoolKey& key) {
-  if (const auto entry = entries_.extract(key)) {
-    release_bytes(*entry.mapped(), Location::removed);
+void Spool::remove_segment(const SpoolKey& key, TimePoint now) {
+  if (const EntryPtr entry = find_entry(key)) {
+    release_bytes(*entry, Location::removed);
     disk_.remove_file(key);
     if (!key.is_context) {
-      ledger_.clear_risk(key.id);
+      ledger_.clear_risk(key.id, now);
     }
+    erase_entry(key, now);
   }
 }
 
 void Spool::abandon_segment(const SpoolKey& key, TimePoint now) {
-  if (const auto entry = entries_.extract(key)) {
-    release_bytes(*entry.mapped(), Location::removed);
-    ledger_.record_loss(entry.mapped()->summary, /*is_proven=*/true, now);
+  if (const EntryPtr entry = find_entry(key)) {
+    release_bytes(*entry, Location::removed);
+    ledger_.record_loss(entry->summary, /*is_proven=*/true, now);
     // Whatever the file still has is left to the operator.
-    entry.mapped()->file.state = SpoolState::recovered;
-    disk_.change_state(entry.mapped()->file);
+    recover_segment(key, now);
   }
 }
 

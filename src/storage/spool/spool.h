@@ -10,13 +10,14 @@ namespace zephyr::storage {
 
 /// Keeps segments that wait for a proof or a store. A segment leaves memory once the disk has
 /// synced it. While the disk refuses it, the write is retried and the ledger has it as at risk;
-/// beyond `StorageConfig::max_pending_bytes` of such segments, its bytes are dropped.
+/// beyond `StorageConfig::max_pending_bytes` of such segments, its bytes are dropped. Until its
+/// removal, a segment delays the seal of its broadcast and the positions of later segments.
 class Spool {
  public:
   using SaveCallback = std::function<void(bool is_synced, TimePoint now)>;
 
   Spool(const StorageConfig& config, SpoolDisk& disk, TimerQueue& timers,
-        LossLedger::GapCommitter commit_gap, TimePoint now);
+        BroadcastWriter& broadcasts, TimePoint now);
 
   /// What earlier boots have left, in key order.
   [[nodiscard]] std::span<const SpoolFile> get_restored_files() const { return restored_files_; }
@@ -31,7 +32,7 @@ class Spool {
   /// These four ignore an unknown `key`. A recovered segment no longer has its key.
   void prove_segment(const SpoolKey& key, TimePoint now);
   void recover_segment(const SpoolKey& key, TimePoint now);
-  void remove_segment(const SpoolKey& key);
+  void remove_segment(const SpoolKey& key, TimePoint now);
   /// Removes the segment and records its loss.
   void abandon_segment(const SpoolKey& key, TimePoint now);
 
@@ -59,6 +60,9 @@ class Spool {
 
   /// Null for an unknown `key`.
   [[nodiscard]] EntryPtr find_entry(const SpoolKey& key) const;
+  /// Replaces the entry with the same key.
+  void insert_entry(const EntryPtr& entry);
+  void erase_entry(const SpoolKey& key, TimePoint now);
   void write_entry(const EntryPtr& entry, SaveCallback callback);
   void handle_write_failure(const EntryPtr& entry, const Error& error, TimePoint now);
   /// Writes the entries of `failed_entries_`, until one fails.
@@ -69,6 +73,7 @@ class Spool {
   const StorageConfig& config_;
   SpoolDisk& disk_;
   TimerQueue& timers_;
+  BroadcastWriter& broadcasts_;
   const std::vector<SpoolFile> restored_files_;
   LossLedger ledger_;
   std::map<SpoolKey, EntryPtr> entries_;

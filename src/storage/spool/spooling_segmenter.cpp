@@ -99,7 +99,7 @@ void SpoolingSegmenter::restore_segment(const SpoolKey& key, TimePoint boot_time
   if (!key.is_context) {
     held_segments_.push_back({key.id.index, {boot_time}});
   } else if (const std::optional<SpoolKey> outdated_key = std::exchange(context_key_, key)) {
-    spool_.remove_segment(*outdated_key);
+    spool_.remove_segment(*outdated_key, boot_time);
   }
 }
 
@@ -115,7 +115,7 @@ void SpoolingSegmenter::resolve_held_frames(TimePoint end_time, TimePoint now) {
     if (!held_segments_.empty() && held_segments_.front().arrival_times.back() >= end_time) {
       spool_.recover_segment(*key, now);
     } else {
-      spool_.remove_segment(*key);
+      spool_.remove_segment(*key, now);
     }
   }
   for (const auto& [index, times] : std::exchange(held_segments_, {})) {
@@ -129,11 +129,11 @@ void SpoolingSegmenter::resolve_held_frames(TimePoint end_time, TimePoint now) {
   }
 }
 
-void SpoolingSegmenter::discard_held_frames() {
+void SpoolingSegmenter::discard_held_frames(TimePoint now) {
   for (const HeldSegment& segment : std::exchange(held_segments_, {})) {
-    spool_.remove_segment(get_key(segment.index));
+    spool_.remove_segment(get_key(segment.index), now);
   }
-  spool_.remove_segment(get_key(segmenter_.get_open_index()));
+  spool_.remove_segment(get_key(segmenter_.get_open_index()), now);
 }
 
 }  // namespace zephyr::storage

@@ -35,7 +35,7 @@ class SpoolingSegmenter final : public Segmenter {
   /// Unless `end_time` is `never`, call `finish_session` first.
   void resolve_held_frames(TimePoint end_time, TimePoint now);
   /// Removes the held frames from the spool. No frame may follow.
-  void discard_held_frames();
+  void discard_held_frames(TimePoint now);
 
  private:
   struct HeldSegment {

@@ -43,11 +43,14 @@ void SubmissionQueue::start_attempt(const std::shared_ptr<Attempt>& attempt, Tim
     if (index == attempt->id.index && is_stopped_) {
       handle_outcome(*attempt, outcome, now);
     } else if (index == attempt->id.index && !attempt->bytes.empty()) {
+      broadcasts_.add_pending_segment(attempt->id);
       timers_.schedule_timer(TimePoint::min(), [this, attempt, outcome](TimePoint time) {
         handle_outcome(*attempt, outcome, time);
+        broadcasts_.remove_pending_segment(attempt->id, time);
       });
     }
-    if (outcome != SegmentOutcome::lost && outcome != SegmentOutcome::conflict) {
+    if (outcome != SegmentOutcome::lost && outcome != SegmentOutcome::conflict &&
+        outcome != SegmentOutcome::deleted) {
       attempt->submission.callback(index, outcome);
     }
   };
@@ -68,8 +71,8 @@ void SubmissionQueue::handle_outcome(Attempt& attempt, SegmentOutcome outcome, T
   if (outcome == SegmentOutcome::lost) {
     requeue_segment(attempt, now);
   } else if (outcome != SegmentOutcome::conflict) {
-    spool_.remove_segment({attempt.id});
-  } else if (attempt.is_spooled) {
+    spool_.remove_segment({attempt.id}, now);
+  } else {
     spool_.recover_segment({attempt.id}, now);
   }
   attempt.bytes = {};
@@ -148,6 +151,8 @@ void SubmissionQueue::handle_loaded_segment(const SegmentId& id, Result<SharedBy
     bytes = truncate_segment(*bytes, *proven_frame_count);
   }
   if (bytes) {
+    // Keeps the broadcast open between the spool and the `Replicator`.
+    broadcasts_.add_pending_segment(id);
     if (proven_frame_count) {
       spool_.recover_segment({id}, now);
     }
@@ -155,6 +160,7 @@ void SubmissionQueue::handle_loaded_segment(const SegmentId& id, Result<SharedBy
     start_attempt(std::make_shared<Attempt>(Attempt{id, std::move(submission), std::move(*bytes),
                                                     /*is_spooled=*/!proven_frame_count}),
                   now);
+    broadcasts_.remove_pending_segment(id, now);
   } else {
     spdlog::error("spooled segment {} of stream {} is lost: {}", format_segment_id(id),
                   submission.name.get_text(), bytes.error().message);
@@ -162,32 +168,6 @@ void SubmissionQueue::handle_loaded_segment(const SegmentId& id, Result<SharedBy
     submission.callback(id.index, SegmentOutcome::lost);
     load_segments(now);
   }
-  for (auto& [session_id, callback] : std::exchange(submission_callbacks_, {})) {
-    call_after_submission(session_id, std::move(callback), now);
-  }
-}
-
-bool SubmissionQueue::has_waiting_segment(const SegmentId& id) const {
-  const auto first = waiting_.lower_bound({id.stream, id.generation});
-  return first != waiting_.end() && first->first.stream == id.stream &&
-         first->first.generation == id.generation;
-}
-
-void SubmissionQueue::call_after_submission(const SegmentId& id, TimerQueue::Callback callback,
-                                            TimePoint now) {
-  if (has_waiting_segment(id)) {
-    submission_callbacks_.emplace_back(id, std::move(callback));
-  } else {
-    timers_.schedule_timer(now, std::move(callback));
-  }
-}
-
-std::optional<SegmentId> SubmissionQueue::find_first_waiting_id(StreamId stream) const {
-  const auto end = waiting_.lower_bound({stream, UINT64_MAX});
-  if (end == waiting_.lower_bound({stream})) {
-    return std::nullopt;
-  }
-  return waiting_.lower_bound({stream, std::prev(end)->first.generation})->first;
 }
 
 }  // namespace zephyr::storage

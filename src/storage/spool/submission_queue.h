@@ -16,8 +16,9 @@ class SubmissionQueue {
     Replicator::OutcomeCallback callback;
   };
 
-  SubmissionQueue(TimerQueue& timers, Spool& spool, Replicator& replicator)
-      : timers_(timers), spool_(spool), replicator_(replicator) {}
+  SubmissionQueue(TimerQueue& timers, Spool& spool, Replicator& replicator,
+                  BroadcastWriter& broadcasts)
+      : timers_(timers), spool_(spool), replicator_(replicator), broadcasts_(broadcasts) {}
 
   void submit_segment(const SegmentId& id, SharedBytes bytes, Submission submission, TimePoint now);
   /// With `proven_frame_count`, only that many frames are submitted, and the whole segment becomes
@@ -25,14 +26,10 @@ class SubmissionQueue {
   void submit_spooled_segment(const SegmentId& id, std::optional<size_t> proven_frame_count,
                               Submission submission, TimePoint now);
 
-  /// Runs `callback` once the `Replicator` has got each segment of the generation of `id`.
-  void call_after_submission(const SegmentId& id, TimerQueue::Callback callback, TimePoint now);
   /// Leaves the spooled segments to the next boot.
   void stop_submitting() { is_stopped_ = true; }
 
   [[nodiscard]] bool is_loading() const { return loading_count_ != 0; }
-  /// The first segment of the newest generation of `stream` that the `Replicator` has yet to get.
-  [[nodiscard]] std::optional<SegmentId> find_first_waiting_id(StreamId stream) const;
 
  private:
   struct WaitingSegment {
@@ -57,16 +54,15 @@ class SubmissionQueue {
                            TimePoint now);
   void load_segments(TimePoint now);
   void handle_loaded_segment(const SegmentId& id, Result<SharedBytes> bytes, TimePoint now);
-  [[nodiscard]] bool has_waiting_segment(const SegmentId& id) const;
 
   TimerQueue& timers_;
   Spool& spool_;
   Replicator& replicator_;
+  BroadcastWriter& broadcasts_;
   /// In the spool only, or being loaded.
   absl::btree_map<SegmentId, WaitingSegment> waiting_;
   /// The keys of `waiting_` that are not being loaded.
   absl::btree_set<SegmentId> loadable_ids_;
-  std::vector<std::pair<SegmentId, TimerQueue::Callback>> submission_callbacks_;
   size_t loading_count_ = 0;
   /// Read from the spool, and not synced by a store yet.
   absl::btree_set<SegmentId> loaded_ids_;

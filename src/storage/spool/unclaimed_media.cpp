@@ -24,7 +24,7 @@ void UnclaimedMedia::add_frame(const StreamName& name, const PublishFrame& frame
 void UnclaimedMedia::finish_publisher(PublisherId publisher, bool is_accepted, TimePoint now) {
   const auto entry = segmenters_.extract(publisher);
   if (entry && is_accepted) {
-    entry.mapped().discard_held_frames();
+    entry.mapped().discard_held_frames(now);
   } else if (entry) {
     entry.mapped().finish_session(now);
     entry.mapped().resolve_held_frames(TimePoint::min(), now);

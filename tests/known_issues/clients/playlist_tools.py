@@ -1,4 +1,4 @@
-"""Reloads a pinned HLS playlist as a player does, and compares the responses."""
+"""Reloads an HLS playlist as a player does, and compares the responses."""
 
 import http.client
 import re
@@ -33,7 +33,7 @@ class Player:
             return False
         path = f"{url.path}?{url.query}"
         if self.entries and path != self.path:
-            append_change(self.violations, "new pin")
+            append_change(self.violations, "new URL")
             self.entries, self.first, self.last, self.has_ended = {}, -1, -1, False
         self.path = path
         first = number = int(re.search(r"MEDIA-SEQUENCE:(\d+)", self.text)[1])

@@ -6,6 +6,7 @@
 
 #include "edge/loopback_core.h"
 #include "protocols/client_listeners.h"
+#include "wire/replay_cursor.h"
 #include "wire/segment_format.h"
 
 // How a playlist request uses a listing.
@@ -20,13 +21,28 @@ using testing::StartsWith;
 
 const StreamId stream = StreamName::parse("show")->get_id();
 
-std::vector<SegmentInfo> make_segments(uint32_t count) {
+std::vector<TimelineEntry> make_timeline(uint32_t count) {
   std::vector<SegmentInfo> segments;
   for (uint32_t index = 0; index < count; ++index) {
-    const TrackInfo video{2s * index, 2'000'000, 0, Codec::h264, KeyframePosition::first};
+    const TrackInfo video{2s * index, 2'000'000, 0, Codec::av1, KeyframePosition::first};
     segments.push_back({.id = {stream, 1, 2, index}, .media_info = MediaInfo{{.video = video}}});
   }
-  return segments;
+  return create_timeline(segments);
+}
+
+SharedBytes encode_keyframe_segment(const SegmentId& id) {
+  SegmentBuilder builder;
+  EXPECT_TRUE(builder.try_add_frame(
+      {.is_keyframe = true,
+       .configuration = std::make_shared<const CodecConfiguration>(CodecConfiguration{Codec::av1}),
+       .payload = SharedBytes(Bytes(100))}));
+  return builder.encode_segment(id);
+}
+
+/// Returns the first URL in `playlist` that starts with `prefix`.
+std::string find_url(const std::string& playlist, const std::string& prefix) {
+  const size_t offset = playlist.find(prefix);
+  return playlist.substr(offset, playlist.find_first_of("\"\n", offset) - offset);
 }
 
 class HlsListingTest : public testing::Test {
@@ -55,9 +71,15 @@ class HlsListingTest : public testing::Test {
     return response;
   }
 
+  std::string read_body(const std::string& query) {
+    const std::string response = read_response(request_playlist(query));
+    EXPECT_THAT(response, StartsWith("HTTP/1.0 200"));
+    return response.substr(response.find("\r\n\r\n"));
+  }
+
   /// Returns the query of the URL that players reload.
-  std::string request_redirect() {
-    const std::string response = read_response(request_playlist());
+  std::string request_redirect(const std::string& query = "") {
+    const std::string response = read_response(request_playlist(query));
     const size_t offset = response.find('?');
     return response.substr(offset, response.find('\r', offset) - offset);
   }
@@ -68,7 +90,7 @@ class HlsListingTest : public testing::Test {
 };
 
 TEST_F(HlsListingTest, RepeatsLongListingWithMemoryForItsSize) {
-  core_.set_segments(make_segments(10'000));
+  core_.set_listing(create_listing(make_timeline(10'000)));
   EXPECT_THAT(read_response(request_playlist()), StartsWith("HTTP/1.0 200"));
   const std::vector<ListSegments> commands = core_.get_commands<ListSegments>();
   ASSERT_EQ(commands.size(), 2);
@@ -77,147 +99,184 @@ TEST_F(HlsListingTest, RepeatsLongListingWithMemoryForItsSize) {
 }
 
 TEST_F(HlsListingTest, FailsWhileSegmentIsUnavailableAndStatesItsLossAfterward) {
-  SegmentsListed listing{.segments = make_segments(3),
-                         .missing_segments = {{stream, 2, 2, 0}},
-                         .unavailability = Error{"a store did not answer"}};
+  std::vector<TimelineEntry> timeline = make_timeline(4);
+  timeline.back().info.id.generation = 2;
+  SegmentsListed listing = create_listing(timeline);
+  listing.missing_segments = {listing.segments->back().id};
+  listing.segments->pop_back();
+  listing.unavailability = Error{"a store did not answer"};
   core_.set_listing(listing);
   EXPECT_THAT(read_response(request_playlist()), StartsWith("HTTP/1.0 503"));
   EXPECT_THAT(read_response(request_playlist("?generation=1")),
               AllOf(StartsWith("HTTP/1.0 200"), Not(HasSubstr("Lost"))));
-  listing.unavailability.reset();
-  core_.set_listing(listing);
+  timeline.back().state = SegmentState::lost;
+  core_.set_listing(create_listing(timeline));
   EXPECT_THAT(read_response(request_playlist()),
-              AllOf(StartsWith("HTTP/1.0 200"), HasSubstr("Zephyr-Lost-Segments: 1\r\n")));
+              AllOf(StartsWith("HTTP/1.0 200"), HasSubstr("Zephyr-Lost-Segments: 1\r\n"),
+                    HasSubstr("#EXT-X-GAP\n#EXTINF:2.000,\n2-")));
   EXPECT_THAT(read_response(request_playlist("?generation=2")), StartsWith("HTTP/1.0 410"));
 }
 
+TEST_F(HlsListingTest, StoreOutagesRemoveNoEntryOfAReloadedPlaylist) {
+  const SegmentsListed complete = create_listing(make_timeline(12), /*is_running=*/true);
+  core_.set_listing(complete);
+  const std::string query = request_redirect();
+  const std::string expected = read_body(query);
+  for (const auto& [first, end] : {std::pair(0, 6), {6, 12}, {0, 12}}) {
+    SegmentsListed listing = complete;
+    for (int index = first; index < end; ++index) {
+      listing.missing_segments.push_back(listing.timeline[index].info.id);
+    }
+    listing.segments->erase(listing.segments->begin() + first, listing.segments->begin() + end);
+    listing.unavailability = Error{"a store did not answer"};
+    core_.set_listing(listing);
+    EXPECT_EQ(read_body(query), expected) << first << " to " << end;
+  }
+}
+
+TEST_F(HlsListingTest, EdgeWithoutQuorumServesNoPlaylist) {
+  core_.set_listing(create_listing(make_timeline(4), /*is_running=*/true));
+  const std::string query = request_redirect();
+  core_.set_listing({.segments = make_error("the catalog has no quorum")});
+  for (const std::string& request_query : {query, std::string()}) {
+    EXPECT_THAT(read_response(request_playlist(request_query)),
+                AllOf(StartsWith("HTTP/1.0 503"), HasSubstr("no quorum")));
+    EXPECT_FALSE(core_.get_commands<ListSegments>().back().allows_partial);
+  }
+}
+
+TEST_F(HlsListingTest, ServesNoOrderThatIsNotCommitted) {
+  SegmentsListed listing = create_listing(make_timeline(4), /*is_running=*/true);
+  core_.set_listing(listing);
+  const std::string query = request_redirect();
+  listing.is_order_provisional = true;
+  listing.unavailability = Error{"the catalog could not commit the order"};
+  core_.set_listing(listing);
+  EXPECT_THAT(read_response(request_playlist(query)), StartsWith("HTTP/1.0 503"));
+}
+
+TEST_F(HlsListingTest, PartialParameterReachesEveryListingAndFetch) {
+  SegmentsListed listing = create_listing(make_timeline(3), /*is_running=*/true);
+  core_.set_listing(listing);
+  const std::string query = request_redirect("?partial=1");
+  EXPECT_THAT(read_response(request_playlist(query)), Not(HasSubstr("Zephyr-Partial")));
+  listing.is_partial = true;
+  core_.set_listing(listing);
+  const std::string playlist = read_response(request_playlist(query));
+  EXPECT_THAT(playlist, HasSubstr("Zephyr-Partial-Listing: true\r\n"));
+  EXPECT_TRUE(core_.get_commands<ListSegments>().back().allows_partial);
+  const SegmentId id = listing.timeline.front().info.id;
+  core_.set_segment_bytes(id, encode_keyframe_segment(id));
+  for (const std::string& prefix : {std::string("init.mp4"), format_segment_id(id) + ".m4s"}) {
+    EXPECT_THAT(read_response(request_file(find_url(playlist, prefix))),
+                StartsWith("HTTP/1.0 200"));
+    EXPECT_TRUE(core_.get_commands<FetchSegment>().back().allows_partial);
+  }
+}
+
 TEST_F(HlsListingTest, OnlyACompleteListingShowsThatASegmentDoesNotExist) {
-  const SegmentId id{stream, 2, 2, 1};
-  const std::string url = format_segment_id(id) + ".ts";
+  std::vector<TimelineEntry> timeline = make_timeline(4);
+  const SegmentId id = timeline.back().info.id;
+  const auto fetch_response = [&](const SegmentsListed& listing) {
+    core_.set_listing(listing);
+    return read_response(request_file(format_segment_id(id) + ".ts"));
+  };
   core_.set_segment_bytes(id, make_error("no reachable store has the segment"));
-  core_.set_listing({.segments = make_segments(3)});
-  EXPECT_THAT(read_response(request_file(url)), StartsWith("HTTP/1.0 404"));
-  core_.set_listing({.segments = make_segments(3), .is_partial = true});
-  EXPECT_THAT(read_response(request_file(url)), StartsWith("HTTP/1.0 503"));
-  core_.set_listing({.segments = make_segments(3), .unavailability = Error{"a store is down"}});
-  EXPECT_THAT(read_response(request_file(url)), StartsWith("HTTP/1.0 503"));
+  EXPECT_THAT(fetch_response(create_listing(timeline)), StartsWith("HTTP/1.0 503"));
+  timeline.back().state = SegmentState::lost;
+  EXPECT_THAT(fetch_response(create_listing(timeline)), StartsWith("HTTP/1.0 410"));
+  SegmentsListed listing = create_listing(make_timeline(3));
+  EXPECT_THAT(fetch_response(listing), StartsWith("HTTP/1.0 404"));
+  listing.is_partial = true;
+  EXPECT_THAT(fetch_response(listing), StartsWith("HTTP/1.0 503"));
+  EXPECT_THAT(fetch_response({.segments = make_error("no quorum")}), StartsWith("HTTP/1.0 503"));
+}
+
+TEST_F(HlsListingTest, GapGetsNoSegmentThatArrivesLater) {
+  std::vector<TimelineEntry> timeline = make_timeline(3);
+  const SegmentId id = timeline[1].info.id;
+  timeline[1] = {.state = SegmentState::lost, .info = {id}};
+  core_.set_listing(create_listing(timeline));
+  core_.set_segment_bytes(id, encode_keyframe_segment(id));
+  EXPECT_THAT(read_response(request_file(find_url(read_body(""), format_segment_id(id)))),
+              StartsWith("HTTP/1.0 410"));
+}
+
+TEST_F(HlsListingTest, UrlsOutlastTheirTrimmedOrLostSource) {
+  std::vector<TimelineEntry> timeline = make_timeline(4);
+  const auto get_id = [&](uint32_t index) { return SegmentId{stream, 1, 2, index}; };
+  core_.set_segment_bytes(get_id(0), make_error("deleted"));
+  core_.set_segment_bytes(get_id(1), make_error("lost"));
+  for (const uint32_t index : {2, 3}) {
+    core_.set_segment_bytes(get_id(index), encode_keyframe_segment(get_id(index)));
+  }
+  timeline[1].state = SegmentState::lost;
+  core_.set_listing(create_listing({timeline.begin() + 1, timeline.end()}));
+  for (const uint32_t index : {0, 1}) {
+    const std::string source = format_segment_id(get_id(index));
+    for (const std::string& url :
+         {"init.mp4?video=" + source,
+          fmt::format("{}.m4s?start=0&video=0,9000,{}&audio=0,9000,{}&references={},0",
+                      format_segment_id(get_id(3)), source, source, index)}) {
+      EXPECT_THAT(read_response(request_file(url)), StartsWith("HTTP/1.0 200")) << url;
+    }
+  }
 }
 
 TEST_F(HlsListingTest, AcceptsAnIncompleteVersionOnlyOfASegmentThatWasListedAsIncomplete) {
-  std::vector<SegmentInfo> segments = make_segments(2);
-  segments[1].is_incomplete = true;
-  segments[1].is_generation_finished = true;
-  core_.set_segments(segments);
-  const std::string playlist = read_response(request_playlist());
-  for (const SegmentInfo& segment : segments) {
-    core_.set_segment_bytes(segment.id, SharedBytes(Bytes(1)));
-    const size_t offset = playlist.find(format_segment_id(segment.id) + ".m4s");
-    read_response(request_file(playlist.substr(offset, playlist.find('\n', offset) - offset)));
-    EXPECT_EQ(core_.get_commands<FetchSegment>().at(segment.id.index).accepts_incomplete,
-              segment.is_incomplete);
+  std::vector<TimelineEntry> timeline = make_timeline(2);
+  timeline[1].state = SegmentState::truncated;
+  core_.set_listing(create_listing(timeline));
+  const std::string playlist = read_body("");
+  for (const TimelineEntry& entry : timeline) {
+    const SegmentId& id = entry.info.id;
+    core_.set_segment_bytes(id, SharedBytes(Bytes(1)));
+    read_response(request_file(find_url(playlist, format_segment_id(id) + ".m4s")));
+    EXPECT_EQ(core_.get_commands<FetchSegment>().at(id.index).accepts_incomplete,
+              entry.state == SegmentState::truncated);
   }
 }
 
-TEST_F(HlsListingTest, PlaylistRunsWhileEverySegmentOfALaterBroadcastIsWithheld) {
-  std::vector<SegmentInfo> segments = make_segments(4);
-  for (SegmentInfo& segment : segments) {
-    segment.is_stream_recording = true;
-    segment.is_generation_finished = segment.id.index < 3;
-  }
-  segments.back().id.generation = 2;
-  segments.back().is_incomplete = true;
-  core_.set_segments(segments);
-  EXPECT_THAT(read_response(request_playlist()), Not(HasSubstr("#EXT-X-ENDLIST")));
-  EXPECT_THAT(read_response(request_playlist("?generation=1")), HasSubstr("#EXT-X-ENDLIST"));
-  segments[2].is_generation_finished = false;
-  core_.set_segments(segments);
-  EXPECT_THAT(read_response(request_playlist("?generation=1")), Not(HasSubstr("#EXT-X-ENDLIST")));
-}
-
-TEST_F(HlsListingTest, StatesPartialListing) {
-  core_.set_listing({.segments = make_segments(3)});
-  EXPECT_THAT(read_response(request_playlist()), Not(HasSubstr("Partial")));
-  core_.set_listing({.segments = make_segments(3), .is_partial = true});
-  EXPECT_THAT(read_response(request_playlist()),
-              AllOf(StartsWith("HTTP/1.0 200"), HasSubstr("Zephyr-Partial-Listing: true\r\n")));
-}
-
-TEST_F(HlsListingTest, PinnedPlaylistOmitsLateSegment) {
-  // The longer playlist is planned in the background.
-  for (const uint32_t count : {10U, 1100U}) {
-    std::vector<SegmentInfo> segments = make_segments(count);
-    for (SegmentInfo& segment : segments) {
-      segment.is_stream_recording = true;
-    }
-    core_.set_segments({segments.begin(), segments.end() - 6});
+TEST_F(HlsListingTest, ReloadedPlaylistContinuesItsNumbersAfterATrim) {
+  // The longer playlist is formatted in the background.
+  for (const uint32_t count : {12U, 1100U}) {
+    const std::vector<TimelineEntry> timeline = make_timeline(count);
+    core_.set_listing(create_listing(make_timeline(3), /*is_running=*/true));
     const std::string query = request_redirect();
-    const auto read_body = [&] {
-      const std::string response = read_response(request_playlist(query));
-      return response.substr(response.find("#EXTM3U"));
-    };
-    std::vector first_segments(segments.begin(), segments.end() - 1);
-    first_segments.erase(first_segments.end() - 3);
-    core_.set_segments(first_segments);
-    const std::string first_body = read_body();
-    EXPECT_THAT(first_body, HasSubstr("#EXT-X-DISCONTINUITY\n"));
-    core_.set_segments(segments);
-    EXPECT_THAT(read_body(), StartsWith(first_body + "#EXTINF"));
+    SegmentsListed listing = create_listing({timeline.begin() + 5, timeline.end()}, true);
+    for (const TimelineEntry& entry : std::span(timeline).first(5)) {
+      advance_replay_cursor(listing.trim_cursor, entry);
+    }
+    core_.set_listing(listing);
+    EXPECT_THAT(read_body(query), HasSubstr("MEDIA-SEQUENCE:5\n"));
+    listing.trim_cursor = "\x7f";
+    core_.set_listing(listing);
+    EXPECT_THAT(read_response(request_playlist(query)), StartsWith("HTTP/1.0 503"));
   }
 }
 
-TEST_F(HlsListingTest, AwaitedUploadRemovesNoServedEntry) {
-  std::vector<SegmentInfo> segments = make_segments(12);
-  for (SegmentInfo& segment : segments) {
-    segment.is_stream_recording = true;
-  }
-  segments.erase(segments.begin() + 4);
-  core_.set_segments({segments.begin(), segments.begin() + 3});
+TEST_F(HlsListingTest, OnlyASealEndsAPlaylist) {
+  SegmentsListed listing = create_listing(make_timeline(3), /*is_running=*/true);
+  core_.set_listing(listing);
   const std::string query = request_redirect();
-  core_.set_segments({segments.begin(), segments.end() - 2});
-  const std::string response = read_response(request_playlist(query));
-  for (SegmentInfo& segment : std::span(segments).subspan(4)) {
-    segment.is_incomplete = segment.follows_awaited_upload = true;
-  }
-  core_.set_segments(segments);
-  EXPECT_THAT(read_response(request_playlist(query)),
-              testing::EndsWith(response.substr(response.find("#EXTM3U"))));
+  const auto has_end = [&](const std::string& parameter) {
+    core_.set_listing(listing);
+    return read_body(query + parameter).contains("#EXT-X-ENDLIST");
+  };
+  EXPECT_FALSE(has_end("") || has_end("&generation=1"));
+  // A later broadcast has no segment yet.
+  listing.broadcasts.back().is_finished = true;
+  EXPECT_FALSE(has_end(""));
+  EXPECT_TRUE(has_end("&generation=1"));
+  listing.is_finished = true;
+  EXPECT_TRUE(has_end(""));
 }
 
-TEST_F(HlsListingTest, ReadsTheCheckpointAgainBeforeReplacingAPin) {
-  std::vector<SegmentInfo> segments = make_segments(12);
-  segments[2].is_stream_recording = segments.back().is_stream_recording = true;
-  core_.set_segments({segments.begin(), segments.begin() + 3});
-  const std::string query = request_redirect();
-  core_.set_segments(segments);
-  read_response(request_playlist(query));
-  core_.set_segments({segments.begin() + 5, segments.end()});
-  core_.omit_next_playlist_state();
-  EXPECT_THAT(read_response(request_playlist(query)), HasSubstr("MEDIA-SEQUENCE:6\n"));
-}
-
-TEST_F(HlsListingTest, RunningPlaylistKeepsItsFormatIfMediaInfoAppearsOrDisappears) {
-  std::vector<SegmentInfo> segments = make_segments(4);
-  segments.back().is_stream_recording = true;
-  std::vector<SegmentInfo> older_segments = segments;
-  older_segments.front().media_info.reset();
-  core_.set_segments(older_segments);
-  const std::string stored_query = request_redirect();
-  core_.set_segments(segments);
-  EXPECT_THAT(read_response(request_playlist(stored_query)), HasSubstr("-0.ts\n"));
-  const std::string pinned_query = request_redirect();
-  core_.set_segments(older_segments);
-  EXPECT_THAT(read_response(request_playlist(pinned_query)), StartsWith("HTTP/1.0 503"));
-}
-
-TEST_F(HlsListingTest, LaterBroadcastKeepsOnlyPlaylistOfAllGenerationsOpen) {
-  std::vector<SegmentInfo> segments = make_segments(3);
-  for (SegmentInfo& segment : segments) {
-    segment.is_stream_recording = true;
-    segment.is_generation_finished = true;
-  }
-  core_.set_segments(segments);
-  EXPECT_THAT(read_response(request_playlist()), HasSubstr("index.m3u8?pin="));
-  EXPECT_THAT(read_response(request_playlist("?generation=1")), HasSubstr("#EXT-X-ENDLIST"));
+TEST_F(HlsListingTest, RefusesInvalidFormatAndIgnoresUnknownParameters) {
+  core_.set_listing(create_listing(make_timeline(3), /*is_running=*/true));
+  EXPECT_THAT(read_response(request_playlist("?format=mp4")), StartsWith("HTTP/1.0 400"));
+  EXPECT_EQ(request_redirect("?pin=1-0000000000000002-0,1-0000000000000002-1,2000000,1,0,0,1,0"),
+            request_redirect());
 }
 
 }  // namespace

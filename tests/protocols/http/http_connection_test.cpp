@@ -103,8 +103,10 @@ TEST_F(HttpConnectionTest, FormatsLongPlaylistOutsideWorker) {
     segments[index] = {.id = {.index = index}, .media_info = MediaInfo{{.video = video}}};
   }
   core_.set_segments(segments);
+  const std::vector<TimelineEntry> timeline = create_timeline(segments);
   const Duration start_time = read_thread_cpu_time(pthread_self());
-  const std::string expected = format_hls_playlist(segments, false, "").value();
+  const std::string expected =
+      format_hls_playlist({timeline}, {select_hls_format({timeline}, {}).value()});
   const Duration format_time = read_thread_cpu_time(pthread_self()) - start_time;
   const auto read_worker_time = [&] {
     const std::string response = fetch_response("GET /cpu HTTP/1.0\r\n\r\n");

@@ -1,0 +1,300 @@
+#include "protocols/hls/hls_playlist_request.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "media/audio_format.h"
+#include "protocols/hls/hls_playlist.h"
+#include "protocols/hls/hls_segment_builder.h"
+#include "protocols/hls/hls_transport_stream.h"
+#include "protocols/http/url_query.h"
+#include "wire/replay_cursor.h"
+
+namespace zephyr {
+namespace {
+
+/// A worker formats this many in half a millisecond, so they need not queue behind long playlists.
+constexpr size_t max_inline_segment_count = 1000;
+
+/// Each costs a playlist request one fetch.
+constexpr size_t max_probed_configuration_count = 16;
+
+/// Everything that a playlist's response depends on.
+struct PlaylistInput {
+  StreamName name;
+  std::vector<TimelineEntry> timeline;
+  /// Without `timeline`.
+  HlsRecording recording;
+  HlsPlayer player;
+  std::string grant;
+  /// The request carried a token, not `grant`.
+  bool is_grant_new = false;
+  /// The parameters of the URL.
+  std::optional<uint64_t> generation;
+  std::optional<HlsFormat> format;
+  bool allows_partial = false;
+};
+
+std::string format_segment_query(const PlaylistInput& input) {
+  std::vector<std::string> parameters;
+  if (input.allows_partial) {
+    parameters.emplace_back("partial=1");
+  }
+  if (!input.grant.empty()) {
+    parameters.push_back("token=" + encode_url_component(input.grant));
+  }
+  return fmt::format("{}", fmt::join(parameters, "&"));
+}
+
+/// Players reload the URL that they were redirected to, also after their token has expired.
+HttpResponse make_redirect(const PlaylistInput& input, const HlsPlaylistOptions& options) {
+  std::string location = "index.m3u8?format=" + encode_hls_format(options.format);
+  if (input.generation) {
+    location += fmt::format("&generation={}", *input.generation);
+  }
+  if (!options.query.empty()) {
+    location += "&" + options.query;
+  }
+  return {.status = HttpStatus::found, .headers = {{"Location", location}}};
+}
+
+HttpResponse create_playlist_response(const PlaylistInput& input) {
+  HlsRecording recording = input.recording;
+  recording.timeline = input.timeline;
+  const Result<HlsFormat> format =
+      input.format ? *input.format : select_hls_format(recording, input.player);
+  if (!format) {
+    return make_error_response(HttpStatus::unprocessable_entity, format.error());
+  }
+  const HlsPlaylistOptions options{*format, input.player, input.format.has_value(),
+                                   format_segment_query(input)};
+  const auto text = std::make_shared<const std::string>(format_hls_playlist(recording, options));
+  if (text->empty()) {
+    return make_error_response(
+        HttpStatus::not_found,
+        {fmt::format("stream {} has no complete segment{}", input.name.get_text(),
+                     recording.is_running ? " yet; retry later" : "")});
+  }
+  if (recording.is_running && (!input.format || input.is_grant_new)) {
+    return make_redirect(input, options);
+  }
+  return {.content_type = "application/vnd.apple.mpegurl", .body = {text, to_byte_span(*text)}};
+}
+
+/// False also if `bytes` is invalid.
+bool has_audio_that_needs_mp4(const SegmentId& id, const SharedBytes& bytes) {
+  const Result<StoredFrames> frames = parse_stored_segments({{id, bytes}});
+  const Result<MediaFrame> frame =
+      frames ? find_source_frame(frames->at(id), Track::audio) : std::unexpected(frames.error());
+  return frame && !can_transport_stream_carry_audio(*frame->configuration);
+}
+
+class PlaylistRequest final : public HlsRequest {
+ public:
+  using HlsRequest::HlsRequest;
+
+  void start_request() {
+    player_ = parse_hls_player(get_user_agent());
+    if (const Result<void> result = parse_parameters(); !result) {
+      send_response(make_error_response(HttpStatus::bad_request, result.error()));
+    } else if (check_authorization(std::nullopt)) {
+      request_listing();
+    }
+  }
+
+ private:
+  Result<void> parse_parameters() {
+    generations_ = find_grant_generations().value_or(GenerationRange{});
+    if (const auto text = find_parameter("generation")) {
+      uint64_t generation = 0;
+      if (!absl::SimpleAtoi(*text, &generation)) {
+        return make_error("the query parameter \"generation\" must be an integer");
+      }
+      generation_ = generation;
+      generations_ = {std::max(generations_.first, generation),
+                      std::min(generations_.last, generation)};
+    }
+    if (const auto text = find_parameter("format")) {
+      format_ = parse_hls_format(name_.get_id(), *text);
+      if (!format_) {
+        return make_error("the query parameter \"format\" is invalid; remove it");
+      }
+    }
+    return {};
+  }
+
+  void request_listing() { list_segments(std::bind_front(&PlaylistRequest::handle_listing, this)); }
+
+  void handle_listing(SegmentsListed listing) {
+    if (!listing.segments) {
+      send_uncached(make_error_response(HttpStatus::service_unavailable, listing.segments.error()));
+      return;
+    }
+    const auto is_selected = [this](const SegmentId& id) {
+      return generations_.contains(id.generation);
+    };
+    // ffmpeg would skip the unavailable segments and exit with 0. A reload keeps them listed.
+    if (listing.unavailability && !allows_partial_ &&
+        (listing.is_order_provisional ||
+         (!format_ && std::ranges::any_of(listing.missing_segments, is_selected)))) {
+      send_uncached(make_error_response(HttpStatus::service_unavailable, *listing.unavailability));
+      return;
+    }
+    is_listing_partial_ = listing.is_partial || listing.is_order_provisional;
+    lost_segment_count_ = std::ranges::count_if(listing.timeline, [&](const TimelineEntry& entry) {
+      return entry.state == SegmentState::lost && is_selected(entry.info.id);
+    });
+    const bool has_entry = std::ranges::any_of(listing.timeline, [&](const TimelineEntry& entry) {
+      return is_selected(entry.info.id) && (format_ || has_media(entry));
+    });
+    if (!has_entry) {
+      const bool is_lost = lost_segment_count_ > 0;
+      send_uncached(make_error_response(
+          is_lost ? HttpStatus::gone : HttpStatus::not_found,
+          {is_lost ? fmt::format("the recording of stream {} has been lost", name_.get_text())
+                   : fmt::format("stream {} has no recording", name_.get_text())}));
+    } else if (!player_.seeks_in_mp4 && !format_ && !std::exchange(has_probed_audio_, true) &&
+               select_probed_segments(listing.timeline)) {
+      probe_next_segment();
+    } else {
+      send_playlist(std::move(listing));
+    }
+  }
+
+  /// Selects the newest segment of each audio configuration, since a listing has only checksums.
+  /// Returns false if there is none.
+  bool select_probed_segments(std::span<const TimelineEntry> timeline) {
+    absl::flat_hash_set<std::pair<Codec, uint16_t>> configurations;
+    for (const TimelineEntry& entry : std::views::reverse(timeline)) {
+      const SegmentInfo& segment = entry.info;
+      const TrackInfo audio = segment.media_info ? segment.media_info->audio : TrackInfo{};
+      if (has_media(entry) && generations_.contains(segment.id.generation) &&
+          (audio.codec == Codec::aac || audio.codec == Codec::opus) &&
+          configurations.size() < max_probed_configuration_count &&
+          configurations.emplace(audio.codec, audio.record_checksum).second) {
+        unprobed_ids_.push_back(segment.id);
+      }
+    }
+    return !unprobed_ids_.empty();
+  }
+
+  /// Lists again after the last one, because a request must not wait for memory while it holds any.
+  void probe_next_segment() {
+    if (unprobed_ids_.empty() || player_.seeks_in_mp4) {
+      request_listing();
+      return;
+    }
+    const SegmentId id = unprobed_ids_.back();
+    unprobed_ids_.pop_back();
+    enqueue_request(GenerationRange{id.generation, id.generation}, 1, [this, id] {
+      fetch_segment(id, /*accepts_incomplete=*/true,
+                    std::bind_front(&PlaylistRequest::probe_segment, this, id));
+    });
+  }
+
+  void probe_segment(const SegmentId& id, const Result<SharedBytes>& bytes) {
+    run_in_background(
+        [id, bytes] {
+          const bool needs_mp4 = bytes && has_audio_that_needs_mp4(id, *bytes);
+          return HttpResponse{.status =
+                                  needs_mp4 ? HttpStatus::unprocessable_entity : HttpStatus::ok};
+        },
+        [this](const HttpResponse& response) {
+          // Playing without seeking is better than not playing.
+          player_.seeks_in_mp4 = response.status == HttpStatus::unprocessable_entity;
+          probe_next_segment();
+        });
+  }
+
+  /// Only a playlist that selects no generations continues with a later broadcast.
+  [[nodiscard]] bool is_running(const SegmentsListed& listing) const {
+    if (generations_.last == GenerationRange().last) {
+      return !listing.is_finished;
+    }
+    return std::ranges::any_of(listing.broadcasts, [this](const BroadcastInfo& broadcast) {
+      return generations_.contains(broadcast.generation) && !broadcast.is_finished;
+    });
+  }
+
+  [[nodiscard]] std::string create_grant(std::span<const TimelineEntry> timeline) const {
+    GenerationRange generations{UINT64_MAX, 0};
+    Duration duration{};
+    for (const TimelineEntry& entry : timeline) {
+      if (const uint64_t generation = entry.info.id.generation; generations_.contains(generation)) {
+        generations = {std::min(generations.first, generation),
+                       std::max(generations.last, generation)};
+        duration += entry.info.duration;
+      }
+    }
+    return worker_.get_authorizer().create_replay_grant(name_, credential_, generations, duration);
+  }
+
+  void send_playlist(SegmentsListed listing) {
+    std::optional<TimelineState> trimmed_state =
+        parse_replay_cursor(name_.get_id(), listing.trim_cursor);
+    if (!trimmed_state) {
+      send_uncached(make_error_response(
+          HttpStatus::service_unavailable,
+          {fmt::format("this edge cannot read the replay cursor of stream {}; use an edge of the "
+                       "newest version",
+                       name_.get_text())}));
+      return;
+    }
+    // A grant is never renewed, or its holder could keep access for ever.
+    const bool has_grant = find_grant_generations().has_value();
+    std::string grant = has_grant ? credential_ : create_grant(listing.timeline);
+    const bool is_grant_new = !has_grant && !grant.empty();
+    const size_t segment_count = listing.timeline.size();
+    const auto input = std::make_shared<const PlaylistInput>(
+        PlaylistInput{.name = name_,
+                      .timeline = std::move(listing.timeline),
+                      .recording = {.trimmed_state = std::move(*trimmed_state),
+                                    .generations = generations_,
+                                    .is_running = is_running(listing)},
+                      .player = player_,
+                      .grant = std::move(grant),
+                      .is_grant_new = is_grant_new,
+                      .generation = generation_,
+                      .format = format_,
+                      .allows_partial = allows_partial_});
+    if (segment_count <= max_inline_segment_count) {
+      send_uncached(create_playlist_response(*input));
+    } else {
+      run_in_background([input] { return create_playlist_response(*input); },
+                        std::bind_front(&PlaylistRequest::send_uncached, this));
+    }
+  }
+
+  void send_uncached(HttpResponse response) {
+    response.headers.emplace_back("Cache-Control", "no-cache");
+    if (lost_segment_count_ > 0) {
+      response.headers.emplace_back("Zephyr-Lost-Segments", std::to_string(lost_segment_count_));
+    }
+    if (is_listing_partial_) {
+      response.headers.emplace_back("Zephyr-Partial-Listing", "true");
+    }
+    send_response(response);
+  }
+
+  HlsPlayer player_;
+  /// Those that both the grant and `generation_` allow.
+  GenerationRange generations_;
+  std::optional<uint64_t> generation_;
+  std::optional<HlsFormat> format_;
+  std::vector<SegmentId> unprobed_ids_;
+  bool has_probed_audio_ = false;
+  size_t lost_segment_count_ = 0;
+  bool is_listing_partial_ = false;
+};
+
+}  // namespace
+
+void serve_hls_playlist(HttpExchange& exchange, const StreamName& name,
+                        BackgroundResponder& responder) {
+  HlsRequest::create_request<PlaylistRequest>(exchange, name, responder).start_request();
+}
+
+}  // namespace zephyr

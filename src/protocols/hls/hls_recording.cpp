@@ -1,0 +1,89 @@
+#include "protocols/hls/hls_recording.h"
+
+#include <ranges>
+
+namespace zephyr {
+namespace {
+
+auto find_entry(std::span<const TimelineEntry> timeline, const SegmentId& id) {
+  return std::ranges::find(timeline, id, [](const TimelineEntry& entry) { return entry.info.id; });
+}
+
+std::optional<SegmentId> find_nearest_source(const HlsRecording& recording, Track track,
+                                             Codec excluded_codec, const SegmentId& id) {
+  std::optional<SegmentId> nearest_id;
+  for (const TimelineEntry& entry : recording.timeline) {
+    const SegmentInfo& info = entry.info;
+    if (has_media(entry) && recording.generations.contains(info.id.generation) && info.media_info &&
+        is_track_source(track, *info.media_info) &&
+        (*info.media_info)[track].codec != excluded_codec) {
+      nearest_id = info.id;
+      // An initialization segment names the first source with its configuration.
+      if (info.id >= id) {
+        break;
+      }
+    }
+  }
+  return nearest_id;
+}
+
+}  // namespace
+
+bool has_media(const TimelineEntry& entry) {
+  return entry.state == SegmentState::complete || entry.state == SegmentState::truncated;
+}
+
+void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
+                       const HlsEntryVisitor& visit) {
+  TimelineState state = recording.trimmed_state;
+  const uint64_t trimmed_count = state.segment_count;
+  const auto visit_if_selected = [&](const JoinedEntry& entry) {
+    if (entry.first_position >= trimmed_count &&
+        recording.generations.contains(entry.first_id.generation)) {
+      visit(entry,
+            recording.timeline.subspan(entry.first_position - trimmed_count,
+                                       std::max<size_t>(entry.segment_start_times.size(), 1)));
+    }
+  };
+  bool was_selected = false;
+  for (const TimelineEntry& segment : recording.timeline) {
+    const bool is_selected = recording.generations.contains(segment.info.id.generation);
+    // A broadcast that the playlist omits does not change its last entry.
+    const bool ends_selection = std::exchange(was_selected, is_selected) && !is_selected;
+    if (ends_selection) {
+      JoinedEntry entry = finish_timeline(state, selection);
+      entry.is_open = false;
+      visit_if_selected(entry);
+    }
+    if (const auto entry = append_to_timeline(state, segment, selection);
+        entry && !ends_selection) {
+      visit_if_selected(*entry);
+    }
+  }
+  if (was_selected) {
+    visit_if_selected(finish_timeline(std::move(state), selection));
+  }
+}
+
+void replace_absent_segments(const HlsRecording& recording, Codec excluded_codec,
+                             HlsSegmentPlan& plan) {
+  const auto is_absent = [&](const SegmentId& id) {
+    const auto entry = find_entry(recording.timeline, id);
+    return entry == recording.timeline.end() || !has_media(*entry);
+  };
+  if (std::ranges::any_of(plan.references, is_absent, &ReferenceSegment::id)) {
+    plan.references.clear();
+  }
+  for (const Track track : all_tracks) {
+    if (auto& track_plan = plan.tracks[track]; track_plan && is_absent(track_plan->source)) {
+      if (const auto id =
+              find_nearest_source(recording, track, excluded_codec, track_plan->source)) {
+        track_plan->source = *id;
+      } else {
+        track_plan.reset();
+      }
+    }
+  }
+}
+
+}  // namespace zephyr

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "auth/publish_token.h"
+#include "protocols/hls/hls_segment_plan.h"
+
+namespace zephyr {
+
+/// The committed facts that a playlist is a function of.
+struct HlsRecording {
+  /// The whole stream, since entries outside `generations` also advance times and numbers.
+  std::span<const TimelineEntry> timeline;
+  /// After the trimmed entries, which precede `timeline`.
+  TimelineState trimmed_state;
+  /// The broadcasts of the playlist.
+  GenerationRange generations;
+  /// One of those broadcasts has no seal.
+  bool is_running = false;
+};
+
+/// False for a segment that is lost or deleted.
+bool has_media(const TimelineEntry& entry);
+
+/// Gets an entry and its stored segments.
+using HlsEntryVisitor = std::function<void(const JoinedEntry&, std::span<const TimelineEntry>)>;
+
+/// Visits the entries of `recording.generations` in order, except one that is partly trimmed.
+void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
+                       const HlsEntryVisitor& visit);
+
+/// A URL outlasts the references and the sources that it names. This removes the references of
+/// `plan` if one has no media in `recording`. It replaces each such source by the nearest one that
+/// is not in `excluded_codec`, or else removes the track.
+void replace_absent_segments(const HlsRecording& recording, Codec excluded_codec,
+                             HlsSegmentPlan& plan);
+
+}  // namespace zephyr

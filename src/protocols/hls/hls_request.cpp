@@ -1,0 +1,85 @@
+#include "protocols/hls/hls_request.h"
+
+#include "protocols/http/http_admission.h"
+#include "protocols/http/url_query.h"
+
+namespace zephyr {
+
+HttpResponse make_error_response(HttpStatus status, const Error& error) {
+  return make_text_response(status, error.message + "\n");
+}
+
+HlsRequest::HlsRequest(HttpExchange& exchange, StreamName name, BackgroundResponder& responder)
+    : exchange_(exchange),
+      worker_(exchange.get_connection().get_worker()),
+      name_(std::move(name)),
+      // The query comes first: its grant outlasts a token that a player sends with every request.
+      credential_(find_parameter("token").value_or(get_request_token(exchange.get_request()))),
+      allows_partial_(find_parameter("partial") == "1"),
+      responder_(responder) {}
+
+std::optional<std::string> HlsRequest::find_parameter(std::string_view name) const {
+  return find_query_parameter(exchange_.get_request().target(), name);
+}
+
+std::string HlsRequest::get_user_agent() const {
+  return std::string(exchange_.get_request()[boost::beast::http::field::user_agent]);
+}
+
+std::optional<GenerationRange> HlsRequest::find_grant_generations() const {
+  return worker_.get_authorizer().find_replay_grant_generations(credential_);
+}
+
+bool HlsRequest::check_authorization(std::optional<GenerationRange> generations) {
+  return check_http_authorization(
+      exchange_, worker_.get_authorizer().authorize_replay(name_, credential_, generations));
+}
+
+void HlsRequest::enqueue_request(std::optional<GenerationRange> generations, size_t segment_count,
+                                 std::function<void()> start) {
+  if (check_authorization(generations)) {
+    queue_entry_.reset();
+    queue_entry_ = worker_.get_replay_queue().add_request(
+        &exchange_.get_connection(), name_.get_id(), segment_count, std::move(start));
+  }
+}
+
+void HlsRequest::list_segments(std::function<void(SegmentsListed)> callback) {
+  queue_entry_.reset();
+  queue_entry_ = worker_.list_segments(&exchange_.get_connection(), name_, std::move(callback),
+                                       allows_partial_);
+}
+
+void HlsRequest::fetch_segment(const SegmentId& id, bool accepts_incomplete,
+                               std::function<void(Result<SharedBytes>)> callback) {
+  storage_request_ = worker_.fetch_segment({.name = name_,
+                                            .id = id,
+                                            .accepts_incomplete = accepts_incomplete,
+                                            .allows_partial = allows_partial_},
+                                           std::move(callback));
+}
+
+void HlsRequest::run_in_background(std::function<HttpResponse()> create_response,
+                                   HttpResponder callback) {
+  background_request_ = responder_.post_request(worker_.get_io_context(),
+                                                std::move(create_response), std::move(callback));
+}
+
+bool HlsRequest::try_reserve_bytes(size_t size_bytes, size_t segment_count,
+                                   std::function<void()> restart) {
+  ReplayQueue& queue = worker_.get_replay_queue();
+  if (queue.try_grow_request(queue_entry_, size_bytes)) {
+    return true;
+  }
+  queue_entry_.reset();
+  queue_entry_ = queue.add_request(&exchange_.get_connection(), name_.get_id(), segment_count,
+                                   std::move(restart), size_bytes);
+  return false;
+}
+
+void HlsRequest::send_response(const HttpResponse& response) {
+  exchange_.send_response(response);
+  queue_entry_.reset();
+}
+
+}  // namespace zephyr

@@ -1,0 +1,168 @@
+#include "storage/broadcast_writer.h"
+
+#include "wire/segment_format.h"
+#include "wire/segment_timeline.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// Of one stream. The lowest ones hold back the positions of all others.
+constexpr int max_listed_pending_count = 512;
+
+}  // namespace
+
+CatalogEntry create_entry(const OutgoingSegment& segment) {
+  CatalogEntry entry{.size_bytes = static_cast<uint32_t>(segment.bytes.size()),
+                     .checksum = read_segment_checksum(segment.bytes.get_span()),
+                     .age = segment.age.minimum};
+  if (Result<Segment> parsed = parse_segment(segment.bytes)) {
+    entry.duration = parsed->header.duration;
+    entry.media_info = compute_media_info(std::move(parsed->frames));
+  }
+  return entry;
+}
+
+void BroadcastWriter::announce_nodes(const OutgoingSegment& segment, const FencePtr& fence,
+                                     HolderSet stores, TimePoint now) {
+  stores.insert(context_.view.get_local_node());
+  if (std::ranges::includes(fence->announced_nodes, stores)) {
+    return;
+  }
+  fence->announced_nodes.insert_all(stores);
+  CatalogRecord delta;
+  delta.broadcasts[segment.id.generation] = {
+      .start_time = get_wall_time(now) - segment.age.estimate - create_entry(segment).duration,
+      .nodes = fence->announced_nodes};
+  const auto handle_result = [fence](const CatalogWrite& result, TimePoint) {
+    if (!result.is_visible) {
+      fence->announced_nodes = {};
+    }
+  };
+  context_.catalog.merge_record(segment.name, delta, handle_result, now);
+}
+
+void BroadcastWriter::admit_segment(const OutgoingSegment& segment, const FencePtr& fence,
+                                    const AdmissionCallback& callback, TimePoint now) {
+  const SegmentId& id = segment.id;
+  // With one region nothing is acknowledged, so the copy matters more than a conflict.
+  const Admission without_quorum{context_.has_two_regions() ? Admission::Result::unknown
+                                                            : Admission::Result::admitted};
+  if (fence->first_unused_index == UINT64_MAX) {
+    fence->waiters.emplace_back([=, this](TimePoint time) {
+      if (fence->first_unused_index == UINT64_MAX) {
+        callback(without_quorum, time);
+      } else {
+        admit_segment(segment, fence, callback, time);
+      }
+    });
+    if (fence->waiters.size() == 1) {
+      fence_broadcast(segment, fence, now);
+    }
+  } else if (id.index >= fence->first_unused_index) {
+    fence->first_unused_index = uint64_t{id.index} + 1;
+    callback({.ballot = fence->ballot}, now);
+  } else {
+    const auto handle_promise = [=](const CatalogWrite& result, TimePoint time) {
+      const CatalogEntry* entry = result.record.find_entry(segment.id);
+      if (!result.has_read_quorum) {
+        callback(without_quorum, time);
+      } else if (entry != nullptr && entry->conflicts_with(create_entry(segment))) {
+        callback({Admission::Result::conflict}, time);
+      } else {
+        callback({.ballot = result.ballot}, time);
+      }
+    };
+    context_.catalog.prepare_entries(segment.name, {id}, fence->ballot, handle_promise, now);
+  }
+}
+
+void BroadcastWriter::fence_broadcast(const OutgoingSegment& segment, const FencePtr& fence,
+                                      TimePoint now) {
+  const auto handle_result = [fence, id = segment.id](const CatalogWrite& result, TimePoint time) {
+    if (result.has_read_quorum) {
+      const auto broadcast = result.record.broadcasts.find(id.generation);
+      const SegmentId last_id =
+          broadcast == result.record.broadcasts.end() ? SegmentId{} : broadcast->second.last_id;
+      fence->ballot = result.ballot;
+      if (last_id < SegmentId{id.stream, id.generation, id.start_nonce}) {
+        fence->first_unused_index = 0;
+      } else {
+        fence->first_unused_index =
+            uint64_t{last_id.start_nonce == id.start_nonce ? last_id.index : UINT32_MAX} + 1;
+      }
+    }
+    for (const auto& waiter : std::exchange(fence->waiters, {})) {
+      waiter(time);
+    }
+  };
+  context_.catalog.fence_broadcast(segment.name, segment.id.generation, handle_result, now);
+}
+
+void BroadcastWriter::remove_pending_segment(const SegmentId& id, TimePoint now) {
+  pending_ids_.erase(pending_ids_.find(id));
+  try_commit_seal(get_first_id(id.stream, id.generation), now);
+}
+
+void BroadcastWriter::add_uncommitted_gap(const SegmentId& id) {
+  uncommitted_gap_ids_.insert(id);
+  add_pending_segment(id);
+}
+
+void BroadcastWriter::remove_uncommitted_gap(const SegmentId& id, TimePoint now) {
+  uncommitted_gap_ids_.erase(id);
+  remove_pending_segment(id, now);
+}
+
+void BroadcastWriter::list_pending_ids(StreamId stream, pb::Response& page) const {
+  for (auto id = pending_ids_.lower_bound({stream});
+       id != pending_ids_.end() && id->stream == stream &&
+       page.pending_ids_size() < max_listed_pending_count;
+       ++id) {
+    to_proto(*id, page.add_pending_ids());
+    if (uncommitted_gap_ids_.contains(*id)) {
+      to_proto(*id, page.add_uncommitted_gap_ids());
+    }
+  }
+}
+
+void BroadcastWriter::commit_gap(const StreamName& name, const SegmentId& id, Duration duration,
+                                 std::function<void(bool, TimePoint)> callback, TimePoint now) {
+  CatalogRecord delta;
+  delta.entries[id].duration = duration;
+  add_pending_segment(id);
+  auto handle_result = [this, id, callback = std::move(callback)](const CatalogWrite& result,
+                                                                  TimePoint time) {
+    remove_pending_segment(id, time);
+    callback(result.has_quorum, time);
+  };
+  context_.catalog.merge_record(name, delta, std::move(handle_result), now);
+}
+
+void BroadcastWriter::seal_broadcast(const StreamName& name, uint64_t generation, TimePoint now) {
+  const SegmentId id = get_first_id(name.get_id(), generation);
+  seals_[id] = {name, get_wall_time(now)};
+  try_commit_seal(id, now);
+}
+
+void BroadcastWriter::try_commit_seal(const SegmentId& id, TimePoint now) {
+  const auto seal = seals_.find(id);
+  const auto pending = pending_ids_.lower_bound(id);
+  if (seal == seals_.end() || (pending != pending_ids_.end() && pending->stream == id.stream &&
+                               pending->generation == id.generation)) {
+    return;
+  }
+  CatalogRecord delta;
+  delta.broadcasts[id.generation] = {.end_time = seal->second.end_time, .is_sealed = true};
+  ++active_seal_count_;
+  context_.catalog.merge_record(
+      seal->second.name, delta, [this](const CatalogWrite&, TimePoint) { --active_seal_count_; },
+      now);
+  seals_.erase(seal);
+}
+
+Duration BroadcastWriter::get_wall_time(TimePoint now) const {
+  return std::chrono::duration_cast<Duration>(
+      context_.config.get_wall_time(now).time_since_epoch());
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "storage/segment_transfer.h"
+
+namespace zephyr::storage {
+
+/// What one session may write to the catalog without asking it first.
+struct SessionFence {
+  /// The session owns it for the indexes from `first_unused_index` on.
+  Ballot ballot = Ballot::first_session;
+  /// Segments below this index may exist already, from this session or from an earlier one.
+  /// `UINT64_MAX` makes a resumed session fence its broadcast.
+  uint64_t first_unused_index = 0;
+  /// The nodes that the session has added to its broadcast.
+  HolderSet announced_nodes;
+  /// Not empty while the fence is in progress.
+  std::vector<std::function<void(TimePoint)>> waiters;
+};
+
+/// An ingest node's side of the catalog: it opens broadcasts, obtains the ballots for their
+/// segments, commits gaps, and seals a broadcast after its last segment.
+class BroadcastWriter {
+ public:
+  struct Admission {
+    enum class Result : uint8_t { admitted, conflict, unknown };
+
+    Result result = Result::admitted;
+    Ballot ballot{};
+  };
+  using AdmissionCallback = std::function<void(const Admission& admission, TimePoint now)>;
+  using FencePtr = std::shared_ptr<SessionFence>;
+
+  explicit BroadcastWriter(StorageContext& context) : context_(context) {}
+
+  /// Adds this node and `stores` to the broadcast of `segment`, so that listings ask them.
+  void announce_nodes(const OutgoingSegment& segment, const FencePtr& fence, HolderSet stores,
+                      TimePoint now);
+  /// Finds out whether the catalog has other bytes under the id. `callback` may run before the
+  /// function returns.
+  void admit_segment(const OutgoingSegment& segment, const FencePtr& fence,
+                     const AdmissionCallback& callback, TimePoint now);
+
+  /// A pending segment delays the seal of its broadcast and the positions of later segments.
+  void add_pending_segment(const SegmentId& id) { pending_ids_.insert(id); }
+  void remove_pending_segment(const SegmentId& id, TimePoint now);
+  /// The same for a lost segment until `commit_gap` succeeds. Listings state it as missing.
+  void add_uncommitted_gap(const SegmentId& id);
+  void remove_uncommitted_gap(const SegmentId& id, TimePoint now);
+  /// Adds the lowest pending ids of `stream`.
+  void list_pending_ids(StreamId stream, pb::Response& page) const;
+
+  /// States that the segment `id` is lost, unless it has an entry with bytes.
+  void commit_gap(const StreamName& name, const SegmentId& id, Duration duration,
+                  std::function<void(bool is_committed, TimePoint)> callback, TimePoint now);
+  /// Commits the seal once the generation has no pending segment. If that fails, the next listing
+  /// seals the broadcast.
+  void seal_broadcast(const StreamName& name, uint64_t generation, TimePoint now);
+  [[nodiscard]] bool has_pending_seals() const { return active_seal_count_ != 0; }
+
+ private:
+  struct Seal {
+    StreamName name;
+    Duration end_time{};
+  };
+
+  void fence_broadcast(const OutgoingSegment& segment, const FencePtr& fence, TimePoint now);
+  void try_commit_seal(const SegmentId& id, TimePoint now);
+  [[nodiscard]] Duration get_wall_time(TimePoint now) const;
+
+  StorageContext& context_;
+  absl::btree_multiset<SegmentId> pending_ids_;
+  absl::btree_set<SegmentId> uncommitted_gap_ids_;
+  /// By the first id of the generation. Each waits for a pending segment.
+  absl::btree_map<SegmentId, Seal> seals_;
+  size_t active_seal_count_ = 0;
+};
+
+/// The entry of `segment`, without ballot and holders.
+CatalogEntry create_entry(const OutgoingSegment& segment);
+
+}  // namespace zephyr::storage

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "storage/catalog/catalog_table.h"
+
+namespace zephyr::storage {
+
+/// Runs the Paxos rounds on the orders of a member's streams, one at a time for each stream. The
+/// requests that arrive during a round share the next one.
+class OrderProposer {
+ public:
+  OrderProposer(StorageContext& context, CatalogTable& table) : context_(context), table_(table) {}
+
+  void handle_request(const Caller& caller, const StreamName& name,
+                      const catalog_pb::ReplaceOrder& request, TimePoint now);
+
+ private:
+  struct Proposal {
+    Caller caller;
+    uint64_t base_digest = 0;
+    SegmentOrder order;
+  };
+  using Batch = std::vector<Proposal>;
+
+  void start_round(const StreamName& name, TimePoint now);
+  void finish_round(const StreamName& name, const Batch& batch, const CatalogRecord* committed,
+                    TimePoint now);
+
+  StorageContext& context_;
+  CatalogTable& table_;
+  /// The waiting proposals of each stream with a round in progress.
+  std::map<RecordKey, Batch> queues_;
+};
+
+}  // namespace zephyr::storage

@@ -1,0 +1,155 @@
+#include "storage/catalog/quorum_read.h"
+
+#include "storage/catalog/catalog_codec.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// Outlasts the recovery of a member that has just started, which answers no read until then.
+constexpr Duration page_timeout = 5s;
+
+class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
+ public:
+  QuorumRead(RpcEndpoint& rpc, pb::Request request, StreamId stream, CatalogRange range,
+             CatalogClient::ReadCallback callback)
+      : rpc_(rpc),
+        request_(std::move(request)),
+        stream_(stream),
+        range_(std::move(range)),
+        callback_(std::move(callback)) {}
+
+  void start_members(const HolderSet& members, TimePoint now) {
+    for (const NodeId member : members) {
+      members_[member].range_count = 1;
+      request_page(member, range_.first, range_.end, range_.includes_order, now);
+    }
+  }
+
+ private:
+  struct Member {
+    size_t range_count = 0;
+    size_t entry_count = 0;
+    /// Pages from two boots are not one consistent read.
+    std::optional<BootId> boot_id;
+    bool is_voter = true;
+    bool is_synced = true;
+    bool has_history = true;
+    /// Of the accepted order; empty while a higher ballot is promised.
+    std::optional<Ballot> order_ballot;
+  };
+
+  void request_page(NodeId member, const SegmentId& first, const std::optional<SegmentId>& end,
+                    bool includes_order, TimePoint now) {
+    pb::Request request = request_;
+    catalog_pb::Read& read = *request.mutable_catalog()->mutable_read();
+    encode_key(first, read.mutable_first());
+    if (end) {
+      encode_key(*end, read.mutable_end());
+    }
+    read.set_includes_order(includes_order);
+    rpc_.start_call(
+        member, std::move(request), {}, {.timeout = page_timeout},
+        std::bind_front(&QuorumRead::handle_page, shared_from_this(), member, end, includes_order),
+        now);
+  }
+
+  void handle_page(NodeId node, const std::optional<SegmentId>& end, bool includes_order,
+                   const Reply& reply, TimePoint now) {
+    if (!callback_) {
+      return;
+    }
+    const catalog_pb::Response& page = reply.response.catalog();
+    Member& member = members_.at(node);
+    member.is_voter &= reply.is_ok() && page.is_recovered() &&
+                       member.boot_id.value_or(reply.boot_id) == reply.boot_id;
+    member.boot_id = reply.boot_id;
+    member.is_synced &= page.is_synced();
+    member.has_history &= page.has_history();
+    result_.has_older_release |= page.has_older_release() || is_older_release(reply);
+    result_.entry_count = std::max<size_t>(result_.entry_count, page.entry_count());
+    result_.reachable_holders.insert_all(decode_nodes(page.reachable_holders()));
+    for (const catalog_pb::Record& encoded : page.records()) {
+      merge_page(member, decode_record(encoded), includes_order);
+    }
+    if (result_.entry_count > range_.max_entry_count ||
+        (range_.is_cancelled && range_.is_cancelled())) {
+      std::exchange(callback_, {})(std::move(result_), now);
+      return;
+    }
+    if (page.has_next()) {
+      SegmentId first = decode_key(stream_, page.next());
+      for (const catalog_pb::Key& key : page.split_points()) {
+        const SegmentId split_point = decode_key(stream_, key);
+        ++member.range_count;
+        request_page(node, std::exchange(first, split_point), split_point, false, now);
+      }
+      request_page(node, first, end, false, now);
+    } else if (--member.range_count == 0) {
+      try_finish(now);
+    }
+  }
+
+  void merge_page(Member& member, const CatalogRecord& page, bool includes_order) {
+    member.entry_count += page.entries.size();
+    if (includes_order) {
+      // Without any accepted order, a promise cannot hide a committed one.
+      if (page.order_promise == page.order_ballot || page.order_ballot == Ballot::none) {
+        member.order_ballot = page.order_ballot;
+      }
+    } else if (page.compaction_point > result_.record.compaction_point) {
+      is_order_stale_ = true;
+    }
+    result_.record.merge_record(page);
+  }
+
+  void try_finish(TimePoint now) {
+    size_t finished_count = 0;
+    size_t order_vote_count = 0;
+    size_t entry_vote_count = 0;
+    bool has_history = false;
+    for (const auto& [node, member] : members_) {
+      finished_count += member.range_count == 0 ? 1 : 0;
+      if (member.range_count == 0 && member.is_voter) {
+        result_.voters.insert(node);
+        has_history |= member.has_history;
+        if (member.is_synced) {
+          order_vote_count += member.order_ballot == result_.record.order_ballot ? 1 : 0;
+          entry_vote_count += member.entry_count == result_.record.entries.size() ? 1 : 0;
+        }
+      }
+    }
+    const size_t write_quorum_size = get_write_quorum_size(members_.size());
+    if (finished_count < members_.size() &&
+        (result_.voters.size() < write_quorum_size || !has_history)) {
+      return;
+    }
+    result_.has_quorum =
+        has_history && result_.voters.size() >= get_read_quorum_size(members_.size());
+    result_.is_order_committed = order_vote_count >= write_quorum_size && !is_order_stale_;
+    result_.are_entries_committed = entry_vote_count >= write_quorum_size;
+    std::exchange(callback_, {})(std::move(result_), now);
+  }
+
+  RpcEndpoint& rpc_;
+  pb::Request request_;
+  StreamId stream_;
+  CatalogRange range_;
+  /// Empty after the result.
+  CatalogClient::ReadCallback callback_;
+  std::map<NodeId, Member> members_;
+  CatalogRead result_;
+  /// A trim has erased entries since the order was read.
+  bool is_order_stale_ = false;
+};
+
+}  // namespace
+
+void start_quorum_read(RpcEndpoint& rpc, pb::Request request, StreamId stream,
+                       const HolderSet& members, CatalogRange range,
+                       CatalogClient::ReadCallback callback, TimePoint now) {
+  std::make_shared<QuorumRead>(rpc, std::move(request), stream, std::move(range),
+                               std::move(callback))
+      ->start_members(members, now);
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,208 @@
+#include "storage/catalog/segment_order.h"
+
+#include "wire/replay_cursor.h"
+#include "wire/segment_format.h"
+#include "wire/segment_timeline.h"
+
+namespace zephyr::storage {
+namespace {
+
+using Run = SegmentOrder::Run;
+
+/// Finds the ids that have positions. An id can have one as a gap and a later one with its bytes.
+class PositionIndex {
+ public:
+  explicit PositionIndex(const SegmentOrder& order) {
+    for (const Run& run : order.runs) {
+      counts_[{run.gap_duration.has_value(), run.first}] = run.count;
+    }
+  }
+
+  [[nodiscard]] bool contains(const SegmentId& id, bool is_gap) const {
+    const auto next = counts_.upper_bound({is_gap, id});
+    if (next == counts_.begin()) {
+      return false;
+    }
+    const auto& [key, count] = *std::prev(next);
+    return key.first == is_gap && has_same_start(key.second, id) &&
+           id.index - key.second.index < count;
+  }
+
+  static bool has_same_start(const SegmentId& first, const SegmentId& second) {
+    return first.generation == second.generation && first.start_nonce == second.start_nonce;
+  }
+
+ private:
+  absl::btree_map<std::pair<bool, SegmentId>, uint32_t> counts_;
+};
+
+bool has_bytes(const CatalogRecord& record, const SegmentId& id) {
+  const CatalogEntry* entry = record.find_entry(id);
+  return entry != nullptr && entry->has_bytes();
+}
+
+/// Maps complete ids to the stored ids of the versions that need a position.
+absl::btree_map<SegmentId, SegmentId> list_unpositioned_ids(const CatalogRecord& record) {
+  const PositionIndex positions(record.order);
+  auto ids = list_current_versions(record);
+  absl::erase_if(ids, [&](const auto& version) {
+    const auto& [id, stored_id] = version;
+    return id < record.order.trim_point ||
+           positions.contains(stored_id, !record.entries.at(stored_id).has_bytes());
+  });
+  return ids;
+}
+
+void append_entry(OrderExtension& extension, const SegmentId& id, const CatalogEntry& entry,
+                  bool is_late) {
+  extension.added_ids.push_back(id);
+  const Run run{.first = id,
+                .gap_duration = entry.has_bytes() ? std::nullopt : std::optional(entry.duration),
+                .is_late = is_late};
+  std::vector<Run>& runs = extension.order.runs;
+  if (!runs.empty() && runs.back().get_id(runs.back().count) == id &&
+      runs.back().gap_duration == run.gap_duration && runs.back().is_late == is_late) {
+    ++runs.back().count;
+  } else {
+    runs.push_back(run);
+  }
+}
+
+/// Whether a segment of a running broadcast may still be committed before `id`. `is_after_hole`
+/// includes the case that `entry` is a truncated version, whose upload is missing.
+bool is_predecessor_awaited(const CatalogRecord& record, const OrderHints& hints,
+                            const SegmentId& id, const CatalogEntry& entry, bool is_after_hole) {
+  for (auto pending = hints.pending_ids.lower_bound(record.order.next_id);
+       pending != hints.pending_ids.end() && *pending <= id; ++pending) {
+    if (pending->generation == id.generation && !has_bytes(record, *pending)) {
+      return true;
+    }
+  }
+  if (!is_after_hole) {
+    return false;
+  }
+  if (const auto& unstored = hints.first_unstored_id;
+      unstored && PositionIndex::has_same_start(*unstored, id)) {
+    return *unstored < id || (*unstored == id && !has_bytes(record, id));
+  }
+  return entry.age < hints.hole_timeout;
+}
+
+}  // namespace
+
+absl::btree_map<SegmentId, SegmentId> list_current_versions(const CatalogRecord& record) {
+  absl::btree_map<SegmentId, SegmentId> ids;
+  for (const auto& [id, entry] : record.entries) {
+    const SegmentId complete_id = get_complete_id(id);
+    if (!record.is_trimmed(id) &&
+        (id == complete_id || (entry.has_bytes() && !has_bytes(record, complete_id)))) {
+      ids.insert_or_assign(ids.end(), complete_id, id);
+    }
+  }
+  return ids;
+}
+
+OrderExtension extend_order(StreamId stream, const CatalogRecord& record, const OrderHints& hints) {
+  OrderExtension extension{record.order};
+  SegmentId& next_id = extension.order.next_id;
+  const auto ids = list_unpositioned_ids(record);
+  const auto late_end = ids.lower_bound(next_id);
+  auto late = ids.begin();
+  const auto append_late_entries = [&] {
+    for (; late != late_end && next_id == get_first_id(stream, next_id.generation); ++late) {
+      append_entry(extension, late->second, record.entries.at(late->second), /*is_late=*/true);
+    }
+  };
+  append_late_entries();
+  auto next = late_end;
+  for (auto broadcast = record.broadcasts.lower_bound(next_id.generation);
+       broadcast != record.broadcasts.end(); ++broadcast) {
+    const uint64_t generation = broadcast->first;
+    const bool has_ended = hints.ended_generations.contains(generation);
+    for (; next != ids.end() && next->first.generation == generation; ++next) {
+      const auto& [id, stored_id] = *next;
+      const CatalogEntry& entry = record.entries.at(stored_id);
+      const bool is_after_hole =
+          id != stored_id || (id != next_id && id.index % indexes_per_attempt != 0);
+      if (!has_ended && is_predecessor_awaited(record, hints, id, entry, is_after_hole)) {
+        return extension;
+      }
+      if (is_after_hole) {
+        extension.first_excluded_id = extension.first_excluded_id.value_or(next_id);
+      }
+      append_entry(extension, stored_id, entry, /*is_late=*/false);
+      next_id = {stream, generation, id.start_nonce, id.index + 1};
+    }
+    if (!has_ended) {
+      break;
+    }
+    extension.first_excluded_id = extension.first_excluded_id.value_or(next_id);
+    next_id = get_first_id(stream, generation + 1);
+    append_late_entries();
+  }
+  return extension;
+}
+
+SegmentOrder trim_order(const CatalogRecord& record, const SegmentId& trim_point) {
+  SegmentOrder order = record.order;
+  order.next_id = std::max(order.next_id, trim_point);
+  order.trim_point = std::max(order.trim_point, trim_point);
+  auto run = order.runs.begin();
+  for (const TimelineEntry& entry : build_timeline(record)) {
+    if (entry.info.id >= trim_point) {
+      break;
+    }
+    advance_replay_cursor(order.trim_cursor, entry);
+    ++order.first_position;
+    ++run->first.index;
+    run += --run->count == 0 ? 1 : 0;
+  }
+  order.runs.erase(order.runs.begin(), run);
+  return order;
+}
+
+SegmentId get_compaction_point(const SegmentOrder& order, const SegmentId& trim_point) {
+  SegmentId point = trim_point;
+  for (const Run& run : order.runs) {
+    point = std::min(point, get_complete_id(run.first));
+  }
+  return point;
+}
+
+std::vector<TimelineEntry> build_timeline(const CatalogRecord& record) {
+  std::vector<TimelineEntry> timeline;
+  for (const Run& run : record.order.runs) {
+    for (uint32_t offset = 0; offset < run.count; ++offset) {
+      const SegmentId id = run.get_id(offset);
+      const auto entry = record.entries.find(id);
+      if (entry == record.entries.end() || (!run.gap_duration && !entry->second.has_bytes())) {
+        return timeline;
+      }
+      TimelineEntry& position = timeline.emplace_back(
+          TimelineEntry{.position = record.order.first_position + timeline.size(),
+                        .is_late = run.is_late,
+                        .info = run.gap_duration ? SegmentInfo{id, *run.gap_duration}
+                                                 : describe_entry(id, entry->second)});
+      if (record.is_trimmed(id)) {
+        position.state = SegmentState::deleted;
+      } else if (run.gap_duration) {
+        position.state = SegmentState::lost;
+      } else if (is_incomplete_id(id)) {
+        position.state = SegmentState::truncated;
+      }
+    }
+  }
+  return timeline;
+}
+
+SegmentInfo describe_entry(const SegmentId& id, const CatalogEntry& entry) {
+  return {.id = get_complete_id(id),
+          .duration = entry.media_info ? correct_segment_duration(entry.duration, *entry.media_info)
+                                       : entry.duration,
+          .size_bytes = entry.size_bytes,
+          .is_durable = entry.is_durable && !is_incomplete_id(id),
+          .media_info = entry.media_info,
+          .is_incomplete = is_incomplete_id(id)};
+}
+
+}  // namespace zephyr::storage

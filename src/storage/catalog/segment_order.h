@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "base/edge_messages.h"
+#include "storage/catalog/catalog_record.h"
+
+/// The pure functions that give a record's entries their positions.
+namespace zephyr::storage {
+
+/// What a listing has learned about the segments that may still be committed. It decides when an
+/// entry gets a position; no value of it can change a position.
+struct OrderHints {
+  /// Sealed, and no reachable ingest node has segments left.
+  absl::btree_set<uint64_t> ended_generations;
+  /// Segments that ingest nodes are still storing.
+  absl::btree_set<SegmentId> pending_ids;
+  /// The lowest segment of its start that a publisher may still upload.
+  std::optional<SegmentId> first_unstored_id;
+  /// Without `first_unstored_id`, a hole is awaited until the next entry has this age.
+  Duration hole_timeout{};
+};
+
+struct OrderExtension {
+  SegmentOrder order;
+  /// The entries that have gained positions.
+  std::vector<SegmentId> added_ids;
+  /// Set if it passes a hole or finishes a broadcast: a segment from this id on that the record
+  /// lacks may become late.
+  std::optional<SegmentId> first_excluded_id;
+};
+
+/// Maps the complete id of each segment that is not trimmed to its stored id: the incomplete one
+/// only if `record` has no bytes under the complete one.
+absl::btree_map<SegmentId, SegmentId> list_current_versions(const CatalogRecord& record);
+
+/// Appends the entries of `record` to `record.order`: in id order as far as no earlier segment is
+/// awaited, and late entries between broadcasts.
+OrderExtension extend_order(StreamId stream, const CatalogRecord& record, const OrderHints& hints);
+
+/// Removes the leading positions whose ids are below `trim_point`. `record` has their entries.
+SegmentOrder trim_order(const CatalogRecord& record, const SegmentId& trim_point);
+
+/// The highest point, up to `trim_point`, below which `order` refers to no entry.
+SegmentId get_compaction_point(const SegmentOrder& order, const SegmentId& trim_point);
+
+/// The positions of `record.order`, up to the first one whose entry is newer than `record`.
+std::vector<TimelineEntry> build_timeline(const CatalogRecord& record);
+
+/// Has the complete id, and `is_incomplete` if `id` is an incomplete one.
+SegmentInfo describe_entry(const SegmentId& id, const CatalogEntry& entry);
+
+}  // namespace zephyr::storage

@@ -1,0 +1,111 @@
+#pragma once
+
+#include "storage/catalog/catalog_table.h"
+#include "storage/catalog/recent_boots.h"
+
+namespace zephyr::storage {
+
+/// Brings a member's shards up to date after a boot, when its disk may be empty or stale, and after
+/// a change of their members.
+///
+/// A shard is *recovered*, and votes, once it has the records of a read quorum of recovered other
+/// members, or of all other members. It is *settled* once it also has the catalog's history: from a
+/// read quorum of settled members, or else from the records and the store of every node.
+class ShardRecovery {
+ public:
+  /// `has_index` is the result of `migrate_extent_index`.
+  ShardRecovery(StorageContext& context, CatalogTable& table, BootId boot_id, bool has_index,
+                TimePoint now);
+
+  void reload_topology(TimePoint now);
+  void handle_network_change(TimePoint now) { start_pulls(now); }
+
+  [[nodiscard]] bool is_recovered() const;
+  [[nodiscard]] bool is_recovered(const ShardId& id) const { return shards_.at(id).is_recovered; }
+  /// The shard is settled, or the nodes that have not answered cannot hide an acknowledged segment.
+  /// `has_entries` is about the stream in question.
+  [[nodiscard]] bool has_history(const ShardId& id, bool has_entries) const;
+  /// The shard is likely to make progress without the return of any node.
+  [[nodiscard]] bool is_starting(const ShardId& id) const;
+  /// That is true of a shard that has not recovered.
+  [[nodiscard]] bool is_catching_up() const;
+  [[nodiscard]] bool has_older_release(const ShardId& id) const;
+  /// Fills the fields of a first page that describe this node.
+  void describe_state(NodeId caller, BootId caller_boot_id, catalog_pb::Response& page,
+                      TimePoint now);
+  void describe_vote(const ShardId& id, catalog_pb::Response& response, TimePoint now);
+  [[nodiscard]] size_t count_unsettled_shards() const;
+
+ private:
+  struct Shard {
+    HolderSet members;
+    bool is_recovered = false;
+    bool is_settled = false;
+    /// At the boot, the disk had the history of this shard with these members.
+    bool is_intact = false;
+  };
+
+  /// What this node has pulled from another, or from its own store.
+  struct Source {
+    /// The source's own shards at the start of the last pull of its records.
+    std::map<ShardId, Shard> shards;
+    bool has_records = false;
+    bool has_inventory = false;
+    bool is_older_release = false;
+    bool has_earlier_state = false;
+    bool has_seen_restart = false;
+    bool is_pulling = false;
+    bool has_failed = false;
+    TimePoint next_pull_time = TimePoint::min();
+
+    [[nodiscard]] bool is_answering() const {
+      return is_pulling && !has_failed && !is_older_release;
+    }
+  };
+
+  struct Pull {
+    NodeId node;
+    uint64_t round = 0;
+    pb::Request request;
+    /// The first page, without its records.
+    std::optional<catalog_pb::Response> state;
+    BootId boot_id{};
+    size_t range_count = 1;
+    bool is_finished = false;
+  };
+  using PullPtr = std::shared_ptr<Pull>;
+
+  /// Forgets the sources, and pulls again.
+  void start_round(TimePoint now);
+  void start_pulls(TimePoint now);
+  void start_pull(NodeId node, bool is_inventory, TimePoint now);
+  void request_page(const PullPtr& pull, const catalog_pb::PullCursor& cursor, uint64_t last_stream,
+                    TimePoint now);
+  void handle_page(const PullPtr& pull, uint64_t last_stream, const Reply& reply, TimePoint now);
+  void finish_pull(Pull& pull, const Reply& reply, TimePoint now);
+  void update_shard(const ShardId& id, Shard& shard);
+  void save_marker();
+  static void encode_shard(const ShardId& id, const HolderSet& members, catalog_pb::Shard& output);
+  /// The state of `id` at `node`, if that has been pulled and has the same members.
+  [[nodiscard]] const Shard* find_peer_shard(NodeId node, const ShardId& id) const;
+  [[nodiscard]] const Source& get_source(NodeId node) const;
+
+  StorageContext& context_;
+  CatalogTable& table_;
+  std::map<ShardId, Shard> shards_;
+  std::map<NodeId, Source> sources_;
+  uint64_t region_digest_ = 0;
+  /// Replies to the pulls of earlier rounds are ignored.
+  uint64_t round_ = 0;
+  /// Until then, the nodes that are running may not be in the network view yet.
+  TimePoint discovery_end_time_;
+  BootId boot_id_;
+  RecentBoots recent_boots_;
+  TimerQueue::TimerId timer_;
+  bool is_discovering_ = true;
+  bool has_earlier_state_ = false;
+  /// The value under `marker_key`.
+  std::optional<Bytes> marker_;
+};
+
+}  // namespace zephyr::storage

@@ -1,0 +1,259 @@
+#include "storage/listing_result.h"
+
+#include <fmt/format.h>
+
+#include "wire/segment_format.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// Two of `nodes` in different regions, which may have both copies of a segment; or else none.
+HolderSet find_pair_of_regions(const StorageContext& context, const HolderSet& nodes) {
+  for (const NodeId first : nodes) {
+    for (const NodeId second : nodes) {
+      if (context.are_in_different_regions(first, second)) {
+        return {first, second};
+      }
+    }
+  }
+  return {};
+}
+
+bool is_being_recorded(const ListingState& listing, uint64_t generation) {
+  const StoreAnswers& answers = listing.answers;
+  const auto is_uncommitted = [&](const SegmentId& id) {
+    const CatalogEntry* entry = listing.catalog.record.find_entry(id);
+    return id.generation == generation && (entry == nullptr || !entry->has_bytes());
+  };
+  return answers.recording_generations.contains(generation) ||
+         std::ranges::any_of(answers.pending_ids, is_uncommitted);
+}
+
+/// Whether a session runs whose broadcast the catalog has not finished, or does not know yet.
+bool has_running_session(const ListingState& listing) {
+  const CatalogRecord& record = listing.catalog.record;
+  const auto is_running = [&](uint64_t generation) {
+    const auto broadcast = record.broadcasts.find(generation);
+    return generation != 0 &&
+           (broadcast == record.broadcasts.end() || !broadcast->second.is_sealed);
+  };
+  return is_running(listing.session.live_generation) ||
+         std::ranges::any_of(listing.answers.recording_generations, is_running);
+}
+
+class ResultBuilder {
+ public:
+  ResultBuilder(const StorageContext& context, const ListingState& listing, TimePoint now)
+      : context_(context), listing_(listing), record_(listing.catalog.record), now_(now) {}
+
+  SegmentsListed build_result() && {
+    event_.has_index_quorum = listing_.catalog.has_quorum;
+    event_.is_partial = listing_.is_partial;
+    event_.trim_cursor = record_.order.trim_cursor;
+    event_.timeline = build_timeline(record_);
+    finished_generation_end_ = find_finished_generation_end();
+    add_broadcasts();
+    add_segments();
+    add_uncommitted_gaps();
+    add_timeline();
+    const StreamName& name = listing_.request.name;
+    // Not even a segment with one copy may be reported as "no recording".
+    if (event_.segments->empty() && listing_.answers.copies.empty() && hiding_stores_.empty()) {
+      hiding_stores_ = silent_holders_;
+    }
+    if (!hiding_stores_.empty() && !listing_.request.allows_partial) {
+      return {event_.request,
+              std::unexpected(describe_silent_nodes(context_, name, hiding_stores_))};
+    }
+    if (!awaited_stores_.empty()) {
+      event_.unavailability = describe_silent_nodes(context_, name, awaited_stores_);
+    }
+    return std::move(event_);
+  }
+
+ private:
+  [[nodiscard]] bool is_finished(uint64_t generation) const {
+    return generation < finished_generation_end_;
+  }
+
+  /// Another listing's order can have positions whose entries this one has not read. The timeline
+  /// ends before them, so their broadcasts are not finished.
+  [[nodiscard]] uint64_t find_finished_generation_end() const {
+    size_t position_count = 0;
+    for (const SegmentOrder::Run& run : record_.order.runs) {
+      position_count += run.count;
+      if (position_count > event_.timeline.size() && !run.is_late) {
+        return run.first.generation;
+      }
+    }
+    return record_.order.next_id.generation;
+  }
+
+  void add_broadcasts() {
+    event_.is_finished = !has_running_session(listing_);
+    for (auto broadcast = record_.broadcasts.lower_bound(record_.trim_point.generation);
+         broadcast != record_.broadcasts.end(); ++broadcast) {
+      event_.broadcasts.push_back({broadcast->first, broadcast->second.start_time,
+                                   broadcast->second.end_time, is_finished(broadcast->first)});
+      event_.is_finished &= is_finished(broadcast->first);
+    }
+  }
+
+  /// Null if no store has listed the bytes of `id`.
+  [[nodiscard]] const CatalogEntry* find_copy(const SegmentId& id) const {
+    for (const CatalogEntries* copies :
+         {&listing_.answers.copies, &listing_.answers.uncommitted_copies}) {
+      if (const auto copy = copies->find(id); copy != copies->end()) {
+        return &copy->second;
+      }
+    }
+    return nullptr;
+  }
+
+  void add_segments() {
+    for (const auto& [id, stored_id] : list_current_versions(record_)) {
+      const CatalogEntry& entry = record_.entries.at(stored_id);
+      const CatalogEntry* copy = find_copy(stored_id);
+      if (!entry.has_bytes() || (copy == nullptr && !listing_.later_ids.contains(stored_id))) {
+        add_missing_segment(stored_id, entry);
+      } else if (id == stored_id ||
+                 !listing_.answers.recording_generations.contains(id.generation) ||
+                 id < record_.order.next_id) {
+        // Otherwise the publisher of the open session will upload the complete segment.
+        SegmentInfo& info = event_.segments->emplace_back(describe_entry(stored_id, entry));
+        info.is_durable = copy != nullptr ? copy->is_durable && id == stored_id : info.is_durable;
+        info.is_stream_recording = !event_.is_finished;
+        info.is_generation_finished = is_finished(id.generation);
+        if (id >= record_.order.next_id) {
+          info.follows_awaited_upload = !std::exchange(info.is_incomplete, true);
+        }
+      }
+    }
+  }
+
+  void add_missing_segment(const SegmentId& id, const CatalogEntry& entry) {
+    event_.missing_segments.push_back(get_complete_id(id));
+    HolderSet silent_holders;
+    bool is_awaited = false;
+    for (const NodeId holder : entry.holders) {
+      if (!listing_.answers.silent_nodes.contains(holder)) {
+        continue;
+      }
+      silent_holders.insert(holder);
+      // A reload that this node has missed may have added the holder.
+      if (context_.peers.find_absence(holder, now_) < context_.config.replacement_delay ||
+          (!context_.find_region(holder) && listing_.catalog.reachable_holders.contains(holder))) {
+        awaited_stores_.insert(holder);
+        is_awaited = true;
+      }
+    }
+    silent_holders_.insert_all(silent_holders);
+    if (hiding_stores_.empty()) {
+      hiding_stores_ = find_pair_of_regions(context_, silent_holders);
+    }
+    if (!is_awaited) {
+      lost_ids_.insert(id);
+    }
+  }
+
+  /// The catalog cannot accept a gap while its own disks are full.
+  void add_uncommitted_gaps() {
+    std::vector<SegmentId>& ids = event_.missing_segments;
+    const auto committed_count = std::ssize(ids);
+    for (const SegmentId& id : listing_.answers.uncommitted_gap_ids) {
+      if (!is_incomplete_id(id) && !record_.entries.contains(id) && !record_.is_trimmed(id)) {
+        ids.push_back(id);
+      }
+    }
+    std::inplace_merge(ids.begin(), ids.begin() + committed_count, ids.end());
+  }
+
+  void add_timeline() {
+    for (TimelineEntry& entry : event_.timeline) {
+      SegmentId id = entry.info.id;
+      id.index = entry.info.is_incomplete ? find_incomplete_index(id.index).value_or(0) : id.index;
+      if (entry.state != SegmentState::deleted && lost_ids_.contains(id)) {
+        entry.state = SegmentState::lost;
+      }
+      entry.info.is_stream_recording = !event_.is_finished;
+      entry.info.is_generation_finished = is_finished(id.generation);
+    }
+  }
+
+  const StorageContext& context_;
+  const ListingState& listing_;
+  const CatalogRecord& record_;
+  TimePoint now_;
+  SegmentsListed event_{listing_.request.request};
+  uint64_t finished_generation_end_ = 0;
+  /// By stored id.
+  absl::btree_set<SegmentId> lost_ids_;
+  /// Of the missing segments: all, those that are expected back, and a pair in different regions.
+  HolderSet silent_holders_;
+  HolderSet awaited_stores_;
+  HolderSet hiding_stores_;
+};
+
+}  // namespace
+
+OrderHints derive_order_hints(const StorageContext& context, const ListingState& listing) {
+  OrderHints hints{.pending_ids = listing.answers.pending_ids,
+                   .first_unstored_id = listing.answers.first_unstored_id,
+                   .hole_timeout = listing.is_partial ? 0s : context.config.replacement_delay};
+  const auto& broadcasts = listing.catalog.record.broadcasts;
+  for (const auto& [generation, broadcast] : broadcasts) {
+    const bool is_denied = generation != listing.session.live_generation &&
+                           (listing.session.has_quorum || listing.is_partial ||
+                            generation != broadcasts.rbegin()->first);
+    if ((broadcast.is_sealed || is_denied) && !is_being_recorded(listing, generation)) {
+      hints.ended_generations.insert(generation);
+    }
+  }
+  return hints;
+}
+
+SegmentsListed build_listing_result(const StorageContext& context, const ListingState& listing,
+                                    TimePoint now) {
+  return ResultBuilder(context, listing, now).build_result();
+}
+
+HolderSet find_hiding_stores(const StorageContext& context, const ListingState& listing) {
+  const CatalogRecord& record = listing.catalog.record;
+  const HolderSet& silent_nodes = listing.answers.silent_nodes;
+  HolderSet stores =
+      listing.is_provisional ? find_pair_of_regions(context, silent_nodes) : HolderSet();
+  for (auto broadcast = record.broadcasts.lower_bound(record.trim_point.generation);
+       broadcast != record.broadcasts.end() && stores.empty(); ++broadcast) {
+    const HolderSet& holders = broadcast->second.unverified_holders;
+    // The catalog has read the inventory of a store that holds one of the entries.
+    const auto is_read = [&](NodeId holder) {
+      return std::ranges::any_of(record.entries, [&](const auto& entry) {
+        return entry.first.generation == broadcast->first && entry.second.has_bytes() &&
+               entry.second.holders.contains(holder);
+      });
+    };
+    for (const NodeId holder : holders) {
+      if (silent_nodes.contains(holder) && !is_read(holder)) {
+        stores.insert(holder);
+      }
+    }
+    if (context.has_two_regions() && stores != holders) {
+      stores = find_pair_of_regions(context, stores);
+    }
+  }
+  return stores;
+}
+
+Error describe_silent_nodes(const StorageContext& context, const StreamName& name,
+                            const HolderSet& nodes) {
+  std::vector<std::string> labels;
+  for (const NodeId node : nodes) {
+    labels.push_back(context.view.get_topology().format_node(node));
+  }
+  return {fmt::format(
+      "the segment list of stream {} could be incomplete because {} did not answer; retry later, "
+      "or accept a partial replay with --allow-partial or partial=1",
+      name.get_text(), fmt::join(labels, " and "))};
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "storage/storage_context.h"
+
+namespace zephyr::storage {
+
+/// How long a store keeps its copies. No trim point passes a segment that a holder's policy keeps.
+struct RetentionPolicy {
+  Duration retention_age{};
+  /// The store gives up its oldest recordings before `retention_age` when a store is full.
+  bool has_size_limit = false;
+};
+
+/// The policy of every node. Each is requested once per boot of that node, and kept on disk, so
+/// that it also protects the recordings of an absent node.
+class RetentionPolicies {
+ public:
+  RetentionPolicies(StorageContext& context, TimePoint now);
+
+  void handle_arrivals(const HolderSet& nodes, TimePoint now);
+  void handle_request(const Caller& caller, TimePoint now) const;
+
+  /// Empty for a reachable node that has not stated its policy since its boot, which an older
+  /// release never does. An absent node has the policy that it stated last, or else no size limit
+  /// and the longer of the local and the default age.
+  [[nodiscard]] std::optional<RetentionPolicy> find_policy(NodeId node) const;
+
+ private:
+  void request_policy(NodeId node, TimePoint now);
+  [[nodiscard]] pb::RetentionPolicy get_local_policy() const;
+
+  StorageContext& context_;
+  absl::btree_map<NodeId, pb::RetentionPolicy> policies_;
+  /// The nodes with a call in progress.
+  absl::btree_set<NodeId> asked_nodes_;
+};
+
+}  // namespace zephyr::storage

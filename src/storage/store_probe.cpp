@@ -1,0 +1,183 @@
+#include "storage/store_probe.h"
+
+#include "wire/segment_timeline.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// A node is read in one more parallel range for each such one-way delay, so the rate of pages does
+/// not fall with the distance.
+constexpr Duration delay_per_range = 20ms;
+constexpr size_t max_ranges_per_node = 8;
+/// One page of full extents.
+constexpr size_t min_range_extent_count = 16;
+
+class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
+ public:
+  StoreProbe(StorageContext& context, StreamName name, std::weak_ptr<const CatalogRecord> record,
+             std::function<bool(const StoreAnswers&)> should_continue,
+             std::function<void(StoreAnswers, TimePoint)> callback)
+      : context_(context),
+        name_(std::move(name)),
+        record_(std::move(record)),
+        should_continue_(std::move(should_continue)),
+        callback_(std::move(callback)) {}
+
+  void start_nodes(const HolderSet& nodes, TimePoint now) {
+    for (const auto& [id, entry] : record_.lock()->entries) {
+      extent_ids_.insert(extent_ids_.end(), get_extent_id(id));
+    }
+    for (const NodeId node : nodes) {
+      start_range({node, {name_.get_id()}}, now);
+    }
+    if (nodes.empty()) {
+      callback_({}, now);
+    }
+  }
+
+ private:
+  /// The segments that one sequence of pages reads from `node`.
+  struct Range {
+    NodeId node;
+    SegmentId first;
+    /// Exclusive; empty for the end of the stream.
+    std::optional<SegmentId> end;
+  };
+
+  void start_range(const Range& range, TimePoint now) {
+    ++range_counts_[range.node];
+    ++total_range_count_;
+    request_page(range, now);
+  }
+
+  /// Reads `range` as several parallel ones if its node is distant.
+  void continue_range(Range range, TimePoint now) {
+    const Duration delay = context_.view.find_path_delay(range.node.site).value_or(0ms);
+    const size_t max_count = std::min<size_t>(1 + delay / delay_per_range, max_ranges_per_node);
+    auto boundary = range.end ? extent_ids_.lower_bound({*range.end}) : extent_ids_.end();
+    const size_t extent_count = std::distance(extent_ids_.lower_bound({range.first}), boundary);
+    const size_t part_count =
+        std::min(1 + max_count - std::min(max_count, range_counts_.at(range.node)),
+                 extent_count / min_range_extent_count);
+    for (size_t part = 1; part < part_count; ++part) {
+      boundary = std::prev(boundary, static_cast<ptrdiff_t>(extent_count / part_count));
+      const SegmentId& first = boundary->first_segment;
+      start_range({range.node, first, std::exchange(range.end, first)}, now);
+    }
+    request_page(range, now);
+  }
+
+  void request_page(const Range& range, TimePoint now) {
+    pb::Request request;
+    to_proto(range.first, request.mutable_list_segments()->mutable_first());
+    request.mutable_list_segments()->set_stream_name(name_.get_text());
+    request.mutable_list_segments()->set_requests_incomplete_segments(true);
+    request.mutable_list_segments()->set_requests_ages(true);
+    context_.rpc.start_call(range.node, std::move(request), {}, {},
+                            std::bind_front(&StoreProbe::handle_page, shared_from_this(), range),
+                            now);
+  }
+
+  void handle_page(const Range& range, const Reply& reply, TimePoint now) {
+    const std::shared_ptr<const CatalogRecord> record = record_.lock();
+    if (!record) {
+      return;
+    }
+    const pb::Response& page = reply.response;
+    for (const pb::ListedSegment& segment : page.segments()) {
+      add_copy(*record, range.node, segment);
+    }
+    add_ingest_state(page);
+    answers_.trim_point = std::max(answers_.trim_point, from_proto(page.trim_point()));
+    if (!should_continue_(answers_)) {
+      record_.reset();
+      return;
+    }
+    if (const SegmentId next = from_proto(page.next());
+        page.has_next() && (!range.end || next < *range.end)) {
+      continue_range({range.node, next, range.end}, now);
+      return;
+    }
+    if (!reply.is_ok()) {
+      answers_.silent_nodes.insert(range.node);
+    }
+    --range_counts_.at(range.node);
+    if (--total_range_count_ == 0) {
+      callback_(std::move(answers_), now);
+    }
+  }
+
+  void add_copy(const CatalogRecord& record, NodeId node, const pb::ListedSegment& segment) {
+    const SegmentId id = from_proto(segment.id());
+    if (record.is_trimmed(id) || id.stream != name_.get_id()) {
+      return;
+    }
+    const CatalogEntry* entry = record.find_entry(id);
+    const bool is_committed = entry != nullptr && entry->has_bytes();
+    const CatalogEntry copy{
+        .size_bytes = segment.size_bytes(),
+        .checksum = is_committed && !segment.has_checksum() ? entry->checksum : segment.checksum(),
+        .duration = Duration(segment.duration_us()),
+        .media_info = parse_media_info(to_byte_span(segment.media_info())),
+        .holders = {node},
+        .age = Duration(segment.age_us())};
+    if (is_committed && entry->conflicts_with(copy)) {
+      return;
+    }
+    const bool is_verified = is_committed || (segment.has_checksum() && !segment.is_salvaged());
+    CatalogEntries& copies = is_committed ? answers_.copies : answers_.uncommitted_copies;
+    const auto [merged, is_first] = copies.try_emplace(id, copy);
+    if (is_first && !is_verified) {
+      answers_.unverified_ids.insert(id);
+    } else if (is_verified && answers_.unverified_ids.erase(id) != 0 &&
+               merged->second.conflicts_with(copy)) {
+      merged->second.checksum = copy.checksum;
+      merged->second.size_bytes = copy.size_bytes;
+    }
+    if (!merged->second.conflicts_with(copy) || !segment.has_checksum()) {
+      merged->second.is_durable |=
+          context_.are_in_different_regions(node, *merged->second.holders.begin());
+      merged->second.merge_entry(copy);
+    }
+  }
+
+  void add_ingest_state(const pb::Response& page) {
+    if (page.has_recording_generation()) {
+      answers_.recording_generations.insert(page.recording_generation());
+    }
+    for (const pb::SegmentId& id : page.uncommitted_gap_ids()) {
+      answers_.uncommitted_gap_ids.insert(from_proto(id));
+    }
+    for (const pb::SegmentId& id : page.pending_ids()) {
+      answers_.pending_ids.insert(from_proto(id));
+    }
+    if (page.has_first_unstored_segment()) {
+      answers_.first_unstored_id = std::max(
+          answers_.first_unstored_id, std::optional(from_proto(page.first_unstored_segment())));
+    }
+  }
+
+  StorageContext& context_;
+  StreamName name_;
+  /// Expires when the probe is cancelled.
+  std::weak_ptr<const CatalogRecord> record_;
+  std::function<bool(const StoreAnswers&)> should_continue_;
+  std::function<void(StoreAnswers, TimePoint)> callback_;
+  absl::btree_set<ExtentId> extent_ids_;
+  absl::btree_map<NodeId, size_t> range_counts_;
+  size_t total_range_count_ = 0;
+  StoreAnswers answers_;
+};
+
+}  // namespace
+
+void probe_stores(StorageContext& context, const StreamName& name, const HolderSet& nodes,
+                  std::weak_ptr<const CatalogRecord> record,
+                  std::function<bool(const StoreAnswers&)> should_continue,
+                  std::function<void(StoreAnswers, TimePoint)> callback, TimePoint now) {
+  std::make_shared<StoreProbe>(context, name, std::move(record), std::move(should_continue),
+                               std::move(callback))
+      ->start_nodes(nodes, now);
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "base/stream_name.h"
+#include "storage/storage_context.h"
+
+namespace zephyr::storage {
+
+/// What some nodes have of one stream at this moment.
+struct StoreAnswers {
+  /// The copies that match their catalog entries. `is_durable` is set for those in two regions.
+  CatalogEntries copies;
+  /// The copies of which the catalog has no bytes.
+  CatalogEntries uncommitted_copies;
+  /// Those of `uncommitted_copies` that no entry may be made of: the store has salvaged them, or
+  /// runs a release that reports no checksum.
+  absl::btree_set<SegmentId> unverified_ids;
+  HolderSet silent_nodes;
+  /// The highest committed trim point below which a node has erased copies.
+  SegmentId trim_point;
+  /// The generations for which an ingest node will still submit segments.
+  absl::btree_set<uint64_t> recording_generations;
+  /// See `OrderHints`.
+  absl::btree_set<SegmentId> pending_ids;
+  absl::btree_set<SegmentId> uncommitted_gap_ids;
+  std::optional<SegmentId> first_unstored_id;
+};
+
+/// Lists the copies of `name` at `nodes`, and compares them with `record`, which must not change
+/// until the end. `should_continue` runs after each page; if it returns false, the probe ends
+/// without `callback`. `callback` may run before the function returns.
+void probe_stores(StorageContext& context, const StreamName& name, const HolderSet& nodes,
+                  std::weak_ptr<const CatalogRecord> record,
+                  std::function<bool(const StoreAnswers&)> should_continue,
+                  std::function<void(StoreAnswers, TimePoint)> callback, TimePoint now);
+
+}  // namespace zephyr::storage

@@ -1,0 +1,55 @@
+#include "storage/trim_point_cache.h"
+
+#include "wire/segment_format.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// The name follows. A value has the serial number and the point.
+constexpr std::string_view trim_point_key_prefix = "storage/1/trim_point/";
+
+std::string format_trim_point_key(std::string_view name) {
+  return std::string(trim_point_key_prefix).append(name);
+}
+
+}  // namespace
+
+TrimPointCache::TrimPointCache(KeyValueStore& metadata, size_t max_stream_count)
+    : metadata_(metadata), max_stream_count_(max_stream_count) {
+  metadata_.scan_prefix(trim_point_key_prefix, [this](std::string_view key, ByteSpan value) {
+    ByteReader reader(value);
+    const Entry entry{reader.read_uint<8>(), read_segment_id(reader)};
+    if (const std::string name(key.substr(trim_point_key_prefix.size()));
+        reader.is_valid() && names_.try_emplace(entry.serial_number, name).second) {
+      entries_[name] = entry;
+      highest_generation_ = std::max(highest_generation_, entry.point.generation);
+    }
+  });
+}
+
+void TrimPointCache::record_trim_point(const StreamName& name, const SegmentId& point) {
+  const uint64_t serial_number = names_.empty() ? 1 : names_.rbegin()->first + 1;
+  Entry& entry = entries_[name.get_text()];
+  names_.erase(std::exchange(entry.serial_number, serial_number));
+  names_[serial_number] = name.get_text();
+  entry.point = std::max(entry.point, point);
+  highest_generation_ = std::max(highest_generation_, point.generation);
+  Bytes value;
+  ByteWriter writer(value);
+  writer.write_uint<8>(serial_number);
+  write_segment_id(writer, entry.point);
+  std::vector<KeyValueWrite> writes{{format_trim_point_key(name.get_text()), std::move(value)}};
+  while (names_.size() > max_stream_count_) {
+    const std::string oldest_name = names_.extract(names_.begin()).mapped();
+    entries_.erase(oldest_name);
+    writes.push_back({format_trim_point_key(oldest_name), std::nullopt});
+  }
+  metadata_.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
+}
+
+std::optional<SegmentId> TrimPointCache::find_trim_point(const std::string& name) const {
+  const auto entry = entries_.find(name);
+  return entry == entries_.end() ? std::nullopt : std::optional(entry->second.point);
+}
+
+}  // namespace zephyr::storage

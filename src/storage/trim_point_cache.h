@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/key_value_store.h"
+#include "base/stream_name.h"
+#include "storage/extent.h"
+
+namespace zephyr::storage {
+
+/// The committed trim points below which a store has erased copies, on disk, for the streams that
+/// were trimmed last. The store states them with its inventories and listings. So a reader whose
+/// catalog record is older, because of a race or a restored backup, takes no deletion for a loss.
+class TrimPointCache {
+ public:
+  TrimPointCache(KeyValueStore& metadata, size_t max_stream_count);
+
+  /// Keeps a higher point. Beyond `max_stream_count`, it forgets the least recently trimmed stream.
+  void record_trim_point(const StreamName& name, const SegmentId& point);
+  [[nodiscard]] std::optional<SegmentId> find_trim_point(const std::string& name) const;
+  [[nodiscard]] uint64_t get_highest_generation() const { return highest_generation_; }
+
+ private:
+  struct Entry {
+    uint64_t serial_number = 0;
+    SegmentId point;
+  };
+
+  KeyValueStore& metadata_;
+  const size_t max_stream_count_;
+  absl::btree_map<std::string, Entry> entries_;
+  /// By serial number.
+  absl::btree_map<uint64_t, std::string> names_;
+  uint64_t highest_generation_ = 0;
+};
+
+}  // namespace zephyr::storage

@@ -1,0 +1,44 @@
+#include "fuzz_input.h"
+#include "storage/catalog/catalog_table.h"
+#include "storage/catalog/segment_order.h"
+#include "wire/common_codec.h"
+
+namespace zephyr {
+
+/// Catalog records, which nodes exchange and read from their disks.
+void run_fuzz_input(ByteSpan input) {
+  using namespace storage;
+  constexpr StreamId stream{1};
+  CatalogRecord record;
+  for (const Bytes& chunk : split_into_chunks(input)) {
+    if (auto encoded = parse_message<catalog_pb::Record>(chunk)) {
+      encoded->set_stream(std::to_underlying(stream));
+      const CatalogRecord delta = decode_record(*encoded);
+      record.merge_record(delta);
+      const CatalogRecord merged = record;
+      record.merge_record(delta);
+      require_property(record == merged, "a merge is idempotent");
+    }
+  }
+
+  CatalogEntries paged_entries;
+  for (std::optional<SegmentId> first = SegmentId{stream}; first;) {
+    const RecordPage page = read_record_page(record, *first, {}, 2);
+    paged_entries.insert(page.record.entries.begin(), page.record.entries.end());
+    first = page.next;
+  }
+  require_property(paged_entries == record.entries, "the pages have every entry");
+
+  OrderHints hints;
+  for (const auto& [generation, broadcast] : record.broadcasts) {
+    if (broadcast.is_sealed) {
+      hints.ended_generations.insert(generation);
+    }
+  }
+  const size_t position_count = build_timeline(record).size();
+  record.order = extend_order(stream, record, hints).order;
+  require_property(build_timeline(record).size() >= position_count, "no position is removed");
+  trim_order(record, record.trim_point);
+}
+
+}  // namespace zephyr

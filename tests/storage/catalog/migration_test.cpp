@@ -1,0 +1,140 @@
+#include <gmock/gmock.h>
+
+#include "storage/extent.h"
+#include "storage/storage_cluster.h"
+#include "wire/common_codec.h"
+
+// The first start on the data of a release with an extent index.
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// One region, whose cell is sites 0 to 2.
+class MigrationTest : public testing::Test {
+ protected:
+  SegmentId record_segment(size_t site, uint32_t index) {
+    const SegmentId id = cluster.upload_segment(site, name, index, 100);
+    cluster.run_for(200ms);
+    holders[site] = id;
+    return id;
+  }
+
+  /// Stops every node, and replaces the catalog by an index entry of the first extent. With one
+  /// region, f418d12 marks each stored segment, and earlier releases mark none.
+  void stop_as_older_release(bool has_marks) {
+    Bytes holder_list;
+    ByteWriter writer(holder_list);
+    writer.write_signed_varint(0);
+    storage::pb::Extent marks;
+    storage::to_proto({name.get_id(), 1, 7, 0}, marks.mutable_id());
+    for (const auto& [site, id] : holders) {
+      writer.write_uint<2>(pack_node_id(StorageCluster::get_node_id(site)));
+      marks.mutable_stored_segments()->set_low_bits(marks.stored_segments().low_bits() |
+                                                    uint64_t{1} << id.index);
+    }
+    Bytes key = to_bytes(to_byte_span("storage/1/extent/2:r0/"));
+    ByteWriter key_writer(key);
+    write_segment_id(key_writer, {name.get_id(), 1, 7, 0});
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      cluster.kill_node(site);
+      MemoryKeyValueStore::Entries entries = cluster.get_node(site).metadata.get_snapshot();
+      std::erase_if(entries, [](const auto& entry) { return entry.first.starts_with("catalog/"); });
+      if (site < 3) {
+        entries[std::string(to_string_view(key))] = holder_list;
+      }
+      if (site < 3 && has_marks) {
+        entries["storage/1/extent_marks/2:r0/00000001"] = serialize_message(marks);
+      }
+      cluster.get_node(site).metadata.restore_snapshot(entries);
+    }
+  }
+
+  void start_nodes(size_t count, Duration duration = 5s) {
+    for (size_t site = 0; site < count; ++site) {
+      cluster.start_node(site);
+    }
+    cluster.run_for(duration);
+  }
+
+  SegmentsListed request_listing(bool allows_partial = false) {
+    return cluster.request_listing(0, {.name = name, .allows_partial = allows_partial});
+  }
+
+  StorageCluster cluster{{}, /*region_count=*/1, /*sites_per_region=*/6};
+  StreamName name = make_stream_name("show");
+  /// The segment of each site.
+  std::map<size_t, SegmentId> holders;
+};
+
+TEST_F(MigrationTest, SurvivesACrashAtAnyMoment) {
+  const std::array ids{record_segment(3, 0), record_segment(4, 1), record_segment(5, 2)};
+  cluster.wipe_node(4);
+  for (const Duration uptime : {0ms, 5ms, 15ms, 30ms, 45ms, 60ms, 90ms, 3000ms}) {
+    stop_as_older_release(/*has_marks=*/true);
+    start_nodes(6, uptime);
+    for (size_t site = 0; site < 6; ++site) {
+      cluster.kill_node(site);
+    }
+    start_nodes(6);
+    const SegmentsListed listing = request_listing();
+    EXPECT_THAT(listing.missing_segments, ElementsAre(ids[1]));
+    ASSERT_EQ(listing.timeline.size(), 3);
+    EXPECT_EQ(listing.timeline[1].state, SegmentState::lost);
+    EXPECT_TRUE(listing.is_finished);
+    EXPECT_TRUE(cluster.fetch_segment(0, name, ids[0]));
+    EXPECT_TRUE(cluster.fetch_segment(0, name, ids[2]));
+    for (const auto& [key, value] : cluster.get_node(0).metadata.get_snapshot()) {
+      EXPECT_FALSE(key.starts_with("storage/1/extent"));
+    }
+  }
+}
+
+TEST_F(MigrationTest, StatesUnmarkedLossOfAStoreThatIsRemovedAfterTheUpgrade) {
+  record_segment(3, 0);
+  const SegmentId id = record_segment(5, 1);
+  stop_as_older_release(/*has_marks=*/false);
+  start_nodes(6);
+  EXPECT_THAT(request_listing().missing_segments, IsEmpty());
+  cluster.topology.sites.pop_back();
+  cluster.kill_node(5);
+  cluster.run_for(5s);
+  EXPECT_THAT(request_listing().missing_segments, ElementsAre(id));
+}
+
+TEST_F(MigrationTest, StatesMarkedLossOfAStoreThatWasRemovedBeforeTheUpgrade) {
+  record_segment(3, 0);
+  const SegmentId id = record_segment(5, 1);
+  stop_as_older_release(/*has_marks=*/true);
+  cluster.topology.sites.pop_back();
+  start_nodes(5);
+  EXPECT_THAT(request_listing().missing_segments, ElementsAre(id));
+}
+
+TEST_F(MigrationTest, UnmarkedExtentOfARemovedStoreAllowsOnlyAPartialListing) {
+  record_segment(3, 0);
+  record_segment(5, 1);
+  stop_as_older_release(/*has_marks=*/false);
+  cluster.topology.sites.pop_back();
+  start_nodes(5);
+  EXPECT_THAT(request_listing().segments.error().message, HasSubstr("could be incomplete"));
+  const SegmentsListed listing = request_listing(/*allows_partial=*/true);
+  EXPECT_TRUE(listing.is_partial);
+  EXPECT_EQ(listing.segments.value().size(), 1);
+}
+
+TEST_F(MigrationTest, UnmarkedExtentAwaitsAStoreThatIsDownDuringTheUpgrade) {
+  record_segment(3, 0);
+  record_segment(5, 1);
+  stop_as_older_release(/*has_marks=*/false);
+  start_nodes(5);
+  EXPECT_FALSE(request_listing().segments);
+  cluster.start_node(5);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.list_segments(0, name).value().size(), 2);
+}
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,276 @@
+#include "storage/listing_fixture.h"
+
+// A recording is finished only by a committed seal, which no fault revokes.
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+
+class SealTest : public ListingTest {
+ protected:
+  void set_cell_isolated(bool is_isolated) {
+    for (const size_t site : member_sites) {
+      cluster.set_isolated(site, is_isolated);
+    }
+  }
+
+  void set_live_generation(std::optional<uint64_t> generation) {
+    for (const size_t site : member_sites) {
+      cluster.get_node(site).live_generation = generation;
+    }
+  }
+
+  void start_resumable_session(size_t site, uint32_t attempt = 1) {
+    ASSERT_TRUE(cluster.get_node(site).storage->start_recording(
+        get_publisher(), name, {.generation = 1, .start_nonce = 7, .attempt = attempt},
+        {.has_client_segments = true}));
+  }
+
+  void stop_session(size_t site, bool ends_stream = false) {
+    cluster.get_node(site).storage->stop_recording(get_publisher(), cluster.now, ends_stream);
+  }
+
+  /// Returns the site of the holder, which is down.
+  size_t end_broadcast_without_holder() {
+    const size_t holder_site = cluster.find_holders(record_segment(0, 0)).back();
+    cluster.kill_node(holder_site);
+    stop_session(0);
+    cluster.run_for(10s);
+    return holder_site;
+  }
+
+  bool is_broadcast_running(bool allows_partial = false) {
+    const SegmentsListed listing =
+        cluster.request_listing(1, {.name = name, .allows_partial = allows_partial});
+    EXPECT_EQ(listing.segments.value().at(0).is_stream_recording, !listing.is_finished);
+    return !listing.is_finished;
+  }
+
+  /// Without a quorum, an edge says neither that the broadcast runs nor that it has ended.
+  void expect_failure_until_the_cell_returns(Duration duration) {
+    for (const TimePoint end_time = cluster.now + duration; cluster.now < end_time;) {
+      expect_failed_listing(1);
+      cluster.run_for(10s);
+    }
+    set_cell_isolated(false);
+    cluster.run_for(1s);
+  }
+
+  [[nodiscard]] PublisherId get_publisher() const {
+    return static_cast<PublisherId>(name.get_id());
+  }
+};
+
+TEST_F(SealTest, StatesTheStartAndTheEndOfABroadcast) {
+  const Duration start_time = cluster.now.time_since_epoch();
+  record_segment(0, 0);
+  cluster.run_for(9s);
+  stop_session(0);
+  cluster.run_for(1s);
+  const std::vector<BroadcastInfo> broadcasts =
+      cluster.request_listing(1, {.name = name}).broadcasts;
+  ASSERT_EQ(broadcasts.size(), 1);
+  EXPECT_THAT(start_time - broadcasts[0].start_time,
+              testing::AllOf(testing::Ge(0s), testing::Le(2s)));
+  EXPECT_EQ(broadcasts[0].end_time, start_time + 10s + 5ms);
+  EXPECT_TRUE(broadcasts[0].is_finished);
+}
+
+TEST_F(SealTest, BroadcastRunsUnlessAQuorumDeniesIt) {
+  start_resumable_session(0);
+  record_segment(0, 0);
+  stop_session(0);
+  cluster.get_node(6).live_generation = 1;
+  cluster.get_node(8).live_generation = 1;
+  EXPECT_TRUE(is_broadcast_running());
+  cluster.kill_node(8);
+  EXPECT_TRUE(is_broadcast_running());
+  cluster.get_node(8).live_generation.reset();
+  cluster.start_node(8);
+  EXPECT_FALSE(is_broadcast_running());
+}
+
+TEST_F(SealTest, SessionWithoutASegmentKeepsTheRecordingOpen) {
+  record_segment(0, 0);
+  stop_session(0);
+  set_live_generation(2);
+  const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  EXPECT_FALSE(listing.is_finished);
+  EXPECT_TRUE(listing.broadcasts.at(0).is_finished);
+}
+
+TEST_F(SealTest, RecoveryCommitsTheCopiesOfADeadIngestNodeBeforeItSeals) {
+  const SegmentId first_id = record_segment(0, 0);
+  cluster.filter = [](size_t source, size_t destination) {
+    return source == 0 && destination >= member_sites[0] ? std::nullopt
+                                                         : std::optional<Duration>(0s);
+  };
+  const SegmentId last_id = cluster.upload_segment(0, name, 1, 100);
+  cluster.run_for(500ms);
+  cluster.kill_node(0);
+  const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  EXPECT_TRUE(listing.is_finished);
+  ASSERT_EQ(listing.timeline.size(), 2);
+  EXPECT_EQ(listing.timeline[0].info.id, first_id);
+  EXPECT_EQ(listing.timeline[1].info.id, last_id);
+  EXPECT_FALSE(listing.timeline[1].is_late);
+  EXPECT_TRUE(cluster.fetch_segment(1, name, last_id));
+}
+
+TEST_F(SealTest, SegmentAfterTheSealIsAppendedAsLate) {
+  record_segment(0, 0);
+  record_segment(0, 2);
+  stop_session(0);
+  ASSERT_FALSE(is_broadcast_running());
+  start_resumable_session(2, /*attempt=*/2);
+  record_segment(2, 1);
+  const SegmentsListed listing = cluster.request_listing(4, {.name = name});
+  std::vector<std::pair<uint32_t, bool>> entries;
+  entries.reserve(listing.timeline.size());
+  for (const TimelineEntry& entry : listing.timeline) {
+    entries.emplace_back(entry.info.id.index, entry.is_late);
+  }
+  EXPECT_THAT(entries, ElementsAre(std::pair(0, false), std::pair(2, false), std::pair(1, true)));
+  EXPECT_TRUE(listing.is_finished);
+  EXPECT_TRUE(cluster.check_replay(4, name));
+}
+
+TEST_F(SealTest, KeepsBroadcastRunningDuringLongPartition) {
+  record_segment(6, 0);
+  set_cell_isolated(true);
+  expect_failure_until_the_cell_returns(40s);
+  EXPECT_TRUE(is_broadcast_running());
+  set_cell_isolated(true);
+  stop_session(6);
+  expect_failure_until_the_cell_returns(10s);
+  EXPECT_FALSE(is_broadcast_running());
+}
+
+TEST_F(SealTest, KeepsBroadcastRunningThatCanResumeBeyondAPartition) {
+  set_live_generation(1);
+  start_resumable_session(0);
+  record_segment(0, 0);
+  set_cell_isolated(true);
+  cluster.run_for(1s);
+  stop_session(0);
+  expect_failure_until_the_cell_returns(40s);
+  EXPECT_TRUE(is_broadcast_running());
+}
+
+TEST_F(SealTest, LossOfTheCellReopensNoBroadcastThatHasJustEnded) {
+  start_resumable_session(6);
+  cluster.upload_segment(6, name, 0);
+  stop_session(6, /*ends_stream=*/true);
+  cluster.run_for(1s);
+  for (const size_t site : member_sites) {
+    cluster.kill_node(site);
+  }
+  cluster.run_for(40s);
+  EXPECT_FALSE(is_broadcast_running(/*allows_partial=*/true));
+}
+
+TEST_F(SealTest, PartialListingEndsBroadcastWhoseIngestNodeIsTheSecondLostMember) {
+  lose_sites(std::array<size_t, 1>{7});
+  record_segment(6, 0);
+  lose_sites(std::array<size_t, 1>{6});
+  expect_failed_listing(1);
+  EXPECT_FALSE(is_broadcast_running(/*allows_partial=*/true));
+}
+
+TEST_F(SealTest, RunningBroadcastOutlastsRestartOfBothHoldersWithoutAQuorum) {
+  set_live_generation(1);
+  const std::vector<size_t> holder_sites = cluster.find_holders(record_segment(0, 0));
+  set_cell_isolated(true);
+  for (const size_t site : holder_sites) {
+    restart_node(site);
+  }
+  expect_failure_until_the_cell_returns(200s);
+  EXPECT_TRUE(is_broadcast_running());
+}
+
+TEST_F(SealTest, RestartWithoutQuorumReopensNoBroadcastThatHasJustEnded) {
+  const std::vector<size_t> holder_sites = cluster.find_holders(record_segment(0, 0));
+  stop_session(0);
+  cluster.run_for(100ms);
+  set_cell_isolated(true);
+  for (const size_t site : holder_sites) {
+    restart_node(site);
+  }
+  cluster.run_for(40s);
+  EXPECT_FALSE(is_broadcast_running(/*allows_partial=*/true));
+}
+
+TEST_F(SealTest, RestartOfEveryStoreReopensNoBroadcastWhoseEndOneMissed) {
+  const size_t holder_site = end_broadcast_without_holder();
+  ASSERT_FALSE(is_broadcast_running());
+  restart_node(0);
+  cluster.run_for(10s);
+  set_cell_isolated(true);
+  cluster.start_node(holder_site);
+  cluster.run_for(100s);
+  EXPECT_FALSE(is_broadcast_running(/*allows_partial=*/true));
+  expect_failure_until_the_cell_returns(10s);
+  EXPECT_FALSE(is_broadcast_running());
+}
+
+TEST_F(SealTest, LossOfTheCellBeforeTheSealReopensNoBroadcast) {
+  start_resumable_session(6);
+  record_segment(6, 0);
+  stop_session(6);
+  cluster.run_for(500ms);
+  set_cell_isolated(true);
+  cluster.run_for(40s);
+  EXPECT_FALSE(is_broadcast_running(/*allows_partial=*/true));
+  expect_failure_until_the_cell_returns(10s);
+  EXPECT_FALSE(is_broadcast_running());
+}
+
+TEST_F(SealTest, StaleRegistrarsReopenNoBroadcast) {
+  end_broadcast_without_holder();
+  set_live_generation(1);
+  EXPECT_FALSE(is_broadcast_running());
+}
+
+class TwoSiteSealTest : public testing::Test {
+ protected:
+  TwoSiteSealTest() { cluster.upload_segment(0, name, 0, 100); }
+
+  bool is_broadcast_running() {
+    const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+    EXPECT_EQ(listing.timeline.size(), 1);
+    return listing.segments.value().at(0).is_stream_recording;
+  }
+
+  StorageCluster cluster{{}, /*region_count=*/2, /*sites_per_region=*/1};
+  StreamName name = make_stream_name("r0.show");
+};
+
+TEST_F(TwoSiteSealTest, KeepsBroadcastRunningDuringLongCutOfItsSoleRegistrar) {
+  cluster.run_for(1s);
+  cluster.set_isolated(0, true);
+  for (const Duration duration : {0s, 25s, 6s, 600s}) {
+    cluster.run_for(duration);
+    EXPECT_TRUE(is_broadcast_running());
+  }
+}
+
+TEST_F(TwoSiteSealTest, SurvivorThatRestartsAloneAnswersOnlyPartialListings) {
+  cluster.run_for(1s);
+  cluster.kill_node(0);
+  cluster.run_for(31s);
+  cluster.kill_node(1);
+  cluster.start_node(1);
+  EXPECT_FALSE(cluster.list_segments(1, name));
+  cluster.allows_partial = true;
+  EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+}
+
+TEST_F(TwoSiteSealTest, LossOfTheSoleRegistrarReopensNoBroadcast) {
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(1s);
+  cluster.kill_node(0);
+  EXPECT_FALSE(is_broadcast_running());
+}
+
+}  // namespace
+}  // namespace zephyr
