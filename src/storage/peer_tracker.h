@@ -25,9 +25,6 @@ class PeerTracker {
 
   Changes update_peers(TimePoint now);
 
-  /// Since this node's start.
-  [[nodiscard]] bool has_seen_node(NodeId node) const { return peers_.contains(node); }
-
   /// Empty for a reachable node. A node that was never seen counts from this node's start.
   [[nodiscard]] std::optional<Duration> find_absence(NodeId node, TimePoint now) const;
 

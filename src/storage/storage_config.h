@@ -23,10 +23,10 @@ struct StorageConfig {
   /// Frames, uploads and requests that wait for the storage thread; see `StorageClient`.
   uint64_t max_queued_bytes = uint64_t{1} << 30;
 
-  /// An extent is deleted when the node has run for this long since the extent's last segment.
+  /// An extent leaves this store when its last segment has this age; see `Evictor`.
   /// 0 sets no limit.
   Duration retention_age = default_retention_age;
-  /// Above this many stored bytes a node deletes its oldest extents. 0 sets no limit.
+  /// Above this many stored bytes a node moves or trims its oldest extents. 0 sets no limit.
   uint64_t retention_bytes = 0;
 
   /// The copies of a store that has been unreachable for this long are rebuilt elsewhere.
@@ -43,7 +43,7 @@ struct StorageConfig {
     return WallTime(now.time_since_epoch());
   };
 
-  /// An index entry outlives its extent by two intervals, so a short retention shortens them.
+  /// A short retention shortens it, so that a holder that has missed a trim erases its copy soon.
   [[nodiscard]] Duration get_verification_interval() const {
     return std::min(verification_interval, std::max<Duration>(retention_age, 1min));
   }
