@@ -5,6 +5,8 @@
 An SRT publisher must get the same session and deadline rules as an RTMP one. libsrt hides the socket,
 runs its own threads, and lets the caller send as soon as the handshake ends.
 
+The relay first used libsrt, and the next sections describe that design. [Its own receiver](#a-receiver-without-a-delivery-schedule) has replaced it.
+
 ## Decisions
 
 **Ingest time.** The kernel's timestamp is not available. Stamping at the read would make the backlog of a
@@ -74,3 +76,50 @@ A duplicate must now repeat the payload.
 
 ffmpeg still lost its last 15 audio frames. A proxy showed that in two of three runs its last 376 bytes never left the sender, which closes without
 lingering; the relay read every byte that did. The cut PES packet held 15 frames, so we now keep the complete ones.
+
+## A receiver without a delivery schedule
+
+With libsrt the deadline started after the receive buffer, so a frame could play 900 ms after it reached the edge; an audit counted 143 such deliveries.
+Dating frames by their arrival needs a buffer that fits the deadline.
+
+`experiments/libsrt_listener_modes.py` measures what libsrt 1.5.1 can do: 2,000 packets over a round trip of 100 ms, one run of each case.
+
+| libsrt listener | Caller | Median wait | Longest wait | Verdict |
+| --- | --- | --- | --- | --- |
+| Latency of 120 ms | Default, 2% loss | 123 ms | 129 ms | Fits, but an earlier series lost 28% of the video at this latency and loss. |
+| | Asks for 2,000 ms | 2,002 ms | 2,025 ms | Every frame would expire. The larger latency wins, and the manual advised raising it. |
+| `SRTO_TSBPDMODE` off | Default, 2% loss | 10 ms | 275 ms | Works, with all 2,000 packets. |
+| | Default, an outage of 2 s | 6 ms | 1,325 ms | Works. Only the sender ends the wait for a packet. |
+| | `fec` with `arq:never`, the outage | 1,010 ms | 3,997 ms | Stalls. With 2% loss, the longest wait was 3,990 ms too. |
+
+We had written that early release was impossible with libsrt, which was wrong: with the schedule off it serves default callers. That design lost on four other points.
+Parity-only callers stall. gosrt's callers refuse a listener without the TSBPD flags (read in its source, not run). `srctime` is derived from the sender's clock, so the override of `recvmsg` had to stay.
+And libsrt cannot delay its handshake: without 400 ms that no deadline counted, the first keyframe of plain ffmpeg would expire beyond a round trip of about 220 ms to the quorum (computed).
+Rewriting timestamps so that only the packet behind a hole waits was rejected on paper: it cannot be released early once the hole is filled.
+
+**Chosen:** a sans-I/O receiver, on one socket per worker. It answers the handshake after the ticket, so the first data packet is the round trip that a claim needs, and the polling of the sender's progress is gone.
+The cookie carries its time, which lets a slow claim precede the answer. No state exists before a valid cookie, and no key is derived before a valid token.
+It also removes a thread per caller, a mutex per packet and the override of `recvmsg`. The price is about 700 more lines of protocol code, whose cryptography is OpenSSL's.
+
+Video frames of 1,200 at a viewer at the ingest site, at one 175 ms away, and in the recording (`benchmarks/srt_uplink_loss.py`; seeds 1 to 3, alternating, on a busy machine):
+
+| Round trip, loss | Viewer | libsrt, 400 ms outside the deadline | Receiver, 400 ms | Receiver, 250 ms |
+| --- | --- | --- | --- | --- |
+| 50 ms, 0% | Both | 1199 1199 1199 | 1200 1200 1200 | 1200 1200 1200 |
+| 50 ms, 1% | Near | 1199 1199 1199 | 1200 1200 1200 | 1200 1200 1200 |
+| | Far | 1139 1139 1139 | 1140 1140 1140 | 1140 1140 1140 |
+| 100 ms, 2% | Near | 1199 1199 1199 | 1200 1200 1200 | 1197 1163 1200 |
+| | Far | 1199 1199 1199 | 1200 1163 1200 | 1197 1163 1200 |
+| 100 ms, 5% | Near | 1199 1199 1199 | 1143 1200 1200 | 922 944 1062 |
+| | Far | 1199 1199 1199 | 1022 1138 1098 | 922 944 1062 |
+| 200 ms, 2% | Near | 949 1143 1014 | 915 1147 1042 | 769 960 885 |
+| | Far | 949 1143 1014 | 644 911 851 | 769 960 885 |
+
+The recording equals the near viewer, give or take one frame. The far viewer of the second uplink missed its first group of pictures in every run of every variant; we did not trace that.
+With libsrt, each far frame was about 600 ms old, and so late. The honest deadline costs the far viewer up to 15% at 5% loss, and up to 32% on the longest uplink.
+250 ms is better only for that last viewer, and loses up to 22% more of the recording, so the default stays 400 ms.
+
+Dating a video frame by its last packet, and not by the start of the next one, would expire all video below about 3 frames per second. A frame that ends with stuffing is therefore
+complete after 100 ms without a video packet. One frame in 184 has no stuffing, and still waits.
+
+WHIP had the same kind of error, found by reading: a frame that waited for an earlier frame's retransmission was dated by the newest packet of any track, up to 300 ms too late.

@@ -24,3 +24,5 @@ A registrar that has just recovered, or runs 0.3.0, has no such knowledge, and t
 Recording it without a claim would put a finished generation after a running broadcast, and so end that playlist.
 
 **Tests.** `test_first_keyframe_outlasts_claim_at_distant_quorum`, `test_file_that_is_sent_at_once_is_recorded`, `test_caller_that_closes_before_its_ticket_is_recorded`.
+
+**Since replaced.** The relay now [answers the handshake after the ticket](../srt-ingest.md#a-receiver-without-a-delivery-schedule), which closes both open cases.

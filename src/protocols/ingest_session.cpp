@@ -7,7 +7,6 @@
 namespace zephyr {
 namespace {
 
-constexpr Duration progress_poll_interval = 10ms;
 /// A shorter claim waits for a valid frame, so that unusable media supersedes no broadcast.
 constexpr Duration min_anticipated_claim_duration = 100ms;
 
@@ -27,73 +26,39 @@ std::expected<std::shared_ptr<IngestSession>, PublisherClosed> IngestSession::st
 
 void IngestSession::handle_ticket(const TicketIssued& event) {
   ticket_ = event.ticket;
-  awaits_ticket_ = false;
-  // Concurrent ticket requests can get the same generation.
-  min_send_time_ = event.last_contention_time < ticket_request_time_ ? event.last_contention_time
-                                                                     : worker_.get_time();
-  if (pending_end_ && pending_end_->progress.value().last_send_time >= min_send_time_) {
-    claim_stream();
-  } else if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
-    close_session(/*ends_stream=*/true, end->lost_frame_count);
-  } else if (callbacks_.send_ping) {
-    ping_state_ = PingState::outstanding;
+  const std::optional<TimePoint> connection_time =
+      callbacks_.get_connection_time ? callbacks_.get_connection_time() : std::nullopt;
+  if (callbacks_.send_ping) {
+    is_ping_outstanding_ = true;
     callbacks_.send_ping();
+  } else if (connection_time > event.last_contention_time &&
+             worker_.get_time() - ticket_request_time_ >= min_anticipated_claim_duration) {
+    claim_before_start();
   } else {
     start_before_claim();
   }
 }
 
 void IngestSession::handle_ping_reply() {
-  if (ping_state_ == PingState::outstanding) {
-    ping_state_ = PingState::answered;
-    claim_stream();
+  if (std::exchange(is_ping_outstanding_, false)) {
+    claim_before_start();
   }
 }
 
 void IngestSession::handle_ping_timeout() {
-  if (ping_state_ == PingState::outstanding) {
-    ping_state_ = PingState::unused;
+  if (std::exchange(is_ping_outstanding_, false)) {
     start_before_claim();
   }
 }
 
 void IngestSession::start_before_claim() {
   confirmation_time_ = worker_.get_time();
-  if (callbacks_.read_sender_progress) {
-    poll_sender_progress();
-  } else {
-    callbacks_.confirm_start();
-  }
+  callbacks_.confirm_start();
 }
 
-void IngestSession::poll_sender_progress() {
-  check_sender_progress();
-  if (confirmation_time_ == never) {
-    return;
-  }
-  progress_timer_.expires_after(progress_poll_interval);
-  progress_timer_.async_wait([weak_self = weak_from_this()](const auto& error) {
-    if (const auto self = weak_self.lock(); self && !error) {
-      self->poll_sender_progress();
-    }
-  });
-}
-
-void IngestSession::check_sender_progress() {
-  if (confirmation_time_ == never || !callbacks_.read_sender_progress) {
-    return;
-  }
-  const std::optional<SenderProgress> progress = callbacks_.read_sender_progress();
-  if (!progress || progress->last_send_time < min_send_time_) {
-    return;
-  }
-  // The first keyframe's deadline runs from its release, so a slow claim starts before that.
-  const Duration claim_duration = confirmation_time_ - ticket_request_time_;
-  const Duration time_to_release = progress->first_release_time - worker_.get_time();
-  if (!pending_frames_.empty() || (claim_duration >= min_anticipated_claim_duration &&
-                                   time_to_release > 0s && time_to_release <= claim_duration)) {
-    claim_stream();
-  }
+void IngestSession::claim_before_start() {
+  is_confirmation_pending_ = true;
+  claim_stream();
 }
 
 void IngestSession::claim_stream() {
@@ -110,7 +75,7 @@ Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_tim
       next_sequence_ + frame.lost_frame_count + std::exchange(unreported_frame_count_, 0);
   next_sequence_ = sequence + 1;
   if (!publication_->is_accepted()) {
-    if (!callbacks_.read_sender_progress && ingest_time >= confirmation_time_) {
+    if (ingest_time >= confirmation_time_) {
       claim_stream();
     }
     pending_bytes_ += sizeof(TimelineFrame) + media.payload.size();
@@ -126,7 +91,6 @@ Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_tim
   }
   timeline_.add_frame({std::move(media), ingest_time, sequence});
   release_frames(ingest_time);
-  check_sender_progress();
   return {};
 }
 
@@ -165,17 +129,9 @@ void IngestSession::forward_frame(TimelineFrame frame) {
 void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
   lost_frame_count += std::exchange(unreported_frame_count_, 0);
   release_frames(never);
-  std::optional<SenderProgress> progress;
-  if (ends_stream && !pending_frames_.empty()) {
-    check_sender_progress();
-    if (awaits_ticket_ && callbacks_.read_sender_progress) {
-      progress = callbacks_.read_sender_progress();
-    }
-  }
   confirmation_time_ = never;
-  awaits_ticket_ = false;
-  if ((std::exchange(is_claiming_, false) || progress) && ends_stream && !pending_frames_.empty()) {
-    pending_end_ = {shared_from_this(), lost_frame_count, progress};
+  if (std::exchange(is_claiming_, false) && ends_stream && !pending_frames_.empty()) {
+    pending_end_ = {shared_from_this(), lost_frame_count};
   } else if (!pending_end_) {
     // Without the round trip, a claim could take the stream from a newer publisher.
     discard_pending_frames("the publisher left before its claim was accepted");
@@ -194,7 +150,6 @@ void IngestSession::discard_pending_frames(std::string_view reason) {
 void IngestSession::handle_closed(const PublisherClosed& event) {
   is_claiming_ = false;
   confirmation_time_ = never;
-  awaits_ticket_ = false;
   timeline_ = {};
   if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
     discard_pending_frames(event.detail);
@@ -210,7 +165,7 @@ void IngestSession::handle_claim_accepted(const ClaimAccepted& /*event*/) {
   }
   if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
     publication_->close_publisher(/*ends_stream=*/true, end->lost_frame_count);
-  } else if (ping_state_ == PingState::answered) {
+  } else if (is_confirmation_pending_) {
     callbacks_.confirm_start();
   }
 }

@@ -20,8 +20,6 @@ from .record import Event
 from .schedule import Fault
 
 DEADLINE_S = 0.5
-# An SRT frame is ingested `srt.latency_ms` after its arrival (docs/srt.md).
-INGEST_DELAYS_S = {"srt": 0.4}
 MIN_ON_TIME_RATIO = 0.99
 MAX_STALL_S = 1.0
 MAX_OTHER_NODE_STALL_S = 0.4
@@ -31,8 +29,7 @@ KEYFRAME_INTERVAL_S = 2.0
 PROTOCOLS_WITHOUT_FAILOVER = ("flv", "rtmp")
 # Violations that the README lists as known issues. One beyond an issue's extent has another rule.
 KNOWN_ISSUE_RULES = (
-    "deadline/late_frame_after_outage", "deadline/late_srt_frame", "stall/missed_keyframe",
-    "single_publisher/missed_keyframe",
+    "deadline/late_frame_after_outage", "stall/missed_keyframe", "single_publisher/missed_keyframe",
 )
 
 
@@ -96,12 +93,10 @@ class TimingChecker:
     def check_deadline(self, viewer: Viewer, frames: list[Event]) -> Iterator[Violation]:
         """Measure from the publisher's send, which precedes ingest. Applies under every fault."""
         max_age_s = 0.0
-        has_late_srt_frame = False
         for frame in frames:
             session = self.history.sessions[frame["session"]]
             send_time = session.send_times[frame["index"]]
-            delay_s = INGEST_DELAYS_S.get(session.protocol, 0)
-            age_s = self.measure_duration(send_time, frame["time"], DEADLINE_S + delay_s) - delay_s
+            age_s = self.measure_duration(send_time, frame["time"], DEADLINE_S)
             if age_s > DEADLINE_S:
                 # RTMP and FLV carry no time, so no relay can see a delay in the last mile.
                 faults = self.history.list_faults(send_time, frame["time"])
@@ -116,10 +111,6 @@ class TimingChecker:
                     continue
                 detail = f"{age_s:.3f} s, {session.protocol} at {session.edge} to {frame}"
                 yield Violation("deadline", "late_frame", frame["time"], detail)
-            elif age_s + delay_s > DEADLINE_S and not has_late_srt_frame:
-                has_late_srt_frame = True
-                detail = f"{age_s + delay_s:.3f} s for {viewer.protocol} viewer {viewer.id}"
-                yield Violation("deadline", "late_srt_frame", frame["time"], detail)
             max_age_s = max(max_age_s, age_s)
         self.measurements.update_maximum("frame_age_s", max_age_s)
 

@@ -195,9 +195,6 @@ VIOLATIONS: dict[str, list[Mutation]] = {
         LIBRARY_VIEWER, update_events({"kind": "session_start"}, protocol="rtmp"),
         *(remove_frame(FLV_VIEWER, index) for index in range(50, 80)),
     ],
-    "deadline/late_srt_frame": [
-        LATE_FRAME, update_events({"kind": "session_start"}, protocol="srt"),
-    ],
     "target/gap/no_fault": [GAP],
     "target/gap/before_first_frame": [
         update_events(select_frame(NATIVE_VIEWER, 0), kind="gap", first=0, last=0),
@@ -351,9 +348,9 @@ def test_segment_that_the_admin_api_calls_durable_must_be_replayed() -> None:
     }
 
 
-def test_srt_deadline_starts_after_the_receive_buffer() -> None:
+def test_srt_deadline_starts_at_the_send() -> None:
     srt_sessions = update_events({"kind": "session_start"}, protocol="srt")
-    for time, is_violation in ((16.87, False), (16.89, True)):
+    for time, is_violation in ((16.47, False), (16.49, True)):
         rules = find_rules(srt_sessions, update_events(LAST_FRAME, time=time))
         assert ("deadline/late_frame" in rules) == is_violation
 

@@ -2,7 +2,6 @@
 
 import pathlib
 import signal
-import socket
 import subprocess
 
 import pytest
@@ -96,16 +95,12 @@ def test_hung_log_file_blocks_neither_reload_nor_stop(launcher, wait_until, tmp_
 def test_task_limit_does_not_end_relay(
     launcher, publish_stream, wait_until, tmp_path, is_dedicated
 ):
-    """The threads of the shards and of SRT start after the relay."""
+    """The threads of the shards start after the relay."""
     launcher.initialize_directory(tmp_path)
     prefix = ["env", f"LD_PRELOAD={compile_library('failing_threads', tmp_path)}"]
     options = ["--set=backbone.threads=2", f"--set=backbone.dedicated_threads={is_dedicated}"]
     relay = launcher.launch_relay(tmp_path, *options, prefix=prefix)
     wait_until(lambda: "has recovered" in relay.read_log())
-    host, port = relay.get_address("SRT").split(":")
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as caller:
-        caller.sendto(bytes(64), (host, int(port)))
-    wait_until(lambda: "cannot accept SRT callers" in relay.read_log())
     publish_stream(relay.create_publish_url("show"))
     admin_url = relay.get_http_url("admin")
     wait_until(lambda: read_metrics(admin_url)["edge_published_frames_total"] >= 15)

@@ -203,8 +203,8 @@ def delay_handshake(address, delay_s):
 def test_delayed_handshake_delays_no_frame(dedicated_cores, start_relay, short_stream, options):
     relay = start_relay()
     stream_id = format_stream_id(relay.create_token(STREAM))
-    # A relay's first caller may have to repeat its handshake, which together with the delay would
-    # exceed libsrt's connection timeout of 3 s.
+    # The wait for a starting relay's registrar, together with the delay, would exceed libsrt's
+    # connection timeout of 3 s.
     with SrtPublisher(relay.get_address("SRT"), stream_id):
         pass
 

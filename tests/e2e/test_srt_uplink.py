@@ -25,7 +25,7 @@ from paced_publishers import (
 from restartable_deployment import deployment, ports  # noqa: F401
 
 STREAM = "europe.show"
-# The site "far" has a round trip of 300 ms to every other one, and so to any quorum.
+# The site "far" has a round trip of 440 ms to every other one, and so to any quorum.
 DISTANT_QUORUM_SCENARIO = (
     'name = "distant"\nseed = 1\nduration_s = 10\n'
     + "".join(
@@ -34,7 +34,7 @@ DISTANT_QUORUM_SCENARIO = (
     )
     + "".join(
         f'[[links]]\nsites = ["a", "{name}"]\ndelay_ms = {delay_ms}\ncapacity_mbps = 400\n'
-        for name, delay_ms in (("b", 5.0), ("far", 150.0))
+        for name, delay_ms in (("b", 5.0), ("far", 220.0))
     )
 )
 
@@ -123,24 +123,26 @@ def test_file_that_is_sent_at_once_is_recorded(start_relay, wait_until, tmp_path
     wait_for_recording(wait_until, relay.binary, relay.get_address("native"), clip, path)
 
 
-def test_caller_that_closes_before_its_ticket_is_recorded(
+def test_caller_that_connects_without_a_quorum_is_recorded_once_it_returns(
     dedicated_cores, deployment, wait_until, tmp_path  # noqa: F811
 ):
     clip = encode_clip(tmp_path / "clip.flv", 1)
     stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
     deployment.write_topology({"europe": ["a", "b", "c"]})
     deployment.start_relays(settings=["auth.anonymous_replay=true"])
-    # The registrars report only the time since their recovery, less 5% for clock rates.
-    time.sleep(1.5)
     stream_id = f"live/{STREAM}?token={deployment.create_token(STREAM, 'publish').decode()}"
-    for site in "bc":
-        deployment.processes[site].send_signal(signal.SIGSTOP)
+
+    def send_signal(number):
+        for site in "bc":
+            deployment.processes[site].send_signal(number)
+
+    send_signal(signal.SIGSTOP)
+    resumption = threading.Timer(2, send_signal, [signal.SIGCONT])
+    resumption.start()
+    # The caller sends the whole file and closes as soon as it is connected.
     with SrtPublisher(deployment.get_address("a", ports.RTMP_PORT), stream_id) as publisher:
         publisher.send_stream(stream.read_bytes(), 0)
-        time.sleep(1)
-    wait_until(lambda: "closing the SRT connection" in deployment.read_log("a"))
-    for site in "bc":
-        deployment.processes[site].send_signal(signal.SIGCONT)
+    resumption.join()
     path, edge = tmp_path / "replay.flv", deployment.get_address("a", ports.NATIVE_PORT)
     wait_for_recording(wait_until, deployment.binary, edge, clip, path)
 
@@ -209,7 +211,7 @@ def test_frames_are_played_after_the_uplink_becomes_longer(
 def test_first_keyframe_outlasts_claim_at_distant_quorum(start_cluster, tmp_path):
     scenario = tmp_path / "distant.toml"
     scenario.write_text(DISTANT_QUORUM_SCENARIO)
-    cluster = start_cluster(scenario, "--set", "srt.latency_ms=2000")
+    cluster = start_cluster(scenario)
     clip = encode_clip(tmp_path / "clip.flv", 3)
     stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
     node = cluster.get_node("far")

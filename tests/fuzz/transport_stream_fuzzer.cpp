@@ -10,11 +10,13 @@ void run_fuzz_input(ByteSpan input) {
   TransportStreamDemuxer demuxer;
   for (size_t offset = 0; offset < input.size(); offset += read_size) {
     const auto frames =
-        demuxer.parse_data(input.subspan(offset, std::min(read_size, input.size() - offset)));
+        demuxer.parse_data(input.subspan(offset, std::min(read_size, input.size() - offset)), {});
     if (!frames) {
       return;
     }
-    std::ranges::for_each(*frames, check_ingested_frame, &BuiltFrame::media);
+    for (const DemuxedFrame& frame : *frames) {
+      check_ingested_frame(frame.built.media);
+    }
   }
 }
 

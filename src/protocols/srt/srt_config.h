@@ -9,8 +9,8 @@ namespace zephyr {
 struct SrtConfig {
   /// `host:port`; empty disables SRT.
   std::string address;
-  /// How long a packet waits for retransmissions, unless the publisher asks for longer. It
-  /// precedes a frame's deadline. See journal/srt-ingest.md.
+  /// The longest wait for a missing packet, unless the publisher asks for longer. It counts against
+  /// the deadlines of the frames behind that packet. See journal/srt-ingest.md.
   Duration latency = 400ms;
   /// If not empty, publishers must encrypt with it.
   std::string passphrase;

@@ -2,49 +2,43 @@
 
 #include <spdlog/spdlog.h>
 
-#include <array>
-
 #include "edge/client_log.h"
 #include "edge/exception_guard.h"
 
 namespace zephyr {
 namespace {
 
-constexpr int max_messages_per_read = 256;
-constexpr int32_t max_sequence_number = 0x7fffffff;
-/// Message numbers have 26 bits, and restart at 1.
-constexpr int32_t max_message_number = 0x3ffffff;
+/// A caller that waits repeats its conclusion every 250 ms; this allows for two losses.
+constexpr Duration max_conclusion_interval = 800ms;
 
-SRT_TRACEBSTATS get_socket_statistics(SRTSOCKET socket) {
-  SRT_TRACEBSTATS statistics{};
-  srt_bstats(socket, &statistics, 0);
-  return statistics;
-}
-
-bool has_buffered_messages(SRTSOCKET socket) {
-  int32_t packet_count = 0;
-  int size = sizeof(packet_count);
-  return srt_getsockflag(socket, SRTO_RCVDATA, &packet_count, &size) == 0 && packet_count > 0;
+SrtRejectCode to_reject_code(CloseReason reason) {
+  switch (reason) {
+    case CloseReason::superseded:
+      return SrtRejectCode::superseded;
+    case CloseReason::unavailable:
+      return SrtRejectCode::unavailable;
+    case CloseReason::rejected:
+      break;
+  }
+  return SrtRejectCode::unauthorized;
 }
 
 }  // namespace
 
-SrtPublisher::SrtPublisher(Worker& worker, SRTSOCKET socket,
-                           std::shared_ptr<const SrtCaller> caller,
-                           std::function<void()> handle_close)
+SrtPublisher::SrtPublisher(Worker& worker, SrtReceiver receiver, Handshake handshake)
     : worker_(worker),
-      socket_(socket),
-      caller_(std::move(caller)),
-      handle_close_(std::move(handle_close)),
-      last_message_time_(worker.get_time()),
-      last_frame_time_(last_message_time_) {}
+      receiver_(std::move(receiver)),
+      handshake_(std::move(handshake)),
+      last_conclusion_time_(worker.get_time()) {}
 
 SrtPublisher::~SrtPublisher() {
-  srt_close(socket_);
+  if (is_accepted_) {
+    receiver_.send_shutdown(worker_.get_time());
+  }
 }
 
 void SrtPublisher::run_task(const auto& task) {
-  if (const Result<void> result = run_client_task(task); !result) {
+  if (const Result<void> result = is_closed_ ? Result<void>() : run_client_task(task); !result) {
     worker_.get_statistics().protocol_errors.add();
     close_connection(result.error().message);
   }
@@ -56,140 +50,125 @@ void SrtPublisher::start_publishing(const StreamAddress& address) {
 
 void SrtPublisher::start_ingest(const StreamAddress& address) {
   stream_name_ = address.name.get_text();
-  latency_ = std::chrono::milliseconds(get_socket_statistics(socket_).msRcvTsbPdDelay);
-  if (latency_ == 0s) {
-    close_connection("the publisher sends no timestamps (tsbpdmode is off), which deadlines need");
-    return;
-  }
+  const auto get_connection_time = [this] {
+    return worker_.get_time() - last_conclusion_time_ <= max_conclusion_interval
+               ? std::optional(handshake_.cookie_time)
+               : std::nullopt;
+  };
   auto ingest = IngestSession::start_session(
       worker_, address.name, address.token,
-      {.close = [this](const PublisherClosed& event) { close_connection(event.detail); },
-       .read_sender_progress = [this] { return read_sender_progress(); }});
+      {.confirm_start = std::bind_front(&SrtPublisher::accept_caller, this),
+       .close = std::bind_front(&SrtPublisher::handle_session_closed, this),
+       .get_connection_time = get_connection_time});
   if (ingest) {
     ingest_ = std::move(*ingest);
   } else {
-    close_connection(ingest.error().detail);
+    handle_session_closed(ingest.error());
   }
 }
 
-std::optional<IngestSession::SenderProgress> SrtPublisher::read_sender_progress() {
-  const Duration last_packet_time(caller_->last_packet_time_us.load());
-  if (last_packet_time == 0s) {
-    return std::nullopt;
-  }
-  if (const SRT_TRACEBSTATS statistics = get_socket_statistics(socket_); statistics.msRTT > 0) {
-    round_trip_time_ = from_milliseconds(statistics.msRTT);
-  }
-  // The first data packet answers the reply to the handshake, so it also bounds the round trip.
-  const Duration first_data_time(caller_->first_data_time_us.load());
-  const Duration max_path_delay =
-      std::min(first_data_time - Duration(caller_->handshake_time_us.load()),
-               round_trip_time_.value_or(Duration::max()));
-  const TimePoint now = worker_.get_time();
-  const TimePoint srt_origin = now - Duration(srt_time_now());
-  return IngestSession::SenderProgress{
-      .last_send_time = srt_origin + last_packet_time - max_path_delay,
-      .first_release_time = srt_origin + first_data_time + latency_};
+void SrtPublisher::accept_caller() {
+  is_accepted_ = true;
+  last_frame_time_ = worker_.get_time();
+  handshake_.accept_caller();
 }
 
-bool SrtPublisher::read_messages() {
-  bool has_more_messages = false;
-  run_task([&] { has_more_messages = publish_due_messages(); });
-  return has_more_messages;
+void SrtPublisher::handle_session_closed(const PublisherClosed& event) {
+  if (!is_accepted_) {
+    handshake_.reject_caller(to_reject_code(event.reason));
+  }
+  close_connection(event.detail);
 }
 
-bool SrtPublisher::publish_due_messages() {
-  const bool is_connected = srt_getsockstate(socket_) == SRTS_CONNECTED;
-  std::array<char, SRT_LIVE_MAX_PLSIZE> buffer;
-  for (int count = 0; handle_close_ && count < max_messages_per_read; ++count) {
-    const TimePoint read_time = worker_.get_time();
-    SRT_MSGCTRL control = srt_msgctrl_default;
-    const int size = srt_recvmsg2(socket_, buffer.data(), buffer.size(), &control);
-    // After a shutdown, libsrt reports a lost connection whenever no buffered message is due.
-    if (size == SRT_ERROR &&
-        (srt_getlasterror(nullptr) == SRT_EASYNCRCV || has_buffered_messages(socket_))) {
-      // Before the break, libsrt's thread may have yet to read old packets from the UDP socket.
-      empty_read_time_ = is_connected ? TimePoint::min() : read_time;
-      return false;
+void SrtPublisher::handle_repeated_conclusion(TimePoint arrival_time) {
+  last_conclusion_time_ = arrival_time;
+  receiver_.record_arrival(arrival_time);
+  if (is_accepted_ && !is_closed_) {
+    handshake_.accept_caller();
+  }
+}
+
+void SrtPublisher::handle_packet(SrtPacket packet, TimePoint arrival_time) {
+  run_task([&] {
+    if (is_accepted_) {
+      receiver_.handle_packet(std::move(packet), arrival_time, worker_.get_time());
+      // The socket may hold a retransmission that arrived in time.
+      publish_messages(arrival_time);
     }
-    if (size <= 0) {
-      handle_disconnection();
-    } else if (const auto result = publish_message(
-                   to_byte_span({buffer.data(), static_cast<size_t>(size)}), control);
-               !result) {
-      worker_.get_statistics().protocol_errors.add();
-      close_connection(result.error().message);
+  });
+}
+
+void SrtPublisher::run_timers(TimePoint now) {
+  run_task([&] {
+    if (!is_accepted_) {
+      if (now - last_conclusion_time_ > SrtReceiver::idle_timeout) {
+        close_connection("the publisher left before the registrars answered");
+      }
+      return;
     }
-  }
-  return handle_close_ != nullptr;
+    receiver_.run_timers(now);
+    publish_messages(now);
+    if (!receiver_.has_missing_packets()) {
+      publish_frames(demuxer_.complete_idle_video(now));
+    }
+    const auto timeout = worker_.get_config().unresponsive_peer_timeout;
+    if (now - last_frame_time_ > timeout) {
+      close_connection(
+          fmt::format("no H.264, HEVC, AAC or Opus frame arrived for {} s", timeout.count()));
+    }
+  });
 }
 
-void SrtPublisher::handle_disconnection() {
-  const bool is_shutdown = caller_->has_shut_down;
-  const std::string_view reason =
-      is_shutdown ? "the publisher disconnected" : "the publisher timed out";
-  const Result<void> result =
-      publish_frames(demuxer_.finish_stream(is_shutdown && is_last_message_short_));
-  close_connection(result ? reason : std::string_view(result.error().message), is_shutdown);
+void SrtPublisher::publish_messages(TimePoint now) {
+  while (const std::optional<SrtMessage> message =
+             is_closed_ ? std::nullopt : receiver_.take_message(now)) {
+    const size_t size = message->payload.size();
+    max_message_size_ = std::max(max_message_size_, size);
+    is_last_message_short_ = size < max_message_size_;
+    if (message->follows_loss) {
+      demuxer_.handle_loss();
+    }
+    worker_.get_statistics().received_bytes.add(static_cast<int64_t>(size));
+    publish_frames(demuxer_.parse_data(message->payload, message->arrival_time));
+  }
+  if (receiver_.get_state() != SrtReceiver::State::connected) {
+    const bool is_shutdown = receiver_.get_state() == SrtReceiver::State::shut_down;
+    publish_frames(demuxer_.finish_stream(is_shutdown && is_last_message_short_));
+    close_connection(is_shutdown ? "the publisher disconnected" : "the publisher timed out",
+                     is_shutdown);
+  }
 }
 
-Result<void> SrtPublisher::publish_message(ByteSpan message, const SRT_MSGCTRL& control) {
-  // `srctime` is the scheduled delivery time, so a backlog from a pause of the relay keeps its age.
-  // It is 0 once the connection is broken; the message then became due after the last empty read.
-  if (control.srctime != 0) {
-    const Duration age(std::max<int64_t>(srt_time_now() - control.srctime, 0));
-    last_message_time_ = std::max(last_message_time_, worker_.get_time() - age);
-  } else {
-    last_message_time_ = std::max(last_message_time_, empty_read_time_);
+void SrtPublisher::publish_frames(Result<std::vector<DemuxedFrame>> frames) {
+  if (is_closed_) {
+    return;
   }
-  max_message_size_ = std::max(max_message_size_, message.size());
-  is_last_message_short_ = message.size() < max_message_size_;
-  // Packet numbers skip if a small MSS splits messages, and a packet that libsrt's FEC filter has
-  // rebuilt lacks its message number. Only a loss interrupts both.
-  if (control.pktseq != expected_sequence_ && control.msgno != expected_message_number_) {
-    demuxer_.handle_loss();
-  }
-  expected_sequence_ = control.pktseq == max_sequence_number ? 0 : control.pktseq + 1;
-  expected_message_number_ = control.msgno % max_message_number + 1;
-
-  worker_.get_statistics().received_bytes.add(static_cast<int64_t>(message.size()));
-  return publish_frames(demuxer_.parse_data(message));
-}
-
-Result<void> SrtPublisher::publish_frames(Result<std::vector<BuiltFrame>> frames) {
   worker_.get_statistics().skipped_messages.add(
       static_cast<int64_t>(demuxer_.take_skipped_count()));
-  if (!frames) {
-    return std::unexpected(frames.error());
+  Result<void> result = frames ? Result<void>() : std::unexpected(frames.error());
+  for (size_t index = 0; result && index < frames->size(); ++index) {
+    DemuxedFrame& frame = (*frames)[index];
+    last_frame_time_ = std::max(last_frame_time_, frame.arrival_time);
+    result = ingest_->publish_frame(std::move(frame.built), frame.arrival_time);
   }
-  for (BuiltFrame& frame : *frames) {
-    last_frame_time_ = last_message_time_;
-    if (auto result = ingest_->publish_frame(std::move(frame), last_message_time_); !result) {
-      return result;
-    }
-  }
-  ingest_->skip_frames(demuxer_.take_lost_frame_count());
-  return {};
-}
-
-void SrtPublisher::check_media_timeout() {
-  const auto timeout = worker_.get_config().unresponsive_peer_timeout;
-  if (worker_.get_time() - last_frame_time_ > timeout) {
-    close_connection(
-        fmt::format("no H.264, HEVC, AAC or Opus frame arrived for {} s", timeout.count()));
+  if (result) {
+    ingest_->skip_frames(demuxer_.take_lost_frame_count());
+  } else {
+    worker_.get_statistics().protocol_errors.add();
+    close_connection(result.error().message);
   }
 }
 
 void SrtPublisher::close_connection(std::string_view reason, bool ends_stream) {
+  if (std::exchange(is_closed_, true)) {
+    return;
+  }
   if (ingest_) {
     ingest_->close_session(ends_stream, demuxer_.count_unpublished_frames());
   }
-  if (handle_close_) {
-    // SRT's shutdown message has no field for a reason.
-    spdlog::log(select_client_log_level(/*is_authorized_publisher=*/true),
-                "closing the SRT connection of stream {}: {}", stream_name_, reason);
-    std::exchange(handle_close_, nullptr)();
-  }
+  // SRT's shutdown message has no field for a reason.
+  spdlog::log(select_client_log_level(/*is_authorized_publisher=*/true),
+              "closing the SRT connection of stream {}: {}", stream_name_, reason);
 }
 
 }  // namespace zephyr

@@ -22,6 +22,8 @@ constexpr size_t max_audio_unit_bytes = 8 << 10;
 
 /// After this much audio without a video packet, the video is paused.
 constexpr Duration min_video_pause = 300ms;
+/// Exceeds the interval between two packets of one frame.
+constexpr Duration min_video_idle_time = 100ms;
 
 /// Muxers pad the last transport packet of a PES packet. The format allows padding anywhere, so
 /// this shows the end only together with a pause or the end of the stream.
@@ -50,7 +52,9 @@ size_t get_declared_pes_size(ByteSpan packet) {
 
 }  // namespace
 
-Result<std::vector<BuiltFrame>> TransportStreamDemuxer::parse_data(ByteSpan data) {
+Result<std::vector<DemuxedFrame>> TransportStreamDemuxer::parse_data(ByteSpan data,
+                                                                     TimePoint arrival_time) {
+  arrival_time_ = arrival_time;
   while (!data.empty()) {
     if (partial_packet_.empty() && data[0] != sync_byte) {
       if (map_pid_ == null_pid) {
@@ -70,7 +74,18 @@ Result<std::vector<BuiltFrame>> TransportStreamDemuxer::parse_data(ByteSpan data
   return std::exchange(frames_, {});
 }
 
-Result<std::vector<BuiltFrame>> TransportStreamDemuxer::finish_stream(bool is_flushed) {
+Result<std::vector<DemuxedFrame>> TransportStreamDemuxer::complete_idle_video(TimePoint now) {
+  const ElementaryStream& video = get_stream(Track::video);
+  if (video.ends_with_stuffing && get_declared_pes_size(video.packet) == 0 &&
+      now - video.arrival_time >= min_video_idle_time) {
+    if (const Result<void> result = complete_packet(Track::video); !result) {
+      return std::unexpected(result.error());
+    }
+  }
+  return std::exchange(frames_, {});
+}
+
+Result<std::vector<DemuxedFrame>> TransportStreamDemuxer::finish_stream(bool is_flushed) {
   Result<void> result;
   if (const ElementaryStream& video = get_stream(Track::video);
       get_declared_pes_size(video.packet) == 0 &&
@@ -231,6 +246,9 @@ Result<void> TransportStreamDemuxer::append_payload(Track track, const Transport
   if (track == Track::video) {
     audio_duration_since_video_ = {};
   }
+  if (packet.is_start || track == Track::video) {
+    stream.arrival_time = arrival_time_;
+  }
   if (packet.is_start) {
     stream.is_random_access_point = packet.is_random_access_point;
   } else if (stream.packet.empty()) {
@@ -342,8 +360,9 @@ void TransportStreamDemuxer::add_audio_frames(ByteSpan payload, Duration present
 }
 
 void TransportStreamDemuxer::add_frame(Codec codec, MediaFrame frame) {
+  const TimePoint arrival_time = get_stream(frame.track).arrival_time;
   if (std::optional<BuiltFrame> built = builder_.build_frame(codec, std::move(frame))) {
-    frames_.push_back(std::move(*built));
+    frames_.push_back({std::move(*built), arrival_time});
   } else {
     ++skipped_count_;
   }

@@ -12,6 +12,12 @@
 
 namespace zephyr {
 
+struct DemuxedFrame {
+  BuiltFrame built;
+  /// Of the last byte of a video frame, and of the first byte of an audio frame's PES packet.
+  TimePoint arrival_time;
+};
+
 /// Turns MPEG-TS (ISO/IEC 13818-1) into frames: the first H.264 or HEVC stream and the first AAC or
 /// Opus stream of the first program. Sans-I/O; libavformat's demuxer needs a blocking reader.
 class TransportStreamDemuxer {
@@ -21,11 +27,15 @@ class TransportStreamDemuxer {
   /// Returns the frames that `data` completes; it may start and end within a packet. A video frame
   /// whose PES packet declares no length is complete when the next one starts, or when the video
   /// pauses.
-  Result<std::vector<BuiltFrame>> parse_data(ByteSpan data);
+  Result<std::vector<DemuxedFrame>> parse_data(ByteSpan data, TimePoint arrival_time);
+
+  /// Returns the video frame that no packet has continued for 100 ms, if it ends with stuffing. At
+  /// a low frame rate, it would expire before the next one starts.
+  Result<std::vector<DemuxedFrame>> complete_idle_video(TimePoint now);
 
   /// Returns the intact frames of the last PES packets. Video without a declared length is intact
   /// if it ends with stuffing, or if `is_flushed` says that the sender has sent all that it had.
-  Result<std::vector<BuiltFrame>> finish_stream(bool is_flushed);
+  Result<std::vector<DemuxedFrame>> finish_stream(bool is_flushed);
 
   /// Discards incomplete frames, and video up to the next keyframe.
   void handle_loss();
@@ -47,6 +57,8 @@ class TransportStreamDemuxer {
     /// The PES packet in progress; empty until the start of the next one.
     Bytes packet;
     bool is_random_access_point = false;
+    /// See `DemuxedFrame`.
+    TimePoint arrival_time;
     /// These describe the last transport packet.
     Bytes last_payload;
     bool ends_with_stuffing = false;
@@ -76,6 +88,8 @@ class TransportStreamDemuxer {
   void add_frame(Codec codec, MediaFrame frame);
   ElementaryStream& get_stream(Track track) { return streams_[std::to_underlying(track)]; }
 
+  /// Of the data that is being parsed.
+  TimePoint arrival_time_;
   Bytes partial_packet_;
   Bytes association_section_;
   Bytes map_section_;
@@ -87,7 +101,7 @@ class TransportStreamDemuxer {
   Duration audio_duration_since_video_{};
   TimestampUnwrapper<33> timestamps_{ticks_per_second};
   FrameBuilder builder_;
-  std::vector<BuiltFrame> frames_;
+  std::vector<DemuxedFrame> frames_;
   size_t skipped_count_ = 0;
 };
 

@@ -4,12 +4,10 @@ import argparse
 import collections
 import concurrent.futures
 import json
-import socket
 import sys
 import time
 from pathlib import Path
 
-from ..deployment import RTMP_PORT
 from ..local_cluster import run_local_cluster, wait_until_healthy
 from ..record import Recorder
 from ..relay_process import RelayProcess
@@ -34,18 +32,9 @@ def sample_relays(relays: list[RelayProcess], recorder: Recorder) -> dict[str, S
     return samples
 
 
-def start_srt_listeners(relays: list[RelayProcess]) -> None:
-    """A relay starts the permanent threads of its SRT listener at the first datagram."""
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
-        for relay in relays:
-            sender.sendto(b"\0", (relay.node.host, relay.node.base_port + RTMP_PORT))
-    time.sleep(SAMPLE_INTERVAL_S)
-
-
 def run_soak(relays: list[RelayProcess], directory: Path, seed: int, duration_s: float) -> int:
     clip, recorder = directory / "clip.ts", Recorder(directory / "samples.jsonl")
     encode_clip(clip)
-    start_srt_listeners(relays)
     initial, rows = sample_relays(relays, recorder), []
     counts: collections.Counter[str] = collections.Counter()
     end_time = time.monotonic() + duration_s

@@ -34,8 +34,8 @@ std::vector<MediaFrame> demux_frames(ByteSpan stream, size_t read_size = 7 * pac
   std::vector<MediaFrame> frames;
   for (size_t offset = 0; offset < stream.size(); offset += read_size) {
     const ByteSpan data = stream.subspan(offset, std::min(read_size, stream.size() - offset));
-    std::ranges::transform(demuxer.parse_data(data).value(), std::back_inserter(frames),
-                           &BuiltFrame::media);
+    std::ranges::transform(demuxer.parse_data(data, {}).value(), std::back_inserter(frames),
+                           [](const DemuxedFrame& frame) { return frame.built.media; });
   }
   return frames;
 }
@@ -96,8 +96,9 @@ TEST(TransportStreamTest, CountsLostAndSkippedFramesAtNextKeyframe) {
     const auto packet = with_loss.begin() + lost_packet_index * packet_size;
     with_loss.erase(packet, packet + packet_size);
     std::vector<uint64_t> counts;
-    std::ranges::transform(TransportStreamDemuxer().parse_data(with_loss).value(),
-                           std::back_inserter(counts), &BuiltFrame::lost_frame_count);
+    std::ranges::transform(TransportStreamDemuxer().parse_data(with_loss, {}).value(),
+                           std::back_inserter(counts),
+                           [](const DemuxedFrame& frame) { return frame.built.lost_frame_count; });
     return counts;
   };
   EXPECT_THAT(list_lost_frame_counts(35), testing::ElementsAre(0, keyframe_period - 1, 0));
@@ -107,9 +108,9 @@ TEST(TransportStreamTest, CountsLostAndSkippedFramesAtNextKeyframe) {
 TEST(TransportStreamTest, CountsLostAndIncompleteFramesAfterTheLastReturnedOne) {
   const Bytes stream = mux_video_frames(3, 0s, 20 * packet_size);
   TransportStreamDemuxer demuxer;
-  ASSERT_EQ(demuxer.parse_data(ByteSpan(stream).first(35 * packet_size))->size(), 1);
+  ASSERT_EQ(demuxer.parse_data(ByteSpan(stream).first(35 * packet_size), {})->size(), 1);
   demuxer.handle_loss();
-  ASSERT_EQ(demuxer.parse_data(ByteSpan(stream).subspan(36 * packet_size))->size(), 0);
+  ASSERT_EQ(demuxer.parse_data(ByteSpan(stream).subspan(36 * packet_size), {})->size(), 0);
   EXPECT_EQ(demuxer.count_unpublished_frames(), 3);
 }
 
@@ -117,7 +118,7 @@ TEST(TransportStreamTest, KeepsFramesAcrossEncoderRestartAtAnyContinuityCounter)
   for (size_t packet_count = 1; packet_count <= 32; ++packet_count) {
     const Bytes stream = mux_video_frames(0, 0s, packet_count * 184);
     TransportStreamDemuxer demuxer;
-    EXPECT_TRUE(demuxer.parse_data(stream)->empty());
+    EXPECT_TRUE(demuxer.parse_data(stream, {})->empty());
     Bytes restarted_stream = mux_video_frames(0, 1s, packet_count * 184);
     for (size_t offset = 0; offset < restarted_stream.size(); offset += packet_size) {
       // Clears the discontinuity indicator, which few encoders set.
@@ -125,17 +126,42 @@ TEST(TransportStreamTest, KeepsFramesAcrossEncoderRestartAtAnyContinuityCounter)
         restarted_stream[offset + 5] &= 0x7f;
       }
     }
-    const MediaFrame first = demuxer.parse_data(restarted_stream)->at(0).media;
-    EXPECT_EQ(demuxer.finish_stream(false)->at(0).media.payload, first.payload) << packet_count;
+    const MediaFrame first = demuxer.parse_data(restarted_stream, {})->at(0).built.media;
+    EXPECT_EQ(demuxer.finish_stream(false)->at(0).built.media.payload, first.payload)
+        << packet_count;
   }
 }
 
 TEST(TransportStreamTest, DoesNotFinishTruncatedLastFrame) {
   const Bytes stream = mux_video_frames(0, 0s, 20 * packet_size);
   TransportStreamDemuxer demuxer;
-  EXPECT_TRUE(demuxer.parse_data(ByteSpan(stream).first(14 * packet_size))->empty());
+  EXPECT_TRUE(demuxer.parse_data(ByteSpan(stream).first(14 * packet_size), {})->empty());
   EXPECT_TRUE(demuxer.finish_stream(false)->empty());
   EXPECT_EQ(demuxer.count_unpublished_frames(), 1);
+}
+
+TEST(TransportStreamTest, DatesVideoFrameByItsLastPacketAndNotByItsSuccessor) {
+  const Bytes stream = mux_video_frames(1, 0s, 20 * packet_size);
+  const size_t first_frame_size = mux_video_frames(0, 0s, 20 * packet_size).size();
+  TransportStreamDemuxer demuxer;
+  ByteSpan remaining = stream;
+  ASSERT_TRUE(demuxer.parse_data(take_front(remaining, 10 * packet_size), TimePoint(1s))->empty());
+  ASSERT_TRUE(
+      demuxer.parse_data(take_front(remaining, first_frame_size - 10 * packet_size), TimePoint(2s))
+          ->empty());
+  EXPECT_EQ(demuxer.parse_data(remaining, TimePoint(3s))->at(0).arrival_time, TimePoint(2s));
+}
+
+TEST(TransportStreamTest, CompletesIdleVideoOnlyAfterStuffing) {
+  const Bytes stream = mux_video_frames(0, 0s, 20 * packet_size);
+  TransportStreamDemuxer demuxer;
+  ByteSpan remaining = stream;
+  ASSERT_TRUE(demuxer.parse_data(take_front(remaining, 14 * packet_size), TimePoint(1s))->empty());
+  EXPECT_TRUE(demuxer.complete_idle_video(TimePoint(2s))->empty());
+  ASSERT_TRUE(demuxer.parse_data(remaining, TimePoint(2s))->empty());
+  EXPECT_TRUE(demuxer.complete_idle_video(TimePoint(2099ms))->empty());
+  EXPECT_EQ(demuxer.complete_idle_video(TimePoint(2100ms))->at(0).arrival_time, TimePoint(2s));
+  EXPECT_TRUE(demuxer.complete_idle_video(TimePoint(3s))->empty());
 }
 
 TEST(TransportStreamTest, CountsLossInStreamWithoutVideo) {
@@ -145,16 +171,17 @@ TEST(TransportStreamTest, CountsLossInStreamWithoutVideo) {
                          .payload = SharedBytes(Bytes(240))};
   const Bytes stream = *mux_transport_stream({&frame, 1});
   TransportStreamDemuxer demuxer;
-  EXPECT_EQ(demuxer.parse_data(stream)->at(0).lost_frame_count, 0);
+  EXPECT_EQ(demuxer.parse_data(stream, {})->at(0).built.lost_frame_count, 0);
   demuxer.handle_loss();
-  EXPECT_EQ(demuxer.parse_data(stream)->at(0).lost_frame_count, 1);
+  EXPECT_EQ(demuxer.parse_data(stream, {})->at(0).built.lost_frame_count, 1);
 }
 
 TEST(TransportStreamTest, AcceptsLargeKeyframeAndNamesLimitAndWrongFormat) {
   EXPECT_GT(demux_frames(mux_video_frames(1, 0s, 4 << 20)).at(0).payload.size(), 4 << 20);
-  EXPECT_THAT(TransportStreamDemuxer().parse_data(mux_video_frames(0, 0s, 9 << 20)).error().message,
-              HasSubstr("limit of 8388608 bytes"));
-  EXPECT_THAT(TransportStreamDemuxer().parse_data(to_byte_span("FLV")).error().message,
+  EXPECT_THAT(
+      TransportStreamDemuxer().parse_data(mux_video_frames(0, 0s, 9 << 20), {}).error().message,
+      HasSubstr("limit of 8388608 bytes"));
+  EXPECT_THAT(TransportStreamDemuxer().parse_data(to_byte_span("FLV"), {}).error().message,
               HasSubstr("not MPEG-TS"));
 }
 
