@@ -56,3 +56,23 @@ is true only if both ends have no history, so only that case is exempt now.
 The price: a session that starts while the reverse direction has a queue of 200 ms makes frames look 200 ms
 older, not 100, until the queue drains. One that starts within 30 s of a lasting rise of both directions'
 delays counts that rise twice for up to 10 minutes.
+
+## Keeping the uncertainty
+
+The estimator had both bounds, but forgot why they differed: after 5 to 10 minutes it took any round trip for symmetric. A queue that began during a reboot then
+[hid half its length](bugs/bug-long-one-way-queue-hides-age.md). Looking for the same kind of error, we found two more.
+
+| Case, each with a one-way excess of 200 ms | Younger by, before | After | Change |
+| --- | --- | --- | --- |
+| The queue begins during a reboot | 100 ms | under 4 ms | The base delay rises only by what the bounds have shown in both directions. |
+| It grows by 0.4 ms per second, like drift | 100 ms | under 10 ms | A bound follows a slow change only if its own direction shows it. |
+| Both delays rise for 12 minutes, and one falls again | 100 ms | under 10 ms | The base delay can fall to the session's lowest, by the measured asymmetry. |
+
+The first change alone left the other two rows at 100 ms. Taking the proven delay from the existing window of 15 to 30 s froze 5.5 ms of the bounds' creep into it, so it uses the minima of the last second.
+
+`scenarios/long-haul.toml` (seed 1, one run each) had every frame on time before and after, with `latency_ms.p99` of 214 and 212; `zephyr simulate --count 40` passed with both.
+Neither lasts the 5 minutes after which the base delay could rise, so they show only that nothing else changed.
+
+The price: if a link moves to a longer route while a host reboots, its frames look older by the difference until the round trip falls or both sites restart.
+`RecoversFromWrongKnownBaseDelay` demanded the opposite for the same samples as the queue, so only one of the two tests could pass; a wrong answer is worse than less time for repairs.
+The error stays below the round trip, so [no path of up to 350 ms expires a frame](deadline-limits.md#clock-offset) because of it.

@@ -15,9 +15,9 @@ between the sessions, unless a monotonic clock has restarted. A channel also fol
 
 That costs 2 to 13 bytes in a hello, sent only to a neighbor whose nonce announces support. It also prolonged [an error in the other direction](bug-stale-base-delay-blocks-link.md).
 
-**Open.** If the queue begins during a reboot and no other channel crosses it, delays of 220 and 20 ms give exactly the samples of 120 and 120 ms with a clock offset that is 100 ms higher.
+**Later fixed** by [keeping the uncertainty](../clock-offset.md#keeping-the-uncertainty). If the queue begins during a reboot and no other channel crosses it, delays of 220 and 20 ms give exactly the samples of 120 and 120 ms with a clock offset that is 100 ms higher.
 No estimator can tell them apart. Assuming the queue would make every frame on a longer route look older for good (`RecoversFromWrongKnownBaseDelay`), and stop its streams.
 A channel that opens within 2 s of the start of a queue in the sender's own host has the same error, because its hello precedes the measurement.
 
 **Tests.** `DeadlineTranslationTest.IsExactDuringForwardQueueOfOverTenMinutes`, `IsExactTenMinutesAfterRestartDuringForwardQueue` and `IsExactTenMinutesAfterRebootsDuringMeasuredForwardQueue`
-had errors of 100 ms, and `MediaPathTest.KeepsIngestTimeTenMinutesAfterChannelOpensDuringOneWayQueue` one of 70 ms. `KnownIssueIsExactTenMinutesAfterQueueBeginsDuringReboot` is an expected failure.
+had errors of 100 ms, and `MediaPathTest.KeepsIngestTimeTenMinutesAfterChannelOpensDuringOneWayQueue` one of 70 ms.

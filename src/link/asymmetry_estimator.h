@@ -50,6 +50,14 @@ class AsymmetryEstimator {
     return Duration(static_cast<int64_t>((outgoing_.offset_us - incoming_.offset_us) / 2));
   }
 
+  /// The part of each direction's samples that is no known delay.
+  [[nodiscard]] Duration get_outgoing_offset() const {
+    return Duration(static_cast<int64_t>(outgoing_.offset_us));
+  }
+  [[nodiscard]] Duration get_incoming_offset() const {
+    return Duration(static_cast<int64_t>(incoming_.offset_us));
+  }
+
  private:
   struct Direction {
     /// Returns the change of the delay, which is 0 if drift and jitter explain `sample`.

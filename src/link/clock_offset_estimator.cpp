@@ -40,13 +40,18 @@ void ClockOffsetEstimator::Direction::add_sample(Duration sample, TimePoint now)
 }
 
 void ClockOffsetEstimator::Direction::follow_drift(const Direction& reverse, Duration base_delay,
-                                                   bool is_slower, double max_step_us) {
+                                                   bool is_slower, Duration own_offset,
+                                                   double max_step_us) {
   const Duration symmetric_offset =
       (recent_samples.get_minimum() - reverse.recent_samples.get_minimum()) / 2;
   const bool is_reverse_slower =
       !is_slower && symmetric_offset < get_max_offset() - offset_tolerance;
-  const Duration target =
+  Duration target =
       is_reverse_slower ? recent_samples.get_minimum() - base_delay : symmetric_offset;
+  // Drift changes both directions. A slow change of `reverse` alone may be a growing queue.
+  if (!is_slower) {
+    target = std::max(target, own_offset - 2 * offset_tolerance);
+  }
   max_offset_us += std::clamp(to_microseconds(target) - max_offset_us, -max_step_us, max_step_us);
 }
 
@@ -73,6 +78,8 @@ ClockOffsetEstimator::ClockOffsetEstimator(double max_drift_ppm, const DelaySamp
                            known_base_delay.value_or(Duration::max())),
                   now),
       common_delay_(common_delay_period, base_delay_.get_minimum(), now),
+      min_base_delay_(base_delay_.get_minimum()),
+      max_base_delay_(base_delay_.get_minimum()),
       outgoing_(first_sample.outgoing, base_delay_.get_minimum(), now),
       incoming_(first_sample.incoming, base_delay_.get_minimum(), now),
       asymmetry_(first_sample, base_delay_.get_minimum(), known_asymmetry),
@@ -107,26 +114,32 @@ void ClockOffsetEstimator::add_sample(const DelaySample& sample, TimePoint now) 
   const Duration previous_base_delay = base_delay_.get_minimum();
   asymmetry_.add_sample(
       {outgoing_.recent_samples.get_minimum(), incoming_.recent_samples.get_minimum()},
-      previous_base_delay, max_step_us);
+      min_base_delay_, max_step_us);
   recent_round_trips_.add_sample(sample.get_round_trip_time(), now);
   const Duration mean_delay = to_one_way_delay(recent_round_trips_.get_confirmed_minimum());
   const Duration own_asymmetry = asymmetry_.get_asymmetry();
   const Duration asymmetry = select_larger_magnitude(own_asymmetry, link_asymmetry_);
-  // The asymmetry only keeps the base delay from rising.
-  base_delay_.add_sample(
-      std::max(mean_delay - std::chrono::abs(asymmetry), std::min(mean_delay, previous_base_delay)),
-      now);
+  const Duration proven_delay = std::min(outgoing_.recent_samples.get_minimum() - get_max_offset(),
+                                         incoming_.recent_samples.get_minimum() + get_min_offset());
+  max_base_delay_ = std::min(std::max(max_base_delay_, proven_delay), mean_delay);
+  min_base_delay_ = std::min(min_base_delay_, mean_delay);
+  base_delay_.add_sample(std::clamp(mean_delay - std::chrono::abs(asymmetry), min_base_delay_,
+                                    std::max(min_base_delay_, max_base_delay_)),
+                         now);
   const Duration base_delay = base_delay_.get_minimum();
   // Each bound has relied on the previous base delay.
   const Duration correction = std::max(previous_base_delay - base_delay, Duration::zero());
 
-  const auto update_bound = [&](Direction& direction, const Direction& reverse, bool is_slower) {
+  const auto update_bound = [&](Direction& direction, const Direction& reverse, bool is_slower,
+                                Duration own_offset) {
     direction.max_offset_us += to_microseconds(correction);
-    direction.follow_drift(reverse, base_delay, is_slower, max_step_us);
+    direction.follow_drift(reverse, base_delay, is_slower, own_offset, max_step_us);
     direction.apply_base_delay(reverse, base_delay);
   };
-  update_bound(outgoing_, incoming_, std::min(own_asymmetry, asymmetry) > offset_tolerance);
-  update_bound(incoming_, outgoing_, std::max(own_asymmetry, asymmetry) < -offset_tolerance);
+  update_bound(outgoing_, incoming_, std::min(own_asymmetry, asymmetry) > offset_tolerance,
+               asymmetry_.get_outgoing_offset());
+  update_bound(incoming_, outgoing_, std::max(own_asymmetry, asymmetry) < -offset_tolerance,
+               asymmetry_.get_incoming_offset());
 
   const Duration common_delay =
       std::min(sample.outgoing - get_max_offset(), sample.incoming + get_min_offset());

@@ -9,15 +9,14 @@ namespace zephyr {
 
 /// Bounds the clock offset: the neighbor's clock minus the local clock.
 ///
-/// It assumes that neither direction is faster than the base delay, which is half the link's
-/// shortest round trip of the last minutes, without a delay that only one direction has gained. The
-/// bounds are equal while it is known which direction has the rest of the round trip.
+/// It assumes that neither direction is faster than the base delay. That is half the link's
+/// shortest round trip, and rises only by a delay that the bounds have shown in both directions.
+/// The bounds are equal while it is known which direction has the rest of the round trip.
 /// journal/clock-offset.md has the reasons.
 class ClockOffsetEstimator {
  public:
   /// `known_base_delay` comes from earlier sessions on the link. Without it, a queue that delays
-  /// every sample in one direction shifts both bounds by half its length. Without
-  /// `known_asymmetry` it does so once `known_base_delay` has expired.
+  /// every sample in one direction shifts both bounds by half its length.
   ClockOffsetEstimator(double max_drift_ppm, const DelaySample& first_sample,
                        std::optional<Duration> known_base_delay,
                        const KnownAsymmetry& known_asymmetry, TimePoint now);
@@ -53,9 +52,10 @@ class ClockOffsetEstimator {
     Direction(Duration first_sample, Duration base_delay, TimePoint now);
 
     void add_sample(Duration sample, TimePoint now);
-    /// With `is_slower`, this direction has been measured to have the longer delay.
+    /// With `is_slower`, this direction has been measured to have the longer delay. `own_offset` is
+    /// the offset if no slow change of this direction was one of its delay.
     void follow_drift(const Direction& reverse, Duration base_delay, bool is_slower,
-                      double max_step_us);
+                      Duration own_offset, double max_step_us);
     void apply_base_delay(const Direction& reverse, Duration base_delay);
     [[nodiscard]] Duration get_max_offset() const {
       return Duration(static_cast<int64_t>(max_offset_us));
@@ -73,6 +73,12 @@ class ClockOffsetEstimator {
   WindowedMinimum recent_round_trips_;
   WindowedMinimum base_delay_;
   WindowedMinimum common_delay_;
+  /// The lowest base delay of the session. A direction that alone becomes faster can return to it.
+  Duration min_base_delay_;
+  /// The greatest delay that the bounds have shown in both directions, and that the round trip
+  /// still permits. The rest of the round trip may belong to either direction, however long it
+  /// lasts.
+  Duration max_base_delay_;
   Direction outgoing_;
   Direction incoming_;
   AsymmetryEstimator asymmetry_;

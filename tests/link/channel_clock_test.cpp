@@ -1,5 +1,7 @@
 // Translation of deadlines between the clocks of a channel's ends.
 
+#include <random>
+
 #include "known_issue.h"
 #include "link/channel_fixture.h"
 
@@ -105,16 +107,54 @@ TEST_F(DeadlineTranslationTest, IsExactAfterSymmetricDelayStepsAndLaterRestart) 
   }
 }
 
-TEST_F(DeadlineTranslationTest, RecoversFromWrongKnownBaseDelay) {
-  for (const auto& [known_delay, initial_error_ms] : {std::pair{100ms, -50}, {900ms, 0}}) {
+TEST_F(DeadlineTranslationTest, ErrsTowardOlderByAnUnobservedRiseUntilTheRoundTripFalls) {
+  for (const auto& [known_delay, error_ms] : {std::pair{100ms, -50}, {900ms, 0}}) {
     start_link({.delay_ms = 150});
     link->restart_end(0);
     link->restart_end(1);
     get_receiver().set_known_base_delay(known_delay);
     link->run_for(1s);
-    EXPECT_NEAR(measure_error_ms(), initial_error_ms, 2);
+    EXPECT_NEAR(measure_error_ms(), error_ms, 2);
     link->run_for(601s);
+    EXPECT_NEAR(measure_error_ms(), error_ms, 2);
+    set_delays(100, 100);
+    link->run_for(3s);
     EXPECT_NEAR(measure_error_ms(), 0, 2);
+  }
+}
+
+TEST_F(DeadlineTranslationTest, ExpiresNoTimelyFrameOnAnyLinkWithARoundTripOf350Ms) {
+  for (const double forward_ms : {5, 175, 345}) {
+    start_link({.delay_ms = 5});
+    set_delays(forward_ms, 350 - forward_ms);
+    link->ends[1].clock_offset += 100s;
+    link->restart_end(1);
+    for (const Duration duration : {3s, 700s}) {
+      link->run_for(duration);
+      const double apparent_age_ms = forward_ms - measure_error_ms();
+      EXPECT_THAT(apparent_age_ms, testing::AllOf(testing::Gt(forward_ms - 4), testing::Lt(350)))
+          << forward_ms << " ms";
+    }
+  }
+}
+
+TEST_F(DeadlineTranslationTest, MakesNoFrameYoungerBehindAQueueThatGrowsMoreSlowlyThanDrift) {
+  start_link({.delay_ms = 20});
+  for (int second = 0; second < 1500; ++second) {
+    set_delays(20 + std::min(second, 500) * 0.4, 20);
+    link->run_for(1s);
+  }
+  EXPECT_LT(measure_error_ms(), 10);
+}
+
+TEST_F(DeadlineTranslationTest, MakesNoFrameYoungerAfterOnlyTheReverseDelayHasFallen) {
+  start_link({.delay_ms = 20});
+  set_delays(220, 220);
+  link->run_for(700s);
+  set_delays(220, 20);
+  for (const Duration duration : {3s, 700s}) {
+    link->run_for(duration);
+    EXPECT_LT(measure_error_ms(), 10);
   }
 }
 
@@ -300,6 +340,28 @@ TEST_F(DeadlineTranslationTest, WidensInheritedOffsetBoundsForALowerBaseDelay) {
   EXPECT_NEAR(measure_error_ms(), 0, 3);
 }
 
+TEST_F(DeadlineTranslationTest, MakesNoFrameYoungerForRandomDelayStepsDriftAndReboots) {
+  for (uint32_t seed = 0; seed < 8; ++seed) {
+    std::mt19937 random(seed);
+    start_link({.delay_ms = 20});
+    link->ends[1].drift_ppm = link->ends[0].drift_ppm + (seed % 3 - 1.0) * 300;
+    for (int step = 0; step < 8; ++step) {
+      // A new session assumes that neither direction becomes faster than both have lately been.
+      const bool is_reboot = step >= 5 && random() % 2 == 0;
+      const auto draw_delay_ms = [&] { return 20 + random() % 3 * 80.0; };
+      const double reverse_ms = step < 4 ? draw_delay_ms() : 20;
+      set_delays(draw_delay_ms(), reverse_ms);
+      if (is_reboot) {
+        const size_t end = random() % 2;
+        link->ends[end].clock_offset += 100s;
+        link->restart_end(end);
+      }
+      link->run_for(random() % 3 == 0 ? 650s : 40s);
+      ASSERT_LT(measure_error_ms(), 10) << "seed " << seed << ", step " << step;
+    }
+  }
+}
+
 class RebootDuringReverseQueueTest : public DeadlineTranslationTest {
  protected:
   void SetUp() override {
@@ -323,14 +385,13 @@ TEST_F(RebootDuringReverseQueueTest, KnownIssueTimelyFrameDoesNotLookExpired) {
   expect_known_issue([&] { EXPECT_LT(apparent_age_ms, to_milliseconds(relay_frame_deadline)); });
 }
 
-TEST_F(DeadlineTranslationTest, KnownIssueIsExactTenMinutesAfterQueueBeginsDuringReboot) {
+TEST_F(DeadlineTranslationTest, IsExactTenMinutesAfterQueueBeginsDuringReboot) {
   start_link({.delay_ms = 20});
   set_delays(220, 20);
   link->ends[1].clock_offset += 100s;
   link->restart_end(1);
   link->run_for(700s);
-  const double error_ms = measure_error_ms();
-  expect_known_issue([&] { EXPECT_LT(error_ms, 10); });
+  EXPECT_NEAR(measure_error_ms(), 0, 4);
 }
 
 }  // namespace

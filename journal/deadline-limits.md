@@ -1,0 +1,53 @@
+# Where a late frame cannot be detected
+
+The `deadline` promise has a safety part, that no frame over 500 ms old is played, and a liveness part, that 99% arrive in time on a healthy path.
+Each section below gives two executions that a component cannot tell apart. In one, a frame is late. In the other, the path is healthy and the same frame is timely.
+Whatever the component does, it breaks one part in one of them. To check a proof, verify that the component's inputs are equal in both columns.
+
+## Clock offset
+
+A relay learns about its neighbor's clock only from datagrams. With delays `f` toward it and `r` back, and its clock ahead by `θ`, it can read `f + θ` and `r − θ`.
+Both are unchanged if we add any `x` to `f` and subtract it from `r` and `θ`, as long as no delay becomes negative. Wall clocks do not help, since they may step freely.
+
+Take a path of two links, each with a round trip of 350 ms from its first packet on, and a viewer at the last relay:
+
+| | Execution A | Execution B |
+| --- | --- | --- |
+| `f`, `r` of each link | 175 ms, 175 ms | 345 ms, 5 ms |
+| `θ` of each link | 0 | −170 ms |
+| Readings | 175 ms, 175 ms | 175 ms, 175 ms |
+| The frame's age | 350 ms: must be delivered | 690 ms: must be dropped |
+
+Every datagram has the same content and the same local arrival time in both. So some assumption about the directions is necessary.
+The only bound without one charges each hop its whole round trip, and drops every frame of execution A. On a single link of 350 ms it
+would leave 125 ms of the 475 for a repair that takes 350, and for all other hops.
+
+**What is minimized.** The assumption concerns only what no channel has observed: that a link was symmetric at its shortest round trip, and that a delay which both directions
+have gained is not lost again by one alone, in a later session or more slowly than clocks can drift. Every other excess of the round trip is [charged to the frame](clock-offset.md#keeping-the-uncertainty).
+Relays drop at 475 ms, which absorbs asymmetries of up to 50 ms along a path. The clients of the native protocol assume nothing, and charge the whole round trip of their last mile.
+
+**Why no timely frame expires.** A hop is charged at most its round trip less the base delay. So a path whose round trip is at most 350 ms is charged under 350 ms,
+whatever the history of its links (`ExpiresNoTimelyFrameOnAnyLinkWithARoundTripOf350Ms`).
+
+## Bytes in a TCP connection
+
+An RTMP or HTTP-FLV player presents whatever its socket yields; the formats carry no deadline that it checks. Let the edge write a frame at the age of 100 ms.
+
+| | Execution A | Execution B |
+| --- | --- | --- |
+| Until the write | A healthy downlink of 20 ms | The same |
+| After the write | The segment arrives after 20 ms | It waits 2 s in a queue of the network, or in the socket of a suspended player |
+| The frame's age at the player | 120 ms: must be written | 2,100 ms: must not be written |
+
+The edge's inputs are equal up to the write, so it writes in both or in neither. Afterwards it can only send further segments, such as a reset. In B these wait behind the frame in the same queue, and
+a player that is suspended has already acknowledged the frame. So no action of the edge prevents the late frame.
+
+**What is minimized.** The edge [writes no frame](../docs/edge.md#slow-downlinks) that it expects to be late, and stops once acknowledgements are overdue.
+If the outage loses segments instead of queueing them, a reset would prevent their retransmission. That part is a choice, not an impossibility: common FLV players do not reconnect, so every outage of
+half a second would end their playback, which breaks `stall`. `flv_viewer_gets_late_frames` shows this case and stays an expected failure.
+
+## Before the edge
+
+The deadline starts at a frame's arrival at the edge. If the edge has stopped reading, its own pause delays that arrival, so it dates an RTMP publisher's backlog
+by the decode times until the sender's queue [is seen to be empty](bugs/bug-rtmp-blackout-after-edge-pause.md). A delay that remains after that is inside the encoder:
+one that sends a frame 4 s after its capture, and one whose clock stopped for 4 s, produce the same bytes at the same times.
