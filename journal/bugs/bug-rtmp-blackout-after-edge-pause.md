@@ -7,7 +7,12 @@ of lag expired all frames for 20 s.
 
 **Fix.** A backlog outlasts the pause's own length only while the delay falls by 10% of the elapsed time.
 
-**Cost, still open.** Arrival times cannot tell that encoder from a real backlog on an uplink with under 10% of spare capacity, whose rest is played late.
-With slightly more, viewers get gaps until the backlog is sent, for up to ten times the pause.
+**Second fix.** Arrival times cannot tell that encoder from a real backlog on an uplink with under 10% of spare capacity, whose rest was played late. The bytes can:
+a sender with a backlog fills every segment, so a read that completes a frame ends inside the next one, or inside a TLS record. The backlog now also lasts until four
+successive such reads have ended with their frame. That rule alone is not enough, because an encoder that empties its own queue over a fast path also writes whole frames.
 
-**Tests.** `IngestTimeEstimatorTest.ResumesEncoderThatPacesItselfSlightlyFaster`, `KnownIssueDatesBacklogOfNearlyFullUplink`.
+Disconnecting the publisher was the other option. It discards the backlog, which the recording needs, and many encoders do not reconnect.
+
+**Cost.** Viewers get gaps until the backlog is sent: 12 times the pause with 8% of spare capacity. An encoder that drops frames under congestion, as OBS does, ends that sooner.
+
+**Tests.** `IngestTimeEstimatorTest.ResumesEncoderThatPacesItselfSlightlyFaster`, `DatesBacklogOfNearlyFullUplink`.

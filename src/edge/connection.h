@@ -99,6 +99,8 @@ class Connection final : public WriteTarget,
 
   [[nodiscard]] Worker& get_worker() const { return worker_; }
   [[nodiscard]] bool is_tls() const { return tls_ != nullptr; }
+  /// True if the input so far ends inside a TLS record, whose start the handler has not seen.
+  [[nodiscard]] bool has_partial_record() const { return tls_ && tls_->has_partial_record(); }
   [[nodiscard]] bool is_open() const { return state_ == State::open; }
   /// Bytes from `send_bytes`, and remainders of frames, that the kernel has not accepted yet.
   [[nodiscard]] size_t get_backlog_bytes() const {

@@ -142,6 +142,10 @@ void TlsSession::write_closure_alert(Bytes& output) {
   }
 }
 
+bool TlsSession::has_partial_record() const {
+  return SSL_has_pending(ssl_) == 1;
+}
+
 bool TlsSession::is_closed_by_peer() const {
   return (SSL_get_shutdown(ssl_) & SSL_RECEIVED_SHUTDOWN) != 0;
 }

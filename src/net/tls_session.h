@@ -46,6 +46,8 @@ class TlsSession {
   [[nodiscard]] bool is_established() const { return is_established_; }
   /// True after the peer's closure alert.
   [[nodiscard]] bool is_closed_by_peer() const;
+  /// True if the input so far ends inside a record.
+  [[nodiscard]] bool has_partial_record() const;
 
  private:
   /// OpenSSL reads `input_` and appends to `output_` through this method. A memory BIO would copy

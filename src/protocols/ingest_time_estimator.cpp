@@ -14,6 +14,8 @@ constexpr Duration max_arrival_jitter = 100ms;
 /// its input after a block are no backlog, and would take 20 times the pause.
 constexpr Duration min_catch_up_step = 300ms;
 constexpr Duration catch_up_timeout = 3s;
+/// One full segment in a few hundred ends with a frame by chance.
+constexpr int min_idle_read_count = 4;
 
 }  // namespace
 
@@ -24,8 +26,9 @@ TimePoint IngestTimeEstimator::estimate_ingest_time(TimePoint arrival_time, Dura
     // An encoder whose clock stops while it is blocked never catches up, so without progress
     // the backlog lasts only as long as the pause did.
     min_backlog_delay_.reset();
+    missing_idle_read_count_ = min_idle_read_count;
     backlog_end_time_ = std::max(backlog_end_time_, now + age);
-  } else if (origin_time_ && now < backlog_end_time_ &&
+  } else if (origin_time_ && (now < backlog_end_time_ || missing_idle_read_count_ > 0) &&
              arrival_time - (*origin_time_ + decode_time) > max_arrival_jitter) {
     ingest_time = *origin_time_ + decode_time;
     const Duration delay = arrival_time - ingest_time;
@@ -37,9 +40,18 @@ TimePoint IngestTimeEstimator::estimate_ingest_time(TimePoint arrival_time, Dura
   } else {
     origin_time_ = arrival_time - decode_time;
     backlog_end_time_ = TimePoint::min();
+    missing_idle_read_count_ = 0;
   }
   last_ingest_time_ = std::max(last_ingest_time_, ingest_time);
   return last_ingest_time_;
+}
+
+void IngestTimeEstimator::record_read_end(bool has_partial_frame) {
+  if (!has_partial_frame) {
+    missing_idle_read_count_ = std::max(missing_idle_read_count_ - 1, 0);
+  } else if (missing_idle_read_count_ > 0) {
+    missing_idle_read_count_ = min_idle_read_count;
+  }
 }
 
 }  // namespace zephyr

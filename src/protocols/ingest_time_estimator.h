@@ -10,11 +10,16 @@ namespace zephyr {
 ///
 /// While a socket is not read, because the worker is paused or overloaded or the core is
 /// backlogged, its receive window fills and later frames wait at the sender. They arrive with
-/// recent kernel timestamps, so their decode times date them instead.
+/// recent kernel timestamps, so their decode times date them instead, until the sender has shown
+/// that its queue is empty and has stopped catching up.
 class IngestTimeEstimator {
  public:
   /// Never later than `arrival_time`, which must not decrease, and never decreasing itself.
   TimePoint estimate_ingest_time(TimePoint arrival_time, Duration decode_time, TimePoint now);
+
+  /// Follows each read that has completed a frame. A sender with a backlog fills every segment, so
+  /// its reads end inside a later frame; one that waits for its encoder ends them with the frame.
+  void record_read_end(bool has_partial_frame);
 
  private:
   /// When a frame with decode time 0 would have arrived, by the last frame that did not wait.
@@ -22,6 +27,8 @@ class IngestTimeEstimator {
   TimePoint backlog_end_time_ = TimePoint::min();
   /// The least delay in the current backlog of a frame that waited at the sender.
   std::optional<Duration> min_backlog_delay_;
+  /// Successive reads that must still end with a frame before the backlog can end.
+  int missing_idle_read_count_ = 0;
   TimePoint last_ingest_time_ = TimePoint::min();
 };
 

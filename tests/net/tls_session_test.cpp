@@ -51,6 +51,18 @@ TEST_F(TlsSessionTest, CarriesDataAndClosureInBothDirections) {
   EXPECT_TRUE(client.is_closed_by_peer());
 }
 
+TEST_F(TlsSessionTest, ReportsPartialRecord) {
+  TlsSession client(client_context_, "localhost");
+  ASSERT_TRUE(exchange_bytes(client));
+  ASSERT_TRUE(client.encrypt_bytes(Bytes(100), client_output_));
+  ASSERT_TRUE(client.encrypt_bytes(Bytes(100), client_output_));
+  ByteSpan records = client_output_;
+  ASSERT_TRUE(server_.decrypt_bytes(take_front(records, 180), server_plaintext_, server_output_));
+  EXPECT_TRUE(server_.has_partial_record());
+  ASSERT_TRUE(server_.decrypt_bytes(records, server_plaintext_, server_output_));
+  EXPECT_FALSE(server_.has_partial_record());
+}
+
 TEST_F(TlsSessionTest, RejectsModifiedRecord) {
   TlsSession client(client_context_, "127.0.0.1");
   ASSERT_TRUE(exchange_bytes(client));

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
-
 namespace zephyr {
 namespace {
 
@@ -12,9 +10,10 @@ class IngestTimeEstimatorTest : public testing::Test {
   /// All times count from the publisher's first frame.
   Duration estimate_time(Duration arrival_time, Duration decode_time, Duration now) {
     const TimePoint start_time{1h};
-    return estimator.estimate_ingest_time(start_time + arrival_time, decode_time,
-                                          start_time + now) -
-           start_time;
+    const TimePoint ingest_time =
+        estimator.estimate_ingest_time(start_time + arrival_time, decode_time, start_time + now);
+    estimator.record_read_end(has_partial_frame);
+    return ingest_time - start_time;
   }
 
   /// The edge is paused from 1 s to 6 s.
@@ -24,6 +23,8 @@ class IngestTimeEstimatorTest : public testing::Test {
   }
 
   IngestTimeEstimator estimator;
+  /// Set while the sender fills every segment.
+  bool has_partial_frame = false;
 };
 
 TEST_F(IngestTimeEstimatorTest, IgnoresDecodeTimesWithoutPause) {
@@ -42,7 +43,9 @@ TEST_F(IngestTimeEstimatorTest, DatesSenderBacklogByDecodeTimeUntilSenderCatches
 
 TEST_F(IngestTimeEstimatorTest, ResumesEncoderWhoseClockStopped) {
   pause_edge();
-  EXPECT_EQ(estimate_time(10s, 6s, 10s), 6s);
+  for (Duration time = 7s; time <= 10s; time += 1s) {
+    EXPECT_EQ(estimate_time(time, time - 4s, time), time - 4s);
+  }
   EXPECT_EQ(estimate_time(11s, 7s, 11s), 11s);
 }
 
@@ -66,14 +69,21 @@ TEST_F(IngestTimeEstimatorTest, ResumesEncoderThatPacesItselfSlightlyFaster) {
   }
 }
 
-TEST_F(IngestTimeEstimatorTest, KnownIssueDatesBacklogOfNearlyFullUplink) {
+TEST_F(IngestTimeEstimatorTest, DatesBacklogOfNearlyFullUplink) {
   pause_edge();
-  Duration error{};
-  for (Duration time{}; time < 20s; time += 100ms) {
+  for (int index = 0; index < 200; ++index) {
+    const Duration time = index * 100ms;
     const Duration decode_time = 2s + time * 27 / 25;
-    error = estimate_time(6s + time, decode_time, 6s + time) - decode_time;
+    // Some segments end with a frame by chance.
+    has_partial_frame = index % 10 < 7;
+    ASSERT_EQ(estimate_time(6s + time, decode_time, 6s + time), decode_time);
   }
-  expect_known_issue([&] { EXPECT_EQ(error, 0s); });
+  // The encoder's clock had stopped for the rest of the delay.
+  has_partial_frame = false;
+  for (Duration time = 26s; time < 29s; time += 100ms) {
+    estimate_time(time, time - 2400ms, time);
+  }
+  EXPECT_EQ(estimate_time(29s, 26600ms, 29s), 29s);
 }
 
 }  // namespace

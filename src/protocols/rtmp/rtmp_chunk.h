@@ -72,6 +72,11 @@ class RtmpChunkReader {
   /// destroy the media that an encoder has left in its send queue.
   std::optional<uint32_t> take_acknowledgement();
 
+  /// True if the bytes so far end inside a message.
+  [[nodiscard]] bool has_partial_message() const {
+    return current_stream_ != nullptr || !partial_header_.empty() || buffered_bytes_ > 0;
+  }
+
  private:
   struct ChunkStreamHeader {
     RtmpMessageHeader message;

@@ -48,6 +48,10 @@ class RtmpConnection final : public ConnectionHandler {
     arrival_time_ = arrival_time;
     const Result<void> result = reader_.read_messages(
         data, [this](const RtmpMessage& message) { return handle_message(message); });
+    if (std::exchange(has_read_frame_, false)) {
+      ingest_times_.record_read_end(reader_.has_partial_message() ||
+                                    connection_.has_partial_record());
+    }
     if (!result) {
       worker_.get_statistics().protocol_errors.add();
       close_with_error("NetStream.Failed", result.error().message);
@@ -157,6 +161,7 @@ class RtmpConnection final : public ConnectionHandler {
       report_codec_problem();
       return {};
     }
+    has_read_frame_ = true;
     const TimePoint ingest_time = ingest_times_.estimate_ingest_time(
         arrival_time_, (*frame)->decode_time, connection_.get_worker().get_time());
     return ingest_->publish_frame({std::move(**frame)}, ingest_time);
@@ -346,6 +351,8 @@ class RtmpConnection final : public ConnectionHandler {
   bool is_connected_ = false;
   RtmpChunkReader reader_{max_command_bytes};
   TimePoint arrival_time_;
+  /// The current read has completed a frame.
+  bool has_read_frame_ = false;
   IngestTimeEstimator ingest_times_;
   std::string app_;
   bool supports_reconnect_ = false;
