@@ -186,7 +186,8 @@ Result<void> RtpReceiver::release_packets(TimePoint now) {
     MediaFrame frame{.track = Track::audio,
                      .decode_time = convert_audio_timestamp(*packet),
                      .payload = SharedBytes(std::move(packet->payload))};
-    if (Result<void> result = publish_frame(Codec::opus, std::move(frame)); !result) {
+    if (Result<void> result = publish_frame(Codec::opus, std::move(frame), packet->arrival_time);
+        !result) {
       return result;
     }
   }
@@ -205,7 +206,9 @@ Duration RtpReceiver::convert_audio_timestamp(const OrderedPacket& packet) {
       last_audio_->interruption_end_time = time;
     }
     const std::optional<Duration> pause =
-        measure_audio_pause(*last_audio_, packet.arrival_time, time, delay);
+        measure_audio_pause(*last_audio_, packet.arrival_time, time, delay).or_else([&] {
+          return measure_reported_pause(*last_audio_, delay);
+        });
     if (!pause) {
       return time;
     }
@@ -219,7 +222,9 @@ Duration RtpReceiver::convert_audio_timestamp(const OrderedPacket& packet) {
       }
     }
   }
-  last_audio_ = {packet.arrival_time, time};
+  last_audio_ = {.arrival_time = packet.arrival_time,
+                 .decode_time = time,
+                 .wall_clock_offset = audio_.source->find_wall_clock_offset()};
   if (!recent_video_.empty()) {
     last_audio_->video_time = recent_video_.back().decode_time;
   }
@@ -263,6 +268,17 @@ std::optional<Duration> RtpReceiver::measure_audio_pause(AudioPosition& origin,
              : std::nullopt;
 }
 
+std::optional<Duration> RtpReceiver::measure_reported_pause(const AudioPosition& origin,
+                                                            Duration delay) {
+  const std::optional<Duration> offset = audio_.source->find_wall_clock_offset();
+  if (!offset || !origin.wall_clock_offset) {
+    return std::nullopt;
+  }
+  // `delay` bounds the effect of a step of the publisher's wall clock.
+  const Duration pause = std::min(*origin.wall_clock_offset - *offset, delay);
+  return pause >= min_audio_pause ? std::optional(pause) : std::nullopt;
+}
+
 Result<void> RtpReceiver::append_video_packet(VideoLayer& layer, const OrderedPacket& packet) {
   layer.is_loss_unassigned |= packet.follows_loss;
   if (packet.payload.empty()) {
@@ -276,10 +292,12 @@ Result<void> RtpReceiver::append_video_packet(VideoLayer& layer, const OrderedPa
       return result;
     }
     layer.pending_timestamp = packet.header.timestamp;
+    layer.pending_arrival_time = packet.arrival_time;
     layer.is_pending_frame_damaged = false;
     layer.is_pending_start_uncertain =
         std::exchange(layer.is_next_start_uncertain, false) || follows_loss;
   }
+  layer.pending_arrival_time = std::max(layer.pending_arrival_time, packet.arrival_time);
   if (follows_loss) {
     get_builder(layer).interrupt_video();
   }
@@ -342,7 +360,7 @@ Result<void> RtpReceiver::publish_video_frame(VideoLayer& layer, MediaFrame fram
     recent_video_.pop_front();
   }
   if (!merger_) {
-    return publish_frame(Codec::h264, std::move(frame));
+    return publish_frame(Codec::h264, std::move(frame), layer.pending_arrival_time);
   }
   enqueue_layer_frame(layer, std::move(frame));
   return {};
@@ -361,7 +379,8 @@ void RtpReceiver::enqueue_layer_frame(VideoLayer& layer, MediaFrame frame) {
           std::max(built->lost_frame_count, entry.builder.take_lost_frame_count());
     }
   }
-  layer.queued_frames.push_back({std::move(*built), ingest_time_ + max_video_wait});
+  layer.queued_frames.push_back(
+      {std::move(*built), ingest_time_ + max_video_wait, layer.pending_arrival_time});
 }
 
 RtpReceiver::VideoLayer* RtpReceiver::find_next_layer(TimePoint now) {
@@ -385,6 +404,7 @@ RtpReceiver::VideoLayer* RtpReceiver::find_next_layer(TimePoint now) {
 
 Result<void> RtpReceiver::merge_layer_frame(VideoLayer& layer) {
   BuiltFrame built = std::move(layer.queued_frames.front().frame);
+  const TimePoint arrival_time = layer.queued_frames.front().arrival_time;
   layer.queued_frames.pop_front();
   if (built.media.is_keyframe) {
     builder_.add_lost_frames(built.lost_frame_count);
@@ -402,8 +422,8 @@ Result<void> RtpReceiver::merge_layer_frame(VideoLayer& layer) {
       builder_.set_record(Track::video, Codec::h264, merged.configuration->video_record);
     }
     if (Result<void> result = merged.is_placeholder()
-                                  ? callbacks_.publish_frame({std::move(merged)}, ingest_time_)
-                                  : publish_frame(Codec::h264, std::move(merged));
+                                  ? callbacks_.publish_frame({std::move(merged)}, arrival_time)
+                                  : publish_frame(Codec::h264, std::move(merged), arrival_time);
         !result) {
       return result;
     }
@@ -411,7 +431,7 @@ Result<void> RtpReceiver::merge_layer_frame(VideoLayer& layer) {
   return {};
 }
 
-Result<void> RtpReceiver::publish_frame(Codec codec, MediaFrame frame) {
+Result<void> RtpReceiver::publish_frame(Codec codec, MediaFrame frame, TimePoint arrival_time) {
   std::optional<BuiltFrame> built = builder_.build_frame(codec, std::move(frame));
   if (!built) {
     ++skipped_count_;
@@ -420,7 +440,7 @@ Result<void> RtpReceiver::publish_frame(Codec codec, MediaFrame frame) {
   if (built->media.is_keyframe) {
     built->lost_frame_count += std::exchange(lost_audio_count_, 0);
   }
-  return callbacks_.publish_frame(std::move(*built), ingest_time_);
+  return callbacks_.publish_frame(std::move(*built), arrival_time);
 }
 
 void RtpReceiver::send_requests(TimePoint now) {

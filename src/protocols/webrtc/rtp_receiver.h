@@ -63,6 +63,8 @@ class RtpReceiver {
     /// The arrival of a later packet at which a pause was skipped, and the delay that remained.
     TimePoint resumption_time = never;
     Duration remaining_delay{};
+    /// `RtpSource::find_wall_clock_offset` at the packet.
+    std::optional<Duration> wall_clock_offset;
   };
 
   struct VideoPosition {
@@ -79,6 +81,7 @@ class RtpReceiver {
     BuiltFrame frame;
     /// From this time on, `frame` does not wait for a higher layer.
     TimePoint merge_deadline;
+    TimePoint arrival_time;
   };
 
   /// The video of a publisher without simulcast, or one simulcast layer.
@@ -93,6 +96,8 @@ class RtpReceiver {
     std::optional<uint32_t> timestamp;
     /// Of the frame in progress.
     std::optional<uint32_t> pending_timestamp;
+    /// Of its newest packet; a frame keeps it while it waits for an earlier one.
+    TimePoint pending_arrival_time;
     bool is_pending_frame_damaged = false;
     /// Packets before the first one of the frame in progress may be lost.
     bool is_pending_start_uncertain = false;
@@ -122,6 +127,8 @@ class RtpReceiver {
   /// stopped before a packet with `time`. Returns no value if only a later packet can show that.
   std::optional<Duration> measure_audio_pause(AudioPosition& origin, TimePoint arrival_time,
                                               Duration time, Duration delay) const;
+  /// The same by the audio's sender reports, which need no video.
+  std::optional<Duration> measure_reported_pause(const AudioPosition& origin, Duration delay);
   Result<void> append_video_packet(VideoLayer& layer, const OrderedPacket& packet);
   Result<void> complete_video_frame(VideoLayer& layer);
   Result<void> publish_video_frame(VideoLayer& layer, MediaFrame frame, uint32_t timestamp);
@@ -131,7 +138,7 @@ class RtpReceiver {
   VideoLayer* find_next_layer(TimePoint now);
   /// Consumes the first of `layer.queued_frames`.
   Result<void> merge_layer_frame(VideoLayer& layer);
-  Result<void> publish_frame(Codec codec, MediaFrame frame);
+  Result<void> publish_frame(Codec codec, MediaFrame frame, TimePoint arrival_time);
   /// Sends the NACKs and the keyframe requests that are due.
   void send_requests(TimePoint now);
   void send_arrival_times();

@@ -64,7 +64,7 @@ void RtpSource::align_timeline(RtpSource& reference, Duration max_step) {
   if (!sender_report_ || !reference.sender_report_) {
     return;
   }
-  const Duration error = reference.get_wall_clock_offset() - get_wall_clock_offset();
+  const Duration error = *reference.find_wall_clock_offset() - *find_wall_clock_offset();
   if (std::chrono::abs(error) <= max_alignment_error) {
     time_offset_ += std::clamp(error, -max_step, max_step);
   } else if (const Duration arrival_error = reference.get_arrival_offset() - get_arrival_offset();
@@ -83,7 +83,10 @@ Duration RtpSource::get_arrival_offset() {
   return convert_timestamp(last_timestamp_) - last_arrival_time_.time_since_epoch();
 }
 
-Duration RtpSource::get_wall_clock_offset() {
+std::optional<Duration> RtpSource::find_wall_clock_offset() {
+  if (!sender_report_) {
+    return std::nullopt;
+  }
   return convert_timestamp(sender_report_->rtp_timestamp) - from_ntp_time(sender_report_->ntp_time);
 }
 

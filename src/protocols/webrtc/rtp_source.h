@@ -29,12 +29,12 @@ class RtpSource {
   /// Adds `duration`, for which the source's clock has stopped, to the later stream times.
   void skip_pause(Duration duration);
 
+  /// The stream time minus the publisher's wall time; empty without a sender report.
+  std::optional<Duration> find_wall_clock_offset();
+
   [[nodiscard]] uint32_t get_ssrc() const { return ssrc_; }
 
  private:
-  /// The stream time minus the publisher's wall time. Requires a sender report.
-  Duration get_wall_clock_offset();
-
   /// The stream time minus the arrival time of the last packet.
   Duration get_arrival_offset();
 

@@ -89,11 +89,13 @@ class RtpMediaTest : public testing::Test {
                               std::bind_front(&RtpMediaTest::record_packet, this)};
   RtpSender sender_{transmitter_};
   std::vector<MediaFrame> frames_;
+  std::vector<TimePoint> ingest_times_;
   std::vector<uint64_t> lost_frame_counts_;
   std::vector<uint16_t> missing_sequences_;
   size_t keyframe_request_count_ = 0;
   RtpReceiver receiver_{formats,
-                        {[this](BuiltFrame frame, TimePoint /*ingest_time*/) {
+                        {[this](BuiltFrame frame, TimePoint ingest_time) {
+                           ingest_times_.push_back(ingest_time);
                            frames_.push_back(std::move(frame.media));
                            lost_frame_counts_.push_back(frame.lost_frame_count);
                            return Result<void>();
@@ -429,6 +431,8 @@ class RtpPauseTest : public testing::Test {
     Duration video_encoding_delay{};
     /// Limits the rate at which the backlog of a stall drains.
     Duration packet_transmission_time{};
+    /// An audio sender report precedes the first packet of each second.
+    bool has_sender_reports = false;
   };
 
   struct Packet {
@@ -491,6 +495,12 @@ class RtpPauseTest : public testing::Test {
       write_rtp_packet({true, formats.at(index)->payload_type, sequences.at(index)++,
                         to_rtp_timestamp(packet.track, packet.rtp_time), index},
                        {ByteSpan(payload)}, bytes);
+      if (scenario.has_sender_reports && packet.track == Track::audio &&
+          packet.capture_time % 1s == 0s) {
+        receiver.handle_sender_report({index, to_ntp_time(packet.capture_time),
+                                       to_rtp_timestamp(packet.track, packet.rtp_time)},
+                                      TimePoint(1h) + packet.arrival_time);
+      }
       EXPECT_TRUE(receiver.handle_rtp(bytes, TimePoint(1h) + packet.arrival_time));
       if (packet.track == Track::audio && !excluded_interval.contains_time(packet.capture_time)) {
         error = std::max(error, std::chrono::abs(decode_time - packet.capture_time));
@@ -538,7 +548,15 @@ TEST_F(RtpPauseTest, KeepsAudioTimesAcrossRandomUplinkStalls) {
       scenario.uplink_stalls.push_back(draw_interval(time, 50ms, 1500ms));
     }
     ASSERT_EQ(measure_audio_error(scenario, {}), 0ms) << seed;
+    scenario.has_sender_reports = true;
+    ASSERT_EQ(measure_audio_error(scenario, {}), 0ms) << seed;
   }
+}
+
+TEST_F(RtpPauseTest, RestoresAudioPauseWithinVideoPauseAtTheNextSenderReport) {
+  const Scenario scenario{
+      .audio_pause = {3s, 5500ms}, .video_pause = {2s, 9s}, .has_sender_reports = true};
+  EXPECT_LT(measure_audio_error(scenario, {5500ms, 6s}), 1ms);
 }
 
 TEST_F(RtpPauseTest, KnownIssueRestoresAudioPauseWithinVideoPause) {
@@ -546,6 +564,22 @@ TEST_F(RtpPauseTest, KnownIssueRestoresAudioPauseWithinVideoPause) {
   ASSERT_LT(measure_audio_error(scenario, {5s, 9500ms}), 100ms);
   const Duration error = measure_audio_error(scenario, {5s, 5500ms});
   expect_known_issue([&] { EXPECT_LT(error, 100ms); });
+}
+
+TEST_F(RtpMediaTest, KeepsArrivalTimeOfFrameThatWaitsForARetransmission) {
+  receive_packets(send_video(true));
+  std::vector<Bytes> packets = send_video(false);
+  const Bytes lost_packet = packets[1];
+  packets.erase(packets.begin() + 1);
+  receive_packets(packets);
+  receive_packets(send_video(false));
+  const TimePoint arrival_time = now_;
+  now_ += 150ms;
+  receive_audio(0ms);
+  receive_packets({lost_packet});
+  ASSERT_EQ(frames_.size(), 4);
+  EXPECT_EQ(ingest_times_[2], now_);
+  EXPECT_EQ(ingest_times_[3], arrival_time);
 }
 
 TEST_F(RtpMediaTest, KeepsAudioTimesWhileBacklogOfStallDrainsSlowly) {
