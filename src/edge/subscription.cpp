@@ -37,6 +37,7 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
   stream_->add_viewer(options.resume_after.has_value(), now);
   if (options.resume_after) {
     next_ = {options.resume_after->epoch, options.resume_after->sequence + 1};
+    is_all_video_lost_ = options.lacks_first_keyframe;
     awaited_frame_ =
         options.lacks_first_keyframe ? AwaitedFrame::video_keyframe : AwaitedFrame::none;
     skip_reason_ = GapReason::failover;
@@ -102,8 +103,8 @@ void Subscription::update_load(DownlinkBudget& budget) {
 }
 
 bool Subscription::try_queue_reference_frames(const Frame& frame, TimePoint now) {
-  if (!accepts_decode_only_frames_ || awaited_frame_ == AwaitedFrame::keyframe ||
-      is_video_withheld_ || frame.media.track != Track::video) {
+  if (!accepts_decode_only_frames_ || !is_all_video_lost_ || is_video_withheld_ ||
+      frame.media.track != Track::video) {
     return false;
   }
   // An older frame could expire at the client behind the decode-only frames.
@@ -326,7 +327,12 @@ bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output,
       is_decoding_interrupted_ = true;
       return true;
     }
-    next_ = position;
+    if (is_expired && !frame.media.is_keyframe && accepts_decode_only_frames_) {
+      start_after_loss(position, GapReason::expired, output);
+    } else {
+      next_ = position;
+      is_all_video_lost_ = frame.media.is_keyframe;
+    }
   }
   if (is_expired) {
     skip_expired(position, budget.is_congested(), output);
@@ -379,6 +385,7 @@ void Subscription::deliver_frame(const StreamFrame& entry, OutputBatch& output,
                                     ? std::optional(media.decode_time + media.composition_offset)
                                     : std::nullopt;
   }
+  is_all_video_lost_ &= media.track == Track::audio;
   if (media.is_keyframe) {
     is_decoding_interrupted_ = false;
     is_video_withheld_ = false;
@@ -496,6 +503,10 @@ void Subscription::skip_gap(const Gap& gap, OutputBatch& output, TimePoint now) 
   detect_late_join({gap.epoch, gap.first.value > 0 ? gap.last : gap.first}, now, output);
   if (!next_) {
     next_ = {gap.epoch, gap.first};
+    // Its reference frames can precede the gap.
+    if (accepts_decode_only_frames_) {
+      start_after_loss(*next_, gap.reason, output);
+    }
   }
   if (try_enter_session({gap.epoch, gap.last}, output)) {
     skip_until(gap.first, skip_reason_, output);
@@ -552,6 +563,7 @@ bool Subscription::try_enter_session(const FramePosition& position, OutputBatch&
     has_unknown_end_ = false;
     next_ = {position.epoch, FrameSequence{}};
     awaited_frame_ = AwaitedFrame::session_start;
+    is_all_video_lost_ = true;
     is_video_withheld_ = false;
   }
   return true;

@@ -91,8 +91,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// The frame before which others are skipped.
   enum class AwaitedFrame : uint8_t {
     none,
-    keyframe,
-    /// The same, for a viewer that has had no frame. Reference frames can replace it.
+    /// For a viewer that has had no frame. Reference frames can replace it.
     first_keyframe,
     /// At a new session: a keyframe, or an audio frame with the configuration.
     session_start,
@@ -183,6 +182,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   bool has_unknown_end_ = false;
   FlowState flow_state_ = FlowState::flowing;
   AwaitedFrame awaited_frame_ = AwaitedFrame::first_keyframe;
+  /// Gaps cover all earlier video of the current session, which reference frames may then repeat.
+  bool is_all_video_lost_ = true;
   /// The current write has skipped frames, and no keyframe has followed them.
   bool is_decoding_interrupted_ = false;
   bool prefers_low_delay_;

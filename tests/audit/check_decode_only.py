@@ -31,7 +31,10 @@ def list_broken_rules(history: History, viewer: Viewer, event_index: int) -> Ite
     successors = [event for event in later_events[:1] if event["kind"] != "viewer_connect"]
     if not is_reference_chain(history, frames + successors):
         yield "broken_chain"
-    if not all(was_reported_as_gap(frame, earlier_events) for frame in frames):
+    if not all(
+        was_reported_as_gap(frame, earlier_events) or is_in_initial_gap(frame, viewer)
+        for frame in frames
+    ):
         yield "not_in_gap"
     epoch = frames[0]["epoch"]
     if (
@@ -59,4 +62,17 @@ def was_reported_as_gap(frame: Event, events: list[Event]) -> bool:
     return any(
         event["epoch"] == frame["epoch"] and event["first"] <= frame["sequence"] <= event["last"]
         for event in events if event["kind"] == "gap"
+    )
+
+
+def is_in_initial_gap(frame: Event, viewer: Viewer) -> bool:
+    """An unknown gap before a viewer's first position reports that session's earlier frames."""
+    start = next((event for event in viewer.events if event["kind"] != "viewer_connect"), None)
+    return (
+        start is not None and start["kind"] == "gap" and start["epoch"] == frame["epoch"]
+        and frame["sequence"] < start["first"]
+        and any(
+            gap["epoch"] == start["epoch"] and gap["time"] <= start["time"]
+            for gap in viewer.unknown_gaps
+        )
     )

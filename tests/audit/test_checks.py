@@ -219,6 +219,22 @@ def test_decode_only_frames_are_no_deliveries() -> None:
     assert {"single_publisher/reconnect", "single_publisher/switch_stall"} <= rules
 
 
+@pytest.mark.parametrize(
+    "unknown_gap_time, joins_late, is_violation",
+    [(8.1, True, False), (None, True, True), (8.115, True, True), (8.1, False, True)],
+)
+def test_decode_only_frames_before_the_first_position_need_an_unknown_gap(
+    unknown_gap_time: float | None, joins_late: bool, is_violation: bool
+) -> None:
+    mutations = [replace_with_decode_only_frames, update_events({"kind": "gap"}, first=4)]
+    if joins_late:
+        mutations += [remove_frame(NATIVE_VIEWER, index) for index in range(FRAMES_PER_SESSION)]
+    if unknown_gap_time:
+        fields = {"viewer": NATIVE_VIEWER, "epoch": [SECOND_SESSION, 7, 0, 9]}
+        mutations.append(insert_event("unknown_gap", unknown_gap_time, **fields))
+    assert ("order/decode_only_not_in_gap" in find_rules(*mutations)) == is_violation
+
+
 @pytest.mark.parametrize("index", [0, 2, 4, 6])
 def test_decode_only_chain_needs_every_frame_up_to_the_live_one(index: int) -> None:
     selector = {"viewer": NATIVE_VIEWER, "session": SECOND_SESSION, "index": index}

@@ -191,6 +191,32 @@ TEST(SubscriptionTest, SendsReferenceFramesToViewerThatStartsWithGap) {
               ElementsAre("1:6-6 expired", "1:7-7 expired", "decode 6", "decode 7", "1:8"));
 }
 
+TEST(SubscriptionTest, ReportsUnknownGapBeforeReferenceFramesThatPrecedeTheFirstGap) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer({.accepts_decode_only_frames = true});
+  worker.deliver_frame(1, 5);
+  worker.advance_time(2s);
+  worker.deliver_gap(1, 6, 7, GapReason::expired);
+  worker.get_stream().set_group_of_pictures(
+      std::array{worker.make_frame(1, 4, keyframe, 2s), worker.make_frame(1, 5),
+                 worker.make_frame(1, 6), worker.make_frame(1, 7)});
+  worker.deliver_frame(1, 8);
+  EXPECT_THAT(viewer.events, ElementsAre("1:unknown expired", "1:6-7 expired", "decode 4",
+                                         "decode 5", "decode 6", "decode 7", "1:8"));
+}
+
+TEST(SubscriptionTest, SendsNoReferenceFramesToViewerThatHasJoinedAtAudio) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer({.accepts_decode_only_frames = true});
+  MediaFrame join_point{.track = Track::audio, .is_audio_join_point = true};
+  join_point.configuration = std::make_shared<const CodecConfiguration>();
+  worker.get_stream().set_group_of_pictures(std::array{worker.make_frame(1, 0, keyframe, 2s)});
+  worker.deliver_frame(1, 1, join_point);
+  worker.deliver_frame(1, 2);
+  worker.deliver_frame(1, 3, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("1:1", "1:2-2 expired", "1:3"));
+}
+
 TEST(SubscriptionTest, SendsReferenceFramesUpToNewestVideoFrame) {
   VirtualWorker worker;
   worker.add_viewer();
