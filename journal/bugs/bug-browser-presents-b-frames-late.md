@@ -1,4 +1,4 @@
-# The browser player presents reordered pictures after the deadline (open)
+# The browser player presents reordered pictures after the deadline
 
 **Found by** independent testing of the clients.
 
@@ -6,7 +6,16 @@
 
 **Cause.** A reference picture is ingested before the B-frames that are presented before it, and so waits for its composition offset.
 
-**Why it is open.** At 5 frames per second that wait alone exceeds 500 ms. At 25, subtracting it from the delay would leave the B-frames 200 ms for
-the backbone and the last mile, which is less than an intercontinental path takes. No fix has been built.
+**Options.**
 
-**Test.** `browser_presents_b_frames_late`, expected to fail.
+| Option | Verdict |
+| --- | --- |
+| Define the promise at the arrival | Rejected: it narrows "never played late". |
+| Only skip late pictures | Not enough: a quarter of the pictures at 25 frames per second, on every path. |
+| Subtract the longest wait from the delay | Leaves 270 ms at 25 frames per second, and nothing at 5. Audio that arrives after the delay is dropped, so distant viewers would lose their sound. |
+| Subtract the longest wait that leaves 50 ms beyond the path's least delay, and skip what is still late | **Chosen** (`PlayoutDelayLimiter`). |
+
+**Cost.** With x264's defaults at 25 frames per second, the buffer against repairs shrinks by 130 ms, and a path of over 220 ms loses the pictures with the longest wait.
+At 5 frames per second a quarter of the pictures wait 1 s, so no player can show them in time. A battle between a stream with B-frames and one without is misaligned by the 130 ms.
+
+**Test.** `test_pictures_with_b_frames_are_drawn_within_their_deadline`.

@@ -24,6 +24,20 @@ import("/web/zephyr.js").then(({ Viewer }) => {
 });
 """
 
+MEASURE_PICTURE_AGES_SCRIPT = """
+const [done] = arguments;
+Object.assign(window, { agesMs: [], videoFrameCount: 0 });
+import("/web/zephyr.js").then(({ WebSocketPlayer }) => {
+  new WebSocketPlayer(document.createElement("canvas"), {
+    edgeUrls: [location.origin],
+    stream: "show",
+    onFrame: ({ track }) => (window.videoFrameCount += track === "video"),
+    onPicture: (ingestTimeMs) => agesMs.push(performance.now() - ingestTimeMs),
+  });
+  done();
+});
+"""
+
 DELAY_DECODER_SCRIPT = """
 const decode = VideoDecoder.prototype.decode;
 window.delayedCount = 0;
@@ -84,6 +98,31 @@ def test_early_viewer_plays_in_sync_and_follows_new_session(
         with publish_clip(clip, cluster.create_publish_url("sin", STREAM)):
             wait_until(lambda: browser.select_element(".picture").get_property("width") == 192)
     assert browser.read_texts(".warning") == [""]
+
+
+@pytest.mark.parametrize("frame_rate, min_drawn_share", [(25, 0.9), (5, 0.5)])
+def test_pictures_with_b_frames_are_drawn_within_their_deadline(
+    dedicated_cores, start_relay, start_process, browser, wait_until, frame_rate, min_drawn_share
+):
+    """At 5 frames per second, a quarter of the pictures wait 1 s for their B-frames."""
+    relay = start_relay()
+    browser.get(f"{relay.get_http_url()}/no-page")
+    browser.execute_async_script(MEASURE_PICTURE_AGES_SCRIPT)
+    start_process(
+        f"ffmpeg -nostdin -v error -re -f lavfi -i testsrc2=rate={frame_rate} -c:v libx264 -preset"
+        " veryfast -x264-params b-adapt=0:rc-lookahead=0:threads=1 -f flv".split()
+        + [relay.create_publish_url("show")]
+    )
+
+    def read_after_frames(frame_count):
+        wait_until(lambda: browser.execute_script("return videoFrameCount") >= frame_count)
+        return browser.execute_script("return [videoFrameCount, agesMs]")
+
+    start_count, start_ages_ms = read_after_frames(2 * frame_rate)
+    end_count, ages_ms = read_after_frames(start_count + 4 * frame_rate)
+    # `onPicture` follows the drawing, and the check precedes it.
+    assert max(ages_ms) < 510
+    assert len(ages_ms) - len(start_ages_ms) >= min_drawn_share * (end_count - start_count)
 
 
 def test_battle_aligns_streams_from_two_continents(start_cluster, browser, clip, wait_until):

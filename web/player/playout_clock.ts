@@ -1,33 +1,10 @@
 import { type Epoch, type Frame, compareEpochs } from "../client/messages";
+import { WindowedMinimum } from "./windowed_minimum";
 
-/** The minimum covers one to two windows, so it follows a publisher whose clock drifts. */
-const WINDOW_MS = 2000;
 /** Audio that reaches the ingest edge later than its video by more than this delays both. */
 const MAX_AUDIO_LAG_MS = 100;
 /** Video waits no longer for such audio, since pictures have a deadline. */
 const MAX_VIDEO_DELAY_MS = 80;
-
-class WindowedMinimum {
-  private previous = Infinity;
-  private current = Infinity;
-  private windowEndMs = -Infinity;
-
-  addSample(value: number, timeMs: number): void {
-    if (timeMs >= this.windowEndMs) {
-      this.previous = this.current;
-      this.current = Infinity;
-      this.windowEndMs = timeMs + WINDOW_MS;
-    }
-    this.current = Math.min(this.current, value);
-  }
-
-  /** Returns negative infinity if the track has had no sample in the last window. */
-  getMinimum(timeMs: number): number {
-    return timeMs < this.windowEndMs + WINDOW_MS
-      ? Math.min(this.previous, this.current)
-      : -Infinity;
-  }
-}
 
 /**
  * Maps a stream's media time to the time at which a frame would have reached the ingest edge

@@ -12,8 +12,6 @@ import { TrackDecoder } from "./track_decoder";
 
 /** Frames wait encoded until this long before they are due: hardware decoders have few buffers. */
 const DECODE_LEAD_MS = 120;
-/** A picture past its deadline is drawn only this soon after its due time, as B-frames need. */
-const MAX_LATENESS_MS = 34;
 /** Beyond this count the oldest frame is decoded, or discarded, before its time. */
 const MAX_QUEUED_FRAME_COUNT = 256;
 const MAX_PICTURE_COUNT = 32;
@@ -86,7 +84,7 @@ export class VideoOutput {
     const duePictures = this.pictures.splice(0, dueCount);
     const picture = duePictures.at(-1);
     if (picture) {
-      this.drawPicture(picture, nowMs);
+      this.drawPicture(picture);
     }
     for (const duePicture of duePictures) {
       duePicture.close();
@@ -166,17 +164,14 @@ export class VideoOutput {
     }
   }
 
-  private drawPicture(picture: VideoFrame, nowMs: number): void {
+  private drawPicture(picture: VideoFrame): void {
     const properties = this.pictureProperties.get(picture.timestamp);
     if (!properties) {
       return;
     }
     const { ingestTimeMs, orientation } = properties;
     // Skipping a late picture also leaves the page the time that its decoder needs to catch up.
-    if (
-      nowMs - ingestTimeMs > FRAME_DEADLINE_MS &&
-      nowMs - picture.timestamp / 1000 > MAX_LATENESS_MS
-    ) {
+    if (performance.now() - ingestTimeMs > FRAME_DEADLINE_MS) {
       return;
     }
     drawOrientedPicture(this.canvas, picture, orientation);

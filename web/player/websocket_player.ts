@@ -3,6 +3,7 @@ import { SleepDetector } from "../client/sleep_detector";
 import { Viewer, type ViewerOptions } from "../client/viewer";
 import { AudioOutput } from "./audio_output";
 import { PlayoutClock } from "./playout_clock";
+import { PlayoutDelayLimiter } from "./playout_delay_limiter";
 import { NEVER_PRESENTED, VideoOutput } from "./video_output";
 
 /** Hides repairs on the longest paths and stays within the deadline; journal/browser-player.md. */
@@ -11,7 +12,10 @@ export const DEFAULT_PLAYOUT_DELAY_MS = 400;
 export interface PlayerOptions extends Omit<ViewerOptions, "onDecodeOnlyFrame"> {
   /** The first picture does not wait for a keyframe, at the cost of a burst of older frames. */
   usesFastStart?: boolean;
-  /** From ingest to presentation. Players with the same delay are aligned with each other. */
+  /**
+   * From ingest to presentation. Players with the same delay are aligned with each other, unless
+   * B-frames need a shorter one to be presented within the deadline.
+   */
   playoutDelayMs?: number;
   /** The canvas shows the frame that reached the ingest edge at `ingestTimeMs`. */
   onPicture?: (ingestTimeMs: number) => void;
@@ -27,6 +31,7 @@ export class WebSocketPlayer {
   playoutDelayMs: number;
   private readonly sleepDetector = new SleepDetector();
   private clock = new PlayoutClock();
+  private readonly delayLimiter = new PlayoutDelayLimiter();
   private readonly video: VideoOutput;
   private readonly audio: AudioOutput;
   private readonly viewer: Viewer;
@@ -80,7 +85,9 @@ export class WebSocketPlayer {
     this.discardFramesAfterSleep();
     this.configuration = frame.configuration ?? this.configuration;
     const track = this.configuration?.[frame.track];
-    const dueTimeMs = this.clock.mapFrame(frame) + this.playoutDelayMs;
+    const timeMs = this.clock.mapFrame(frame);
+    this.delayLimiter.addFrame(frame, timeMs, performance.now());
+    const dueTimeMs = timeMs + this.delayLimiter.limitDelay(this.playoutDelayMs);
     if (track && frame.track === "audio") {
       this.audio.queueFrame(frame, track, dueTimeMs);
     } else if (track && isDecodable) {
