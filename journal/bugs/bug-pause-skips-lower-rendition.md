@@ -8,6 +8,4 @@ the pictures up to its next keyframe. With B-frames only in the main input, the 
 **Cause.** `RenditionInput::align_source` matches decode times, and assumes that forward steps are equal in all inputs. With a longer reordering delay, the step reaches
 the lower input's decode times later, so a picture seems to lag by over `max_picture_delay`. The cause of the late presentation has not been examined.
 
-**Open.** No fix has been tried.
-
-**Test.** `RenditionInputTest.KnownIssueKeepsLowerPicturesWithLongerReorderingAcrossAPause` is the expected failure for the skip. The late presentation has no test.
+**Fix.** Pictures are matched by presentation time; see [the timeline](../publisher-timeline.md).

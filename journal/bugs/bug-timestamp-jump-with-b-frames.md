@@ -11,7 +11,7 @@ which case it is, or for 250 ms. It also corrects the lower renditions, for 18 f
 
 **Cost.** The held frames spend that time of their deadline, also before a real pause of a copied file, so a distant viewer can get them as a gap.
 
-**Still open.** The jump stays if the reordering spans over 250 ms, since a longer hold would expire the frames before every real pause. It also stays
-for applications of the client library, whose `send_frame` holds no frame; that has not been tried.
+**Still open.** The jump stays if the reordering spans over 250 ms, since a longer hold would expire the frames before every real pause. [`PublisherTimeline`](../publisher-timeline.md) has since
+replaced the filter, and serves the client library too.
 
 **Test.** `test_timestamp_jump_is_removed_from_presentation_times_of_b_frames`, `test_publish_command_removes_timestamp_jump_from_b_frames`, `ReorderedJumpFilterTest`.

@@ -143,6 +143,8 @@ class Publisher {
   void start_session(const std::string& address, TimePoint now);
   /// True if the current attempt waits for its acceptance on a working connection to `address`.
   [[nodiscard]] bool is_claiming_at(const std::string& address) const;
+  /// Returns false if the current session's claim is due at once.
+  bool try_delay_claim(TimePoint now);
   /// How long the current session's claim must wait during a hold, so that the frames before the
   /// hold reach their edge first.
   [[nodiscard]] Duration compute_claim_delay(TimePoint now) const;

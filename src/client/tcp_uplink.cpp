@@ -121,9 +121,6 @@ void TcpUplink::write_frame(UplinkFrame& frame) {
   if (frame.traits.kind == MessageKind::keyframe) {
     channel.is_waiting_for_keyframe = false;
   }
-  if (std::exchange(channel.has_unreported_drop, false)) {
-    frame.content.segment.reset();
-  }
   append_published_frame(stream_.prepare_output(), frame.get_channel(), frame.content);
 }
 
@@ -133,13 +130,9 @@ void TcpUplink::drop_frame(const UplinkFrame& frame) {
       frame.traits.kind == MessageKind::reference_video) {
     channel.is_waiting_for_keyframe = true;
   }
-  if (frame.reports_drop) {
-    proto::native::ClientMessage message;
-    message.mutable_dropped_frame();
-    append_control_message(stream_.prepare_output(), frame.get_channel(), message);
-  } else {
-    channel.has_unreported_drop = true;
-  }
+  proto::native::ClientMessage message;
+  message.mutable_dropped_frame();
+  append_control_message(stream_.prepare_output(), frame.get_channel(), message);
   dropped_frames_.push_back(frame.traits);
 }
 

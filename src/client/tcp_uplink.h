@@ -33,8 +33,6 @@ class TcpUplink final : public Uplink {
 
   struct Channel {
     bool is_waiting_for_keyframe = false;
-    /// An edge that has not been told of a drop must still discard its open segment.
-    bool has_unreported_drop = false;
   };
 
   void flush_queue(TimePoint now);

@@ -8,8 +8,6 @@ namespace zephyr {
 struct UplinkFrame {
   PublishedFrame content;
   MessageTraits traits;
-  /// The edge understands `ClientMessage.dropped_frame`.
-  bool reports_drop = false;
 
   [[nodiscard]] ChannelId get_channel() const { return ChannelId{traits.channel}; }
 };

@@ -217,20 +217,6 @@ TEST_F(PublisherTest, EndsStreamOnlyAfterLastAcknowledgement) {
   EXPECT_TRUE(result.value());
 }
 
-TEST_F(PublisherTest, SendsLowerRenditionsOnlyToEdgeThatAcceptsThem) {
-  const MediaFrame frame{.is_keyframe = true,
-                         .lower_renditions = std::make_shared<const std::vector<MediaFrame>>(1)};
-  start_live_publisher();
-  publisher->switch_edge(make_edge_list({"b"}), HandoverMode::keep_sending, now);
-  advance_time();
-  send_control("b",
-               [](auto& message) { message.mutable_accepted()->set_accepts_renditions(true); });
-  ASSERT_TRUE(publisher->send_frame(frame, now));
-  advance_time();
-  EXPECT_FALSE(edges["a"].frames.at(0).media.lower_renditions);
-  EXPECT_TRUE(edges["b"].frames.at(0).media.lower_renditions);
-}
-
 TEST_F(PublisherTest, FirstAudioFrameOfResumedSessionHasRenditionCount) {
   start_live_publisher();
   ASSERT_TRUE(publisher->send_frame(
@@ -238,8 +224,7 @@ TEST_F(PublisherTest, FirstAudioFrameOfResumedSessionHasRenditionCount) {
       now));
   publisher->switch_edge(make_edge_list({"b"}), HandoverMode::keep_sending, now);
   advance_time();
-  send_control("b",
-               [](auto& message) { message.mutable_accepted()->set_accepts_renditions(true); });
+  accept_claim("b");
   send_audio_frames(1);
   const auto& lower_frames = edges["b"].frames.at(0).media.lower_renditions;
   ASSERT_TRUE(lower_frames);

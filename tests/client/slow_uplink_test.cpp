@@ -21,7 +21,7 @@ class SlowUplinkTest : public ScriptedEdgeTest, private PublisherListener {
     double video = 0;
   };
 
-  void start_publisher(PublisherConfig config = {}, bool supports_dropped_frames = true) {
+  void start_publisher(PublisherConfig config = {}) {
     config.uplink_allowance = 0ms;
     publisher.emplace(client, name, make_edge_list({"a", "b"}),
                       static_cast<PublisherListener&>(*this), config);
@@ -32,7 +32,6 @@ class SlowUplinkTest : public ScriptedEdgeTest, private PublisherListener {
     send_control("a", [&](auto& message) {
       to_proto(Epoch{1, 7, 1}, message.mutable_accepted()->mutable_epoch());
       message.mutable_accepted()->set_is_recording(config.record);
-      message.mutable_accepted()->set_supports_dropped_frames(supports_dropped_frames);
     });
     start_time = now;
   }
@@ -186,15 +185,6 @@ TEST_F(SlowUplinkTest, KeepsAudioAndMostVideoBelowTheBitrate) {
   EXPECT_EQ(status.video.dropped_frame_count, count_drop_notices());
   EXPECT_EQ(edge.frames.size() + count_drop_notices(), sent_frame_count);
   EXPECT_NEAR(status.uplink.bits_per_second, 2.7e6, 0.1e6);
-  expect_complete_recording();
-}
-
-TEST_F(SlowUplinkTest, CompletesRecordingAtEdgeThatTakesNoDropNotices) {
-  set_uplink_rate(2.7);
-  start_publisher({}, /*supports_dropped_frames=*/false);
-  publish_media(10s);
-  EXPECT_LT(measure_shares(start_time).video, 0.95);
-  EXPECT_EQ(count_drop_notices(), 0);
   expect_complete_recording();
 }
 

@@ -132,21 +132,6 @@ def test_each_viewer_gets_the_rendition_of_its_downlink(
     assert decode_video(replay) == decode_video(top)
 
 
-def test_released_relay_gets_only_the_top_rendition(
-    zephyr_binary, start_relay, start_process, wait_until, tmp_path
-):
-    top = encode_file(tmp_path / "top.flv", f"{SOURCE} -f lavfi -i sine {TOP_OPTIONS} -t 2")
-    low = encode_file(tmp_path / "low.flv", f"{SOURCE} {LOW_OPTIONS} -t 2")
-    relay = start_relay("auth.anonymous_publish=true", binary=find_release("0.2.0"))
-    edge = f"--edge={relay.get_address('native')}"
-    viewer = start_process([zephyr_binary, "watch", STREAM, edge, "-o", tmp_path / "live.flv"])
-    wait_until(lambda: read_metrics(relay.get_http_url("admin"))["edge_viewers"] == 1)
-    subprocess.check_call([zephyr_binary, "publish", STREAM, edge, top, "--rendition", low])
-    assert viewer.wait(timeout=60) == 0
-    frames = decode_video(tmp_path / "live.flv")
-    assert frames and set(frames) <= set(decode_video(top))
-
-
 def test_publishes_while_ffmpeg_holds_the_main_output_for_its_audio(
     zephyr_binary, start_relay, start_process, tmp_path
 ):
