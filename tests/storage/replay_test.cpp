@@ -247,6 +247,23 @@ TEST_F(ReplayTest, AcknowledgesAfterReplacementOfMemberWhileAnotherIsDown) {
   EXPECT_EQ(cluster.get_metric(1, "storage_lookups_without_quorum_total"), 0);
 }
 
+TEST(LoneRelayReplayTest, ListsWhileAnAddedSiteHasNotStarted) {
+  StorageCluster cluster({}, 1, 2);
+  const StreamName name = make_stream_name("show");
+  const Topology two_sites = cluster.topology;
+  cluster.kill_node(1);
+  cluster.topology.sites.pop_back();
+  cluster.announce_change();
+  cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  cluster.topology = two_sites;
+  cluster.announce_change();
+  EXPECT_EQ(cluster.list_segments(0, name).value().size(), 1);
+  cluster.wipe_node(1);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_metric(1, "storage_catalog_entries"), 1);
+}
+
 TEST(TwoSiteReplayTest, SurvivesLossOfOnlyRegistrar) {
   for (size_t site = 0; site < 2; ++site) {
     StorageCluster cluster({}, 2, 1);

@@ -15,7 +15,7 @@ class ShardFilter {
   ShardFilter(const StorageContext& context, const catalog_pb::Pull& request)
       : map_(context.catalog.get_shard_map()) {
     for (const catalog_pb::Shard& shard : request.shards()) {
-      shards_.insert({shard.region(), shard.bucket()});
+      shards_.insert(shard.region());
     }
   }
 
@@ -25,8 +25,7 @@ class ShardFilter {
   /// A nameless record may belong to any region.
   [[nodiscard]] bool contains(const RecordKey& key) const {
     const auto name = StreamName::parse(key.name);
-    return name ? contains(*name)
-                : std::ranges::count(shards_, get_bucket(key.stream), &ShardId::bucket) != 0;
+    return !name || contains(*name);
   }
 
  private:

@@ -10,17 +10,20 @@ namespace {
 
 constexpr Duration discovery_duration = 2s;
 constexpr Duration pull_retry_interval = 1s;
+/// A large pull reads 16 such ranges of stream ids in parallel.
+constexpr uint64_t streams_per_range = uint64_t{1} << 60;
 /// Between two pages of the local store, so that the storage thread does other work too.
 constexpr Duration local_page_delay = 1ms;
 /// A `History` message.
 constexpr std::string_view marker_key = "catalog/1/history";
 
-/// Quorums of the two sets intersect once the added member has recovered.
+/// Whether a member of both sets stays recovered. One of at most two members has every committed
+/// change. Otherwise quorums of the two sets intersect once the added member has recovered.
 bool is_single_step(const HolderSet& current, const HolderSet& next) {
   const auto retained_count = static_cast<size_t>(
       std::ranges::count_if(current, [&](NodeId member) { return next.contains(member); }));
-  return current.size() > 2 && next.size() - retained_count == 1 &&
-         current.size() - retained_count <= 1;
+  return current.size() <= 2 ||
+         (next.size() - retained_count == 1 && current.size() - retained_count <= 1);
 }
 
 }  // namespace
@@ -36,8 +39,7 @@ ShardRecovery::ShardRecovery(StorageContext& context, CatalogTable& table, BootI
       parse_message<catalog_pb::History>(marker_.value_or(Bytes())).value_or(catalog_pb::History());
   region_digest_ = history.region_digest();
   for (const catalog_pb::Shard& shard : history.shards()) {
-    shards_[{shard.region(), shard.bucket()}] = {.members = decode_nodes(shard.members()),
-                                                 .is_intact = true};
+    shards_[shard.region()] = {.members = decode_nodes(shard.members()), .is_intact = true};
   }
   reload_topology(now);
 }
@@ -173,14 +175,14 @@ void ShardRecovery::handle_page(const PullPtr& pull, uint64_t last_stream, const
         now + local_page_delay,
         std::bind_front(&ShardRecovery::request_page, this, pull, page.next_cursor(), last_stream));
   } else {
-    // The buckets are read in parallel.
-    uint64_t bucket_end = page.next_cursor().stream() | (streams_per_bucket - 1);
-    request_page(pull, page.next_cursor(), bucket_end, now);
-    for (; bucket_end < last_stream; bucket_end += streams_per_bucket) {
+    // The rest is read in parallel ranges.
+    uint64_t range_end = page.next_cursor().stream() | (streams_per_range - 1);
+    request_page(pull, page.next_cursor(), range_end, now);
+    for (; range_end < last_stream; range_end += streams_per_range) {
       catalog_pb::PullCursor cursor;
-      cursor.set_stream(bucket_end + 1);
+      cursor.set_stream(range_end + 1);
       ++pull->range_count;
-      request_page(pull, cursor, bucket_end + streams_per_bucket, now);
+      request_page(pull, cursor, range_end + streams_per_range, now);
     }
   }
 }
@@ -199,9 +201,8 @@ void ShardRecovery::finish_pull(Pull& pull, const Reply& reply, TimePoint now) {
     source.has_seen_restart = pull.state->has_seen_restart();
     source.shards.clear();
     for (const catalog_pb::Shard& shard : pull.state->shards()) {
-      source.shards[{shard.region(), shard.bucket()}] = {decode_nodes(shard.members()),
-                                                         shard.is_recovered(), shard.is_settled(),
-                                                         shard.is_intact()};
+      source.shards[shard.region()] = {decode_nodes(shard.members()), shard.is_recovered(),
+                                       shard.is_settled(), shard.is_intact()};
     }
   }
   const bool had_records = std::exchange(source.has_records, source.has_records || pull.state);
@@ -236,8 +237,7 @@ void ShardRecovery::update_shard(const ShardId& id, Shard& shard) {
 
 void ShardRecovery::encode_shard(const ShardId& id, const HolderSet& members,
                                  catalog_pb::Shard& output) {
-  output.set_region(id.region);
-  output.set_bucket(id.bucket);
+  output.set_region(id);
   encode_nodes(members, output.mutable_members());
 }
 
