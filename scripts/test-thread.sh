@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 report_directory=$PWD/build/thread/reports
 rm -rf "$report_directory"
 mkdir "$report_directory"
-export TSAN_OPTIONS="log_path='$report_directory/report' suppressions='$PWD/tests/tsan.supp'"
+export TSAN_OPTIONS="log_path='$report_directory/report'"
 # The storage tests let a child process crash on a damaged database.
 TSAN_OPTIONS+=" handle_segv=0 handle_sigbus=0"
 export ZEPHYR_BINARY=$PWD/build/thread/zephyr

@@ -36,7 +36,7 @@ void define_recover_command(CLI::App& command) {
   });
 }
 
-const CommandRegistration registration("recover", define_recover_command);
+const CommandRegistration recover_registration("recover", define_recover_command);
 
 }  // namespace
 }  // namespace zephyr

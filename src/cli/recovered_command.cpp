@@ -90,7 +90,7 @@ void define_recovered_command(CLI::App& command) {
   add_action("delete", "Delete a recording", delete_recording);
 }
 
-const CommandRegistration registration("recovered", define_recovered_command);
+const CommandRegistration recovered_registration("recovered", define_recovered_command);
 
 }  // namespace
 }  // namespace zephyr

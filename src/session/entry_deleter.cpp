@@ -4,14 +4,14 @@ namespace zephyr {
 namespace {
 
 /// Bounds the work for one batch if few entries are unused.
-constexpr size_t max_scanned_entry_count = 4096;
+constexpr size_t max_deletion_scan_count = 4096;
 
 }  // namespace
 
 void EntryDeleter::start_batch(const CellSpec& cell, TimePoint now) {
   const auto& entries = table_.get_entries();
   auto entry = entries.lower_bound(next_stream_);
-  for (size_t count = 0; entry != entries.end() && count < max_scanned_entry_count &&
+  for (size_t count = 0; entry != entries.end() && count < max_deletion_scan_count &&
                          batch_.size() < context_.config.max_batch_size;
        ++count, ++entry) {
     if (is_unused_(entry->second, now)) {

@@ -3,7 +3,7 @@
 namespace zephyr::storage {
 namespace {
 
-constexpr Duration avoidance_duration = 5s;
+constexpr Duration store_avoidance_duration = 5s;
 /// Sites within this one-way delay of the nearest one share the load.
 constexpr Duration delay_tolerance = 10ms;
 
@@ -30,7 +30,7 @@ bool StoreSelector::is_eligible(NodeId node, std::optional<NodeId> other_copy) c
 }
 
 void StoreSelector::record_failure(NodeId store, TimePoint now) {
-  avoidance_end_times_[store] = now + avoidance_duration;
+  avoidance_end_times_[store] = now + store_avoidance_duration;
 }
 
 std::optional<NodeId> StoreSelector::find_store(

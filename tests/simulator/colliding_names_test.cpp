@@ -8,7 +8,7 @@
 namespace zephyr {
 namespace {
 
-constexpr Duration frame_interval = 40ms;
+constexpr Duration colliding_frame_interval = 40ms;
 constexpr Duration max_join_delay = 1s;
 constexpr int site_count = 4;
 constexpr int nodes_per_site = 2;
@@ -70,7 +70,7 @@ class CollidingNamesTest : public testing::TestWithParam<uint64_t>, public Simul
   }
 
   void send_frames_for(Duration duration) {
-    for (Duration time{}; time < duration; time += frame_interval) {
+    for (Duration time{}; time < duration; time += colliding_frame_interval) {
       for (auto& [id, publisher] : publishers_) {
         if (publisher.epoch && !publisher.closure) {
           const FrameSequence sequence =
@@ -81,12 +81,12 @@ class CollidingNamesTest : public testing::TestWithParam<uint64_t>, public Simul
                            sequence,
                            simulation_.get_node_time(publisher.node),
                            {.is_keyframe = true,
-                            .decode_time = frame_interval * sequence.value,
+                            .decode_time = colliding_frame_interval * sequence.value,
                             .configuration = std::make_shared<CodecConfiguration>(),
                             .payload = SharedBytes(Bytes(2000, publisher.name_index))}});
         }
       }
-      simulation_.run_for(frame_interval);
+      simulation_.run_for(colliding_frame_interval);
     }
   }
 
@@ -97,7 +97,8 @@ class CollidingNamesTest : public testing::TestWithParam<uint64_t>, public Simul
       if (key.second == name_index && now - viewer.join_time > max_join_delay) {
         SCOPED_TRACE(fmt::format("name {} at node {:x}", name_index, pack_node_id(key.first)));
         EXPECT_EQ(viewer.state, state);
-        EXPECT_EQ(now - viewer.last_frame_time <= 2 * frame_interval, state == StreamState::live);
+        EXPECT_EQ(now - viewer.last_frame_time <= 2 * colliding_frame_interval,
+                  state == StreamState::live);
       }
     }
   }

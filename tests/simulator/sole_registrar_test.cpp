@@ -9,7 +9,7 @@ namespace {
 
 constexpr NodeId registrar{SiteId{0}, 0};
 constexpr NodeId edge{SiteId{1}, 0};
-constexpr std::string_view scenario_text = R"(
+constexpr std::string_view sole_registrar_scenario = R"(
 name = "two-sites"
 seed = 1
 duration_s = 60
@@ -95,7 +95,7 @@ class ReplacedRegistrarDiskTest : public testing::Test, public SimulationListene
   }
 
   const StreamName name_ = *StreamName::parse("asia.show");
-  const Scenario scenario_ = parse_scenario(scenario_text, "two-sites.toml");
+  const Scenario scenario_ = parse_scenario(sole_registrar_scenario, "two-sites.toml");
   Simulation simulation_{{}, scenario_, 1, *this};
   MemoryKeyValueStore::Entries backup_;
   Bytes first_ticket_;
