@@ -31,8 +31,8 @@ if(ZEPHYR_CLIENT_ONLY)
 endif()
 
 add_subdirectory(web)
-foreach(module auth topology media link routing site forwarding directory session storage edge
-               protocols relay testbed simulator cli)
+foreach(module auth topology media link routing site forwarding directory session configuration
+               storage edge protocols relay testbed simulator cli)
   add_subdirectory(src/${module})
 endforeach()
 

@@ -177,7 +177,8 @@ int main(int argc, char** argv) try {
   app.add_option("--ramp-s", options.ramp_s);
   app.add_option("--duration-s", options.duration_s);
   CLI11_PARSE(app, argc, argv);
-  zephyr::BackbonePeer(options, zephyr::read_topology_file(options.topology_file)).run_streams();
+  zephyr::BackbonePeer(options, zephyr::read_topology_file(options.topology_file).topology)
+      .run_streams();
 } catch (const std::exception& error) {
   fmt::print(stderr, "backbone_peer: {}\n", error.what());
   return 1;

@@ -17,8 +17,8 @@ namespace zephyr {
 inline constexpr std::string_view metadata_loss_key = "metadata/2/loss";
 /// The one entry that outlasts such a loss, because a lone relay has nobody to ask for it.
 inline constexpr std::string_view generation_floor_key = "session/floor/1";
-/// Present after a release up to 0.3.0 has written to a store, until `CellAgreement` has discarded
-/// the stored cells, which those releases do not update.
+/// Present after a release up to 0.3.0 has written to a store, until `OlderReleaseCells` has
+/// discarded the stored cells, which those releases do not update.
 inline constexpr std::string_view older_release_key = "metadata/2/older_release";
 
 struct KeyValueWrite {

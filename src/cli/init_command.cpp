@@ -28,10 +28,29 @@ void write_new_file(const path& file, std::string_view content,
   print_outcome(file, exists);
 }
 
+/// The id of a new deployment is the digest of its first topology, so only that topology can found
+/// it without all of its nodes. A later copy keeps the id.
+void copy_topology_file(const TopologyFile& file, const path& copy, bool is_new_deployment) {
+  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+  uint64_t deployment_id = 0;
+  if (file.deployment_id == 0 && is_new_deployment) {
+    deployment_id = compute_founding_digest(file.topology);
+  } else if (file.deployment_id == 0 && exists(copy)) {
+    deployment_id = read_topology_file(copy).deployment_id;
+  }
+  std::string text = read_file(file.name);
+  if (deployment_id != 0) {
+    text.insert(text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0,
+                format_deployment_key(deployment_id));
+  }
+  write_file_atomically(copy, text);
+  print_outcome(copy, false);
+}
+
 void write_deployment(const InitOptions& options) {
-  std::optional<Topology> topology;
+  std::optional<TopologyFile> file;
   if (!options.topology_file.empty()) {
-    topology = read_topology_file(options.topology_file);
+    file = read_topology_file(options.topology_file);
   }
   std::filesystem::create_directories(options.directory);
   const path secret_file = options.directory / cluster_secret_file_name;
@@ -47,19 +66,18 @@ void write_deployment(const InitOptions& options) {
         "[node]\n{}secret_file = \"{}\"\n\n[auth]\ntoken_key_files = [\"token.key\"]\n", node_keys,
         cluster_secret_file_name);
   };
-  if (!topology) {
+  if (!file) {
     write_new_file(options.directory / relay_config_file_name, format_config(""));
     return;
   }
-  const path topology_copy = options.directory / topology_file_name;
-  write_file_atomically(topology_copy, read_file(options.topology_file));
-  print_outcome(topology_copy, false);
-  for (const NodeId node : topology->list_nodes()) {
-    write_new_file(
-        options.directory /
-            fmt::format("relay-{}-{}.toml", topology->find_site(node.site)->name, node.index),
-        format_config(fmt::format("name = \"{}\"\ntopology_file = \"{}\"\n",
-                                  topology->format_node(node), topology_file_name)));
+  copy_topology_file(*file, options.directory / topology_file_name,
+                     /*is_new_deployment=*/!has_secret);
+  const Topology& topology = file->topology;
+  for (const NodeId node : topology.list_nodes()) {
+    write_new_file(options.directory / fmt::format("relay-{}-{}.toml",
+                                                   topology.find_site(node.site)->name, node.index),
+                   format_config(fmt::format("name = \"{}\"\ntopology_file = \"{}\"\n",
+                                             topology.format_node(node), topology_file_name)));
   }
 }
 

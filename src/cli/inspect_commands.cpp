@@ -2,10 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "auth/secret_file.h"
 #include "base/stream_name.h"
+#include "cli/admin_client.h"
 #include "cli/command_registry.h"
-#include "net/http_request.h"
 
 // `status`, `routes` and `trace`: each prints one document of a node's admin API.
 namespace zephyr {
@@ -14,9 +13,7 @@ namespace {
 using nlohmann::json;
 
 struct InspectOptions {
-  std::string admin_url = "http://127.0.0.1:7402";
-  std::filesystem::path token_file;
-  std::string ca_file;
+  AdminClient admin;
   bool prints_json = false;
   std::string stream;
 };
@@ -28,6 +25,9 @@ std::string get_text(const json& value) {
 std::string describe_link_state(const json& link) {
   if (!link.at("up")) {
     return link.value("known", true) ? "down" : "unknown";
+  }
+  if (link.value("drained", false)) {
+    return "drained";
   }
   for (const char* flag : {"withheld", "shedding", "lossy"}) {
     if (link.at(flag)) {
@@ -77,11 +77,37 @@ void print_storage_status(const json& storage) {
   }
 }
 
+void print_configuration_status(const json& configuration) {
+  if (configuration.at("version") == 0) {
+    fmt::print("it has neither founded nor joined a deployment; see its log\n");
+    return;
+  }
+  fmt::print("configuration: version {} of deployment {}, decided by {}\n",
+             configuration.at("version").dump(), get_text(configuration.at("deployment")),
+             fmt::join(configuration.at("voters").get<std::vector<std::string>>(), ", "));
+  for (const auto& [node, version] : configuration.at("lagging_nodes").items()) {
+    fmt::print("{} lags: it has {}\n", node,
+               version == 0 ? "no configuration, or release 0.3.1" : "version " + version.dump());
+  }
+  for (const json& step : configuration.at("pending_steps")) {
+    fmt::print("{}\n", get_text(step));
+  }
+  if (configuration.at("file_outdated")) {
+    fmt::print("its topology file is outdated; `zephyr topology show` prints the current one\n");
+  }
+  if (configuration.at("file_uncommitted")) {
+    fmt::print("its topology file asks for a change that is not committed; see its log\n");
+  }
+}
+
 void print_status(const json& network) {
   fmt::print("node {} is {}\n", get_text(network.at("node")),
              network.at("healthy") ? "healthy" : "not healthy");
   if (network.contains("storage")) {
     print_storage_status(network.at("storage"));
+  }
+  if (network.contains("configuration")) {
+    print_configuration_status(network.at("configuration"));
   }
   fmt::print(
       "\nsite     region               nodes up  slow  accepting clients  writable stores\n");
@@ -157,29 +183,11 @@ std::shared_ptr<InspectOptions> define_inspect_command(CLI::App& command, const 
                                                        void (*print_document)(const json&)) {
   auto options = std::make_shared<InspectOptions>();
   command.description(description);
-  command.add_option("--admin-url", options->admin_url, "A node's admin URL")
-      ->envname("ZEPHYR_ADMIN_URL")
-      ->capture_default_str();
-  command.add_option("--token-file", options->token_file, "The node's admin.token_file");
-  command.add_option("--ca-file", options->ca_file, "PEM certificates to trust for an https URL");
+  options->admin.add_options(command);
   command.add_flag("--json", options->prints_json, "Print the admin API's document");
   command.callback([options, print_document] {
-    HttpRequestOptions request{.ca_file = options->ca_file};
-    if (!options->token_file.empty()) {
-      request.headers.push_back(fmt::format("Authorization: Bearer {}",
-                                            to_string_view(read_secret_file(options->token_file))));
-    }
-    std::string url = options->admin_url.substr(0, options->admin_url.find_last_not_of('/') + 1);
-    url += options->stream.empty() ? "/v1/network" : "/v1/streams/" + options->stream + "/trace";
-    const Result<std::string> body = send_http_request(url, request);
-    if (!body) {
-      throw_error("GET {} failed: {}", url, body.error().message);
-    }
-    const json document = json::parse(*body, nullptr, false);
-    if (!document.is_object()) {
-      throw_error("GET {} returned no JSON object; --admin-url must name a node's admin.listen",
-                  url);
-    }
+    const json document = options->admin.get_document(
+        options->stream.empty() ? "/v1/network" : "/v1/streams/" + options->stream + "/trace");
     options->prints_json ? fmt::print("{}\n", document.dump(2)) : print_document(document);
   });
   return options;

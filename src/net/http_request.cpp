@@ -80,7 +80,7 @@ Result<std::string> send_http_request(const std::string& url, const HttpRequestO
   }
   long status = 0;
   curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &status);
-  if (status / 100 != 2) {
+  if (status / 100 != 2 && !options.accepts_any_status) {
     body.resize(std::min(body.size(), max_quoted_bytes));
     std::erase_if(body, absl::ascii_iscntrl);
     return make_error("HTTP status {}: {}", status, body);

@@ -36,6 +36,8 @@ struct HttpRequestOptions {
   /// PEM certificates to trust; empty for those of the system.
   std::string ca_file;
   HttpAddressCache* address_cache = nullptr;
+  /// Returns the body of a reply with any status.
+  bool accepts_any_status = false;
 };
 
 /// Sends one HTTP or HTTPS request, without a proxy or redirects, and returns the body of a 2xx

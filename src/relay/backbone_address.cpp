@@ -1,6 +1,5 @@
 #include "relay/backbone_address.h"
 
-#include <map>
 #include <system_error>
 
 #include "net/udp_socket.h"
@@ -10,12 +9,6 @@ namespace {
 
 SocketAddress create_address(const std::string& numeric_host, uint16_t port) {
   return get_value_or_throw(SocketAddress::resolve(fmt::format("[{}]:{}", numeric_host, port)));
-}
-
-/// An IPv6 socket also carries IPv4, but a kernel can be booted without IPv6.
-SocketAddress create_wildcard_address(uint16_t port) {
-  const FileDescriptor descriptor(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  return create_address(descriptor.is_open() ? "::" : "0.0.0.0", port);
 }
 
 std::optional<SocketAddress> find_explicit_loopback_address(std::string_view host_port) {
@@ -28,14 +21,10 @@ std::optional<SocketAddress> find_explicit_loopback_address(std::string_view hos
 
 }  // namespace
 
-std::vector<NodeId> list_peer_nodes(const Topology& topology, NodeId local_node) {
-  std::vector<NodeId> nodes;
-  for (const SiteSpec& site : topology.sites) {
-    if (site.id == local_node.site || topology.find_link(local_node.site, site.id) != nullptr) {
-      std::ranges::remove_copy(site.list_nodes(), std::back_inserter(nodes), local_node);
-    }
-  }
-  return nodes;
+// An IPv6 socket also carries IPv4, but a kernel can be booted without IPv6.
+SocketAddress create_wildcard_address(uint16_t port) {
+  const FileDescriptor descriptor(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return create_address(descriptor.is_open() ? "::" : "0.0.0.0", port);
 }
 
 SocketAddress select_backbone_address(const Topology& topology, NodeId local_node) {
@@ -56,27 +45,6 @@ Result<SocketAddress> resolve_backbone_address(std::string_view host_port) {
     return create_wildcard_address(address->get_port());
   }
   return address;
-}
-
-Result<void> check_live_node_addresses(const NetworkView& view, const Topology& next) {
-  const Topology& current = view.get_topology();
-  std::map<std::string_view, NodeId> next_nodes;
-  for (const NodeId node : next.list_nodes()) {
-    next_nodes.emplace(next.find_node(node)->backbone_address, node);
-  }
-  for (const NodeId node : current.list_nodes()) {
-    const std::string& address = current.find_node(node)->backbone_address;
-    const NodeSpec* next_spec = next.find_node(node);
-    const auto next_node = next_nodes.find(address);
-    if (next_node != next_nodes.end() && view.find_node_status(node) &&
-        (next_spec == nullptr || next_spec->backbone_address != address)) {
-      return make_error(
-          "{0} runs at {1}, which the new topology gives to {2}; stop {0} before the reload, and "
-          "start it again as {2}",
-          current.format_node(node), address, next.format_node(next_node->second));
-    }
-  }
-  return {};
 }
 
 Result<void> check_route(const SocketAddress& listen_address, const SocketAddress& destination) {

@@ -23,7 +23,7 @@ void log_refusal(std::string_view reason) {
   spdlog::error("reload refused; the running configuration stays: {}", reason);
 }
 
-void log_summary(const ReloadSummary& summary) {
+void log_summary(const ReloadSummary& summary, const std::string& topology_note) {
   std::string details;
   for (const auto& [label, keys] :
        {std::pair("applied", &summary.applied_keys),
@@ -33,7 +33,8 @@ void log_summary(const ReloadSummary& summary) {
       details += fmt::format("; {}: {}", label, fmt::join(*keys, ", "));
     }
   }
-  if (summary.restart_keys.empty() && summary.overridden_keys.empty()) {
+  details += topology_note.empty() ? "" : "; " + topology_note;
+  if (summary.restart_keys.empty() && summary.overridden_keys.empty() && topology_note.empty()) {
     spdlog::info("configuration reloaded{}", details.empty() ? "; no key changed" : details);
   } else {
     spdlog::warn("configuration partly reloaded{}", details);
@@ -71,10 +72,10 @@ void ConfigReloader::reload_config() {
   try {
     // The defaults must not replace a file that has been deleted.
     arguments_.config_file = previous_.config_file;
-    arguments_.site_ids = {.ids = relay_.copy_known_site_ids()};
+    arguments_.configuration = relay_.copy_configuration();
     const RelayConfig next = load_relay_config(arguments_);
     validate_config(next);
-    relay_.post_reload(next, [this, next](const Result<void>& result) {
+    relay_.post_reload(next, [this, next](const Result<std::string>& result) {
       boost::asio::post(control_context_, [this, next, result] { complete_reload(next, result); });
     });
   } catch (const std::exception& failure) {
@@ -86,7 +87,8 @@ void ConfigReloader::validate_config(const RelayConfig& next) const {
   if (next.cluster_secret != initial_.cluster_secret) {
     throw_error("a change of the cluster secret in node.secret_file needs a restart");
   }
-  if (next.node != initial_.node) {
+  if (next.node != initial_.node || next.is_standalone != initial_.is_standalone ||
+      next.join_request) {
     throw_error("a change of node.name needs a restart");
   }
   for (const auto& address : {std::optional(initial_.admin_address), initial_.admin_tls_address}) {
@@ -97,9 +99,10 @@ void ConfigReloader::validate_config(const RelayConfig& next) const {
   }
 }
 
-void ConfigReloader::complete_reload(const RelayConfig& next, const Result<void>& result) {
-  if (!result) {
-    log_refusal(result.error().message);
+void ConfigReloader::complete_reload(const RelayConfig& next,
+                                     const Result<std::string>& topology_note) {
+  if (!topology_note) {
+    log_refusal(topology_note.error().message);
     return;
   }
   admin_credentials_.token = next.admin_token;
@@ -107,9 +110,10 @@ void ConfigReloader::complete_reload(const RelayConfig& next, const Result<void>
     admin_credentials_.tls_context = next.edge.tls_context;
   }
   relay_.post_file_write([directory = arguments_.data_directory, source = next.token_key_source,
-                          summary = summarize_reload(initial_, previous_, next)] {
+                          summary = summarize_reload(initial_, previous_, next),
+                          note = *topology_note] {
     record_token_key_source(directory, source);
-    log_summary(summary);
+    log_summary(summary, note);
   });
   previous_ = next;
 }

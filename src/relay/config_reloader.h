@@ -36,7 +36,7 @@ class ConfigReloader {
  private:
   /// Throws if `next` would change the node's identity or expose its admin API.
   void validate_config(const RelayConfig& next) const;
-  void complete_reload(const RelayConfig& next, const Result<void>& result);
+  void complete_reload(const RelayConfig& next, const Result<std::string>& topology_note);
 
   RelayArguments arguments_;
   const RelayConfig initial_;

@@ -13,9 +13,9 @@
 #include "base/descriptor_limit.h"
 #include "base/file_io.h"
 #include "relay/admin/dashboard.h"
+#include "relay/admin/topology_api.h"
 #include "relay/config_reloader.h"
 #include "relay/relay.h"
-#include "topology/site_id_file.h"
 
 namespace zephyr {
 namespace {
@@ -41,13 +41,29 @@ void handle_signals(stream_descriptor& signals, std::function<void(uint32_t)> ha
       });
 }
 
-/// Returns site ids if the relay must start again with these.
-std::optional<SiteIdRecord> run_relay(const RelayArguments& arguments,
-                                      const FileDescriptor& signal_descriptor) {
+/// Returns nothing if a signal asks the relay to stop first.
+std::optional<LocalConfiguration> join_deployment(const RelayConfig& config,
+                                                  const FileDescriptor& signal_descriptor) {
+  const auto is_stop_requested = [&] {
+    signalfd_siginfo info{};
+    return read(signal_descriptor.get_value(), &info, sizeof(info)) > 0 && info.ssi_signo != SIGHUP;
+  };
+  return fetch_first_document(config.join_request.value(), config.cluster_secret,
+                              config.backbone_address, is_stop_requested)
+      .transform([&](const Bytes& document) {
+        LocalConfiguration local = config.configuration;
+        local.set_configuration(get_value_or_throw(decode_configuration(document)), document);
+        return local;
+      });
+}
+
+/// Returns a configuration if the relay must start again with it.
+std::optional<LocalConfiguration> run_relay(const RelayArguments& arguments,
+                                            const FileDescriptor& signal_descriptor) {
   const RelayConfig config = load_relay_config(arguments);
   record_token_key_source(arguments.data_directory, config.token_key_source);
-  if (arguments.site_ids) {
-    write_site_id_file(arguments.data_directory, *arguments.site_ids);
+  if (config.join_request) {
+    return join_deployment(config, signal_descriptor);
   }
 
   // Signals and admin connections have their own thread, so that neither can block the core.
@@ -65,10 +81,12 @@ std::optional<SiteIdRecord> run_relay(const RelayArguments& arguments,
     }
   });
   Dashboard dashboard(config.admin_fault_directory);
+  const TopologyApi topology_api(relay, config.is_standalone);
   const auto serve_admin_api = [&](const SocketAddress& address, bool uses_tls) {
     return start_admin_server(control_context, address, uses_tls, reloader.get_admin_credentials(),
                               [&](const AdminRequest& request, AdminResponder respond) {
-                                if (!dashboard.try_handle_request(request, respond)) {
+                                if (!topology_api.try_handle_request(request, respond) &&
+                                    !dashboard.try_handle_request(request, respond)) {
                                   relay.post_admin_request(request, std::move(respond));
                                 }
                               });
@@ -90,10 +108,10 @@ std::optional<SiteIdRecord> run_relay(const RelayArguments& arguments,
       "relay {} listens on ports native {}, RTMP {}, HTTP {}, SRT {}, WebRTC {}; admin http://{}",
       config.topology.format_node(config.node), ports.native.plain, ports.rtmp.plain,
       ports.http.plain, ports.srt, ports.webrtc, admin_address.to_string());
-  const std::optional<SiteIdRecord> site_ids = relay.run_until_stopped();
+  const std::optional<LocalConfiguration> configuration = relay.run_until_stopped();
   control_context.stop();
   control_thread.join();
-  return is_stop_requested ? std::nullopt : site_ids;
+  return is_stop_requested ? std::nullopt : configuration;
 }
 
 }  // namespace
@@ -117,8 +135,8 @@ void run_daemon(RelayArguments arguments) {
   raise_descriptor_limit();
   const FileDescriptor signal_descriptor = open_signal_descriptor();
   const int nice_value = getpriority(PRIO_PROCESS, 0);
-  while ((arguments.site_ids = run_relay(arguments, signal_descriptor))) {
-    spdlog::info("starting again with the site ids that the deployment uses");
+  while ((arguments.configuration = run_relay(arguments, signal_descriptor))) {
+    spdlog::info("starting again with the configuration that the deployment uses");
     // The next workers must not inherit the priority of the control thread.
     setpriority(PRIO_PROCESS, 0, nice_value);
   }

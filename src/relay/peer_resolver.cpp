@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "relay/backbone_address.h"
+#include "topology/peer_nodes.h"
 
 namespace zephyr {
 namespace {

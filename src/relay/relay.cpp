@@ -9,7 +9,7 @@
 #include "edge/exception_guard.h"
 #include "relay/backbone_address.h"
 #include "relay/recovery_declaration.h"
-#include "topology/site_id_file.h"
+#include "relay/stored_configuration.h"
 
 namespace zephyr {
 namespace {
@@ -30,6 +30,7 @@ SegmentLogConfig create_segment_log_config(SegmentLogConfig config,
 
 Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
     : config_(std::move(config)),
+      data_directory_(data_directory),
       clock_(config_.clock),
       shards_({config_.backbone_address, config_.core.backbone.shards.shard_count,
                config_.batch_interval, config_.has_dedicated_threads},
@@ -37,8 +38,6 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       token_verifier_(config_.token_policy),
       edge_selection_(config_.node, *config_.topology.find_site(config_.node.site)),
       peer_resolver_(config_.topology, config_.node, config_.backbone_address),
-      site_id_exchange_(create_exchange_config(data_directory), config_.topology,
-                        shards_.get_control_socket()),
       metadata_(data_directory / "metadata", damage_report_, create_completion_poster(tasks_)),
       segments_(open_segment_log(
           data_directory / "segments", create_segment_log_config(config_.segment_log, metadata_),
@@ -49,9 +48,9 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
              create_completion_poster(storage_thread_.get_tasks())),
       edge_(create_edge_config(), clock_, [this] { shards_.wake_control(); }),
       ports_(add_client_listeners(edge_, config_.listeners, edge_selection_.create_router(ports_))),
-      core_(create_core_config(data_directory), config_.topology,
+      core_(create_core_config(data_directory), load_configuration(),
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
-            {shards_, *this, metadata_, *segments_, spool_}, clock_.get_time()),
+            {shards_, *this, metadata_, *segments_, spool_, *this}, clock_.get_time()),
       admin_api_(core_, peer_resolver_, damage_report_, spool_,
                  std::bind_front(&Relay::collect_metrics, this)),
       webhooks_(config_.webhook, config_.topology.format_node(config_.node), clock_),
@@ -115,55 +114,56 @@ EdgeConfig Relay::create_edge_config() {
   return edge;
 }
 
-SiteIdExchange::Config Relay::create_exchange_config(const std::filesystem::path& data_directory) {
-  const auto store_ids = [this, data_directory](const SiteIdRecord& ids) {
-    publish_known_site_ids();
-    post_file_write([data_directory, ids] {
-      try {
-        write_site_id_file(data_directory, ids);
-      } catch (const std::runtime_error& error) {
-        spdlog::error("the site ids are not stored: {}", error.what());
-      }
-    });
-  };
-  return {.local_node = config_.node,
-          .cluster_secret = config_.cluster_secret,
-          .nonce = generate_random_uint64(),
-          .stored_record = config_.known_site_ids,
-          .store_ids = store_ids,
-          .adopt_ids = [this](const SiteIdRecord& ids) { adopted_site_ids_ = ids; },
-          .report_conflicts = [this] { publish_peer_addresses(); }};
+LocalConfiguration Relay::load_configuration() const {
+  LocalConfiguration local = config_.configuration;
+  if (!config_.older_release_site_ids.empty()) {
+    migrate_configuration(config_.older_release_site_ids, metadata_, local);
+  }
+  return local;
 }
 
-void Relay::publish_known_site_ids() {
-  const std::scoped_lock lock(known_site_ids_mutex_);
-  known_site_ids_ = site_id_exchange_.collect_known_ids();
+LocalConfiguration Relay::copy_configuration() const {
+  const std::scoped_lock lock(configuration_mutex_);
+  return configuration_copy_;
 }
 
-SiteIds Relay::copy_known_site_ids() const {
-  const std::scoped_lock lock(known_site_ids_mutex_);
-  return known_site_ids_;
+void Relay::store_state(Bytes state, KeyValueStore::CommitCallback callback) {
+  {
+    const std::scoped_lock lock(configuration_mutex_);
+    configuration_copy_ = core_.get_configuration().get_local();
+  }
+  post_file_write([this, state = std::move(state), callback = std::move(callback)] {
+    const Result<void> result =
+        config_.is_standalone ? Result<void>() : write_stored_configuration(data_directory_, state);
+    tasks_.post_task([callback, result](TimePoint now) { callback(result, now); });
+  });
 }
 
 void Relay::publish_peer_addresses() {
-  shards_.set_peer_addresses(peer_resolver_.get_addresses(),
-                             site_id_exchange_.get_conflicting_peers());
+  foreign_peers_ = core_.get_configuration().get_foreign_peers();
+  shards_.set_peer_addresses(peer_resolver_.get_addresses(), foreign_peers_);
+}
+
+void Relay::handle_topology_change(const Topology& topology) {
+  peer_resolver_.set_topology(topology);
+  publish_peer_addresses();
+  edge_selection_.set_local_site(*topology.find_site(config_.node.site));
 }
 
 PostCompletion Relay::create_completion_poster(CoreTaskQueue& tasks) {
   return [&tasks](CoreTaskQueue::Task task) { tasks.post_task(std::move(task)); };
 }
 
-std::optional<SiteIdRecord> Relay::run_until_stopped() {
+std::optional<LocalConfiguration> Relay::run_until_stopped() {
   edge_.start_workers();
   storage_thread_.start_thread(core_.get_storage().get_actor());
   // A delayed worker only writes larger batches; a delayed control thread is taken for failed.
   raise_thread_priority();
-  while (stop_sequence_.get_phase() != StopPhase::stopped && !adopted_site_ids_) {
+  while (stop_sequence_.get_phase() != StopPhase::stopped && !restart_configuration_) {
     run_iteration();
   }
   file_writer_.join();
-  return adopted_site_ids_;
+  return restart_configuration_;
 }
 
 void Relay::run_iteration() {
@@ -211,16 +211,16 @@ void Relay::select_worker_threads() {
 
 void Relay::advance_control(TimePoint now) {
   for (const Bytes& datagram : shards_.take_control_datagrams()) {
-    site_id_exchange_.handle_datagram(datagram);
+    core_.get_configuration().handle_datagram(datagram, now);
   }
   if (const TimePoint sample_time = shards_.get_control_loop().get_monitor().get_sample_time();
       std::exchange(load_sample_time_, sample_time) != sample_time) {
     core_.record_load({shards_.get_worst_load(), edge_.get_worst_load()}, sample_time);
   }
   update_status(now);
-  shards_.get_control_socket().flush_datagrams();
   admin_api_.get_tracer().advance_time(now);
   core_.advance_time(now);
+  shards_.get_control_socket().flush_datagrams();
   edge_.flush_events();
   update_edge_candidates(now);
 }
@@ -234,13 +234,10 @@ void Relay::update_status(TimePoint now) {
   link_logger_.log_changes(view, now);
   const auto find_channel_state =
       std::bind_front(&Backbone::find_channel_state, &core_.get_backbone());
-  if (peer_resolver_.update_addresses(view, find_channel_state, now)) {
+  if (peer_resolver_.update_addresses(view, find_channel_state, now) ||
+      foreign_peers_ != core_.get_configuration().get_foreign_peers()) {
     publish_peer_addresses();
   }
-  const bool reaches_every_site = std::ranges::none_of(
-      view.get_topology().sites,
-      [&](const SiteSpec& site) { return view.get_live_nodes(site.id).empty(); });
-  site_id_exchange_.poll_peers({core_.is_healthy(), reaches_every_site});
   heap_reserve_.update_reserve(
       core_.get_backbone().get_router().get_routes().get_max_link_load_bps());
   const bool is_draining = stop_sequence_.get_phase() != StopPhase::running;
@@ -302,32 +299,40 @@ void Relay::post_admin_request(const AdminRequest& request, AdminResponder respo
   storage_thread_.collect_metrics(std::move(metrics), post_request);
 }
 
-void Relay::post_reload(RelayConfig config,
-                        std::function<void(const Result<void>&)> report_result) {
-  tasks_.post_task([this, config = std::move(config), report_result = std::move(report_result)](
-                       TimePoint now) { report_result(apply_config(config, now)); });
+void Relay::post_core_task(std::function<void(NodeCore&, TimePoint)> task) {
+  tasks_.post_task([this, task = std::move(task)](TimePoint now) { task(core_, now); });
 }
 
-Result<void> Relay::apply_config(const RelayConfig& config, TimePoint now) {
-  if (Result<void> result =
-          check_live_node_addresses(core_.get_backbone().get_network_view(), config.topology);
-      !result) {
-    return result;
+void Relay::post_reload(RelayConfig config, ReloadCallback report_result) {
+  tasks_.post_task([this, config = std::move(config), report_result = std::move(report_result)](
+                       TimePoint now) { apply_config(config, report_result, now); });
+}
+
+void Relay::apply_config(const RelayConfig& config, const ReloadCallback& report_result,
+                         TimePoint now) {
+  ConfigurationService& service = core_.get_configuration();
+  const auto report_outcome = [&service, report_result](const Result<uint64_t>& version) {
+    if (!version) {
+      report_result("the topology is not committed: " + version.error().message);
+    } else if (service.get_local().has_outdated_file()) {
+      report_result(fmt::format(
+          "the topology file is unchanged, and older than version {}, which stays", *version));
+    } else {
+      report_result("");
+    }
+  };
+  if (const TopologyFile* file = config.configuration.find_file(); file == nullptr) {
+    report_result("");
+  } else if (const Result<void> result = service.reload_file(*file, report_outcome, now); !result) {
+    report_result(std::unexpected(result.error()));
+    return;
   }
-  if (Result<void> result = core_.set_topology(config.topology, now); !result) {
-    return result;
-  }
-  peer_resolver_.set_topology(config.topology);
-  site_id_exchange_.set_topology(config.topology);
-  publish_known_site_ids();
-  edge_selection_.set_local_site(*config.topology.find_site(config_.node.site));
   token_verifier_.set_policy(config.token_policy);
   if (config.edge.tls_context) {
     edge_.set_tls_context(config.edge.tls_context);
   }
   webhooks_.set_config(config.webhook);
   drain_timeout_ = config.drain_timeout;
-  return {};
 }
 
 void Relay::post_file_write(std::function<void()> write_file) {

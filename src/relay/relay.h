@@ -15,7 +15,6 @@
 #include "relay/peer_resolver.h"
 #include "relay/relay_config.h"
 #include "relay/shard_pool.h"
-#include "relay/site_id_exchange.h"
 #include "relay/stop_sequence.h"
 #include "relay/storage_thread.h"
 #include "storage/lmdb_key_value_store.h"
@@ -25,21 +24,26 @@ namespace zephyr {
 
 /// One node's sockets, disks and threads around its `NodeCore`. The thread that calls
 /// `run_until_stopped` is the control thread; other threads call only the `post` functions.
-class Relay final : CoreEventSink {
+class Relay final : CoreEventSink, ConfigurationHost {
  public:
+  using ReloadCallback = std::function<void(const Result<std::string>& topology_note)>;
+
   /// Opens the stores and binds the backbone and client sockets, or throws.
   Relay(RelayConfig config, const std::filesystem::path& data_directory);
   ~Relay() override;
 
-  /// Returns site ids if the relay has stopped because its deployment uses these instead.
-  std::optional<SiteIdRecord> run_until_stopped();
-  /// For a reload, on any thread; see `SiteIdExchange::collect_known_ids`.
-  [[nodiscard]] SiteIds copy_known_site_ids() const;
+  /// Returns a configuration if the relay has stopped in order to start again with it.
+  std::optional<LocalConfiguration> run_until_stopped();
+  /// For reading a topology file, on any thread.
+  [[nodiscard]] LocalConfiguration copy_configuration() const;
+  /// Runs `task` on the control thread.
+  void post_core_task(std::function<void(NodeCore&, TimePoint)> task);
 
   void post_admin_request(const AdminRequest& request, AdminResponder respond);
-  /// Applies the topology, the token policy, the certificate, the webhook and the drain timeout of
-  /// `config`, or none of them, and then calls `report_result` on the control thread.
-  void post_reload(RelayConfig config, std::function<void(const Result<void>&)> report_result);
+  /// Applies the topology file, the token policy, the certificate, the webhook and the drain
+  /// timeout of `config`, or none of them. Then calls `report_result` on the control thread, with a
+  /// note on the topology once its outcome is known.
+  void post_reload(RelayConfig config, ReloadCallback report_result);
   /// Runs `write_file` after the earlier ones, on a thread that nothing waits for before the stop.
   void post_file_write(std::function<void()> write_file);
   /// See `StopSequence::request_stop`.
@@ -48,8 +52,8 @@ class Relay final : CoreEventSink {
   [[nodiscard]] const ClientListenerPorts& get_ports() const { return ports_; }
 
  private:
-  Result<void> apply_config(const RelayConfig& config, TimePoint now);
-  void publish_known_site_ids();
+  void apply_config(const RelayConfig& config, const ReloadCallback& report_result, TimePoint now);
+  [[nodiscard]] LocalConfiguration load_configuration() const;
   void publish_peer_addresses();
   void run_iteration();
   void select_worker_threads();
@@ -60,17 +64,21 @@ class Relay final : CoreEventSink {
   void collect_metrics(MetricsSink& sink) const;
   [[nodiscard]] NodeCoreConfig create_core_config(const std::filesystem::path& data_directory);
   [[nodiscard]] EdgeConfig create_edge_config();
-  [[nodiscard]] SiteIdExchange::Config create_exchange_config(
-      const std::filesystem::path& data_directory);
   [[nodiscard]] static PostCompletion create_completion_poster(CoreTaskQueue& tasks);
 
   void post_event(WorkerIndex worker, CoreEvent event) override;
   void broadcast_event(const CoreEvent& event) override;
   void handle_publication_event(const PublicationEvent& event) override;
+  void handle_topology_change(const Topology& topology) override;
   void handle_admin_message(NodeId source, ByteSpan payload, TimePoint now) override;
+
+  void store_state(Bytes state, KeyValueStore::CommitCallback callback) override;
+  void request_restart(const LocalConfiguration& local) override { restart_configuration_ = local; }
+  DatagramSink& get_exchange_sink() override { return shards_.get_control_socket(); }
 
   /// As at the start; a reload does not change it.
   const RelayConfig config_;
+  const std::filesystem::path data_directory_;
   Clock clock_;
   ShardPool shards_;
   CoreTaskQueue tasks_{shards_.get_control_loop().get_waker()};
@@ -78,7 +86,6 @@ class Relay final : CoreEventSink {
   TokenVerifier token_verifier_;
   EdgeSelection edge_selection_;
   PeerResolver peer_resolver_;
-  SiteIdExchange site_id_exchange_;
   DamageReport damage_report_;
   LmdbKeyValueStore metadata_;
   std::unique_ptr<SegmentDisk> segments_;
@@ -92,9 +99,12 @@ class Relay final : CoreEventSink {
   HeapReserve heap_reserve_;
 
   boost::asio::thread_pool file_writer_{1};
-  std::optional<SiteIdRecord> adopted_site_ids_;
-  mutable std::mutex known_site_ids_mutex_;
-  SiteIds known_site_ids_ = site_id_exchange_.collect_known_ids();
+  std::optional<LocalConfiguration> restart_configuration_;
+  mutable std::mutex configuration_mutex_;
+  /// As of the last `store_state`.
+  LocalConfiguration configuration_copy_ = core_.get_configuration().get_local();
+  /// As of the last `publish_peer_addresses`.
+  std::set<NodeId> foreign_peers_;
   InlineController inline_controller_;
   /// See `InlineController::Usage`; renewed with the status.
   double worker_utilization_ = 0;

@@ -6,6 +6,7 @@
 #include "auth/secret_file.h"
 #include "base/core_count.h"
 #include "relay/backbone_address.h"
+#include "relay/stored_configuration.h"
 #include "topology/site_id_file.h"
 
 namespace zephyr {
@@ -13,6 +14,7 @@ namespace {
 
 using std::filesystem::path;
 
+constexpr uint16_t default_backbone_port = 7400;
 constexpr double max_duration_ms = 60'000;
 constexpr double max_duration_s = 1e10;
 
@@ -120,14 +122,31 @@ void read_webrtc(TomlTable table, ClientListenerConfig& listeners) {
   table.reject_unknown_keys();
 }
 
-void read_topology(const path& file, const RelayArguments& arguments, RelayConfig& config) {
-  config.known_site_ids =
-      arguments.site_ids ? *arguments.site_ids : read_site_id_file(arguments.data_directory);
-  config.topology = read_topology_file(file, config.known_site_ids.ids);
+/// Reads what the data directory and `topology_file` hold for the node `name`.
+void read_configuration(const std::optional<path>& topology_file, const std::string& name,
+                        bool has_local_addresses, const RelayArguments& arguments,
+                        RelayConfig& config) {
+  LocalConfiguration& local = config.configuration;
+  const path& directory = arguments.data_directory;
+  local = arguments.configuration ? *arguments.configuration : read_stored_configuration(directory);
+  SiteIds known_ids;
+  if (const Configuration* stored = local.find_configuration()) {
+    known_ids = stored->site_ids;
+    if (!stored->topology.parse_node(name)) {
+      local = {};  // The directory was another node's, so this one joins as if it were empty.
+    }
+  } else if (!arguments.configuration && !exists(directory / configuration_file_name)) {
+    known_ids = config.older_release_site_ids = read_site_id_file(directory);
+  }
+  if (topology_file) {
+    local.set_file(read_topology_file(*topology_file, known_ids), has_local_addresses);
+  }
 }
 
 void read_node(TomlTable table, const RelayArguments& arguments, RelayConfig& config) {
   const std::optional<path> topology_file = find_path(table, "topology_file");
+  const std::optional<std::string> join_address = table.find_string("join_address");
+  const bool has_local_addresses = table.find_bool("local_backbone_addresses").value_or(false);
   const path secret_file =
       find_path(table, "secret_file").value_or(arguments.data_directory / cluster_secret_file_name);
   if (const std::optional<path> file = find_path(table, "secondary_secret_file")) {
@@ -138,18 +157,39 @@ void read_node(TomlTable table, const RelayArguments& arguments, RelayConfig& co
   const bool has_name = table.find_string("name").has_value();
   read_seconds(table, "drain_timeout_s", config.drain_timeout);
   table.reject_unknown_keys();
-  if (topology_file) {
-    read_topology(*topology_file, arguments, config);
-    const Result<NodeId> node = config.topology.parse_node(table.get_string("name"));
+  config.is_standalone = !topology_file && !join_address;
+  if (config.is_standalone && has_name) {
+    table.throw_key_error("name", "needs node.topology_file or node.join_address");
+  }
+  if (topology_file && !has_name) {
+    // An error in the file takes precedence over the missing name.
+    read_topology_file(*topology_file);
+  }
+  const std::string name = config.is_standalone ? "local" : table.get_string("name");
+  if (config.is_standalone) {
+    config.configuration.set_file(
+        {.topology = {.sites = {{.name = name, .region = name, .nodes = {{"127.0.0.1:0"}}}}}},
+        /*has_local_addresses=*/false);
+    ensure_secret_file(secret_file);
+  } else {
+    read_configuration(topology_file, name, has_local_addresses, arguments, config);
+  }
+  if (join_address) {
+    const Result<JoinRequest> request = create_join_request(name, *join_address);
+    if (!request) {
+      table.throw_key_error("join_address", "is unusable: " + request.error().message);
+    }
+    if (!config.configuration.find_configuration()) {
+      config.join_request = *request;
+    }
+  }
+  if (!config.join_request) {
+    config.topology = config.configuration.build_topology();
+    const Result<NodeId> node = config.topology.parse_node(name);
     if (!node) {
       table.throw_key_error("name", "is invalid: " + node.error().message);
     }
     config.node = *node;
-  } else if (has_name) {
-    table.throw_key_error("name", "needs node.topology_file");
-  } else {
-    config.topology.sites = {{.name = "local", .region = "local", .nodes = {{"127.0.0.1:0"}}}};
-    ensure_secret_file(secret_file);
   }
   config.cluster_secret = read_cluster_secret_file(secret_file);
   config.token_key_source = {secret_file, /*is_cluster_secret=*/true};
@@ -214,9 +254,13 @@ std::optional<WebhookConfig> read_webhook(TomlTable table) {
 
 void read_backbone(TomlTable table, RelayConfig& config) {
   const std::optional<std::string> listen = table.find_string("listen");
-  const Result<SocketAddress> address = listen
-                                            ? resolve_backbone_address(*listen)
-                                            : select_backbone_address(config.topology, config.node);
+  Result<SocketAddress> address;
+  if (listen) {
+    address = resolve_backbone_address(*listen);
+  } else {
+    address = config.join_request ? create_wildcard_address(default_backbone_port)
+                                  : select_backbone_address(config.topology, config.node);
+  }
   if (!address) {
     table.throw_key_error("listen", "is unusable: " + address.error().message);
   }
@@ -340,14 +384,17 @@ void reject_accidental_defaults(const RelayArguments& arguments, const RelayConf
         "`zephyr init` writes",
         config.config_file->string());
   }
-  if (config.settings.contains("node.topology_file")) {
+  if (config.settings.contains("node.topology_file") ||
+      config.settings.contains("node.join_address")) {
     return;
   }
-  if (const path file = arguments.data_directory / site_id_file_name; exists(file)) {
-    throw_error(
-        "node.topology_file is not set, but {} shows that this data directory belongs to a node of "
-        "a larger deployment; pass that node's configuration, or use another --data-dir",
-        file.string());
+  for (const std::string_view name : {configuration_file_name, site_id_file_name}) {
+    if (const path file = arguments.data_directory / name; exists(file)) {
+      throw_error(
+          "node.topology_file is not set, but {} shows that this data directory belongs to a node "
+          "of a larger deployment; pass that node's configuration, or use another --data-dir",
+          file.string());
+    }
   }
   if (!arguments.config_file && exists(arguments.data_directory / topology_file_name)) {
     throw_error(

@@ -11,10 +11,10 @@
 #include "protocols/client_listeners.h"
 #include "relay/admin/webhook_sender.h"
 #include "relay/core/node_core.h"
+#include "relay/deployment_join.h"
 #include "relay/relay_settings.h"
 #include "relay/token_key_source.h"
 #include "storage/segment_log.h"
-#include "topology/site_id_file.h"
 
 namespace zephyr {
 
@@ -29,8 +29,8 @@ struct RelayArguments {
   std::filesystem::path data_directory = "zephyr-data";
   /// Each has the form `KEY=VALUE`.
   std::vector<std::string> overrides;
-  /// If set, the ids that the deployment uses, in place of those stored in `data_directory`.
-  std::optional<SiteIdRecord> site_ids;
+  /// If set, it replaces the one that is stored in `data_directory`.
+  std::optional<LocalConfiguration> configuration;
 };
 
 /// Everything that docs/configuration.md describes, validated, with the files it names read.
@@ -42,9 +42,16 @@ struct RelayConfig {
   /// The keys of `config_file` that `--set` overrides, with the file's values.
   Settings overridden_settings;
 
+  /// The stored document and the topology file.
+  LocalConfiguration configuration;
+  /// Not empty if the data directory is that of release 0.3.1, which has stored cells too.
+  SiteIds older_release_site_ids;
+  /// Set if the node has neither a document nor a file. `topology` and `node` are then unset.
+  std::optional<JoinRequest> join_request;
+  /// The relay has no topology file and no peers, and stores no document.
+  bool is_standalone = false;
+  /// That of `configuration`.
   Topology topology;
-  /// The ids that were stored or given. Those of other sites derive from the topology file.
-  SiteIdRecord known_site_ids;
   NodeId node;
   Bytes cluster_secret;
   TokenPolicy token_policy;

@@ -17,7 +17,7 @@ constexpr Duration sample_interval = 40ms;
 /// Lets an idle thread pick up new peer addresses.
 constexpr Duration max_shard_wait_time = 1s;
 /// Further datagrams are dropped; their senders repeat them.
-constexpr size_t max_control_datagram_count = 256;
+constexpr size_t max_control_datagram_count = 512;
 
 /// The loop that runs on this thread. It looks for work before it waits, so it needs no wake-up.
 thread_local const ShardLoop* current_loop = nullptr;

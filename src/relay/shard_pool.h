@@ -34,7 +34,7 @@ class ShardPool final : public ShardHost {
   /// Only the control socket sends to `unlinked_peers`, so their channels stay down.
   void set_peer_addresses(PeerAddresses peers, const std::set<NodeId>& unlinked_peers = {});
 
-  /// For the datagrams of the `SiteIdExchange`, which belong to no shard.
+  /// For the datagrams of the `DocumentExchange`, which belong to no shard.
   std::vector<Bytes> take_control_datagrams();
   [[nodiscard]] BackboneSocket& get_control_socket() { return *control_socket_; }
 

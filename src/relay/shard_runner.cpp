@@ -1,6 +1,6 @@
 #include "relay/shard_runner.h"
 
-#include "relay/site_id_exchange.h"
+#include "configuration/document_exchange.h"
 
 namespace zephyr {
 
@@ -24,7 +24,7 @@ void ShardRunner::apply_peer_addresses() {
 
 bool ShardRunner::receive_datagrams(Duration max_duration, LoopMonitor& monitor) {
   const auto handle_datagram = [this](ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
-    if (SiteIdExchange::is_exchange_datagram(datagram)) [[unlikely]] {
+    if (DocumentExchange::is_exchange_datagram(datagram)) [[unlikely]] {
       divert_datagram_(datagram);
     } else {
       shard_->handle_datagram(datagram, arrival_time, now);

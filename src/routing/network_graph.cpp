@@ -34,8 +34,12 @@ void NetworkGraph::set_topology(const Topology& topology) {
   slot_count_ = std::to_underlying(std::ranges::max(topology.sites, {}, &SiteSpec::id).id) + 1U;
   edges_.clear();
   for (const LinkSpec& link : topology.links) {
-    edges_.push_back({.from = link.first, .to = link.second});
-    edges_.push_back({.from = link.second, .to = link.first});
+    for (const auto& [from, to] :
+         {std::pair(link.first, link.second), std::pair(link.second, link.first)}) {
+      const bool is_drained =
+          link.is_drained || (from != local_site_ && topology.find_site(from)->is_drained);
+      edges_.push_back({.from = from, .to = to, .is_drained = is_drained});
+    }
   }
   std::ranges::sort(edges_, {},
                     [](const GraphEdge& edge) { return std::pair(edge.from, edge.to); });
@@ -72,7 +76,7 @@ void NetworkGraph::copy_advertised_links(const Advertisement& advertisement) {
                           [](const auto& node) { return node.second.is_draining; }) &&
       !advertisement.nodes.empty();
   for (size_t index = first_edges_[slot]; index < first_edges_[slot + 1]; ++index) {
-    edges_[index].is_draining = is_draining;
+    edges_[index].is_draining = is_draining || edges_[index].is_drained;
     const auto link = advertisement.links.find(edges_[index].to);
     advertised_links_[index] = link != advertisement.links.end() ? link->second : AdvertisedLink{};
   }

@@ -26,8 +26,10 @@ struct GraphEdge {
   bool is_usable = false;
   /// The sending site's values; a link that either end withholds is withheld in both directions.
   AdvertisedLink state;
-  /// Every node of `from`, which is not the local site, is about to stop.
+  /// Every node of `from`, which is not the local site, is about to stop; or `is_drained`.
   bool is_draining = false;
+  /// The operator has drained the link, or `from`, which is not the local site.
+  bool is_drained = false;
   Duration cost{};
   /// The load of the last second or so: what a failed link carried before it failed.
   double peak_load_bps = 0;

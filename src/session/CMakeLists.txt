@@ -1,1 +1,1 @@
-zephyr_add_module(session DEPENDS zephyr_wire)
+zephyr_add_module(session DEPENDS zephyr_wire TEST_DEPENDS zephyr_configuration)

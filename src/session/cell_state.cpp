@@ -4,40 +4,26 @@
 
 namespace zephyr {
 
-bool CellState::is_same_cell(const CellState& other) const {
-  return region_digest == other.region_digest && spec.region == other.spec.region &&
-         spec.version == other.spec.version &&
-         std::ranges::is_permutation(spec.members, other.spec.members);
-}
-
-void to_proto(const CellState& state, proto::session::CellStatus* output) {
-  output->set_region_digest(state.region_digest);
-  output->set_term(state.term);
-  output->set_is_provisional(state.is_provisional);
-}
-
-void to_proto(const CellState& state, proto::session::CellState* output) {
-  to_proto(state.spec, output->mutable_cell());
-  to_proto(state, output->mutable_status());
-}
-
-std::optional<CellState> parse_cell_state(const proto::session::Cell& cell,
-                                          const proto::session::CellStatus& status) {
-  return parse_cell(cell).transform([&](CellSpec spec) {
-    return CellState{std::move(spec), status.region_digest(), status.term(),
-                     status.is_provisional()};
-  });
-}
-
-std::vector<CellState> parse_cell_states(
-    const google::protobuf::RepeatedPtrField<proto::session::CellState>& input) {
-  std::vector<CellState> states;
-  for (const proto::session::CellState& encoded : input) {
-    if (auto state = parse_cell_state(encoded.cell(), encoded.status())) {
-      states.push_back(std::move(*state));
-    }
+void write_cell_status(const CellSpec& cell, const CellMap& cell_map, const Topology& topology,
+                       proto::session::CellStatus* output) {
+  output->set_region_digest(cell_map.get_region_digest());
+  output->set_term(cell.term);
+  output->set_is_provisional(topology.is_provisional());
+  output->set_phase(std::to_underlying(cell.phase));
+  if (!cell_map.get_cells().back().is_hash_target) {
+    output->set_cell_count(cell_map.get_cells().size());
   }
-  return states;
+}
+
+std::optional<CellSpec> parse_cell(const proto::session::Cell& cell,
+                                   const proto::session::CellStatus& status) {
+  std::optional<CellSpec> spec = parse_cell(cell);
+  if (!spec || status.phase() > std::to_underlying(CellPhase::rebuilding)) {
+    return std::nullopt;
+  }
+  spec->term = status.term();
+  spec->phase = static_cast<CellPhase>(status.phase());
+  return spec;
 }
 
 }  // namespace zephyr

@@ -3,33 +3,17 @@
 #include "topology/cell_map.h"
 #include "wire/session.pb.h"
 
+/// A cell as session messages carry it.
 namespace zephyr {
 
-/// A cell as one node uses it. The fields are those of `proto::session::CellStatus`.
-struct CellState {
-  CellSpec spec;
-  uint64_t region_digest = 0;
-  uint32_t term = 0;
-  bool is_provisional = false;
+inline bool is_newer_cell(const CellSpec& cell, const CellSpec& other) {
+  return std::pair(cell.term, cell.version) > std::pair(other.term, other.version);
+}
 
-  bool operator==(const CellState&) const = default;
-
-  [[nodiscard]] bool is_same_cell(const CellState& other) const;
-  [[nodiscard]] bool is_newer_than(const CellState& other) const {
-    return std::pair(term, spec.version) > std::pair(other.term, other.spec.version);
-  }
-  /// Some stream name can be homed in both cells.
-  [[nodiscard]] bool shares_names_with(const CellState& other) const {
-    return region_digest != other.region_digest || spec.region == other.spec.region;
-  }
-};
-
-void to_proto(const CellState& state, proto::session::CellStatus* output);
-void to_proto(const CellState& state, proto::session::CellState* output);
-std::optional<CellState> parse_cell_state(const proto::session::Cell& cell,
-                                          const proto::session::CellStatus& status);
-/// Skips malformed cells.
-std::vector<CellState> parse_cell_states(
-    const google::protobuf::RepeatedPtrField<proto::session::CellState>& input);
+void write_cell_status(const CellSpec& cell, const CellMap& cell_map, const Topology& topology,
+                       proto::session::CellStatus* output);
+/// Returns nothing if the members or the phase are invalid.
+std::optional<CellSpec> parse_cell(const proto::session::Cell& cell,
+                                   const proto::session::CellStatus& status);
 
 }  // namespace zephyr

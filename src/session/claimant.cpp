@@ -19,7 +19,7 @@ std::pair<CloseReason, const char*> describe_refusal(session_proto::RefusalReaso
     case session_proto::REFUSAL_TABLE_FULL:
       return {CloseReason::unavailable, "a registrar has reached max_stream_count"};
     case session_proto::REFUSAL_WRONG_CELL:
-      return {CloseReason::unavailable, "the edge and a registrar have different sets of regions"};
+      return {CloseReason::unavailable, "the name is moving to the cell of a new region"};
     case session_proto::REFUSAL_NOT_RESUMABLE:
     case session_proto::REFUSAL_UNKNOWN_BROADCAST:
       return {CloseReason::rejected, "the token has expired, and the broadcast is not running"};
@@ -189,6 +189,14 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
 void Claimant::set_membership(const CellSpec& spec, bool is_single_step) {
   assert(!spec.members.empty() && spec.members.size() <= max_cell_size);
   Cell& cell = cells_[spec.region];
+  // The leases that a quorum has already granted bridge the recovery of a new member.
+  for (const uint64_t id : cell.request_ids) {
+    if (Request& request = requests_.at(id); request.stage == Stage::accepted) {
+      request.cached_lease_expiry =
+          std::max(request.cached_lease_expiry,
+                   compute_quorum_expiry(request, session_proto::PHASE_CLAIMED));
+    }
+  }
   std::vector<RegistrarChannel> channels;
   std::vector<std::optional<size_t>> old_indexes;
   for (const NodeId member : spec.members) {
@@ -448,10 +456,6 @@ void Claimant::flush_heartbeats(Cell& cell, bool is_heartbeat_due, TimePoint now
         },
         now);
   }
-}
-
-void Claimant::send_heartbeats(const std::string& region, TimePoint now) {
-  flush_heartbeats(cells_.at(region), /*is_heartbeat_due=*/true, now);
 }
 
 void Claimant::advance_time(TimePoint now) {

@@ -30,8 +30,6 @@ class Claimant {
   void set_membership(const CellSpec& spec, bool is_single_step);
   void handle_renewal(const std::string& region, NodeId source,
                       const session_proto::Renewal& renewal, TimePoint now);
-  /// Sends one to each member, even without a request. A renewal has the member's cell.
-  void send_heartbeats(const std::string& region, TimePoint now);
 
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;

@@ -45,6 +45,7 @@ std::optional<RegistrarEntry> parse_stored_entry(std::string_view key, ByteSpan 
 /// one takes everything that changed meanwhile.
 class EntryTable {
  public:
+  using Iterator = std::map<StreamId, RegistrarEntry>::const_iterator;
   using SyncCallback = std::function<void(StreamId stream)>;
 
   /// Loads the entries of `region`. `handle_sync` is called for each entry that becomes synced.

@@ -48,7 +48,6 @@ void NodeSurvey::scan_entries(const KeyValueStore& store) {
     const bool is_loaded = std::ranges::any_of(
         loaded_prefixes, [&](const std::string& prefix) { return key.starts_with(prefix); });
     if (const auto entry = is_loaded ? std::nullopt : parse_stored_entry(key, value)) {
-      handover_.add_stored_entry({}, *entry);
       context_.highest_generation = std::max(context_.highest_generation, entry->get_generation());
     }
   };
@@ -64,12 +63,6 @@ bool NodeSurvey::awaits_reachable_node() const {
   return std::ranges::any_of(pending_requests_, [&](const auto& request) {
     return (request.second.send_count - 1) * survey_interval < context_.config.boot_silence &&
            context_.view.find_node_status(request.first);
-  });
-}
-
-bool NodeSurvey::is_receiving_entries() const {
-  return std::ranges::any_of(pending_requests_, [&](const auto& request) {
-    return request.second.first_entry_index > 0 && context_.view.find_node_status(request.first);
   });
 }
 
@@ -99,7 +92,7 @@ void NodeSurvey::handle_topology_change() {
 void NodeSurvey::handle_message(NodeId source, const CellSpec& cell,
                                 const session_proto::Message& message, TimePoint now) {
   if (message.has_survey_reply()) {
-    handle_reply(source, cell, message.survey_reply(), now);
+    handle_reply(source, message.survey_reply());
     return;
   }
   session_proto::Message output;
@@ -107,7 +100,6 @@ void NodeSurvey::handle_message(NodeId source, const CellSpec& cell,
   *reply.mutable_request() = message.survey_request();
   reply.set_highest_generation(floor_.get_highest_generation());
   witness_.write_records(source, reply);
-  handover_.write_page(source, reply);
   context_.send_message(source, cell, output, now);
 }
 
@@ -120,32 +112,12 @@ void NodeSurvey::merge_reply(const session_proto::SurveyReply& reply) {
   }
 }
 
-void NodeSurvey::handle_reply(NodeId source, const CellSpec& cell,
-                              const session_proto::SurveyReply& reply, TimePoint now) {
-  const auto request = pending_requests_.find(source);
-  if (request == pending_requests_.end() || BootId{reply.request().boot_id()} != context_.boot_id ||
-      reply.request().first_entry_index() != request->second.first_entry_index) {
-    return;
+void NodeSurvey::handle_reply(NodeId source, const session_proto::SurveyReply& reply) {
+  if (BootId{reply.request().boot_id()} == context_.boot_id &&
+      pending_requests_.erase(source) > 0) {
+    merge_reply(reply);
+    next_poll_ = has_all_answers() ? immediately : next_poll_;
   }
-  merge_reply(reply);
-  handover_.merge_page(reply, now);
-  if (reply.next_entry_index() != 0) {
-    request->second.first_entry_index = reply.next_entry_index();
-    send_request(source, cell, request->second, now);
-    return;
-  }
-  pending_requests_.erase(request);
-  next_poll_ = has_all_answers() ? immediately : next_poll_;
-}
-
-void NodeSurvey::send_request(NodeId node, const CellSpec& cell, PendingRequest& request,
-                              TimePoint now) {
-  request.next_send_time = now + survey_interval;
-  ++request.send_count;
-  session_proto::Message message;
-  message.mutable_survey_request()->set_boot_id(std::to_underlying(context_.boot_id));
-  message.mutable_survey_request()->set_first_entry_index(request.first_entry_index);
-  context_.send_message(node, cell, message, now);
 }
 
 void NodeSurvey::send_requests(const CellSpec& cell, TimePoint now) {
@@ -155,7 +127,11 @@ void NodeSurvey::send_requests(const CellSpec& cell, TimePoint now) {
   next_poll_ = now + context_.config.heartbeat_interval;
   for (auto& [node, request] : pending_requests_) {
     if (request.next_send_time <= now && context_.view.find_node_status(node)) {
-      send_request(node, cell, request, now);
+      request.next_send_time = now + survey_interval;
+      ++request.send_count;
+      session_proto::Message message;
+      message.mutable_survey_request()->set_boot_id(std::to_underlying(context_.boot_id));
+      context_.send_message(node, cell, message, now);
     }
   }
 }

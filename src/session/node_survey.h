@@ -3,7 +3,6 @@
 #include <map>
 
 #include "session/disk_witness.h"
-#include "session/entry_handover.h"
 #include "session/generation_floor.h"
 
 namespace zephyr {
@@ -25,9 +24,6 @@ class NodeSurvey {
   [[nodiscard]] std::vector<NodeId> list_silent_nodes() const;
   /// A reachable node has neither answered nor been asked for as long as `boot_silence`.
   [[nodiscard]] bool awaits_reachable_node() const;
-  /// A reachable node has sent only some of its moved entries.
-  [[nodiscard]] bool is_receiving_entries() const;
-  [[nodiscard]] EntryHandover& get_handover() { return handover_; }
 
   /// Of the answers, the local entries and recordings, and the floor at the survey's start. Omits a
   /// floor that another member has raised since, so that the members agree on the next incarnation.
@@ -48,20 +44,16 @@ class NodeSurvey {
   struct PendingRequest {
     TimePoint next_send_time = immediately;
     int send_count = 0;
-    uint64_t first_entry_index = 0;
   };
 
-  void send_request(NodeId node, const CellSpec& cell, PendingRequest& request, TimePoint now);
   void merge_reply(const session_proto::SurveyReply& reply);
-  void handle_reply(NodeId source, const CellSpec& cell, const session_proto::SurveyReply& reply,
-                    TimePoint now);
+  void handle_reply(NodeId source, const session_proto::SurveyReply& reply);
   /// Accounts for the stored entries that no registrar loads.
   void scan_entries(const KeyValueStore& store);
 
   SessionContext& context_;
   const GenerationFloor& floor_;
   const DiskWitness& witness_;
-  EntryHandover handover_{context_};
   bool is_running_ = false;
   uint64_t highest_generation_ = 0;
   /// By region and member: the highest counter of each boot. Each answer adds one boot at most.

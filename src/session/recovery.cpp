@@ -8,10 +8,15 @@ constexpr Duration refetch_delay = 500ms;
 
 }  // namespace
 
-Recovery::Recovery(SessionContext& context, CellSpec cell, TimePoint start_time)
-    : context_(context), cell_(std::move(cell)), start_time_(start_time), nonce_(context.random()) {
+Recovery::Recovery(SessionContext& context, CellSpec cell, TimePoint start_time,
+                   std::string importing_region)
+    : context_(context),
+      cell_(std::move(cell)),
+      start_time_(start_time),
+      importing_region_(std::move(importing_region)),
+      nonce_(context.random()) {
   for (const NodeId member : cell_.members) {
-    if (member != context.view.get_local_node()) {
+    if (member != context.view.get_local_node() || !importing_region_.empty()) {
       peers_.push_back({.node = member, .next_request = start_time});
     }
   }
@@ -76,6 +81,7 @@ void Recovery::advance_time(TimePoint now) {
     session_proto::Message message;
     message.mutable_state_request()->set_nonce(nonce_);
     message.mutable_state_request()->set_first_stream(peer.next_stream);
+    message.mutable_state_request()->set_importing_region(importing_region_);
     context_.send_message(peer.node, cell_, message, now);
   }
 }

@@ -25,7 +25,11 @@ class Recovery {
   };
 
   /// Sends nothing before `start_time`, the end of the registrar's silence.
-  Recovery(SessionContext& context, CellSpec cell, TimePoint start_time);
+  /// With `importing_region`, fetches only that region's names, from every member of `cell`.
+  Recovery(SessionContext& context, CellSpec cell, TimePoint start_time,
+           std::string importing_region = {});
+
+  [[nodiscard]] const CellSpec& get_cell() const { return cell_; }
 
   /// Returns true if `reply` is the page that `source` was asked for; the caller merges it.
   bool accept_reply(NodeId source, const session_proto::StateReply& reply, TimePoint now);
@@ -57,6 +61,7 @@ class Recovery {
   SessionContext& context_;
   CellSpec cell_;
   TimePoint start_time_;
+  std::string importing_region_;
   bool has_started_ = false;
   uint64_t nonce_;
   std::vector<Peer> peers_;

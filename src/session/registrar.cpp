@@ -2,17 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "session/incarnation.h"
-
 namespace zephyr {
 
 Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFloor& floor,
-                     NodeSurvey& survey, const CellAgreement& agreement, const CellSpec& cell,
-                     TimePoint now)
+                     NodeSurvey& survey, const CellSpec& cell, TimePoint now)
     : context_(context),
       floor_(floor),
       survey_(survey),
-      agreement_(agreement),
       table_(context, store, cell.region, [this](StreamId stream) { answer_requests(stream); }),
       leases_(context,
               {.handle_unblocked_stream = [this](StreamId stream) { answer_requests(stream); },
@@ -22,8 +18,6 @@ Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFl
       deleter_(context, table_, floor, std::bind_front(&Registrar::is_unused, this),
                [this](StreamId stream) { orphans_.remove_orphan(stream); }) {
   set_membership(cell, /*is_single_step=*/false, now);
-  survey.get_handover().set_receiver(cell.region,
-                                     std::bind_front(&Registrar::merge_moved_entry, this));
 }
 
 void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePoint now) {
@@ -31,17 +25,12 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   const bool is_addition = is_single_step && cell.members.size() > cell_.members.size();
   cell_ = cell;
   deleter_.cancel_batch();
-  const bool was_member =
-      std::exchange(is_member_, is_cell_member(cell, context_.view.get_local_node()));
+  is_member_ = is_cell_member(cell, context_.view.get_local_node());
   const TimePoint previous_lease_end =
       std::exchange(former_lease_end_, now + context_.config.boot_silence);
   // Every quorum before an addition intersects every quorum after it.
   silence_end_ = is_addition ? previous_lease_end : former_lease_end_;
-  if (!is_single_step || (was_member && !is_member_)) {
-    for (const auto& [stream, entry] : table_.get_entries()) {
-      survey_.get_handover().add_stored_entry(cell.region, entry);
-    }
-  }
+  import_.reset();
   if (is_member_ && !keeps_voting) {
     recovery_.emplace(context_, cell_, silence_end_);
     // `CellPhase::rebuilding` is a declaration without a number.
@@ -49,8 +38,10 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
                         ColdStart::LocalDisk{table_.get_disk_counter(), context_.has_lost_metadata},
                         std::max<uint64_t>(context_.config.declared_incarnation,
                                            cell.phase == CellPhase::rebuilding ? 1 : 0));
+    if (cell.phase == CellPhase::importing) {
+      import_.emplace(context_, cell.region, silence_end_);
+    }
     table_.clear_confirmations();
-    has_deleted_moved_names_ = false;
   } else {
     recovery_.reset();
     cold_start_.reset();
@@ -60,23 +51,30 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   }
 }
 
-bool Registrar::is_cell_exclusive() const {
-  return !agreement_.is_provisional(cell_.region) && !agreement_.has_former_cell(cell_.region);
-}
-
 bool Registrar::can_finish_recovery() const {
   if (!recovery_ || !cold_start_ || !table_.is_fully_synced()) {
     return false;
   }
   return recovery_->has_recovered_quorum()
-             ? recovery_->is_complete() && !agreement_.is_provisional(cell_.region)
-             : is_cell_exclusive() && cold_start_->is_complete(*recovery_);
+             ? recovery_->is_complete() && is_cell_committed()
+             : is_cell_committed() && (!import_ || import_->is_complete()) &&
+                   cold_start_->is_complete(*recovery_);
 }
 
 void Registrar::handle_survey_reply() {
   if (is_voting() && cold_start_) {
     cold_start_->check_sole_member();
     announcer_.handle_network_change();
+  }
+}
+
+void Registrar::handle_import_reply(NodeId source, const session_proto::Message& message,
+                                    TimePoint now) {
+  if (import_ &&
+      import_->accept_reply(message.cell().region(), source, message.state_reply(), now)) {
+    for (const session_proto::Entry& entry : message.state_reply().entries()) {
+      merge_recovery_entry(source, /*is_source_recovered=*/true, entry, now);
+    }
   }
 }
 
@@ -98,10 +96,12 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
   } else if (is_outdated) {
     session_proto::Message announcement;
     context_.send_message(source, cell_, announcement, now);
+  } else if (!message.state_request().importing_region().empty()) {
+    send_moved_entries(source, message.state_request(), now);
   } else if (!is_member_ || !is_cell_member(cell_, source)) {
     return;
   } else if (message.has_state_request() && now >= silence_end_ &&
-             (is_recovered() || is_cell_exclusive())) {
+             (is_recovered() || is_cell_committed())) {
     send_state(source, message.state_request(), now);
   } else if (message.has_state_reply() && recovery_ &&
              recovery_->accept_reply(source, message.state_reply(), now)) {
@@ -182,9 +182,6 @@ void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& e
 void Registrar::handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
                                    const session_proto::Claim& query, TimePoint now) {
   const Epoch epoch = from_proto(query.epoch());
-  if (epoch.generation > entry.get_generation() && survey_.is_receiving_entries()) {
-    return;
-  }
   if (epoch >= entry.record.epoch && !may_be_forgotten(entry, epoch)) {
     leases_.add_answer(requester.edge, requester.request_id, query.phase());
   } else if (epoch == entry.previous_epoch && entry.epoch_change_time > recovery_end_ &&
@@ -222,10 +219,6 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
           now);
     }
     leases_.add_answer(requester.edge, requester.request_id, claim.phase());
-    return;
-  }
-  // The ticket is from the name's former home, whose entry may still arrive. The edge asks again.
-  if (epoch.generation > entry.get_generation() && survey_.is_receiving_entries()) {
     return;
   }
   if (epoch < entry.record.epoch) {
@@ -315,6 +308,7 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
     if (record.state != StreamState::ended) {
       orphans_.add_orphan(stream, now);
     } else if (orphans_.remove_orphan(stream) && !is_new_epoch && is_voting() &&
+               context_.cell_map.get_home_cell(entry.name).region == cell_.region &&
                context_.cell_map.find_root(entry.name, context_.view) ==
                    context_.view.get_local_node()) {
       context_.listener.handle_orphan_end(entry.name, record.epoch);
@@ -358,14 +352,6 @@ RegistrarEntry* Registrar::merge_undeleted_entry(session_proto::Entry input, Tim
     }
   }
   return merge_entry(input, now);
-}
-
-void Registrar::merge_moved_entry(const session_proto::Entry& input, TimePoint now) {
-  const size_t previous_count = get_entry_count();
-  const RegistrarEntry* entry = merge_undeleted_entry(input, now);
-  if (recovery_ && entry != nullptr && get_entry_count() > previous_count) {
-    moved_streams_.push_back(entry->name.get_id());
-  }
 }
 
 void Registrar::merge_recovery_entry(NodeId source, bool is_source_recovered,
@@ -432,9 +418,8 @@ void Registrar::remove_edge(const EdgeId& edge, TimePoint now) {
   }
 }
 
-void Registrar::send_state(NodeId destination, const session_proto::StateRequest& request,
-                           TimePoint now) {
-  session_proto::Message message;
+session_proto::StateReply& Registrar::start_state_reply(
+    session_proto::Message& message, const session_proto::StateRequest& request) const {
   session_proto::StateReply& reply = *message.mutable_state_reply();
   *reply.mutable_request() = request;
   reply.set_boot_id(std::to_underlying(context_.boot_id));
@@ -442,6 +427,20 @@ void Registrar::send_state(NodeId destination, const session_proto::StateRequest
   if (recovery_ && cold_start_) {
     cold_start_->write_status(*reply.mutable_cold_start());
   }
+  return reply;
+}
+
+void Registrar::set_next_page(session_proto::StateReply& reply, EntryTable::Iterator entry) const {
+  reply.set_is_last_page(entry == table_.get_entries().end());
+  if (!reply.is_last_page()) {
+    reply.set_next_stream(std::to_underlying(entry->first));
+  }
+}
+
+void Registrar::send_state(NodeId destination, const session_proto::StateRequest& request,
+                           TimePoint now) {
+  session_proto::Message message;
+  session_proto::StateReply& reply = start_state_reply(message, request);
   const auto& entries = table_.get_entries();
   auto entry = entries.lower_bound(StreamId{request.first_stream()});
   for (size_t size = 0; entry != entries.end() && size < context_.config.max_page_bytes; ++entry) {
@@ -449,16 +448,61 @@ void Registrar::send_state(NodeId destination, const session_proto::StateRequest
     to_proto(entry->second, output);
     size += output->ByteSizeLong();
   }
-  reply.set_is_last_page(entry == entries.end());
-  if (entry != entries.end()) {
-    reply.set_next_stream(std::to_underlying(entry->first));
-  }
+  set_next_page(reply, entry);
   context_.send_message(destination, cell_, message, now);
 }
 
+bool Registrar::try_release_name(const RegistrarEntry& entry, TimePoint now) {
+  const StreamId stream = entry.name.get_id();
+  if (holders_.contains(stream)) {
+    revoke_holder(stream, session_proto::REFUSAL_WRONG_CELL);
+    orphans_.add_orphan(stream, now);
+  }
+  return !leases_.is_blocked(stream);
+}
+
+void Registrar::send_moved_entries(NodeId destination, const session_proto::StateRequest& request,
+                                   TimePoint now) {
+  // Bounds the work for one page if few entries move.
+  constexpr size_t max_scanned_count = 20'000;
+  // Until its cell map has the region, this member accepts requests for the names.
+  if (!is_voting() || std::ranges::count(context_.cell_map.get_cells(), request.importing_region(),
+                                         &CellSpec::region) == 0) {
+    return;
+  }
+  // The new cell takes the names with void tickets for deleted.
+  const uint64_t void_generation = context_.get_void_generation(cell_.region);
+  floor_.raise_floor(void_generation, void_generation);
+  session_proto::Message message;
+  session_proto::StateReply& reply = start_state_reply(message, request);
+  bool is_released = true;
+  const auto& entries = table_.get_entries();
+  auto entry = entries.lower_bound(StreamId{request.first_stream()});
+  for (size_t count = 0, size = 0;
+       entry != entries.end() && count < max_scanned_count && size < context_.config.max_page_bytes;
+       ++count, ++entry) {
+    if (context_.cell_map.get_home_cell(entry->second.name).region != request.importing_region()) {
+      continue;
+    }
+    is_released &= try_release_name(entry->second, now);
+    if (entry->second.get_generation() > void_generation) {
+      session_proto::Entry* output = reply.add_entries();
+      to_proto(entry->second, output);
+      if (entry->second.record.epoch.generation <= void_generation) {
+        output->clear_record();
+      }
+      size += output->ByteSizeLong();
+    }
+  }
+  // Otherwise the importing member asks again.
+  if (is_released) {
+    set_next_page(reply, entry);
+    context_.send_message(destination, cell_, message, now);
+  }
+}
+
 void Registrar::finish_recovery(TimePoint now) {
-  has_started_cold_ = !recovery_.value().has_recovered_quorum();
-  if (has_started_cold_) {
+  if (!recovery_.value().has_recovered_quorum()) {
     cold_start_.value().open_incarnation(recovery_.value());
   }
   table_.start_counter(survey_.get_witnessed_counter(cell_.region, context_.view.get_local_node(),
@@ -467,11 +511,11 @@ void Registrar::finish_recovery(TimePoint now) {
     delete_unconfirmed_epochs();
   }
   recovery_.reset();
+  import_.reset();
   if (cell_.members.size() > 1) {
     cold_start_.reset();
   }
   recovery_end_ = now;
-  moved_streams_ = std::vector<StreamId>();
   for (const auto& [stream, entry] : table_.get_entries()) {
     const StreamState state = entry.record.state;
     if ((state == StreamState::claimed || state == StreamState::live) &&
@@ -538,16 +582,6 @@ void Registrar::delete_unconfirmed_epochs() {
   }
 }
 
-void Registrar::delete_moved_names() {
-  const uint64_t floor =
-      get_incarnation_floor(get_next_incarnation(floor_.get_highest_generation()));
-  floor_.raise_floor(floor, floor);
-  for (const StreamId stream : std::exchange(moved_streams_, {})) {
-    orphans_.remove_orphan(stream);
-    table_.delete_entry(stream);
-  }
-}
-
 void Registrar::handle_orphans(NodeId source, const session_proto::EntryList& orphans,
                                TimePoint now) {
   session_proto::Message message;
@@ -607,12 +641,11 @@ std::optional<StreamRecord> Registrar::find_record(StreamId stream) const {
 
 void Registrar::advance_time(TimePoint now) {
   if (recovery_) {
-    if (agreement_.has_lost_former_entries(cell_.region) &&
-        !std::exchange(has_deleted_moved_names_, true)) {
-      delete_moved_names();
-    }
     recovery_->advance_time(now);
-    if (is_cell_exclusive() && cold_start_.value().try_reset_cell(*recovery_)) {
+    if (import_) {
+      import_->advance_time(now);
+    }
+    if (is_cell_committed() && cold_start_.value().try_reset_cell(*recovery_)) {
       recovery_.emplace(context_, cell_, now);
     }
     if (can_finish_recovery()) {
@@ -644,7 +677,8 @@ TimePoint Registrar::get_next_wakeup() const {
   TimePoint wakeup =
       std::min({table_.get_next_wakeup(), leases_.get_next_wakeup(), next_readiness_check_});
   if (recovery_) {
-    wakeup = std::min(wakeup, can_finish_recovery() ? immediately : recovery_->get_next_wakeup());
+    wakeup = std::min({wakeup, can_finish_recovery() ? immediately : recovery_->get_next_wakeup(),
+                       import_ ? import_->get_next_wakeup() : never});
   } else if (is_member_) {
     wakeup = std::min({wakeup, orphans_.get_next_wakeup(), deleter_.get_next_wakeup(),
                        releases_.get_next_wakeup(), announcer_.get_next_wakeup()});

@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "session/cell_agreement.h"
 #include "session/cold_start.h"
 #include "session/disk_announcer.h"
 #include "session/entry_deleter.h"
+#include "session/entry_import.h"
 #include "session/entry_table.h"
 #include "session/generation_floor.h"
 #include "session/lease_table.h"
@@ -35,8 +35,7 @@ struct SessionHolder {
 class Registrar {
  public:
   Registrar(SessionContext& context, KeyValueStore& store, GenerationFloor& floor,
-            NodeSurvey& survey, const CellAgreement& agreement, const CellSpec& cell,
-            TimePoint now);
+            NodeSurvey& survey, const CellSpec& cell, TimePoint now);
   Registrar(const Registrar&) = delete;
   Registrar& operator=(const Registrar&) = delete;
 
@@ -45,6 +44,8 @@ class Registrar {
   void set_membership(const CellSpec& cell, bool is_single_step, TimePoint now);
 
   void handle_survey_reply();
+  /// Handles a state reply whose `importing_region` is that of this cell.
+  void handle_import_reply(NodeId source, const session_proto::Message& message, TimePoint now);
   /// Handles every message of the cell but renewals.
   void handle_message(NodeId source, const session_proto::Message& message, TimePoint now);
 
@@ -52,8 +53,8 @@ class Registrar {
   [[nodiscard]] size_t get_entry_count() const { return table_.get_entries().size(); }
   [[nodiscard]] bool is_recovered() const { return !recovery_; }
   [[nodiscard]] bool is_member() const { return is_member_; }
-  /// The registrar votes after a cold start, so other nodes may have entries for it.
-  [[nodiscard]] bool needs_survey() const { return is_voting() && has_started_cold_; }
+  /// The registrar votes as a sole member, and a late answer may show that its disk is stale.
+  [[nodiscard]] bool needs_survey() const { return is_voting() && cold_start_; }
   /// See `ColdStart::is_blocked`.
   [[nodiscard]] bool is_blocked() const { return cold_start_ && cold_start_->is_blocked(); }
   [[nodiscard]] bool is_ready() const { return !recovery_ && next_readiness_check_ == never; }
@@ -72,13 +73,15 @@ class Registrar {
 
  private:
   [[nodiscard]] bool is_voting() const { return is_member_ && !recovery_; }
-  /// No other cell can vote for the names of this one, or has entries that this member lacks.
-  [[nodiscard]] bool is_cell_exclusive() const;
+  /// The cell is that of the deployment, not only of a topology file.
+  [[nodiscard]] bool is_cell_committed() const {
+    return !context_.view.get_topology().is_provisional();
+  }
   [[nodiscard]] bool can_finish_recovery() const;
   /// This sole member has started without the answer of `node`, which may show that its disk is
   /// stale.
   [[nodiscard]] bool awaits_witness(NodeId node) const {
-    return is_voting() && cold_start_ && survey_.awaits_answer(node);
+    return needs_survey() && survey_.awaits_answer(node);
   }
 
   void handle_request(const EdgeId& edge, const session_proto::Request& request, TimePoint now);
@@ -95,7 +98,6 @@ class Registrar {
   RegistrarEntry* merge_entry(const session_proto::Entry& input, TimePoint now);
   /// The same, without those parts of `input` that may be older than a deleted entry of its name.
   RegistrarEntry* merge_undeleted_entry(session_proto::Entry input, TimePoint now);
-  void merge_moved_entry(const session_proto::Entry& input, TimePoint now);
   /// Merges an entry of a state reply. An epoch that may be older than a deleted entry needs
   /// a recovered member or a quorum with an epoch of its name, since only a minority is restored.
   void merge_recovery_entry(NodeId source, bool is_source_recovered, session_proto::Entry input,
@@ -105,7 +107,14 @@ class Registrar {
   void revoke_void_tickets(TimePoint now);
   void remove_edge(const EdgeId& edge, TimePoint now);
 
+  session_proto::StateReply& start_state_reply(session_proto::Message& message,
+                                               const session_proto::StateRequest& request) const;
+  void set_next_page(session_proto::StateReply& reply, EntryTable::Iterator entry) const;
   void send_state(NodeId destination, const session_proto::StateRequest& request, TimePoint now);
+  /// Stops voting for `entry`, whose name has moved. Returns false while a lease on it may be left.
+  bool try_release_name(const RegistrarEntry& entry, TimePoint now);
+  void send_moved_entries(NodeId destination, const session_proto::StateRequest& request,
+                          TimePoint now);
   void finish_recovery(TimePoint now);
 
   [[nodiscard]] bool is_unused(const RegistrarEntry& entry, TimePoint now) const;
@@ -116,8 +125,6 @@ class Registrar {
   /// Forgets the epochs on this member's disk that the others have deleted since, as after a
   /// restore.
   void delete_unconfirmed_epochs();
-  /// Treats the names of former cells as deleted, because their newest entries may be lost.
-  void delete_moved_names();
 
   void handle_orphans(NodeId source, const session_proto::EntryList& orphans, TimePoint now);
   /// Returns true if the report completes a quorum and the session has been ended.
@@ -128,11 +135,6 @@ class Registrar {
   SessionContext& context_;
   GenerationFloor& floor_;
   NodeSurvey& survey_;
-  const CellAgreement& agreement_;
-  bool has_started_cold_ = false;
-  /// The names that a handover has added during this recovery.
-  std::vector<StreamId> moved_streams_;
-  bool has_deleted_moved_names_ = false;
   CellSpec cell_;
   bool is_member_ = false;
   /// Until this time, leases from an earlier boot or membership may still be valid.
@@ -140,6 +142,8 @@ class Registrar {
   /// The same, but for leases whose quorum need not intersect one of `cell_`.
   TimePoint silence_end_;
   std::optional<Recovery> recovery_;
+  /// Set during a recovery in `CellPhase::importing`.
+  std::optional<EntryImport> import_;
   /// Set during a recovery, and after that of a sole member.
   std::optional<ColdStart> cold_start_;
   /// No holder has a ticket up to this generation.

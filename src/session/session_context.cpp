@@ -1,5 +1,7 @@
 #include "session/session_context.h"
 
+#include "session/cell_state.h"
+
 namespace zephyr {
 
 uint64_t SessionContext::get_void_generation(const std::string& region) const {
@@ -21,17 +23,8 @@ void SessionContext::send_message(NodeId destination, const CellSpec& cell,
   message.set_generation_floor(generation_floor);
   message.set_deleted_generation(deleted_generation);
   message.set_void_generation(get_void_generation(cell.region));
-  const CellState& state = cell_states.at(cell.region);
-  to_proto(state, message.mutable_cell_status());
-  if (state.is_provisional && cell.version > 0) {
-    to_proto(cell, message.mutable_provisional_cell());
-    const auto default_cell = default_cells.find(cell.region);
-    to_proto(default_cell == default_cells.end() ? cell : default_cell->second,
-             message.mutable_cell());
-    message.mutable_cell()->set_version(0);
-  } else {
-    to_proto(cell, message.mutable_cell());
-  }
+  to_proto(cell, message.mutable_cell());
+  write_cell_status(cell, cell_map, view.get_topology(), message.mutable_cell_status());
   const SendOptions options{.lifetime = config.max_lease,
                             .use_two_paths = message.has_heartbeat() || message.has_renewal()};
   sender.send_message(destination, Service::session, serialize_message(message), options, now);

@@ -4,7 +4,6 @@
 #include <random>
 
 #include "base/message_sender.h"
-#include "session/cell_state.h"
 #include "session/session_config.h"
 #include "session/session_listener.h"
 #include "topology/cell_map.h"
@@ -47,12 +46,8 @@ struct SessionContext {
   const NetworkView& view;
   MessageSender& sender;
   SessionListener& listener;
-  /// The cells in use, which can differ from those of the topology file.
+  /// The cells in use; see `CellTable`.
   const CellMap& cell_map;
-  /// The same cells by region; see `CellAgreement`.
-  std::map<std::string, CellState> cell_states;
-  /// By region: the cells of a topology without `cells`; see `Message::provisional_cell`.
-  std::map<std::string, CellSpec> default_cells;
   std::mt19937_64 random{std::to_underlying(boot_id)};
   /// Numbers the grants of this boot.
   uint64_t grant_count = 0;

@@ -5,8 +5,10 @@
 #include <cassert>
 
 #include "base/session_tag.h"
+#include "session/cell_table.h"
 #include "session/claimant.h"
 #include "session/incarnation.h"
+#include "session/older_release_cells.h"
 #include "session/registrar.h"
 
 namespace zephyr {
@@ -29,8 +31,9 @@ Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster
       floor_(std::make_unique<GenerationFloor>(*context_, store)),
       witness_(std::make_unique<DiskWitness>(*context_, store)),
       survey_(std::make_unique<NodeSurvey>(*context_, store, *floor_, *witness_)),
-      agreement_(std::make_unique<CellAgreement>(
-          *context_, store, *survey_, std::bind_front(&Sessions::handle_cell_change, this), now)),
+      cell_table_(std::make_unique<CellTable>(
+          *context_, cell_map_, std::bind_front(&Sessions::handle_cell_change, this))),
+      older_release_(std::make_unique<OlderReleaseCells>(*context_, store, now)),
       last_advance_(now),
       first_isolation_check_(now + config.boot_silence),
       boot_recovery_end_(first_isolation_check_ + boot_recovery_time) {
@@ -38,7 +41,7 @@ Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster
                     [this](std::string_view, ByteSpan) { context_->has_lost_metadata = true; });
   for (const CellSpec& cell : cell_map_.get_cells()) {
     registrars_.push_back(
-        std::make_unique<Registrar>(*context_, store, *floor_, *survey_, *agreement_, cell, now));
+        std::make_unique<Registrar>(*context_, store, *floor_, *survey_, cell, now));
   }
 }
 
@@ -70,13 +73,15 @@ void Sessions::prefetch_publisher(PublisherId publisher) const {
 }
 
 std::optional<StreamRecord> Sessions::find_record(const StreamName& name) const {
+  // The former home of a name keeps an earlier record.
+  std::optional<StreamRecord> record;
   for (const auto& registrar : registrars_) {
-    if (auto record = registrar->find_record(name.get_main_id());
-        record && !has_tag_of_other_name(record->epoch, name)) {
-      return record;
+    if (const auto found = registrar->find_record(name.get_main_id());
+        found && !has_tag_of_other_name(found->epoch, name)) {
+      record = std::max(record, found);
     }
   }
-  return std::nullopt;
+  return record;
 }
 
 bool Sessions::is_recovered() const {
@@ -106,19 +111,29 @@ Registrar* Sessions::find_registrar(std::string_view region) {
 }
 
 void Sessions::handle_cell_change(const CellSpec& cell, bool is_single_step, TimePoint now) {
-  cell_map_.set_cell(cell);
-  Registrar& registrar = *find_registrar(cell.region);
-  registrar.set_membership(cell, is_single_step, now);
+  Registrar* registrar = find_registrar(cell.region);
+  if (registrar != nullptr) {
+    registrar->set_membership(cell, is_single_step, now);
+  } else {
+    registrar = registrars_
+                    .emplace_back(std::make_unique<Registrar>(*context_, store_, *floor_, *survey_,
+                                                              cell, now))
+                    .get();
+  }
   claimant_->set_membership(cell, is_single_step);
   // If no quorum of the remaining members has recovered, only removed ones may have an entry.
-  if (!is_single_step || !registrar.is_recovered()) {
+  if (!is_single_step || !registrar->is_recovered()) {
     survey_->start_survey();
   }
   has_cell_change_ = true;
 }
 
-Result<void> Sessions::reload_cells(const Topology& topology, TimePoint now) {
-  return agreement_->reload_cells(topology, now);
+void Sessions::set_cells(const Topology& topology, TimePoint now) {
+  cell_table_->merge_topology(topology, now);
+}
+
+std::optional<std::vector<CellSpec>> Sessions::take_older_release_cells() {
+  return older_release_->take_cells();
 }
 
 void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
@@ -127,7 +142,11 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
     *message->mutable_cell() = message->provisional_cell();
   }
   const bool is_supported = message && message->protocol_version() == session_protocol_version;
-  if (!is_supported || !agreement_->handle_message(source, *message, now)) {
+  if (is_supported && message->has_cell_report()) {
+    older_release_->handle_report(source, message->cell_report(), now);
+    return;
+  }
+  if (!is_supported || !cell_table_->merge_message(*message, now)) {
     if (std::has_single_bit(++context_->counters.invalid_messages)) {
       spdlog::warn("ignoring a session message from {}: {}", topology_.format_node(source),
                    is_supported ? "its topology has different registrar cells"
@@ -136,13 +155,6 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
     return;
   }
   floor_->raise_floor(message->generation_floor(), message->deleted_generation());
-  if (message->has_cell_report()) {
-    compare_regions();
-    if (first_isolation_check_ == never) {
-      update_isolation(now);
-    }
-    return;
-  }
   Registrar* registrar = find_registrar(message->cell().region());
   floor_->raise_void_generation(message->cell().region(), message->void_generation());
   if (message->has_disk_announcement()) {
@@ -152,6 +164,9 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
     if (message->has_survey_reply()) {
       std::ranges::for_each(registrars_, &Registrar::handle_survey_reply);
     }
+  } else if (Registrar* importer =
+                 find_registrar(message->state_reply().request().importing_region())) {
+    importer->handle_import_reply(source, *message, now);
   } else if (message->has_renewal()) {
     claimant_->handle_renewal(message->cell().region(), source, message->renewal(), now);
   } else {
@@ -164,8 +179,6 @@ void Sessions::handle_network_change(TimePoint now) {
     topology_ = context_->view.get_topology();
     survey_->handle_topology_change();
   }
-  agreement_->handle_network_change();
-  compare_regions();
   for (const auto& registrar : registrars_) {
     registrar->handle_network_change(now);
   }
@@ -187,8 +200,7 @@ bool Sessions::can_reach_cell_quorum(const CellSpec& cell) const {
   // A cell's sole member is its own quorum even while no other node talks to it. A delayed node
   // still votes and grants claims, but its clients should move too.
   return !context_->view.is_excluded() && !context_->view.is_delayed() &&
-         !agreement_->awaits_agreement(cell.region) &&
-         !agreement_->has_lost_quorum_to_other_regions(cell) &&
+         !context_->view.get_topology().is_provisional() &&
          cell_map_.has_quorum(cell, context_->view);
 }
 
@@ -199,28 +211,9 @@ void Sessions::update_isolation(TimePoint now) {
   }
 }
 
-void Sessions::compare_regions() {
-  const auto has_lost_quorum = [&](const CellSpec& cell) {
-    return agreement_->has_lost_quorum_to_other_regions(cell);
-  };
-  // Independent of the members' advertised recovery, which `has_other_regions_` withholds.
-  const auto is_usable = [&](const CellSpec& cell) {
-    return !has_lost_quorum(cell) && !agreement_->awaits_agreement(cell.region) &&
-           context_->can_reach_quorum(cell);
-  };
-  has_other_regions_ = std::ranges::any_of(cell_map_.get_cells(), has_lost_quorum) &&
-                       std::ranges::none_of(cell_map_.get_cells(), is_usable);
-}
-
 void Sessions::advance_time(TimePoint now) {
   last_advance_ = now;
-  agreement_->advance_time(now);
-  if (has_other_regions_) {
-    compare_regions();
-  }
-  if (is_isolated_) {
-    update_isolation(now);  // A cell can be established without a change of the view.
-  }
+  older_release_->advance_time(now);
   if (first_isolation_check_ <= now) {
     const bool awaits_recovery = now < boot_recovery_end_ && !can_reach_quorum() &&
                                  std::ranges::any_of(
@@ -233,15 +226,9 @@ void Sessions::advance_time(TimePoint now) {
       update_isolation(now);
     }
   }
-  for (const std::string& region : agreement_->take_unconfirmed_regions()) {
-    claimant_->send_heartbeats(region, now);
-  }
   claimant_->advance_time(now);
   for (const auto& registrar : registrars_) {
     registrar->advance_time(now);
-    if (registrar->is_recovered()) {
-      agreement_->handle_recovered_registrar(registrar->get_cell().region, now);
-    }
   }
   if (survey_->is_running()) {
     advance_survey(now);
@@ -281,7 +268,7 @@ void Sessions::advance_survey(TimePoint now) {
 TimePoint Sessions::get_next_wakeup() const {
   TimePoint wakeup = std::min({first_isolation_check_, claimant_->get_next_wakeup(),
                                floor_->get_next_wakeup(), witness_->get_next_wakeup(),
-                               survey_->get_next_wakeup(), agreement_->get_next_wakeup()});
+                               survey_->get_next_wakeup(), older_release_->get_next_wakeup()});
   for (const auto& registrar : registrars_) {
     wakeup = std::min(wakeup, registrar->get_next_wakeup());
   }

@@ -13,11 +13,12 @@
 
 namespace zephyr {
 
-class CellAgreement;
+class CellTable;
 class Claimant;
 class DiskWitness;
 class GenerationFloor;
 class NodeSurvey;
+class OlderReleaseCells;
 class Registrar;
 struct SessionContext;
 
@@ -55,10 +56,12 @@ class Sessions {
 
   /// Every local registrar votes; true on a node without one. For `NodeStatus`; poll it.
   [[nodiscard]] bool is_recovered() const;
-  /// Applies the cells of a reloaded topology file, or changes nothing and returns the reason.
+  /// Adopts the cells of `topology` that are new or newer. It keeps every cell and hash target.
   /// Call it before `topology` is in the view.
-  Result<void> reload_cells(const Topology& topology, TimePoint now);
-  /// The cells in use, which can differ from those of the topology file.
+  void set_cells(const Topology& topology, TimePoint now);
+  /// See `OlderReleaseCells::take_cells`.
+  std::optional<std::vector<CellSpec>> take_older_release_cells();
+  /// The cells in use, which can be newer than those of the configuration.
   [[nodiscard]] std::span<const CellSpec> get_cells() const { return cell_map_.get_cells(); }
   /// Whether `get_cells` has changed since the last call.
   bool take_cell_change() { return std::exchange(has_cell_change_, false); }
@@ -69,8 +72,6 @@ class Sessions {
   [[nodiscard]] bool is_ready() const;
 
   [[nodiscard]] bool is_isolated() const { return is_isolated_; }
-  /// See `NodeStatus::has_other_regions`.
-  [[nodiscard]] bool has_other_regions() const { return has_other_regions_; }
   /// Unlike `!is_isolated()`, false after a boot until the links are up.
   [[nodiscard]] bool can_reach_quorum() const;
 
@@ -86,7 +87,6 @@ class Sessions {
   void handle_cell_change(const CellSpec& cell, bool is_single_step, TimePoint now);
   [[nodiscard]] bool can_reach_cell_quorum(const CellSpec& cell) const;
   void update_isolation(TimePoint now);
-  void compare_regions();
   void advance_survey(TimePoint now);
   /// Discards what applies only until the local registrars have recovered from this boot.
   void finish_boot();
@@ -99,7 +99,8 @@ class Sessions {
   std::unique_ptr<GenerationFloor> floor_;
   std::unique_ptr<DiskWitness> witness_;
   std::unique_ptr<NodeSurvey> survey_;
-  std::unique_ptr<CellAgreement> agreement_;
+  std::unique_ptr<CellTable> cell_table_;
+  std::unique_ptr<OlderReleaseCells> older_release_;
   /// One per cell, whether or not this node is a member.
   std::vector<std::unique_ptr<Registrar>> registrars_;
   /// The time of the last `advance_time`; `get_next_wakeup` returns it when output is waiting.
@@ -109,7 +110,6 @@ class Sessions {
   /// Until this time the first check waits for a quorum that is live to recover.
   TimePoint boot_recovery_end_;
   bool is_isolated_ = false;
-  bool has_other_regions_ = false;
   bool has_cell_change_ = false;
 };
 

@@ -7,6 +7,7 @@
 #include "simulator/random_scenario.h"
 #include "simulator/simulated_publisher.h"
 #include "simulator/simulated_viewers.h"
+#include "simulator/topology_changer.h"
 
 namespace zephyr {
 namespace {
@@ -46,8 +47,10 @@ SimulationConfig make_simulation_config(const NodeCoreConfig& node_config, Rando
 
 class FaultCampaign final : public SimulationListener {
  public:
-  FaultCampaign(uint64_t seed, const NodeCoreConfig& node_config, Duration promised_retention_age)
-      : random_(seed),
+  FaultCampaign(uint64_t seed, const NodeCoreConfig& node_config, Duration promised_retention_age,
+                bool changes_topology = false)
+      : changes_topology_(changes_topology),
+        random_(seed),
         scenario_(generate_random_scenario(random_)),
         nodes_(scenario_.list_nodes()),
         simulation_(make_simulation_config(node_config, random_), scenario_, seed, *this),
@@ -84,6 +87,7 @@ class FaultCampaign final : public SimulationListener {
       result.counters.deleted_segment_count +=
           checker_.get_listing_checker(publisher.get_name().get_id()).get_deleted_count();
     }
+    result.counters.configuration_commit_count = changer_.get_commit_count();
     result.counters.simulated_time = simulation_.get_time();
     result.trace_hash = simulation_.get_trace_hash();
     return result;
@@ -111,6 +115,7 @@ class FaultCampaign final : public SimulationListener {
 
  private:
   void run_client_tick() {
+    changer_.check_documents();
     for (SimulatedPublisher& publisher : publishers_) {
       publisher.send_frames();
     }
@@ -150,6 +155,9 @@ class FaultCampaign final : public SimulationListener {
       } else {
         viewers_.start_replay(node, publisher.get_name(), 10, false);
       }
+      if (changes_topology_ && random_.draw_chance(10)) {
+        changer_.change_topology();
+      }
       if (injector_.has_lost_data()) {
         viewers_.allow_incomplete_listings();
       }
@@ -170,6 +178,9 @@ class FaultCampaign final : public SimulationListener {
           return fmt::format("node {} does not reach {}", format_node(node), format_node(peer));
         }
       }
+    }
+    if (auto problem = changer_.find_unfinished_change()) {
+      return problem;
     }
     for (const SimulatedPublisher& publisher : publishers_) {
       const std::string& name = publisher.get_name().get_text();
@@ -264,12 +275,14 @@ class FaultCampaign final : public SimulationListener {
     return scenario_.make_topology().format_node(node);
   }
 
+  bool changes_topology_;
   RandomSource random_;
   const Scenario scenario_;
   const std::vector<NodeId> nodes_;
   Simulation simulation_;
   SafetyChecker checker_;
   FaultInjector injector_;
+  TopologyChanger changer_{scenario_, simulation_, random_};
   SimulatedViewers viewers_;
   std::deque<SimulatedPublisher> publishers_;
   CampaignCounters counters_;
@@ -288,12 +301,15 @@ CampaignCounters& CampaignCounters::operator+=(const CampaignCounters& other) {
   listing_count += other.listing_count;
   deleted_segment_count += other.deleted_segment_count;
   recovered_packet_count += other.recovered_packet_count;
+  configuration_commit_count += other.configuration_commit_count;
   simulated_time += other.simulated_time;
   return *this;
 }
 
-CampaignResult run_fault_campaign(uint64_t seed, const NodeCoreConfig& node_config) {
-  return FaultCampaign(seed, node_config, StorageConfig().retention_age).run_rounds();
+CampaignResult run_fault_campaign(uint64_t seed, const NodeCoreConfig& node_config,
+                                  bool changes_topology) {
+  return FaultCampaign(seed, node_config, StorageConfig().retention_age, changes_topology)
+      .run_rounds();
 }
 
 CampaignResult run_retention_campaign(uint64_t seed) {

@@ -18,6 +18,7 @@ struct CampaignCounters {
   uint64_t deleted_segment_count = 0;
   /// By a code across paths, since each node's last start.
   uint64_t recovered_packet_count = 0;
+  uint64_t configuration_commit_count = 0;
   Duration simulated_time{};
 
   CampaignCounters& operator+=(const CampaignCounters& other);
@@ -33,7 +34,8 @@ struct CampaignResult {
 
 /// Runs the deployment, the clients and the faults that `seed` determines, and checks every event.
 /// docs/simulator.md lists the faults and the checks. Runs on different threads are independent.
-CampaignResult run_fault_campaign(uint64_t seed, const NodeCoreConfig& node_config = {});
+CampaignResult run_fault_campaign(uint64_t seed, const NodeCoreConfig& node_config = {},
+                                  bool changes_topology = false);
 
 /// The same with a retention that is short enough to delete segments during the run.
 CampaignResult run_retention_campaign(uint64_t seed);

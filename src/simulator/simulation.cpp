@@ -53,6 +53,13 @@ struct SimulatedShard {
   std::vector<InFlightDatagram> socket;
 };
 
+TopologyFile create_topology_file(const Topology& topology, uint64_t deployment_id) {
+  return {.name = "topology.toml",
+          .topology = topology,
+          .deployment_id = deployment_id,
+          .digest = compute_content_digest(topology)};
+}
+
 struct DiskSnapshot {
   MemoryKeyValueStore::Entries metadata;
   MemorySegmentDisk::Entries segments;
@@ -62,10 +69,13 @@ struct DiskSnapshot {
 }  // namespace
 
 /// A machine: its disks and address outlive the process, which is `core`.
-class Simulation::Node final : public DatagramSink, public ShardHost, public CoreEventSink {
+class Simulation::Node final : public DatagramSink,
+                               public ShardHost,
+                               public CoreEventSink,
+                               public ConfigurationHost {
  public:
-  Node(Simulation& simulation, NodeId node_id, Topology initial_topology)
-      : id(node_id), topology(std::move(initial_topology)), simulation_(simulation) {}
+  Node(Simulation& simulation, NodeId node_id, TopologyFile initial_file)
+      : id(node_id), file(std::move(initial_file)), simulation_(simulation) {}
 
   MutableByteSpan allocate_datagram(NodeId destination, size_t size) override {
     return simulation_.transmit_datagram(*this, destination, size);
@@ -76,6 +86,29 @@ class Simulation::Node final : public DatagramSink, public ShardHost, public Cor
   }
   void broadcast_event(const CoreEvent& event) override { events.push_back(event); }
 
+  void store_state(Bytes state, KeyValueStore::CommitCallback callback) override {
+    metadata.commit_writes({{std::string(configuration_file_name), std::move(state)}},
+                           std::move(callback));
+  }
+  void request_restart(const LocalConfiguration& local) override {
+    simulation_.schedule_action(simulation_.time_, [this, local] {
+      if (core) {
+        simulation_.kill_node(id);
+        simulation_.boot_node(*this, local);
+      }
+    });
+  }
+  DatagramSink& get_exchange_sink() override { return *this; }
+
+  [[nodiscard]] LocalConfiguration read_configuration() const {
+    LocalConfiguration local;
+    metadata.scan_prefix(configuration_file_name, [&](std::string_view, ByteSpan state) {
+      local = LocalConfiguration::decode_state(state).value_or(local);
+    });
+    local.set_file(file, /*has_local_addresses=*/false);
+    return local;
+  }
+
   InFlightDatagram pop_datagram() {
     std::ranges::pop_heap(inbox, std::greater<>{});
     InFlightDatagram datagram = std::move(inbox.back());
@@ -84,7 +117,8 @@ class Simulation::Node final : public DatagramSink, public ShardHost, public Cor
   }
 
   NodeId id;
-  Topology topology;
+  TopologyFile file;
+  std::optional<Topology> topology_override;
   MemoryKeyValueStore metadata;
   MemorySegmentDisk segments;
   MemorySpoolDisk spool;
@@ -104,6 +138,7 @@ class Simulation::Node final : public DatagramSink, public ShardHost, public Cor
   Duration control_resume_time{};
   Duration storage_resume_time{};
   std::vector<EdgeCommand> commands;
+  std::vector<Bytes> exchange_datagrams;
   std::vector<CoreEvent> events;
   Duration boot_time{};
   Duration resume_time{};
@@ -133,12 +168,18 @@ Simulation::Simulation(const SimulationConfig& config, const Scenario& scenario,
     link_indexes_[{scenario.get_source_site(direction), scenario.get_destination_site(direction)}] =
         direction;
   }
-  const Topology topology = scenario.make_topology();
+  const Topology topology = config.initial_topology.value_or(scenario.make_topology());
+  const TopologyFile file = create_topology_file(topology, compute_founding_digest(topology));
+  LocalConfiguration founded;
+  founded.set_file(file, /*has_local_addresses=*/false);
+  founded.set_configuration(create_configuration(topology, file.deployment_id));
   for (const NodeId node : scenario.list_nodes()) {
-    nodes_[std::to_underlying(node.site)].push_back(std::make_unique<Node>(*this, node, topology));
+    nodes_[std::to_underlying(node.site)].push_back(std::make_unique<Node>(*this, node, file));
   }
-  for (const NodeId node : scenario.list_nodes()) {
-    boot_node(get_node(node));
+  for (const NodeId node : topology.list_nodes()) {
+    get_node(node).metadata.restore_snapshot(
+        {{std::string(configuration_file_name), founded.encode_state({})}});
+    boot_node(get_node(node), founded);
   }
   take_disk_snapshots();
 }
@@ -196,6 +237,7 @@ void Simulation::kill_node(NodeId node_id) {
   node.spool.simulate_crash();
   node.core.reset();
   node.commands.clear();
+  node.exchange_datagrams.clear();
   node.events.clear();
   node.metadata_completion_time.reset();
   node.segment_completion_time.reset();
@@ -215,7 +257,7 @@ void Simulation::restart_node(NodeId node_id, DiskState disk) {
     node.segments.restore_snapshot(node.older_snapshot.segments);
     node.spool.restore_snapshot(node.older_snapshot.spool);
   }
-  boot_node(node);
+  boot_node(node, node.read_configuration());
 }
 
 void Simulation::pause_node(NodeId node_id, Duration duration) {
@@ -295,15 +337,30 @@ void Simulation::apply_event(const ScenarioEvent& event) {
   }
 }
 
-Result<void> Simulation::set_topology(NodeId node_id, const Topology& topology) {
+Result<void> Simulation::reload_topology(NodeId node_id, const Topology& topology) {
   Node& node = get_node(node_id);
-  Result<void> result =
-      node.core ? node.core->set_topology(topology, get_node_time(node_id)) : Result<void>{};
-  if (result) {
-    node.topology = topology;
+  node.file = create_topology_file(topology, node.file.deployment_id);
+  request_step(node, time_);
+  return node.core ? node.core->get_configuration().reload_file(
+                         node.file, [](const auto&) {}, get_node_time(node_id))
+                   : Result<void>();
+}
+
+void Simulation::apply_topology(NodeId node_id, const Topology& topology, bool is_forced,
+                                ConfigurationService::ChangeCallback callback) {
+  Node& node = get_node(node_id);
+  node.core->get_configuration().apply_file(create_topology_file(topology, 0), is_forced,
+                                            std::move(callback), get_node_time(node_id));
+  request_step(node, time_);
+}
+
+void Simulation::override_topology(NodeId node_id, const Topology& topology) {
+  Node& node = get_node(node_id);
+  node.topology_override = topology;
+  if (node.core) {
+    node.core->set_topology(topology, get_node_time(node_id));
     request_step(node, time_);
   }
-  return result;
 }
 
 LinkModel& Simulation::get_link(SiteId from, SiteId to) {
@@ -347,7 +404,7 @@ Simulation::Node& Simulation::get_node(NodeId node) const {
   return *nodes_.at(std::to_underlying(node.site)).at(node.index);
 }
 
-void Simulation::boot_node(Node& node) {
+void Simulation::boot_node(Node& node, LocalConfiguration local) {
   const TimePoint reading{1h + Duration{random_() % max_clock_offset.count()}};
   const double drift_ppm = config_.max_clock_drift_ppm * (2 * to_unit_interval(random_()) - 1);
   node.clock = {reading, drift_ppm, time_};
@@ -357,10 +414,13 @@ void Simulation::boot_node(Node& node) {
   node.storage_resume_time = {};
   node.monitor.emplace(node.clock.get_reading(time_));
   node.core = std::make_unique<NodeCore>(
-      config_.node, node.topology,
+      config_.node, std::move(local),
       NodeIdentity{node.id, BootId{random_()},
                    to_bytes(compute_sha256(to_byte_span("simulation")))},
-      NodeDevices{node, node, node.metadata, node.segments, node.spool}, reading);
+      NodeDevices{node, node, node.metadata, node.segments, node.spool, node}, reading);
+  if (node.topology_override) {
+    node.core->set_topology(*node.topology_override, reading);
+  }
   request_step(node, time_);
 }
 
@@ -393,11 +453,11 @@ void Simulation::step_node(Node& node) {
   const auto convert_wakeup = [&](TimePoint wakeup) {
     return node.clock.to_simulation_time(std::clamp(wakeup, now, now + 1h));
   };
-  Duration next_time =
-      std::max(node.control_resume_time,
-               std::min({node.commands.empty() ? Duration::max() : time_,
-                         convert_wakeup(node.core->get_next_wakeup()),
-                         node.metadata_completion_time.value_or(Duration::max())}));
+  Duration next_time = std::max(
+      node.control_resume_time,
+      std::min({node.commands.empty() && node.exchange_datagrams.empty() ? Duration::max() : time_,
+                convert_wakeup(node.core->get_next_wakeup()),
+                node.metadata_completion_time.value_or(Duration::max())}));
   const Duration storage_time =
       std::min(convert_wakeup(node.core->get_storage().get_actor().get_next_wakeup()),
                node.segment_completion_time.value_or(Duration::max()));
@@ -439,6 +499,13 @@ void Simulation::deliver_datagrams(Node& node, std::span<const ShardIndex> runni
   const size_t shard_count = node.shards.size();
   while (!node.inbox.empty() && node.inbox.front().arrival_time <= time_) {
     InFlightDatagram datagram = node.pop_datagram();
+    if (DocumentExchange::is_exchange_datagram(datagram.bytes)) {
+      if (datagram.arrival_time >= node.boot_time && !node.is_isolated &&
+          node.exchange_datagrams.size() < max_paused_inbox_size) {
+        node.exchange_datagrams.push_back(std::move(datagram.bytes));
+      }
+      continue;
+    }
     const bool is_misdirected = shard_count > 1 && to_unit_interval(random_()) < misdirected_ratio;
     std::vector<InFlightDatagram>& socket =
         node.shards[is_misdirected ? random_() % shard_count
@@ -468,6 +535,9 @@ void Simulation::step_control(Node& node, TimePoint now) {
   if (node.metadata_completion_time && *node.metadata_completion_time <= time_) {
     node.metadata_completion_time.reset();
     node.metadata.complete_operations(now);
+  }
+  for (const Bytes& datagram : std::exchange(node.exchange_datagrams, {})) {
+    node.core->get_configuration().handle_datagram(datagram, now);
   }
   for (EdgeCommand& command : node.commands) {
     node.core->handle_command(0, std::move(command), now);

@@ -27,6 +27,9 @@ struct SimulationConfig {
   Duration step_interval = 250us;
   /// `DiskState::stale` restores the disk as it was one to two of these intervals before the kill.
   Duration snapshot_interval = 10s;
+  /// The deployment has been founded with this part of the scenario's topology; by default, with
+  /// all of it. The other nodes do not boot until `restart_node`.
+  std::optional<Topology> initial_topology;
 };
 
 class SimulationListener {
@@ -99,8 +102,15 @@ class Simulation {
   /// Applies a link, site or node event now. `skew_clock` does nothing: cores read no wall clock.
   void apply_event(const ScenarioEvent& event);
 
-  /// Reloads the topology of a running node, and uses it for the node's later boots.
-  Result<void> set_topology(NodeId node, const Topology& topology);
+  /// Replaces the node's topology file, and reloads it if the node runs, as SIGHUP does.
+  Result<void> reload_topology(NodeId node, const Topology& topology);
+  /// As `zephyr topology apply` at a running node. A kill of the node discards `callback`.
+  void apply_topology(
+      NodeId node, const Topology& topology, bool is_forced = false,
+      ConfigurationService::ChangeCallback callback = [](const auto&) {});
+  /// Makes the node run with `topology`, also after a boot, and commits nothing. This prolongs the
+  /// moment in which the nodes have different versions.
+  void override_topology(NodeId node, const Topology& topology);
 
   /// One direction of a configured link.
   [[nodiscard]] LinkModel& get_link(SiteId from, SiteId to);
@@ -124,7 +134,7 @@ class Simulation {
   class Node;
 
   [[nodiscard]] Node& get_node(NodeId node) const;
-  void boot_node(Node& node);
+  void boot_node(Node& node, LocalConfiguration local);
   void step_node(Node& node);
   /// Returns the shards that run in this step, in a random order.
   std::vector<ShardIndex> draw_running_shards(const Node& node);

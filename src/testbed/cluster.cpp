@@ -143,7 +143,8 @@ void Cluster::start_node(Node& node, const std::string& executable) {
                                      "--data-dir", node.disk.get_data_directory()};
   // Not in the configuration file, which an earlier version must be able to read.
   if (executable == get_relay_executable()) {
-    arguments.insert(arguments.end(), {"--set", "auth.anonymous_replay=true"});
+    arguments.insert(arguments.end(), {"--set", "auth.anonymous_replay=true", "--set",
+                                       "node.local_backbone_addresses=true"});
   }
   for (const std::string& setting : options_.relay_settings) {
     arguments.insert(arguments.end(), {"--set", setting});

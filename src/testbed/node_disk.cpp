@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "configuration/local_configuration.h"
 #include "topology/site_id_file.h"
 
 namespace zephyr {
@@ -71,6 +72,7 @@ NodeDisk::NodeDisk(const fs::path& node_directory)
   create_data_directory(data_directory_);
   // An earlier cluster in this directory may have had another scenario.
   fs::remove(data_directory_ / site_id_file_name);
+  fs::remove(data_directory_ / configuration_file_name);
 }
 
 void NodeDisk::update_snapshots(TimePoint now) {

@@ -8,8 +8,7 @@
 #include <ranges>
 #include <set>
 
-#include "base/byte_codec.h"
-#include "base/digest.h"
+#include "topology/short_digest.h"
 
 namespace zephyr {
 namespace {
@@ -71,24 +70,10 @@ bool is_single_step(const CellSpec& current, const CellSpec& next) {
       current.members, [&](NodeId member) { return is_cell_member(next, member); }));
   const size_t removed_count = current.members.size() - retained_count;
   const size_t added_count = next.members.size() - retained_count;
-  const bool is_unchanged =
-      removed_count == 0 && added_count == 0 && next.version >= current.version;
-  const bool has_one_new_member = added_count == 1 && removed_count <= 1 && retained_count > 0 &&
-                                  next.version > current.version;
-  return (is_unchanged || has_one_new_member) && next.members.size() <= max_cell_size;
-}
-
-Result<void> validate_cell_change(const CellSpec& current, const CellSpec& next,
-                                  const Topology& topology) {
-  if (is_single_step(current, next)) {
-    return {};
-  }
-  return make_error(
-      "the cell of region \"{}\" has {}; list those members in the "
-      "topology's cells, or raise the version and add or replace exactly one member (a cell has "
-      "at most {} members, and a sole member cannot be replaced); any other change needs a stop "
-      "of every relay",
-      current.region, format_cell(current, topology), max_cell_size);
+  // Without a newcomer, what a quorum had must still be at a quorum.
+  const bool keeps_quorums = added_count >= removed_count || current.members.size() % 2 == 0;
+  return next.term == current.term && added_count <= 1 && removed_count <= 1 &&
+         retained_count > 0 && keeps_quorums;
 }
 
 bool is_cell_member(const CellSpec& cell, NodeId node) {
@@ -109,19 +94,29 @@ CellMap::CellMap(const Topology& topology) {
     regions.insert(site.region);
   }
   for (const CellSpec& cell : topology.cells) {
-    regions.insert(cell.region);
+    if (cell.is_hash_target) {
+      regions.insert(cell.region);
+    } else {
+      regions.erase(cell.region);
+    }
   }
   for (const std::string& region : regions) {
     const auto configured = std::ranges::find(topology.cells, region, &CellSpec::region);
-    cells_.push_back(configured != topology.cells.end() ? *configured
-                                                        : derive_cell(topology, region));
-    const Digest digest = compute_sha256(to_byte_span(region));
-    region_hashes_.push_back(ByteReader(digest).read_uint<8>());
+    set_cell(configured != topology.cells.end() ? *configured : derive_cell(topology, region));
+  }
+  for (const CellSpec& cell : topology.cells) {
+    set_cell(cell);
   }
 }
 
 void CellMap::set_cell(const CellSpec& cell) {
-  *std::ranges::find(cells_, cell.region, &CellSpec::region) = cell;
+  if (const auto known = std::ranges::find(cells_, cell.region, &CellSpec::region);
+      known != cells_.end()) {
+    *known = cell;
+    return;
+  }
+  cells_.push_back(cell);
+  region_hashes_.push_back(compute_short_digest(to_byte_span(cell.region)));
 }
 
 uint64_t CellMap::get_region_digest() const {
@@ -186,42 +181,6 @@ std::optional<NodeId> CellMap::find_root(const StreamName& name, const NetworkVi
     }
   }
   return std::nullopt;
-}
-
-Result<void> CellMap::validate_regions(const CellMap& next) const {
-  if (region_hashes_ != next.region_hashes_) {
-    return make_error(
-        "the set of regions changed, which moves stream names between cells; stop every relay "
-        "before adding or removing a region");
-  }
-  return {};
-}
-
-Result<void> CellMap::validate_live_members(const CellSpec& next, const NetworkView& view) const {
-  const CellSpec& current = *std::ranges::find(cells_, next.region, &CellSpec::region);
-  size_t recovered_count = 0;
-  std::vector<std::string> unavailable_labels;
-  for (const NodeId member : next.members) {
-    const bool is_retained = is_cell_member(current, member);
-    if (is_retained && is_member_recovered(current, member, view)) {
-      ++recovered_count;
-    } else if (is_retained || !view.find_node_status(member)) {
-      unavailable_labels.push_back(is_retained ? view.get_topology().format_node(member)
-                                               : "the new member");
-    }
-  }
-  // Recovery also completes from all other members, recovered or not.
-  const bool are_all_live = std::ranges::all_of(
-      next.members, [&](NodeId member) { return view.find_node_status(member).has_value(); });
-  if (std::ranges::is_permutation(current.members, next.members) || are_all_live ||
-      (recovered_count >= get_recovery_quorum_size(next) &&
-       next.members.size() - unavailable_labels.size() >= get_quorum_size(next))) {
-    return {};
-  }
-  return make_error(
-      "version {} of the cell of region \"{}\" would have no quorum, because these members are "
-      "down or have not recovered: {}; start them first, or replace a member that is down",
-      next.version, next.region, fmt::join(unavailable_labels, ", "));
 }
 
 }  // namespace zephyr

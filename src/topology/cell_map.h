@@ -28,12 +28,9 @@ bool is_cell_member(const CellSpec& cell, NodeId node);
 /// Such as "version 2 and members sin/0, cgk/0".
 std::string format_cell(const CellSpec& cell, const Topology& topology);
 
-/// Whether `next` has the members of `current`, or a higher version and exactly one member added or
-/// replaced. Only such a change keeps quorums intersecting.
+/// Whether the members that stay can keep voting: `next` adds or replaces one member at most, or
+/// removes one of an even number. Only such a change keeps quorums intersecting.
 bool is_single_step(const CellSpec& current, const CellSpec& next);
-/// Fails with instructions unless `is_single_step`.
-Result<void> validate_cell_change(const CellSpec& current, const CellSpec& next,
-                                  const Topology& topology);
 
 /// Orders the members by rendezvous hashing, highest rank first; identical on every node.
 std::vector<NodeId> rank_cell_members(const CellSpec& cell, StreamId stream);
@@ -47,10 +44,10 @@ class CellMap {
   /// (borrowing the nearest other sites), or of one if the deployment has fewer than three.
   explicit CellMap(const Topology& topology);
 
-  /// One cell per region, ordered by region name.
+  /// The hash targets by region name, and then the other cells in the order of their addition.
   [[nodiscard]] std::span<const CellSpec> get_cells() const { return cells_; }
 
-  /// Replaces the cell of `cell.region`, which must exist.
+  /// Replaces or adds the cell of `cell.region`.
   void set_cell(const CellSpec& cell);
 
   /// Identifies the set of hash targets.
@@ -79,13 +76,6 @@ class CellMap {
   /// The highest-ranked member of the home cell that is live and recovered in `view`.
   [[nodiscard]] std::optional<NodeId> find_root(const StreamName& name,
                                                 const NetworkView& view) const;
-
-  /// Fails unless `next` has the same regions.
-  [[nodiscard]] Result<void> validate_regions(const CellMap& next) const;
-  /// Fails if `next` has a new member that could not recover from the members that are live in
-  /// `view`, or if those would be no quorum of `next`.
-  [[nodiscard]] Result<void> validate_live_members(const CellSpec& next,
-                                                   const NetworkView& view) const;
 
  private:
   std::vector<CellSpec> cells_;

@@ -2,10 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <sstream>
-
 #include "base/digest.h"
-#include "base/file_io.h"
 
 namespace zephyr {
 namespace {
@@ -22,45 +19,29 @@ std::string compute_checksum(const SiteIds& ids) {
 
 }  // namespace
 
-SiteIdRecord read_site_id_file(const std::filesystem::path& data_directory) {
+SiteIds read_site_id_file(const std::filesystem::path& data_directory) {
   const std::filesystem::path file = data_directory / site_id_file_name;
-  SiteIdRecord record;
+  SiteIds ids;
   if (!exists(file)) {
-    return record;
+    return ids;
   }
   try {
     const toml::table document = read_toml_file(file);
     TomlTable root(document);
     root.get_integer("format_version", format_version, format_version);
     for (TomlTable& site : root.get_tables("sites")) {
-      record.ids[site.get_string("name")] =
+      ids[site.get_string("name")] =
           static_cast<SiteId>(site.get_integer("id", 0, max_site_count - 1));
     }
-    if (root.get_string("checksum") != compute_checksum(record.ids)) {
+    if (root.get_string("checksum") != compute_checksum(ids)) {
       throw_error("the site ids do not match their checksum");
     }
-    record.is_provisional = root.find_bool("is_provisional").value_or(false);
   } catch (const std::runtime_error& error) {
     spdlog::error("{} is damaged, so the node asks its peers for the site ids: {}", file.string(),
                   error.what());
     return {};
   }
-  return record;
-}
-
-void write_site_id_file(const std::filesystem::path& data_directory, const SiteIdRecord& record) {
-  toml::array sites;
-  for (const auto& [name, id] : record.ids) {
-    sites.push_back(toml::table{{"name", name}, {"id", int64_t{std::to_underlying(id)}}});
-  }
-  std::ostringstream text;
-  text << toml::table{{"format_version", format_version},
-                      {"checksum", compute_checksum(record.ids)},
-                      {"is_provisional", record.is_provisional},
-                      {"sites", std::move(sites)}}
-       << '\n';
-  write_file_atomically(data_directory / site_id_file_name, text.str(),
-                        std::filesystem::perms{0600});
+  return ids;
 }
 
 }  // namespace zephyr

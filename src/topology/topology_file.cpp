@@ -10,8 +10,10 @@
 #include <ranges>
 #include <sstream>
 
+#include "base/file_io.h"
 #include "net/socket_address.h"
 #include "topology/cell_map.h"
+#include "topology/short_digest.h"
 
 namespace zephyr {
 namespace {
@@ -80,10 +82,13 @@ void warn_of_region_case(const TomlTable& table, const std::string& region,
   }
 }
 
-CellSpec read_cell(TomlTable& table, const Topology& topology) {
-  CellSpec cell{.region = table.get_string("region"),
-                .version = static_cast<uint32_t>(table.get_integer("version", 1, UINT32_MAX))};
-  if (std::ranges::count(topology.sites, cell.region, &SiteSpec::region) == 0) {
+/// The cell of a removed region stays, so a file that derives from a running version may list it.
+CellSpec read_cell(TomlTable& table, const Topology& topology, bool allows_removed_region) {
+  CellSpec cell{
+      .region = table.get_string("region"),
+      .version = static_cast<uint32_t>(table.find_integer("version", 0, INT32_MAX).value_or(1))};
+  if (!allows_removed_region &&
+      std::ranges::count(topology.sites, cell.region, &SiteSpec::region) == 0) {
     table.throw_key_error("region", fmt::format(R"(is "{}", which no site has)", cell.region));
   }
   if (std::ranges::count(topology.cells, cell.region, &CellSpec::region) != 0) {
@@ -106,6 +111,16 @@ CellSpec read_cell(TomlTable& table, const Topology& topology) {
   }
   table.reject_unknown_keys();
   return cell;
+}
+
+uint64_t read_deployment_id(TomlTable& root) {
+  constexpr size_t digit_count = 16;
+  const std::optional<std::string> text = root.find_string("deployment");
+  if (text && (text->size() != digit_count || !std::ranges::all_of(*text, absl::ascii_isxdigit))) {
+    root.throw_key_error("deployment", fmt::format(R"(is "{}"; expected {} hexadecimal digits)",
+                                                   absl::Utf8SafeCHexEscape(*text), digit_count));
+  }
+  return text ? std::stoull(*text, nullptr, 16) : 0;
 }
 
 std::optional<SiteId> find_id_key(TomlTable& table) {
@@ -153,14 +168,6 @@ std::vector<SiteId> assign_default_ids(std::vector<TomlTable>& tables, const Sit
 
 }  // namespace
 
-SiteIds collect_site_ids(const Topology& topology) {
-  SiteIds ids;
-  for (const SiteSpec& site : topology.sites) {
-    ids[site.name] = site.id;
-  }
-  return ids;
-}
-
 const SiteSpec& resolve_site_name(const TomlTable& table, std::string_view key,
                                   std::string_view name, const Topology& topology) {
   const SiteSpec* site = topology.find_site(name);
@@ -207,11 +214,18 @@ LinkSpec read_link_keys(TomlTable& table, const Topology& topology) {
   return link;
 }
 
-Topology read_topology_file(const std::filesystem::path& path, const SiteIds& known_ids) {
-  const toml::table document = read_toml_file(path);
+TopologyFile parse_topology_file(std::string_view text, const std::string& name,
+                                 const SiteIds& known_ids) {
+  const toml::table document = parse_toml_text(text, name);
   TomlTable root(document);
   root.find_integer("format_version", format_version, format_version);
-  Topology topology;
+  std::ostringstream canonical_text;
+  canonical_text << document;
+  TopologyFile file{.name = name,
+                    .deployment_id = read_deployment_id(root),
+                    .version = root.find_integer("version", 1, INT64_MAX),
+                    .digest = compute_short_digest(to_byte_span(canonical_text.view()))};
+  Topology& topology = file.topology;
   std::set<std::string> backbone_addresses;
   std::vector<TomlTable> site_tables = root.get_tables("sites");
   const std::vector<SiteId> default_ids = assign_default_ids(site_tables, known_ids);
@@ -224,6 +238,7 @@ Topology read_topology_file(const std::filesystem::path& path, const SiteIds& kn
       table.throw_key_error("nodes", fmt::format("has {} entries; expected 1 to {} [[sites.nodes]]",
                                                  site.nodes.size(), max_nodes_per_site));
     }
+    site.is_drained = table.find_bool("drained").value_or(false);
     table.reject_unknown_keys();
     topology.sites.push_back(std::move(site));
   }
@@ -232,13 +247,22 @@ Topology read_topology_file(const std::filesystem::path& path, const SiteIds& kn
   }
   for (TomlTable& table : root.get_tables("links")) {
     topology.links.push_back(read_link_keys(table, topology));
+    topology.links.back().is_drained = table.find_bool("drained").value_or(false);
     table.reject_unknown_keys();
   }
   for (TomlTable& table : root.get_tables("cells")) {
-    topology.cells.push_back(read_cell(table, topology));
+    topology.cells.push_back(read_cell(table, topology, file.version.has_value()));
   }
   root.reject_unknown_keys();
-  return topology;
+  return file;
+}
+
+TopologyFile read_topology_file(const std::filesystem::path& path, const SiteIds& known_ids) {
+  return parse_topology_file(read_file(path), path.string(), known_ids);
+}
+
+std::string format_deployment_key(uint64_t deployment_id) {
+  return fmt::format("deployment = \"{:016x}\"\n", deployment_id);
 }
 
 std::string format_topology(const Topology& topology) {
@@ -257,12 +281,18 @@ std::string format_topology(const Topology& topology) {
                                 {"latitude", site.latitude},
                                 {"longitude", site.longitude},
                                 {"nodes", std::move(nodes)}});
+    if (site.is_drained) {
+      sites.back().as_table()->insert("drained", true);
+    }
   }
   toml::array links;
   for (const LinkSpec& link : topology.links) {
     links.push_back(toml::table{{"sites", toml::array{topology.find_site(link.first)->name,
                                                       topology.find_site(link.second)->name}},
                                 {"capacity_mbps", link.capacity_mbps}});
+    if (link.is_drained) {
+      links.back().as_table()->insert("drained", true);
+    }
   }
   toml::array cells;
   for (const CellSpec& cell : topology.cells) {

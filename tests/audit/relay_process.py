@@ -79,7 +79,8 @@ class RelayProcess:
             f"admin.token_file={self.deployment.get_admin_token_path()}",
             f"backbone.listen={host}:{port + ports.BACKBONE_PORT}",
             f"tls.certificate_file={self.deployment.get_certificate_path()}",
-            f"node.topology_file={self.get_output_path('.topology').resolve()}", *self.settings,
+            f"node.topology_file={self.get_output_path('.topology').resolve()}",
+            "node.local_backbone_addresses=true", *self.settings,
         ]
         configuration = self.deployment.directory / f"relay-{self.node.name}.toml"
         self.output_directory.mkdir(parents=True, exist_ok=True)

@@ -117,6 +117,23 @@ class RestartableDeployment:
                     **popen_options,
                 )
 
+    def wait_for_topology(self):
+        """Wait until every relay has completed the change that its edited file asks for."""
+
+        def is_complete(site):
+            if not self.is_healthy(site):
+                return False
+            state = fetch_json(self.get_admin_url(site) + "/v1/network")["configuration"]
+            problems = ("file_uncommitted", "pending_steps", "lagging_nodes")
+            return not any(state[key] for key in problems)
+
+        self.wait_until(lambda: all(map(is_complete, self.processes)), 60, "the change completes")
+
+    def run_topology_command(self, site, *arguments):
+        url = self.get_admin_url(site)
+        command = [self.binary, "topology", *arguments, "--admin-url", url]
+        return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
     def is_healthy(self, site):
         assert self.processes[site].poll() is None, f"{site} exited: {self.read_log(site)}"
         with contextlib.suppress(OSError):

@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import socket
+import subprocess
 
 from http_tools import fetch_json, fetch_status
 
@@ -60,6 +61,12 @@ class SiteDeployment:
         process = self.relays.pop(name).process
         process.terminate()
         assert process.wait(timeout=60) == 0
+
+    def run_command(self, name, *arguments):
+        """Run a command of `zephyr` against the admin API of the node `name`."""
+        url = self.relays[name].get_http_url("admin")
+        command = [self.launcher.binary, *arguments, "--admin-url", url]
+        return subprocess.run(command, capture_output=True, text=True, timeout=120)
 
     def reload_nodes(self):
         return [self.launcher.reload_relay(relay) for relay in self.relays.values()]

@@ -70,8 +70,9 @@ def record_only_copy(relays, clip):
 def start_alone(relays, **options):
     """Start n1 with w1 as a registrar that refuses repair copies."""
     if "w1" not in relays.processes:
-        relays.start_relays(["w1"], [f"record.min_free_bytes={2**60}"])
+        relays.launch_relays(["w1"], [f"record.min_free_bytes={2**60}"])
     relays.start_relays(["n1"], **options)
+    relays.wait_until(lambda: relays.is_healthy("w1"))
 
 
 def test_damaged_headers_lose_no_segment(deployment, clip, wait_until):  # noqa: F811

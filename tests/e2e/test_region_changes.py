@@ -1,8 +1,7 @@
-"""Changes of regions and cells move names between registrars, across a stop of every relay."""
-
-import subprocess
+"""Broadcasts keep their order and recordings while regions and cells change."""
 
 import pytest
+from http_tools import fetch_json
 from restartable_deployment import deployment, encode_short_clip  # noqa: F401
 
 # The prefix of the last one names a region only in some topologies.
@@ -15,6 +14,22 @@ THREE_REGIONS = TWO_REGIONS | {"south": SOUTH}
 @pytest.fixture(scope="module")
 def clip(tmp_path_factory):
     return encode_short_clip(tmp_path_factory.mktemp("regions") / "clip.flv", 1)
+
+
+def change_topology(deployment, *topology):  # noqa: F811
+    """Apply the topology at n1, start the sites that it adds, and stop those that it removes."""
+    deployment.write_topology(*topology)
+    if deployment.processes:
+        path = deployment.directory / "topology.toml"
+        result = deployment.run_topology_command("n1", "apply", path, "--timeout-s=0")
+        assert "committed" in result.stdout, result.stderr
+    if added_sites := [site for site in deployment.sites if site not in deployment.processes]:
+        deployment.start_relays(added_sites)
+    state_url = deployment.get_admin_url("n1") + "/v1/network"
+    deployment.wait_until(lambda: not fetch_json(state_url)["configuration"]["pending_steps"], 60)
+    if removed_sites := [site for site in deployment.processes if site not in deployment.sites]:
+        deployment.kill_relays(removed_sites)
+    deployment.wait_for_topology()
 
 
 def assert_generations_rose(earlier, later):
@@ -37,8 +52,7 @@ def test_broadcasts_keep_their_order(deployment, clip, topologies):  # noqa: F81
     generations = dict.fromkeys(STREAMS, 0)
     recordings = {stream: [] for stream in STREAMS}
     for topology in topologies:
-        deployment.write_topology(*topology)
-        deployment.start_relays()
+        change_topology(deployment, *topology)
         for stream in STREAMS:
             assert list(deployment.replay_segments("n2", stream).items()) == recordings[stream]
         for _ in range(2):
@@ -49,7 +63,6 @@ def test_broadcasts_keep_their_order(deployment, clip, topologies):  # noqa: F81
             assert segments[:-2] == recordings[stream]
             assert segments[-1][0][0] == generations[stream]
             recordings[stream] = segments
-        deployment.kill_relays()
 
 
 def test_added_region_needs_no_wall_clock(deployment, clip, tmp_path):  # noqa: F811
@@ -60,6 +73,7 @@ def test_added_region_needs_no_wall_clock(deployment, clip, tmp_path):  # noqa: 
     for regions in (TWO_REGIONS, THREE_REGIONS):
         deployment.write_topology(regions)
         deployment.start_relays(settings=settings)
+        deployment.wait_for_topology()
         for _ in range(2):
             earlier = generations
             generations = deployment.publish_clip("n1", STREAMS, clip, "--no-record")
@@ -67,7 +81,7 @@ def test_added_region_needs_no_wall_clock(deployment, clip, tmp_path):  # noqa: 
         deployment.kill_relays()
 
 
-def test_added_region_may_start_before_the_others(deployment, clip):  # noqa: F811
+def test_added_region_that_starts_first_waits_for_the_others(deployment, clip):  # noqa: F811
     deployment.write_topology(TWO_REGIONS)
     deployment.start_relays()
     for _ in range(2):
@@ -76,14 +90,13 @@ def test_added_region_may_start_before_the_others(deployment, clip):  # noqa: F8
     deployment.kill_relays()
 
     deployment.write_topology(THREE_REGIONS, {"north": NORTH + WEST, "west": NORTH + WEST})
-    # No node of the region knows an earlier generation.
-    (directory := deployment.get_data_directory("s1")).mkdir()
-    arguments = ["recover", "--data-dir", directory, "--incarnation=1"]
-    subprocess.check_call([deployment.binary, *arguments])
-    deployment.start_relays(SOUTH)
+    deployment.launch_relays(SOUTH)
+    deployment.wait_until(lambda: "no peer has sent a configuration" in deployment.read_log("s1"))
+    assert not any(map(deployment.is_healthy, SOUTH))
+    deployment.start_relays(NORTH + WEST)
+    deployment.wait_for_topology()
     later = deployment.publish_clip("s1", ["south.show"], clip, "--no-record")
     assert later["south.show"] > earlier["south.show"]
-    deployment.start_relays(NORTH + WEST)
     assert deployment.replay_segments("n1", "south.show") == recording
 
 
@@ -95,6 +108,10 @@ def test_removed_region_takes_the_only_record_of_its_names(deployment, clip):  #
     deployment.kill_relays()
 
     deployment.write_topology(TWO_REGIONS)
-    deployment.start_relays()
+    deployment.launch_relays(NORTH + WEST)
+    deployment.wait_until(lambda: "apply --force" in deployment.read_log("n1"))
+    path = deployment.directory / "topology.toml"
+    result = deployment.run_topology_command("n1", "apply", path, "--force")
+    assert result.returncode == 0, result.stderr
     later = deployment.publish_clip("n1", ["south.show"], clip, "--no-record")
     assert later["south.show"] > earlier["south.show"]

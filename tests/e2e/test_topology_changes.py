@@ -46,6 +46,11 @@ def start_nodes(deployment, *names):
     deployment.wait_until_connected()
 
 
+def read_site_ids(deployment, name):
+    sites = tomllib.loads(deployment.run_command(name, "topology", "show").stdout)["sites"]
+    return {site["name"]: site["id"] for site in sites}
+
+
 def check_live_playback(relay):
     with urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=30) as viewer:
         assert len(viewer.read(5000)) == 5000
@@ -117,7 +122,7 @@ def test_upgraded_node_restarts_its_dead_site_beside_older_neighbors(deployment,
     wait_until(lambda: set(list_live_nodes()) == expected_nodes, timeout_s=20)
 
 
-def test_site_is_removed_after_an_upgrade(deployment, write_mesh):
+def test_site_is_removed_after_an_upgrade(deployment, write_mesh, wait_until):
     names = ("sin", "cgk", "fra", "lon")
     write_mesh(*names)
     for name in names:
@@ -131,9 +136,7 @@ def test_site_is_removed_after_an_upgrade(deployment, write_mesh):
     write_mesh("sin", "fra", "lon")
     start_nodes(deployment, "sin", "fra", "lon")
     for name in ("sin", "fra", "lon"):
-        path = deployment.get_data_directory(name) / "site-ids.toml"
-        ids = {site["name"]: site["id"] for site in tomllib.loads(path.read_text())["sites"]}
-        assert (ids["sin"], ids["fra"], ids["lon"]) == (0, 2, 3)
+        wait_until(lambda: read_site_ids(deployment, name) == {"sin": 0, "fra": 2, "lon": 3})
 
 
 def test_upgraded_edge_ends_a_playlist_only_with_its_broadcast(
@@ -166,50 +169,62 @@ def test_upgraded_edge_ends_a_playlist_only_with_its_broadcast(
     wait_until(lambda: b"#EXT-X-ENDLIST" in fetch_playlist(), timeout_s=60)
 
 
-def test_damaged_site_ids_are_replaced_by_those_of_the_peers(deployment, write_mesh, wait_until):
+def test_upgrade_keeps_the_stored_site_ids_and_cells(deployment, write_mesh, wait_until):
+    write_mesh("sin", "cgk", "fra", "lon")
+    for name in ("sin", "cgk", "fra", "lon"):
+        deployment.start_node(name, binary=find_release())
+    deployment.wait_until_connected()
+    deployment.stop_node("cgk")
+    write_mesh("sin", "fra", "lon")
+    deployment.reload_nodes()
+    for name in ("lon", "fra", "sin"):
+        deployment.stop_node(name)
+        start_nodes(deployment, name)
+        assert read_site_ids(deployment, name) == {"sin": 0, "fra": 2, "lon": 3}
+        if name != "sin":
+            result = deployment.run_command(name, "link", "drain", "sin", "fra")
+            assert "runs release 0.3.1" in result.stderr
+    wait_until(lambda: deployment.run_command("lon", "link", "drain", "sin", "fra").returncode == 0)
+    cells = tomllib.loads(deployment.run_command("sin", "topology", "show").stdout)["cells"]
+    assert [cell["members"] for cell in cells] == [["sin/0", "fra/0", "lon/0"]] * 2
+
+
+def test_damaged_configuration_is_replaced_by_that_of_the_peers(deployment, write_mesh, wait_until):
     names = ("sin", "cgk", "fra", "lon")
     write_mesh(*names)
     start_nodes(deployment, *names)
     deployment.stop_node("cgk")
     write_mesh("sin", "fra", "lon")
     deployment.reload_nodes()
-    path = deployment.get_data_directory("lon") / "site-ids.toml"
-    wait_until(lambda: path.exists() and b"is_provisional = false" in path.read_bytes())
-    content = path.read_bytes()
-    for damaged_content in (content.replace(b"id = 3", b"id = 7"), bytes(len(content))):
+    path = deployment.get_data_directory("lon") / "configuration.bin"
+    for damage in (lambda content: content[:-1], lambda content: bytes(len(content))):
         deployment.stop_node("lon")
-        path.write_bytes(damaged_content)
+        path.write_bytes(damage(path.read_bytes()))
         start_nodes(deployment, "lon")
         wait_until(lambda: f"{path} is damaged" in deployment.relays["lon"].read_log())
-        wait_until(lambda: path.read_bytes() == content)
+        assert read_site_ids(deployment, "lon") == {"sin": 0, "fra": 2, "lon": 3}
 
 
-def test_node_with_contradicting_site_ids_gets_no_link(deployment, write_mesh, wait_until):
-    def store_ids(*names):
-        write_mesh(*names)
-        start_nodes(deployment, *names)
-        path = deployment.get_data_directory("lon") / "site-ids.toml"
-        wait_until(lambda: path.exists() and b"is_provisional = false" in path.read_bytes())
-        content = path.read_bytes()
-        for name in names:
-            deployment.stop_node(name)
-            shutil.rmtree(deployment.get_data_directory(name))
-        return content
-
-    swapped_ids = store_ids("sin", "fra", "lon", "mad", "cgk")
-    names = ("sin", "fra", "lon", "cgk", "mad")
+def test_node_of_another_deployment_gets_no_link(deployment, write_mesh, wait_until):
+    path = deployment.get_data_directory("lon") / "configuration.bin"
+    names = ("sin", "fra", "lon", "mad", "cgk")
     write_mesh(*names)
     start_nodes(deployment, *names)
-    path = deployment.get_data_directory("lon") / "site-ids.toml"
-    wait_until(lambda: path.exists() and b"is_provisional = false" in path.read_bytes())
+    foreign_content = path.read_bytes()
+    for name in names:
+        deployment.stop_node(name)
+        shutil.rmtree(deployment.get_data_directory(name))
+
+    write_mesh("sin", "fra", "lon", "cgk", "mad")
+    start_nodes(deployment, *names)
     deployment.stop_node("lon")
-    path.write_bytes(swapped_ids)
+    path.write_bytes(foreign_content)
     relay = deployment.start_node("lon")
     wait_until(lambda: relay.read_log().count("refuses to link") == 4)
-    assert 'site "cgk" has id 3 there and id 4 here' in relay.read_log()
     admin_url = relay.get_http_url("admin")
     wait_until(lambda: read_metrics(admin_url)["routing_reachable_sites"] == 1)
-    assert path.read_bytes() == swapped_ids
+    assert read_site_ids(deployment, "lon")["cgk"] == 4
+    assert read_site_ids(deployment, "sin")["cgk"] == 3
 
 
 def test_node_of_a_deployment_does_not_start_alone_or_under_another_id(deployment, launcher):

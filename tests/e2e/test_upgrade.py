@@ -131,7 +131,7 @@ def test_rolling_upgrade_of_one_region_keeps_recording(
 def test_relay_of_an_unsupported_release_is_refused(deployment, wait_until, version):  # noqa: F811
     deployment.write_topology({"europe": ["a", "b"]}, cells={"europe": ["a"]})
     deployment.launch_relays(["b"], binary=find_release(version))
-    deployment.start_relays(["a"])
+    deployment.launch_relays(["a"])
 
     message = "refusing the relay b/0, which runs release 0.3.0 or older"
     wait_until(lambda: message in deployment.read_log("a"))

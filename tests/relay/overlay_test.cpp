@@ -63,7 +63,7 @@ class OverlayTest : public testing::Test {
   void reload_nodes(const Topology& topology, Duration interval) {
     for (const NodeId node : workload->get_scenario().list_nodes()) {
       if (topology.find_node(node) != nullptr) {
-        ASSERT_TRUE(get_simulation().set_topology(node, topology));
+        ASSERT_TRUE(get_simulation().reload_topology(node, topology));
         get_simulation().run_for(interval);
       }
     }

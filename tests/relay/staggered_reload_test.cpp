@@ -1,4 +1,4 @@
-// Streams continue while the nodes' topology files differ for longer than a watch lives.
+// Streams continue while the nodes have different topologies for longer than a watch lives.
 
 #include <gtest/gtest.h>
 
@@ -43,9 +43,9 @@ class StaggeredReloadTest : public testing::Test {
   }
 
   /// `sites` has one character for each site.
-  void reload_sites(std::string_view sites, const Topology& topology) {
+  void override_sites(std::string_view sites, const Topology& topology) {
     for (const char site : sites) {
-      ASSERT_TRUE(workload_.get_simulation().set_topology(get_node(site), topology));
+      workload_.get_simulation().override_topology(get_node(site), topology);
     }
   }
 
@@ -63,18 +63,26 @@ class StaggeredReloadTest : public testing::Test {
 TEST_F(StaggeredReloadTest, AddsALinkThatOneNodeDoesNotKnow) {
   Topology initial = topology_;
   initial.links.pop_back();
-  reload_sites("abcdefg", initial);
+  override_sites("abcdefg", initial);
   workload_.run_until(3s);
-  reload_sites("abcdeg", topology_);
+  override_sites("abcdeg", topology_);
   expect_every_frame();
 }
 
 TEST_F(StaggeredReloadTest, KeepsADefaultCellThatAnAddedSiteWouldChange) {
+  const CellSpec cell = CellMap(topology_).get_cells().front();
   topology_.sites.push_back({SiteId{7}, "h", "r", 0, 2, {{}}});
   ASSERT_TRUE(is_cell_member(CellMap(topology_).get_cells().front(), {SiteId{7}, 0}));
   workload_.run_until(3s);
-  reload_sites("abcdefg", topology_);
+  ASSERT_TRUE(workload_.get_simulation().reload_topology(get_node('a'), topology_));
   expect_every_frame();
+  const Topology& topology = workload_.get_simulation()
+                                 .find_core(get_node('g'))
+                                 ->get_backbone()
+                                 .get_network_view()
+                                 .get_topology();
+  EXPECT_EQ(topology.sites, topology_.sites);
+  EXPECT_EQ(topology.cells.front(), cell);
 }
 
 TEST_F(StaggeredReloadTest, AcknowledgesAtAnIngestNodeAndMembersThatMissedTheReload) {
@@ -109,7 +117,7 @@ TEST_F(StaggeredReloadTest, AcknowledgesAtAnIngestNodeAndMembersThatMissedTheRel
   });
   workload.run_until(3s);
   for (const char site : {'b', 'c', 'd', 'g'}) {
-    ASSERT_TRUE(workload.get_simulation().set_topology(get_node(site), topology_));
+    ASSERT_TRUE(workload.get_simulation().reload_topology(get_node(site), topology_));
   }
   workload.run_until(4s);
   constexpr std::string_view metric = "storage_durable_segments_total";
@@ -156,8 +164,11 @@ TEST_P(RegistrarReloadTest, ReplacesARegistrarAtSomeNodesOnly) {
   ++cell.version;
   topology_.cells = {cell};
   workload_.run_until(3s);
-  reload_sites(GetParam(), topology_);
+  for (const char site : std::string_view(GetParam())) {
+    ASSERT_TRUE(workload_.get_simulation().reload_topology(get_node(site), topology_));
+  }
   expect_every_frame();
+  EXPECT_EQ(workload_.get_metric(get_node('e'), "registrar_cell_version"), cell.version);
 }
 
 INSTANTIATE_TEST_SUITE_P(ReloadedSites, RegistrarReloadTest, testing::Values("a", "f", "abd"));

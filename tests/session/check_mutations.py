@@ -11,12 +11,12 @@ import tempfile
 
 SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
 
-# Maps a test of UnsafeShortcutTest to its replacements: (file name, original text, mutated text).
+# Maps a GoogleTest filter to its replacements: (file name, original text, mutated text).
 MUTATIONS = {
-    "WaitsForTheLeaseOfAnUnreachableHolder": [
-        ("registrar.cpp", "!leases_.is_blocked(stream)", "true"),
+    "UnsafeShortcutTest.WaitsForTheLeaseOfAnUnreachableHolder": [
+        ("registrar.cpp", "end() && !leases_.is_blocked(stream)", "end()"),
     ],
-    "WaitsForEveryEarlierHolder": [
+    "UnsafeShortcutTest.WaitsForEveryEarlierHolder": [
         (
             "registrar.cpp",
             "leases_.add_refusal(edge, request_id, reason);",
@@ -24,11 +24,12 @@ MUTATIONS = {
         ),
         (
             "registrar.cpp",
-            "!leases_.is_blocked(stream)",
-            "(!leases_.is_blocked(stream) || table_.find_entry(stream)->last_start_nonce == 1)",
+            "end() && !leases_.is_blocked(stream)",
+            "end() && (!leases_.is_blocked(stream)"
+            " || table_.find_entry(stream)->last_start_nonce == 1)",
         ),
     ],
-    "CarriesRevocationsInEveryRenewal": [
+    "UnsafeShortcutTest.CarriesRevocationsInEveryRenewal": [
         ("registrar_channel.cpp", "applied_revocation_count_ >= renewal.revocation_count()", "1"),
         (
             "lease_table.cpp",
@@ -37,7 +38,7 @@ MUTATIONS = {
             "if (!renewal.revocations(index).request_id()) { renewal.clear_revocations(); break; }",
         ),
     ],
-    "TimesTheLeaseFromTheHeartbeat": [
+    "UnsafeShortcutTest.TimesTheLeaseFromTheHeartbeat": [
         (
             "claimant.cpp",
             "channel->apply_renewal(renewal,",
@@ -46,26 +47,51 @@ MUTATIONS = {
             "channel->apply_renewal(shifted,",
         ),
     ],
-    "DoesNotTrustItsDisk": [
+    "UnsafeShortcutTest.DoesNotTrustItsDisk": [
         ("recovery.cpp", "return has_started_ &&", "return has_started_ ||"),
     ],
-    "DoesNotCountItsDiskInTheRecoveryQuorum": [
+    "UnsafeShortcutTest.DoesNotCountItsDiskInTheRecoveryQuorum": [
         ("recovery.cpp", "(recovered_count,", "(recovered_count + 1,"),
     ],
-    "StaysSilentAfterBoot": [("registrar.cpp", "now + context_.config.boot_silence", "now")],
-    "CatchesUpOnlyAfterTheSilence": [
+    "UnsafeShortcutTest.StaysSilentAfterBoot": [
+        ("registrar.cpp", "now + context_.config.boot_silence", "now"),
+    ],
+    "UnsafeShortcutTest.CatchesUpOnlyAfterTheSilence": [
         ("recovery.cpp", "= start_time}", "= start_time - context.config.boot_silence}"),
     ],
-    "DiscardsVotesWhenARegistrarReboots": [
+    "UnsafeShortcutTest.DiscardsVotesWhenARegistrarReboots": [
         (
             "claimant.cpp",
             "std::exchange(requests_.at(id).levels[member_index], 0) != 0",
             "requests_.at(id).levels[member_index] == 0",
         ),
     ],
-    "AllowsForClockDrift": [("lease_table.cpp", "config.lease_wait_factor", "1.0")],
-    "ReservesTheGenerationOfATicketAtAQuorum": [
+    "UnsafeShortcutTest.AllowsForClockDrift": [
+        ("lease_table.cpp", "config.lease_wait_factor", "1.0"),
+    ],
+    "UnsafeShortcutTest.ReservesTheGenerationOfATicketAtAQuorum": [
         ("claimant.cpp", "compute_quorum_expiry(request, generation) > now", "true"),
+    ],
+    "*.ResetsTheCellOnceEveryNodeHasAnswered/*": [
+        ("cold_start.cpp", "!survey_.has_all_answers()", "false"),
+    ],
+    "*.ResetOutlastsTheMembersThatMadeIt/*": [
+        ("session_context.cpp", "get_void_generation(cell.region)", "0"),
+    ],
+    "*.RepeatsNoGenerationAfterAnUndeclaredRestoreOfEveryNode": [
+        ("cold_start.cpp", "!has_reset_cell_ && (highest", "false && (highest"),
+    ],
+    "*.RefusesEveryTicketAfterEveryDiskHasBeenErased": [
+        ("registrar.cpp", "claim.requires_reservation()", "false"),
+    ],
+    "*.KeepsOneLeaseHolderAfterLostQuorums": [
+        ("entry_table.cpp", "next_counter_ = first_counter_;", "next_counter_.reset();"),
+    ],
+    "*.ResetsItsCellWhenALateWitnessShowsARollback": [
+        ("registrar.cpp", "cold_start_->check_sole_member();", ""),
+    ],
+    "*.WaitsForTheLeaseOfAHolderThatGetsNoRevocation/*": [
+        ("registrar.cpp", "return !leases_.is_blocked(stream);", "return true;"),
     ],
 }
 
@@ -75,9 +101,7 @@ def run_test(directory, test_name):
     build = ["cmake", "--build", "--preset", "release", "--target", "session_tests"]
     subprocess.run(build, cwd=directory, check=True, stdout=subprocess.DEVNULL)
     binary = directory / "build/release/bin/session_tests"
-    result = subprocess.run(
-        [binary, f"--gtest_filter=UnsafeShortcutTest.{test_name}"], stdout=subprocess.DEVNULL
-    )
+    result = subprocess.run([binary, f"--gtest_filter={test_name}"], stdout=subprocess.DEVNULL)
     return result.returncode == 0
 
 
@@ -102,7 +126,7 @@ def main():
         shutil.copytree(SOURCE_DIRECTORY, directory, ignore=shutil.ignore_patterns("build", ".git"))
         configure = ["cmake", "--preset", "release"]
         subprocess.run(configure, cwd=directory, check=True, stdout=subprocess.DEVNULL)
-        assert run_test(directory, "*"), "UnsafeShortcutTest fails without a mutation"
+        assert run_test(directory, ":".join(MUTATIONS)), "a test fails without a mutation"
         results = [is_mutation_detected(directory, test_name) for test_name in MUTATIONS]
     return 0 if all(results) else 1
 

@@ -18,7 +18,9 @@ NodeId to_node_id(size_t node) {
 
 class SessionCluster::Node final : public NetworkView,
                                    public MessageSender,
-                                   public SessionListener {
+                                   public SessionListener,
+                                   public ConfigurationHost,
+                                   public DatagramSink {
  public:
   Node(SessionCluster& cluster, size_t index) : cluster_(cluster), index_(index) {}
 
@@ -30,16 +32,15 @@ class SessionCluster::Node final : public NetworkView,
     const bool is_reachable =
         cluster_.is_running(other) && !cluster_.failed_links_.contains({index_, other});
     const Node& state = *cluster_.nodes_[other];
-    return is_reachable ? std::optional(NodeStatus{.boot_id = state.boot_id,
-                                                   .is_registrar_recovered = state.is_recovered()})
-                        : std::nullopt;
+    return is_reachable && topology.find_node(node) ? std::optional(state.get_status())
+                                                    : std::nullopt;
   }
   std::span<const NodeIndex> get_live_nodes(SiteId) const override { return {}; }
   std::optional<NodeId> find_stream_owner(SiteId, StreamId) const override { return {}; }
   std::optional<Duration> find_path_delay(SiteId) const override { return cluster_.path_delay_; }
   std::optional<Duration> find_base_link_delay(SiteId, SiteId) const override { return {}; }
 
-  void send_message(NodeId destination_id, Service, Bytes payload, const SendOptions&,
+  void send_message(NodeId destination_id, Service service, Bytes payload, const SendOptions&,
                     TimePoint) override {
     assert(payload.size() <= max_message_bytes);
     const size_t destination = std::to_underlying(destination_id.site);
@@ -49,12 +50,13 @@ class SessionCluster::Node final : public NetworkView,
     }
     do {
       const std::optional<Duration> delay =
-          cluster_.delay_function_
+          cluster_.delay_function_ && service == Service::session
               ? cluster_.delay_function_(index_, destination,
                                          *parse_message<session_proto::Message>(payload))
               : cluster_.path_delay_;
       if (delay) {
-        cluster_.messages_.emplace(cluster_.now_ + *delay, Message{index_, destination, payload});
+        cluster_.messages_.emplace(cluster_.now_ + *delay,
+                                   Message{index_, destination, payload, service});
       }
     } while (cluster_.random_() % 100 < cluster_.duplicate_percent_);
   }
@@ -99,23 +101,49 @@ class SessionCluster::Node final : public NetworkView,
   }
   void handle_isolation_change(bool, TimePoint) override {}
 
-  [[nodiscard]] bool is_recovered() const { return !sessions || sessions->is_recovered(); }
-
-  /// The rules of 0.3.0 for the cell of a message. Requests get replies without a body.
-  void handle_as_older_release(const Message& input) {
-    const auto message = *parse_message<session_proto::Message>(input.payload);
-    const CellSpec cell = *parse_cell(message.cell());
-    if (cell.version > older_release_cell->version) {
-      older_release_cell = cell;
-    }
-    const bool is_request = message.has_heartbeat() || message.has_survey_request();
-    if (cell.version < older_release_cell->version || (cell == older_release_cell && is_request)) {
-      cluster_.announce_cell(index_, input.source);
-    }
+  void store_state(Bytes state, KeyValueStore::CommitCallback callback) override {
+    disk.commit_writes({{std::string(configuration_file_name), std::move(state)}},
+                       std::move(callback));
+  }
+  void request_restart(const LocalConfiguration& local) override { restart_configuration = local; }
+  DatagramSink& get_exchange_sink() override { return *this; }
+  MutableByteSpan allocate_datagram(NodeId destination_id, size_t size) override {
+    const size_t destination = std::to_underlying(destination_id.site);
+    const bool is_lost = cluster_.failed_links_.contains({index_, destination});
+    Message message{index_, destination, Bytes(size), std::nullopt};
+    return cluster_.messages_
+        .emplace(is_lost ? never : cluster_.now_ + cluster_.path_delay_, std::move(message))
+        ->second.payload;
   }
 
-  /// Set instead of `sessions` while the node runs 0.3.0.
-  std::optional<CellSpec> older_release_cell;
+  [[nodiscard]] NodeStatus get_status() const {
+    return {.boot_id = boot_id,
+            .is_registrar_recovered = sessions->is_recovered(),
+            .configuration_version = configuration ? configuration->get_stored_version() : 0,
+            .founding_digest = configuration ? configuration->get_founding_digest() : 0};
+  }
+  [[nodiscard]] TopologyFile read_file() const {
+    return {"topology.toml", file, cluster_.deployment_id_, {}, compute_content_digest(file)};
+  }
+  [[nodiscard]] LocalConfiguration read_configuration() const {
+    LocalConfiguration local;
+    disk.scan_prefix(configuration_file_name, [&](std::string_view, ByteSpan state) {
+      local = get_value_or_throw(LocalConfiguration::decode_state(state));
+    });
+    local.set_file(read_file(), /*has_local_addresses=*/false);
+    return local;
+  }
+  void apply_topology(const Topology& next, TimePoint now) {
+    sessions->set_cells(next, now);
+    topology = next;
+    ++view_version;
+    sessions->handle_network_change(now);
+  }
+
+  std::optional<ConfigurationService> configuration;
+  std::optional<LocalConfiguration> restart_configuration;
+  NodeStatus advertised_status;
+  Topology file;
   Topology topology;
   uint64_t view_version = 0;
   BootId boot_id{};
@@ -132,8 +160,9 @@ class SessionCluster::Node final : public NetworkView,
   size_t index_;
 };
 
-SessionCluster::SessionCluster(size_t node_count, size_t member_count, SessionConfig config)
-    : config_(std::move(config)) {
+SessionCluster::SessionCluster(size_t node_count, size_t member_count, SessionConfig config,
+                               bool has_configuration)
+    : config_(std::move(config)), has_configuration_(has_configuration) {
   spdlog::set_level(spdlog::level::off);
   Topology topology{.cells = {{.region = "home"}}};
   for (size_t node = 0; node < node_count; ++node) {
@@ -141,14 +170,18 @@ SessionCluster::SessionCluster(size_t node_count, size_t member_count, SessionCo
                               .name = fmt::format("site{}", node),
                               .region = "home",
                               .nodes = {{}}});
+    for (size_t other = 0; other < node; ++other) {
+      topology.links.push_back({to_node_id(other).site, to_node_id(node).site, 100});
+    }
     if (node < member_count) {
       topology.cells[0].members.push_back(to_node_id(node));
     }
   }
   for (size_t node = 0; node < node_count; ++node) {
     nodes_.push_back(std::make_unique<Node>(*this, node));
-    nodes_.back()->topology = topology;
+    nodes_.back()->file = topology;
   }
+  deployment_id_ = compute_founding_digest(topology);
   for (size_t node = 0; node < node_count; ++node) {
     restart_node(node);
   }
@@ -168,23 +201,49 @@ void SessionCluster::run_step() {
     node->clock += std::chrono::round<Duration>(step_duration * node->clock_rate);
   }
   for (const auto& node : nodes_) {
-    if (node->older_release_cell) {
-      for (const Message& message : std::exchange(node->inbox, {})) {
-        node->handle_as_older_release(message);
-      }
-    }
     if (!node->sessions || node->pause_end > now_) {
       continue;
     }
     node->disk.complete_operations(node->clock);
-    for (const Message& message : std::exchange(node->inbox, {})) {
-      node->sessions->handle_message(to_node_id(message.source), message.payload, node->clock);
+    const std::vector<Message> inbox = std::exchange(node->inbox, {});
+    for (const Message& message : inbox) {
+      if (message.service == Service::session) {
+        node->sessions->handle_message(to_node_id(message.source), message.payload, node->clock);
+      }
+    }
+    if (has_configuration_) {
+      run_configuration(*node, inbox);
     }
     if (node->sessions->get_next_wakeup() <= node->clock) {
       node->sessions->advance_time(node->clock);
     }
   }
   check_leases();
+}
+
+void SessionCluster::run_configuration(Node& node, std::span<const Message> inbox) {
+  ConfigurationService& service = node.configuration.value();
+  for (const Message& message : inbox) {
+    if (!message.service) {
+      service.handle_datagram(message.payload, node.clock);
+    } else if (message.service == Service::configuration) {
+      service.handle_message(to_node_id(message.source), message.payload);
+    }
+  }
+  service.advance_time(node.clock);
+  if (node.restart_configuration) {
+    restart_node(std::to_underlying(node.get_local_node().site));
+    return;
+  }
+  if (std::exchange(node.advertised_status, node.get_status()) == node.get_status()) {
+    return;
+  }
+  notify_network_change();
+  const Configuration* document = service.get_local().find_configuration();
+  if (document &&
+      documents_.try_emplace(document->topology.version, *document).first->second != *document) {
+    violations_.push_back(fmt::format("version {} has two documents", document->topology.version));
+  }
 }
 
 void SessionCluster::check_leases() {
@@ -226,7 +285,7 @@ bool SessionCluster::run_until_accepted(PublisherId publisher, Duration timeout)
 void SessionCluster::stop_node(size_t node) {
   nodes_[node]->disk.simulate_crash();
   nodes_[node]->sessions.reset();
-  nodes_[node]->older_release_cell.reset();
+  nodes_[node]->configuration.reset();
   nodes_[node]->inbox.clear();
   nodes_[node]->pause_end = now_;
   for (PublisherHistory& history : histories_) {
@@ -240,35 +299,28 @@ void SessionCluster::restart_node(size_t node, uint64_t declared_incarnation) {
   Node& state = *nodes_[node];
   state.clock = TimePoint(Duration(random_() % 1'000'000'000'000));
   state.boot_id = BootId{random_()};
+  LocalConfiguration local;
+  state.topology = state.file;
+  if (has_configuration_) {
+    local = std::exchange(state.restart_configuration, {}).value_or(state.read_configuration());
+    state.topology = local.build_topology();
+  }
   SessionConfig config = config_;
   config.declared_incarnation = declared_incarnation;
   state.sessions.emplace(config, state.boot_id, to_byte_span("secret"), state, state, state.disk,
                          state, state.clock);
+  if (has_configuration_) {
+    state.configuration.emplace(
+        ConfigurationService::Config{state.boot_id, to_bytes(to_byte_span("secret")),
+                                     config.boot_silence,
+                                     std::bind_front(&Node::apply_topology, &state)},
+        std::move(local), ConfigurationService::Environment{state, state, state}, state.clock);
+  }
   notify_network_change();
-}
-
-void SessionCluster::start_older_release(size_t node) {
-  stop_node(node);
-  Node& state = *nodes_[node];
-  state.boot_id = BootId{random_()};
-  state.older_release_cell = state.topology.cells[0];
-  MemoryKeyValueStore::Entries entries = state.disk.get_snapshot();
-  entries[std::string(older_release_key)] = {};
-  state.disk.restore_snapshot(entries);
-  notify_network_change();
-}
-
-void SessionCluster::announce_cell(size_t source, size_t destination) {
-  session_proto::Message message;
-  message.set_protocol_version(session_protocol_version);
-  to_proto(get_cell(source), message.mutable_cell());
-  nodes_[source]->send_message(to_node_id(destination), Service::session,
-                               serialize_message(message), {}, now_);
 }
 
 CellSpec SessionCluster::get_cell(size_t node) const {
-  const Node& state = *nodes_[node];
-  return state.sessions ? state.sessions->get_cells().front() : state.older_release_cell.value();
+  return nodes_[node]->sessions.value().get_cells().front();
 }
 
 void SessionCluster::pause_node(size_t node, Duration duration) {
@@ -281,19 +333,29 @@ void SessionCluster::set_clock_rate(size_t node, double rate) {
 
 bool SessionCluster::reload_members(size_t node, uint32_t version,
                                     const std::vector<size_t>& members) {
-  CellSpec& cell = nodes_[node]->topology.cells[0];
+  CellSpec& cell = nodes_[node]->file.cells[0];
   cell.version = version;
   cell.members.clear();
   std::ranges::transform(members, std::back_inserter(cell.members), to_node_id);
   Node& state = *nodes_[node];
-  const bool is_applied =
-      !state.sessions || state.sessions->reload_cells(state.topology, state.clock);
+  if (state.configuration) {
+    return state.configuration->reload_file(
+                                  state.read_file(), [](const auto&) {}, state.clock)
+        .has_value();
+  }
+  if (state.sessions) {
+    state.apply_topology(state.file, state.clock);
+  }
   notify_network_change();
-  return is_applied;
+  return true;
 }
 
 Topology& SessionCluster::get_topology(size_t node) {
-  return nodes_[node]->topology;
+  return nodes_[node]->file;
+}
+
+ConfigurationService& SessionCluster::get_configuration(size_t node) {
+  return nodes_[node]->configuration.value();
 }
 
 void SessionCluster::notify_network_change() {
@@ -387,7 +449,7 @@ void SessionCluster::close_publisher(PublisherId publisher, bool ends_stream) {
 }
 
 bool SessionCluster::is_running(size_t node) const {
-  return nodes_[node]->sessions || nodes_[node]->older_release_cell;
+  return nodes_[node]->sessions.has_value();
 }
 
 bool SessionCluster::has_lease(PublisherId publisher) const {

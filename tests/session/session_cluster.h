@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "configuration/configuration_service.h"
 #include "session/session_context.h"
 #include "session/sessions.h"
 #include "storage/memory_key_value_store.h"
@@ -42,7 +43,9 @@ class SessionCluster {
   /// Of every session.
   static constexpr FrameSequence end_sequence{100};
 
-  SessionCluster(size_t node_count, size_t member_count, SessionConfig config = {});
+  /// With `has_configuration`, each node also runs a `ConfigurationService`.
+  SessionCluster(size_t node_count, size_t member_count, SessionConfig config = {},
+                 bool has_configuration = false);
   ~SessionCluster();
 
   void run_for(Duration duration);
@@ -56,18 +59,15 @@ class SessionCluster {
   void stop_node(size_t node);
   /// Starts a new boot; stops the node first if it is running. See `SessionConfig` for the number.
   void restart_node(size_t node, uint64_t declared_incarnation = 0);
-  /// Starts a model of 0.3.0, which uses the cell of its file or any higher version that it sees,
-  /// and neither votes nor recovers.
-  void start_older_release(size_t node);
-  /// Sends a message without a body from a node that runs 0.3.0.
-  void announce_cell(size_t source, size_t destination);
   void pause_node(size_t node, Duration duration);
   void set_clock_rate(size_t node, double rate);
-  /// Reloads the topology of one node with a new membership of the cell "home".
-  /// Returns false if the node runs and refuses it; its next boot reads it all the same.
+  /// Gives the cell "home" these members in the topology of one node, as if that were committed.
+  /// With `has_configuration`, it edits and reloads the node's file, and returns false if that is
+  /// refused.
   bool reload_members(size_t node, uint32_t version, const std::vector<size_t>& members);
   /// The topology file that the next boot of `node` reads.
   [[nodiscard]] Topology& get_topology(size_t node);
+  [[nodiscard]] ConfigurationService& get_configuration(size_t node);
 
   void set_link(size_t source, size_t destination, bool is_up);
   /// Cuts both directions between `node` and each of `others`.
@@ -104,14 +104,21 @@ class SessionCluster {
     size_t source = 0;
     size_t destination = 0;
     Bytes payload;
+    /// Unset for a datagram of the `DocumentExchange`.
+    std::optional<Service> service = Service::session;
   };
 
   void run_step();
   void check_leases();
+  void run_configuration(Node& node, std::span<const Message> inbox);
   void notify_network_change();
   PublisherId add_publisher(size_t node, std::string_view name);
 
   SessionConfig config_;
+  bool has_configuration_;
+  uint64_t deployment_id_ = 0;
+  /// By version: the first document that a node has used.
+  std::map<uint64_t, Configuration> documents_;
   TimePoint now_;
   std::mt19937_64 random_{1};
   std::vector<std::unique_ptr<Node>> nodes_;

@@ -18,7 +18,8 @@ class SessionFixture : public testing::Test {
   static constexpr size_t third_edge = 5;
   static constexpr std::string_view stream = "home.phone";
 
-  explicit SessionFixture(const SessionConfig& config = {}) : cluster_(6, 3, config) {}
+  explicit SessionFixture(const SessionConfig& config = {}, bool has_configuration = false)
+      : cluster_(6, 3, config, has_configuration) {}
 
   void SetUp() override {
     ASSERT_TRUE(cluster_.run_until_ready());

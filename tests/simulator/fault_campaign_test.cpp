@@ -44,6 +44,17 @@ TEST_P(RetentionCampaignTest, DeletesNothingEarlyAndBringsNothingBack) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RetentionCampaignTest, testing::Range<uint64_t>(2, 14, 2));
 
+class TopologyChangeCampaignTest : public FaultCampaignTest {};
+
+TEST_P(TopologyChangeCampaignTest, KeepsEveryPromiseAndCompletesEachChange) {
+  const CampaignResult result = run_fault_campaign(GetParam(), {}, /*changes_topology=*/true);
+  EXPECT_EQ(result.violation, "") << "reproduce with: zephyr simulate --topology-changes --seed "
+                                  << GetParam();
+  EXPECT_GT(result.counters.configuration_commit_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TopologyChangeCampaignTest, testing::Range<uint64_t>(1, 7));
+
 TEST_F(FaultCampaignTest, RepeatsExactlyForOneSeed) {
   const uint64_t trace_hash = run_fault_campaign(1).trace_hash;
   EXPECT_EQ(run_fault_campaign(1).trace_hash, trace_hash);

@@ -286,7 +286,7 @@ TEST_F(PartialFailureTest, StreamsAvoidADelayedPathInsideASite) {
 TEST_F(PartialFailureTest, RootReportsToAnIngestNodeThatItsTopologyLacks) {
   Topology previous = scenario_.make_topology();
   previous.sites[2].nodes.pop_back();
-  ASSERT_TRUE(simulation_.set_topology(make_node('b'), previous));
+  simulation_.override_topology(make_node('b'), previous);
   constexpr size_t stream_count = 24;
   add_streams(stream_count, make_node('c', 1), make_node('a'));
   publish_frames_for(8s);
@@ -304,7 +304,7 @@ TEST_P(MissedReloadTest, AddedNodeOfTheOwnSiteStopsNoStream) {
   Topology previous = scenario_.make_topology();
   previous.sites[3].nodes.pop_back();
   simulation_.kill_node(added_node);
-  ASSERT_TRUE(simulation_.set_topology(make_node('d', GetParam()), previous));
+  simulation_.override_topology(make_node('d', GetParam()), previous);
   const std::array nodes{make_node('a'), make_node('d', 0), make_node('d', 1), make_node('e')};
   for (const NodeId edge : nodes) {
     for (const NodeId viewer : nodes) {
@@ -686,17 +686,17 @@ TEST_P(OutdatedRegionsTest, NodeStopsNoStreamOfOtherNodes) {
   }
   const auto restart_node = [&](const Topology& topology) {
     simulation_.kill_node(node);
-    EXPECT_TRUE(simulation_.set_topology(node, topology));
-    simulation_.restart_node(node);
+    EXPECT_TRUE(simulation_.reload_topology(node, topology));
+    simulation_.restart_node(node, DiskState::empty);
     simulation_.run_for(4s);
     return get_view(make_node('a')).find_node_status(node).value();
   };
-  EXPECT_FALSE(restart_node(outdated_topology).is_accepting_clients);
-  add_streams(stream_count, make_node('a'), cases.at(GetParam()).viewer);
-  EXPECT_EQ(publish_frames_for(2s), stream_count);
-  const NodeStatus status = restart_node(current_topology);
+  const NodeStatus status = restart_node(outdated_topology);
+  EXPECT_EQ(get_view(node).get_topology(), current_topology);
   EXPECT_TRUE(status.is_accepting_clients);
   EXPECT_FALSE(status.is_bypassed());
+  add_streams(stream_count, make_node('a'), cases.at(GetParam()).viewer);
+  EXPECT_EQ(publish_frames_for(2s), stream_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(SiteSizes, OutdatedRegionsTest, testing::Values(0, 1));
@@ -824,16 +824,24 @@ TEST_F(LeafSiteTest, SideOfASplitThatReachesOnlyTheLeafLoses) {
   expect_stable_nodes({2});
 }
 
-TEST_F(PartialFailureTest, KnownIssueStreamReachesASiteThatTheTopologyOfItsIngestNodeLacks) {
+TEST_F(PartialFailureTest, StreamReachesASiteThatTheTopologyFileOfItsIngestNodeLacks) {
   Topology previous = scenario_.make_topology();
   previous.sites.pop_back();
   previous.links.resize(3);
-  ASSERT_TRUE(simulation_.set_topology(make_node('c', 1), previous));
+  simulation_.run_until(3s);
+  simulation_.apply_topology(make_node('a'), previous);
+  simulation_.run_for(2s);
+  ASSERT_TRUE(simulation_.reload_topology(make_node('c', 1), previous));
+  ASSERT_EQ(get_view(make_node('c', 1)).get_topology().sites.size(), 3);
+  // The ingest node misses the change, and nobody reloads it.
+  simulation_.kill_node(make_node('c', 1));
+  simulation_.apply_topology(make_node('a'), scenario_.make_topology());
+  simulation_.run_for(2s);
+  simulation_.restart_node(make_node('c', 1));
   add_streams(4, make_node('a'), make_node('d'));
   ASSERT_EQ(publish_frames_for(8s), 4);
   add_streams(4, make_node('c', 1), make_node('d'));
-  const size_t delivered_count = publish_frames_for(5s);
-  expect_known_issue([&] { EXPECT_EQ(delivered_count, 8); });
+  EXPECT_EQ(publish_frames_for(5s), 8);
 }
 
 TEST_F(LeafSiteTest, LargerSideOfASplitWinsIfBothKeepTheirLinks) {

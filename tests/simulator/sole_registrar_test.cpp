@@ -123,8 +123,8 @@ TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketAfterTheCellHasGrown) {
   simulation_.run_for(4s);
   Topology topology = simulation_.find_core(edge)->get_backbone().get_network_view().get_topology();
   topology.cells = {{.region = "asia", .version = 1, .members = {registrar, edge}}};
-  ASSERT_TRUE(simulation_.set_topology(registrar, topology));
-  ASSERT_TRUE(simulation_.set_topology(edge, topology));
+  ASSERT_TRUE(simulation_.reload_topology(registrar, topology));
+  ASSERT_TRUE(simulation_.reload_topology(edge, topology));
   simulation_.run_for(4s);
   expect_only_a_new_broadcast_starts();
 }

@@ -559,7 +559,7 @@ TEST_P(AddedRegionTest, ListingFailsAtEveryEdgeIfTheSameStopUpgradesTheRelease) 
     }
     for (size_t site = 1; site < GetParam(); ++site) {
       cluster.kill_node(site);
-      // As `CellAgreement` does.
+      // As `OlderReleaseCells` does.
       auto entries = cluster.get_node(site).metadata.get_snapshot();
       entries.erase(std::string(older_release_key));
       cluster.get_node(site).metadata.restore_snapshot(entries);

@@ -8,8 +8,6 @@ namespace zephyr {
 namespace {
 
 using testing::ElementsAre;
-using testing::HasSubstr;
-
 /// Sites on the equator, with ids in list order.
 Topology make_topology(const std::vector<std::pair<std::string, double>>& regions_and_longitudes) {
   Topology topology;
@@ -64,29 +62,36 @@ TEST(CellMapTest, HomesPrefixedNamesAndSpreadsTheOthers) {
   EXPECT_NEAR(root_counts[make_node(0)], 200, 50);
 }
 
-TEST(CellMapTest, AllowsOnlySingleVersionedMembershipChanges) {
-  Topology topology = make_topology({{"east", 0}, {"east", 1}, {"east", 2}, {"east", 30}});
-  const CellMap map(topology);
-  const auto is_allowed = [&](uint32_t version, const std::vector<int>& sites) {
-    Topology next = topology;
-    next.cells = {{.region = "east", .version = version}};
-    std::ranges::transform(sites, std::back_inserter(next.cells[0].members), make_node);
-    return validate_cell_change(map.get_cells()[0], next.cells[0], next).has_value();
+TEST(CellMapTest, MembersKeepVotingOnlyThroughASingleStep) {
+  const auto keeps_voting = [&](const std::vector<int>& sites, const std::vector<int>& next_sites) {
+    CellSpec cell;
+    CellSpec next;
+    std::ranges::transform(sites, std::back_inserter(cell.members), make_node);
+    std::ranges::transform(next_sites, std::back_inserter(next.members), make_node);
+    return is_single_step(cell, next);
   };
-  EXPECT_TRUE(is_allowed(1, {2, 1, 0}));
-  EXPECT_TRUE(is_allowed(1, {0, 1, 3}));
-  EXPECT_TRUE(is_allowed(1, {0, 1, 2, 3}));
-  EXPECT_FALSE(is_allowed(0, {0, 1, 3}));
-  EXPECT_FALSE(is_allowed(1, {0, 1}));
-  EXPECT_FALSE(is_allowed(1, {0, 3}));
+  EXPECT_TRUE(keeps_voting({0, 1, 2}, {2, 1, 0}));
+  EXPECT_TRUE(keeps_voting({0, 1, 2}, {0, 1, 3}));
+  EXPECT_TRUE(keeps_voting({0, 1, 2}, {0, 1, 2, 3}));
+  EXPECT_TRUE(keeps_voting({0, 1, 2, 3}, {0, 1, 2}));
+  EXPECT_FALSE(keeps_voting({0, 1, 2}, {0, 1}));
+  EXPECT_FALSE(keeps_voting({0, 1, 2}, {0, 3}));
+  EXPECT_FALSE(keeps_voting({0}, {1}));
+}
 
-  topology.sites.push_back({SiteId{4}, "site4", "east", 0, 3, {{}}});
-  EXPECT_THAT(validate_cell_change(map.get_cells()[0], CellMap(topology).get_cells()[0], topology)
-                  .error()
-                  .message,
-              HasSubstr("members site0/0, site1/0, site2/0"));
-  topology.sites.back().region = "west";
-  EXPECT_THAT(map.validate_regions(CellMap(topology)).error().message, HasSubstr("set of regions"));
+TEST(CellMapTest, AnAddedRegionTakesOnlyTheNamesWithItsPrefix) {
+  Topology topology = make_topology({{"east", 0}, {"west", 1}, {"west", 2}});
+  const CellMap previous(topology);
+  topology.sites.push_back({SiteId{3}, "site3", "arctic", 0, 3, {{}}});
+  topology.cells = {{.region = "arctic", .members = {make_node(3)}, .is_hash_target = false}};
+  const CellMap next(topology);
+  EXPECT_EQ(next.get_region_digest(), previous.get_region_digest());
+  EXPECT_EQ(next.get_cell_mask(next.get_cells()[0]), previous.get_cell_mask(next.get_cells()[0]));
+  for (int index = 0; index < 100; ++index) {
+    const StreamName name = get_value_or_throw(StreamName::parse(fmt::format("show{}", index)));
+    EXPECT_EQ(next.get_home_cell(name).region, previous.get_home_cell(name).region);
+  }
+  EXPECT_EQ(next.get_home_cell(get_value_or_throw(StreamName::parse("arctic.1"))).region, "arctic");
 }
 
 }  // namespace

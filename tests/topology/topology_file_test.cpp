@@ -25,7 +25,7 @@ Topology read_topology_text(const std::string& text, const SiteIds& known_ids = 
   const std::string path = fmt::format("{}/{}-topology.toml", testing::TempDir(), getpid());
   write_file_atomically(path, text);
   const absl::Cleanup remover = [&] { std::filesystem::remove(path); };
-  return read_topology_file(path, known_ids);
+  return read_topology_file(path, known_ids).topology;
 }
 
 void expect_error(const std::string& text, const std::string& expected) {
@@ -52,7 +52,11 @@ SiteIds assign_ids(std::string_view names, const SiteIds& known_ids) {
     text += absl::StrReplaceAll(
         one_site, {{"sin", std::string(1, name)}, {"a:1", fmt::format("{}:1", name)}});
   }
-  return collect_site_ids(read_topology_text(text, known_ids));
+  SiteIds ids;
+  for (const SiteSpec& site : read_topology_text(text, known_ids).sites) {
+    ids[site.name] = site.id;
+  }
+  return ids;
 }
 
 TEST(TopologyFileTest, SitesKeepTheirIds) {

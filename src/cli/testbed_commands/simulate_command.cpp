@@ -17,13 +17,14 @@ constexpr uint64_t retention_seed_interval = 2;
 struct SimulateOptions {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
+  bool changes_topology = false;
   unsigned job_count = count_usable_cores();
 };
 
 /// The campaign of overlapping faults, that of one long path fault, and for some seeds the first
 /// one again with a short retention.
-CampaignResult run_campaigns(uint64_t seed) {
-  CampaignResult result = run_fault_campaign(seed);
+CampaignResult run_campaigns(uint64_t seed, bool changes_topology) {
+  CampaignResult result = run_fault_campaign(seed, {}, changes_topology);
   const auto add_result = [&](const CampaignResult& next) {
     result.violation = next.violation;
     result.counters += next.counters;
@@ -50,7 +51,7 @@ void run_seeds(const SimulateOptions& options) {
   const auto run_job = [&] {
     for (uint64_t index = next_index++; index < options.seed_count; index = next_index++) {
       const uint64_t seed = options.first_seed + index;
-      const CampaignResult result = run_campaigns(seed);
+      const CampaignResult result = run_campaigns(seed, options.changes_topology);
       const std::lock_guard lock(mutex);
       totals += result.counters;
       trace_hash ^= result.trace_hash;
@@ -88,6 +89,8 @@ void define_simulate_command(CLI::App& command) {
       .add_option("--count", options->seed_count, "Number of seeds; a single one logs its faults")
       ->check(CLI::Range(1U, UINT32_MAX))
       ->capture_default_str();
+  command.add_flag("--topology-changes", options->changes_topology,
+                   "Also change the topology during the faults");
   command.add_option("--jobs", options->job_count, "Threads; default: one per core")
       ->check(CLI::Range(1U, UINT32_MAX));
   command.callback([options] { run_seeds(*options); });

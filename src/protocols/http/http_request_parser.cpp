@@ -15,7 +15,7 @@ Result<std::optional<HttpRequestParser::Request>> HttpRequestParser::parse_reque
   if (!parser_) {
     parser_ = std::make_unique<http::request_parser<http::string_body>>();
     parser_->header_limit(max_header_bytes);
-    parser_->body_limit(max_body_bytes);
+    parser_->body_limit(body_limit_bytes_);
     parsed_header_bytes_ = 0;
   }
   boost::system::error_code error;
@@ -29,7 +29,7 @@ Result<std::optional<HttpRequestParser::Request>> HttpRequestParser::parse_reque
   }
   if (error) {
     return make_error("invalid HTTP request: {} (limits: {} header bytes, {} body bytes)",
-                      error.message(), max_header_bytes, max_body_bytes);
+                      error.message(), max_header_bytes, body_limit_bytes_);
   }
   return std::exchange(parser_, nullptr)->release();
 }

@@ -20,6 +20,9 @@ class HttpRequestParser {
   static constexpr size_t max_header_bytes = size_t{16} << 10;
   static constexpr size_t max_body_bytes = size_t{64} << 10;
 
+  explicit HttpRequestParser(size_t body_limit_bytes = max_body_bytes)
+      : body_limit_bytes_(body_limit_bytes) {}
+
   /// Removes what it has parsed from the front of `input`, and leaves less than `max_header_bytes`
   /// of an incomplete request. Returns the request once it is complete. An error ends the parsing.
   Result<std::optional<Request>> parse_request(std::string& input);
@@ -28,6 +31,7 @@ class HttpRequestParser {
   /// Parses at most a header, a chunk header or a piece of the body. Returns its size.
   size_t parse_part(std::string_view input, boost::system::error_code& error);
 
+  size_t body_limit_bytes_;
   /// Null between requests.
   std::unique_ptr<boost::beast::http::request_parser<boost::beast::http::string_body>> parser_;
   size_t parsed_header_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include "protocols/http/url_query.h"
 #include "relay/admin/admin_json.h"
 #include "relay/admin/prometheus_sink.h"
+#include "relay/admin/topology_api.h"
 
 namespace zephyr {
 
@@ -21,6 +22,7 @@ void AdminApi::handle_request(const AdminRequest& request, const AdminResponder&
   } else if (path == "/v1/network") {
     const Topology& topology = core_.get_backbone().get_network_view().get_topology();
     json network = describe_network(core_);
+    network["configuration"] = describe_configuration(core_);
     json& errors = network["address_errors"] = json::object();
     for (const auto& [node, error] : peer_resolver_.list_errors()) {
       errors[topology.format_node(node)] = error;

@@ -61,10 +61,12 @@ json describe_storage(const StorageStatus& status) {
 }
 
 json describe_link(const Topology& topology, const LinkSnapshot& link) {
+  const LinkSpec* spec = topology.find_link(link.from, link.to);
   return {{"from", describe_site(topology, link.from)},
           {"to", describe_site(topology, link.to)},
           {"known", link.is_known},
           {"up", link.is_up},
+          {"drained", spec != nullptr && spec->is_drained},
           {"withheld", link.is_withheld},
           {"lossy", link.is_lossy},
           {"shedding", link.is_shedding},

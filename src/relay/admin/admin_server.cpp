@@ -25,6 +25,8 @@ using TlsStream = asio::ssl::stream<tcp_stream>;
 
 constexpr Duration request_timeout = 10s;
 constexpr size_t max_read_bytes = size_t{4} << 10;
+/// A topology file of 10,000 nodes fits.
+constexpr size_t max_body_bytes = size_t{4} << 20;
 /// The pause after a failed accept, such as one at the descriptor limit.
 constexpr Duration accept_retry_delay = 100ms;
 
@@ -103,7 +105,7 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
   void handle_request() {
     const AdminRequest request{request_.method() == http::verb::post,
                                request_.target().substr(0, request_.target().find('?')),
-                               request_.target()};
+                               request_.target(), std::move(request_.body())};
     const bool is_public = !request.is_post && (request.path == "/healthz" || request.path == "/" ||
                                                 request.path.starts_with(admin_asset_prefix));
     const Bytes& token = listener_->credentials.token;
@@ -151,7 +153,7 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
   std::shared_ptr<AdminListener> listener_;
   std::array<char, max_read_bytes> buffer_;
   std::string input_;
-  HttpRequestParser parser_;
+  HttpRequestParser parser_{max_body_bytes};
   HttpRequestParser::Request request_;
   http::response<http::string_body> response_;
 };

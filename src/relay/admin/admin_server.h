@@ -22,6 +22,7 @@ struct AdminRequest {
   std::string path;
   /// With the query.
   std::string target;
+  std::string body;
 };
 
 struct AdminResponse {

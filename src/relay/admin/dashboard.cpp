@@ -39,8 +39,9 @@ void Dashboard::apply_link_fault(std::string_view path, const AdminResponder& re
   const std::vector<std::string> segments = absl::StrSplit(std::string(path), '/');
   if (!path.starts_with("/v1/faults/") || segments.size() != 6 ||
       (segments[3] != "fail_link" && segments[3] != "restore_link")) {
-    respond(make_error_response(
-        405, "POST is only for /v1/faults/fail_link/SITE/SITE and restore_link; use GET"));
+    respond(make_error_response(405,
+                                "POST is only for /v1/faults/fail_link/SITE/SITE and restore_link, "
+                                "and for /v1/topology/check and apply; use GET"));
     return;
   }
   if (!fault_directory_) {

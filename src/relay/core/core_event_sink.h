@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/edge_messages.h"
+#include "topology/topology.h"
 
 namespace zephyr {
 
@@ -37,6 +38,7 @@ class CoreEventSink {
 
   /// For a driver that serves operators.
   virtual void handle_publication_event(const PublicationEvent& /*event*/) {}
+  virtual void handle_topology_change(const Topology& /*topology*/) {}
   virtual void handle_admin_message(NodeId /*source*/, ByteSpan /*payload*/, TimePoint /*now*/) {}
 };
 

@@ -3,11 +3,11 @@
 // Connects the modules to each other; edge_commands.cpp connects them to the edge workers.
 namespace zephyr {
 
-NodeCore::NodeCore(const NodeCoreConfig& config, Topology topology, const NodeIdentity& identity,
-                   const NodeDevices& devices, TimePoint now)
+NodeCore::NodeCore(const NodeCoreConfig& config, LocalConfiguration local,
+                   const NodeIdentity& identity, const NodeDevices& devices, TimePoint now)
     : events_(devices.events),
       fan_out_(devices.events),
-      backbone_(config.backbone, std::move(topology),
+      backbone_(config.backbone, local.build_topology(),
                 {.local_node = identity.node,
                  .boot_id = identity.boot_id,
                  .link_secret = derive_link_secret(identity.cluster_secret),
@@ -18,13 +18,21 @@ NodeCore::NodeCore(const NodeCoreConfig& config, Topology topology, const NodeId
       sessions_(config.session, identity.boot_id, identity.cluster_secret,
                 backbone_.get_network_view(), backbone_, devices.metadata, *this, now),
       storage_(config.storage, identity.boot_id, backbone_, devices.shards, devices.metadata,
-               devices.segments, devices.spool, *this, now) {
+               devices.segments, devices.spool, *this, now),
+      configuration_({identity.boot_id, identity.cluster_secret, config.session.boot_silence,
+                      std::bind_front(&NodeCore::set_topology, this)},
+                     std::move(local),
+                     {backbone_.get_network_view(), backbone_, devices.configuration}, now) {
   unqueried_sessions_ = storage_.get_actor().get_restored_sessions();
 }
 
 void NodeCore::advance_time(TimePoint now) {
   // The backbone goes first: it delivers the messages that the other modules' timeouts wait for.
   backbone_.advance_time(now);
+  if (auto cells = sessions_.take_older_release_cells()) {
+    configuration_.adopt_older_release_cells(std::move(*cells), now);
+  }
+  configuration_.advance_time(now);
   sessions_.advance_time(now);
   resume_held_publishers(now);
   complete_pending_closes(now);
@@ -41,12 +49,10 @@ void NodeCore::advance_time(TimePoint now) {
   status_.recovered_cell_mask =
       status_.is_registrar_recovered ? 0 : sessions_.get_recovered_cell_mask();
   status_.is_store_writable = storage_.get_status().is_store_writable;
+  status_.configuration_version = configuration_.get_stored_version();
+  status_.founding_digest = configuration_.get_founding_digest();
   NodeStatus status = status_;
-  if (sessions_.has_other_regions()) {
-    status.has_other_regions = status.is_draining = true;
-    status.is_accepting_clients = status.is_registrar_recovered = false;
-    status.recovered_cell_mask = 0;
-  }
+  status.is_accepting_clients &= !is_site_drained_;
   if (status != advertised_status_) {
     advertised_status_ = status;
     backbone_.set_local_status(status, now);
@@ -58,21 +64,16 @@ void NodeCore::advance_time(TimePoint now) {
 
 TimePoint NodeCore::get_next_wakeup() const {
   return std::min({backbone_.get_next_wakeup(), sessions_.get_next_wakeup(),
-                   directory_.get_next_wakeup(), storage_.get_next_wakeup()});
+                   directory_.get_next_wakeup(), storage_.get_next_wakeup(),
+                   configuration_.get_next_wakeup()});
 }
 
-Result<void> NodeCore::set_topology(Topology topology, TimePoint now) {
-  const NetworkView& view = backbone_.get_network_view();
-  if (topology.find_node(view.get_local_node()) == nullptr) {
-    return make_error("the new topology lacks this node, {}",
-                      view.get_topology().format_node(view.get_local_node()));
-  }
-  Result<void> validation = sessions_.reload_cells(topology, now);
-  if (validation) {
-    sessions_.take_cell_change();
-    apply_topology(std::move(topology), now);
-  }
-  return validation;
+void NodeCore::set_topology(Topology topology, TimePoint now) {
+  sessions_.set_cells(topology, now);
+  sessions_.take_cell_change();
+  apply_topology(std::move(topology), now);
+  is_site_drained_ = is_local_site_drained(backbone_.get_network_view());
+  events_.handle_topology_change(backbone_.get_network_view().get_topology());
 }
 
 void NodeCore::apply_topology(Topology topology, TimePoint now) {
@@ -94,6 +95,7 @@ void NodeCore::collect_metrics(MetricsSink& sink) const {
   directory_.collect_metrics(sink);
   sessions_.collect_metrics(sink);
   storage_.collect_metrics(sink);
+  configuration_.collect_metrics(sink);
   sink.add_gauge("core_shed_level", "Above 0 while a saturated control thread sheds streams.",
                  status_.shed_level);
   sink.add_counter("unleased_frames_total", "Frames dropped because their session had no lease.",
@@ -112,6 +114,8 @@ void NodeCore::handle_message(NodeId source, Service service, ByteSpan payload, 
         !frames.empty()) {
       fan_out_.deliver_reference_frames(std::move(frames));
     }
+  } else if (service == Service::configuration) {
+    configuration_.handle_message(source, payload);
   } else if (service == Service::admin) {
     events_.handle_admin_message(source, payload, now);
   }

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "configuration/configuration_service.h"
 #include "directory/directory.h"
 #include "forwarding/backbone.h"
 #include "forwarding/reference_frame_repair.h"
@@ -39,15 +40,16 @@ struct NodeDevices {
   KeyValueStore& metadata;
   SegmentDisk& segments;
   SpoolDisk& spool;
+  ConfigurationHost& configuration;
 };
 
-/// All of one node's protocol logic: backbone, directory, sessions and storage. Sans-I/O; the
-/// daemon and the simulator drive it, the shards of its backbone and its storage actor. In each
-/// iteration the driver passes in every pending metadata completion and command, and then calls
-/// `advance_time`.
+/// All of one node's protocol logic: backbone, directory, sessions, storage and configuration.
+/// Sans-I/O; the daemon and the simulator drive it, the shards of its backbone and its storage
+/// actor. In each iteration the driver passes in every pending metadata completion and command, and
+/// then calls `advance_time`.
 class NodeCore final : BackboneListener, DirectoryHost, SessionListener, StorageClient::Listener {
  public:
-  NodeCore(const NodeCoreConfig& config, Topology topology, const NodeIdentity& identity,
+  NodeCore(const NodeCoreConfig& config, LocalConfiguration local, const NodeIdentity& identity,
            const NodeDevices& devices, TimePoint now);
 
   /// `now` must have been read after the worker produced `command`.
@@ -62,8 +64,11 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
-  /// Fails, and changes nothing, if `topology` lacks this node or changes the cells unsafely.
-  Result<void> set_topology(Topology topology, TimePoint now);
+  /// For changes of the topology, and for the datagrams of the `DocumentExchange`.
+  [[nodiscard]] ConfigurationService& get_configuration() { return configuration_; }
+  [[nodiscard]] const ConfigurationService& get_configuration() const { return configuration_; }
+  /// Runs with `topology`, which has this node, until the configuration changes.
+  void set_topology(Topology topology, TimePoint now);
   void send_admin_message(NodeId destination, Bytes payload, TimePoint now) {
     backbone_.send_message(destination, Service::admin, std::move(payload), {}, now);
   }
@@ -183,6 +188,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void handle_segment_fetched(SegmentFetched event) override;
   /// The other modules read the cells that `sessions_` uses from the topology in the view.
   void apply_topology(Topology topology, TimePoint now);
+  [[nodiscard]] static bool is_local_site_drained(const NetworkView& view) {
+    return view.get_topology().find_site(view.get_local_node().site)->is_drained;
+  }
 
   CoreEventSink& events_;
   WorkerFanOut fan_out_;
@@ -203,6 +211,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   Directory directory_;
   Sessions sessions_;
   StorageClient storage_;
+  ConfigurationService configuration_;
+  bool is_site_drained_ = is_local_site_drained(backbone_.get_network_view());
 };
 
 }  // namespace zephyr

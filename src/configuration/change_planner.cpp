@@ -1,0 +1,369 @@
+#include "configuration/change_planner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "configuration/configuration_codec.h"
+#include "topology/cell_map.h"
+
+namespace zephyr {
+namespace {
+
+const CellSpec* find_cell(std::span<const CellSpec> cells, const std::string& region) {
+  const auto cell = std::ranges::find(cells, region, &CellSpec::region);
+  return cell == cells.end() ? nullptr : &*cell;
+}
+
+size_t count_remaining_members(const CellSpec& cell, const Topology& target) {
+  return std::ranges::count_if(cell.members,
+                               [&](NodeId member) { return target.find_node(member) != nullptr; });
+}
+
+/// `topology` may have been read with the site ids of an earlier version.
+Result<void> assign_known_ids(const SiteIds& known_ids, Topology& topology) {
+  std::map<SiteId, SiteId> new_ids;
+  std::set<SiteId> used_ids;
+  for (SiteSpec& site : topology.sites) {
+    const auto known = known_ids.find(site.name);
+    const SiteId id = known == known_ids.end() ? site.id : known->second;
+    new_ids[std::exchange(site.id, id)] = id;
+    if (!used_ids.insert(id).second) {
+      return make_error(R"(site "{}" would share id {} with another site; set the id keys)",
+                        site.name, std::to_underlying(id));
+    }
+  }
+  for (LinkSpec& link : topology.links) {
+    link.first = new_ids.at(link.first);
+    link.second = new_ids.at(link.second);
+  }
+  for (CellSpec& cell : topology.cells) {
+    for (NodeId& member : cell.members) {
+      member.site = new_ids.at(member.site);
+    }
+  }
+  return {};
+}
+
+/// The region of the site of `topology` that is nearest to `origin`.
+const std::string& find_nearest_region(const Topology& topology, const SiteSpec& origin) {
+  return std::ranges::min_element(topology.sites, {},
+                                  [&](const SiteSpec& site) {
+                                    return compute_distance_km(site.latitude, site.longitude,
+                                                               origin.latitude, origin.longitude);
+                                  })
+      ->region;
+}
+
+/// Sets the sites and links of `next.topology` to those of the target. While a cell has a member
+/// that the target lacks, every leaving node stays, because it may be on the only path to that
+/// member.
+void apply_target_network(Configuration& next) {
+  Topology& topology = next.topology;
+  const Topology previous = topology;
+  topology.sites = next.target.sites;
+  topology.links = next.target.links;
+  if (std::ranges::all_of(topology.cells, [&](const CellSpec& cell) {
+        return count_remaining_members(cell, next.target) == cell.members.size();
+      })) {
+    return;
+  }
+  for (const SiteSpec& former : previous.sites) {
+    const auto site = std::ranges::find(topology.sites, former.id, &SiteSpec::id);
+    if (site == topology.sites.end()) {
+      topology.sites.push_back(former);
+    } else if (former.nodes.size() > site->nodes.size()) {
+      site->nodes.insert(site->nodes.end(), former.nodes.begin() + std::ssize(site->nodes),
+                         former.nodes.end());
+    }
+  }
+  for (const LinkSpec& link : previous.links) {
+    if (!next.target.find_site(link.first) || !next.target.find_site(link.second)) {
+      topology.links.push_back(link);
+    }
+  }
+}
+
+bool has_recovering_member(const Configuration& configuration, const CellSpec& cell) {
+  return std::ranges::any_of(cell.members, [&](NodeId member) {
+    return configuration.recovering_members.contains({cell.region, member});
+  });
+}
+
+void set_recovering_members(Configuration& next, const std::string& region,
+                            const std::vector<NodeId>& members) {
+  std::erase_if(next.recovering_members, [&](const auto& item) { return item.first == region; });
+  for (const NodeId member : members) {
+    next.recovering_members.emplace(region, member);
+  }
+}
+
+/// Node indexes are positions, so the removal of one entry renumbers the later ones.
+Result<void> validate_live_addresses(const Topology& target, const NetworkView& view) {
+  const Topology& current = view.get_topology();
+  std::map<std::string_view, NodeId> target_nodes;
+  for (const NodeId node : target.list_nodes()) {
+    target_nodes.emplace(target.find_node(node)->backbone_address, node);
+  }
+  for (const NodeId node : current.list_nodes()) {
+    const std::string& address = current.find_node(node)->backbone_address;
+    const NodeSpec* spec = target.find_node(node);
+    const auto successor = target_nodes.find(address);
+    if (!address.empty() && successor != target_nodes.end() && view.find_node_status(node) &&
+        (spec == nullptr || spec->backbone_address != address)) {
+      return make_error(
+          "{0} runs at {1}, which the new topology gives to {2}; stop {0} before the reload, and "
+          "start it again as {2}",
+          current.format_node(node), address, target.format_node(successor->second));
+    }
+  }
+  return {};
+}
+
+Result<void> validate_nodes(const Topology& target, bool is_forced, const NetworkView& view) {
+  const Topology& current = view.get_topology();
+  for (const NodeId node : current.list_nodes()) {
+    const std::optional<ProtocolVersion> version = view.find_protocol_version(node);
+    if (version && *version < ProtocolVersion::release_0_4) {
+      return make_error(
+          "{} runs release 0.3.1, or is reached only through it; finish the upgrade before "
+          "changing the topology",
+          current.format_node(node));
+    }
+    if (version && !target.find_node(node) && (is_forced || node == view.get_local_node())) {
+      return is_forced ? make_error("{} is running; --force only removes nodes that have stopped",
+                                    current.format_node(node))
+                       : make_error("the new topology lacks this node, {}; apply it at another",
+                                    current.format_node(node));
+    }
+  }
+  return validate_live_addresses(target, view);
+}
+
+struct CellStep {
+  /// Unset unless the members change.
+  std::optional<CellSpec> cell;
+  /// The node without which the cell cannot advance.
+  std::optional<NodeId> awaited_node;
+};
+
+CellStep plan_cell_step(const Configuration& current, size_t index, const CellMap& cells,
+                        const NetworkView& view) {
+  const CellSpec& cell = current.topology.cells[index];
+  const CellSpec& target = current.target.cells[index];
+  const auto has_current_version = [&](NodeId node) {
+    const std::optional<NodeStatus> status = view.find_node_status(node);
+    return status && status->configuration_version == current.topology.version;
+  };
+  const auto is_ready = [&](NodeId member) {
+    return has_current_version(member) && cells.is_member_recovered(cell, member, view);
+  };
+  std::vector<NodeId> unready_members;
+  std::optional<NodeId> recovering_member;
+  size_t recovering_count = 0;
+  for (const NodeId member : cell.members) {
+    if (!is_ready(member) && current.recovering_members.contains({cell.region, member})) {
+      unready_members.insert(unready_members.begin(), member);
+      recovering_member = member;
+      ++recovering_count;
+    } else if (!is_ready(member)) {
+      unready_members.push_back(member);
+    }
+  }
+  if (std::ranges::is_permutation(cell.members, target.members)) {
+    return {.awaited_node = recovering_member};
+  }
+  const CellSpec next = select_cell_step(cell, target, unready_members);
+  // A newcomer that has not recovered has never voted, so it may be replaced in turn.
+  if (recovering_count > 1 || (recovering_member && is_cell_member(next, *recovering_member))) {
+    return {.awaited_node = recovering_member};
+  }
+  const auto absent_member = std::ranges::find_if_not(next.members, has_current_version);
+  if (absent_member == next.members.end()) {
+    // Members that lack a recovered quorum recover from all others.
+    return {.cell = next};
+  }
+  size_t ready_count = 0;
+  size_t new_count = 0;
+  for (const NodeId member : next.members) {
+    if (is_cell_member(cell, member)) {
+      ready_count += is_ready(member) ? 1 : 0;
+    } else if (has_current_version(member)) {
+      ++new_count;
+    } else {
+      return {.awaited_node = member};
+    }
+  }
+  if (is_single_step(cell, next) && ready_count >= get_recovery_quorum_size(next) &&
+      ready_count + new_count >= get_quorum_size(next)) {
+    return {.cell = next};
+  }
+  return {.awaited_node = *absent_member};
+}
+
+}  // namespace
+
+Result<Topology> resolve_target(const Configuration& current, Topology file) {
+  if (const Result<void> result = assign_known_ids(current.site_ids, file); !result) {
+    return std::unexpected(result.error());
+  }
+  const std::vector<CellSpec> listed_cells = std::exchange(file.cells, {});
+  const CellMap default_cells(file);
+  for (CellSpec cell : current.target.cells) {
+    if (const CellSpec* listed = find_cell(listed_cells, cell.region)) {
+      cell.members = listed->members;
+      cell.version = listed->version;
+    } else if (count_remaining_members(cell, file) < cell.members.size()) {
+      const CellSpec* own = find_cell(default_cells.get_cells(), cell.region);
+      const SiteSpec& origin = *current.target.find_site(cell.members.front().site);
+      cell.members =
+          (own ? own : find_cell(default_cells.get_cells(), find_nearest_region(file, origin)))
+              ->members;
+    }
+    file.cells.push_back(std::move(cell));
+  }
+  for (const CellSpec& cell : default_cells.get_cells()) {
+    if (!find_cell(file.cells, cell.region)) {
+      const CellSpec* listed = find_cell(listed_cells, cell.region);
+      file.cells.emplace_back(listed ? *listed : cell).is_hash_target = false;
+    }
+  }
+  for (const CellSpec& cell : listed_cells) {
+    if (!find_cell(file.cells, cell.region)) {
+      return make_error(R"(the cell of region "{}" is new, but no site has that region)",
+                        cell.region);
+    }
+  }
+  return file;
+}
+
+Result<Configuration> start_change(const Configuration& current, const Topology& target,
+                                   bool is_forced, const NetworkView& view) {
+  if (const Result<void> result = validate_nodes(target, is_forced, view); !result) {
+    return std::unexpected(result.error());
+  }
+  Configuration next = current;
+  next.target = target;
+  next.target.version = ++next.topology.version;
+  if (next.deployment_id == 0) {
+    next.deployment_id = compute_founding_digest(current.topology);
+  }
+  for (size_t index = 0; index < target.cells.size(); ++index) {
+    const CellSpec& target_cell = target.cells[index];
+    if (index == next.topology.cells.size()) {
+      next.topology.cells.emplace_back(target_cell).phase = CellPhase::importing;
+      set_recovering_members(next, target_cell.region, target_cell.members);
+      continue;
+    }
+    CellSpec& cell = next.topology.cells[index];
+    const size_t available_count = std::ranges::count_if(cell.members, [&](NodeId member) {
+      return target.find_node(member) || view.find_node_status(member);
+    });
+    if (available_count >= get_recovery_quorum_size(cell)) {
+      continue;
+    }
+    if (!is_forced) {
+      return make_error(
+          "the cell of region \"{}\" has {}, and the new topology removes a quorum of them that is "
+          "not running; start them until the change is complete, or if they are lost for good, use "
+          "`zephyr topology apply --force`",
+          cell.region, format_cell(cell, current.topology));
+    }
+    cell.members = target_cell.members;
+    cell.version = std::max(cell.version + 1, target_cell.version);
+    ++cell.term;
+    cell.phase = CellPhase::rebuilding;
+    set_recovering_members(next, cell.region, cell.members);
+  }
+  apply_target_network(next);
+  add_site_ids(next.topology, next.site_ids);
+  next.voters = select_voters(next, &view);
+  return next;
+}
+
+CellSpec select_cell_step(const CellSpec& cell, const CellSpec& target,
+                          const std::vector<NodeId>& first_removed) {
+  std::vector<NodeId> candidates = first_removed;
+  candidates.insert(candidates.end(), cell.members.begin(), cell.members.end());
+  const auto removed = std::ranges::find_if(
+      candidates, [&](NodeId member) { return !is_cell_member(target, member); });
+  const auto added = std::ranges::find_if(
+      target.members, [&](NodeId member) { return !is_cell_member(cell, member); });
+  CellSpec next = cell;
+  // The successor of a sole member needs it to recover from.
+  if (removed != candidates.end() && cell.members.size() > 1) {
+    std::erase(next.members, *removed);
+  }
+  if (added != target.members.end()) {
+    next.members.push_back(*added);
+  }
+  ++next.version;
+  if (std::ranges::is_permutation(next.members, target.members)) {
+    next.version = std::max(next.version, target.version);
+  }
+  return next;
+}
+
+std::optional<Configuration> plan_next_step(const Configuration& current, const NetworkView& view,
+                                            bool have_leases_expired) {
+  const CellMap cells(current.topology);
+  Configuration next = current;
+  for (size_t index = 0; index < current.topology.cells.size(); ++index) {
+    CellStep step = plan_cell_step(current, index, cells, view);
+    if (step.awaited_node) {
+      continue;
+    }
+    CellSpec& cell = next.topology.cells[index];
+    // A smaller quorum need not intersect one from before the last addition, which may have granted
+    // leases until the newcomer recovered.
+    if (step.cell && step.cell->members.size() < cell.members.size()) {
+      if (has_recovering_member(current, *step.cell)) {
+        step.cell.reset();
+      } else if (!have_leases_expired) {
+        continue;
+      }
+    }
+    std::vector<NodeId> recovering_members;
+    if (step.cell) {
+      recovering_members = step.cell->members;
+      if (is_single_step(cell, *step.cell)) {
+        std::erase_if(recovering_members,
+                      [&](NodeId member) { return is_cell_member(cell, member); });
+      }
+      cell = *step.cell;
+    }
+    cell.phase = CellPhase::active;
+    set_recovering_members(next, cell.region, recovering_members);
+  }
+  next.voters = select_voters(current, &view);
+  if (next.topology == current.topology && next.recovering_members == current.recovering_members &&
+      next.voters.size() <= current.voters.size()) {
+    return std::nullopt;
+  }
+  apply_target_network(next);
+  ++next.topology.version;
+  return next;
+}
+
+std::vector<std::string> describe_pending_steps(const Configuration& current,
+                                                const NetworkView& view) {
+  const Topology& topology = current.topology;
+  const CellMap cells(topology);
+  std::vector<std::string> lines;
+  for (size_t index = 0; index < topology.cells.size(); ++index) {
+    const CellSpec& cell = topology.cells[index];
+    const CellStep step = plan_cell_step(current, index, cells, view);
+    if (step.awaited_node) {
+      lines.push_back(
+          fmt::format(R"(cell "{}" has {}, and waits until {} {})", cell.region,
+                      format_cell(cell, topology), topology.format_node(*step.awaited_node),
+                      view.find_node_status(*step.awaited_node) ? "has caught up" : "is running"));
+    } else if (step.cell || has_recovering_member(current, cell)) {
+      lines.push_back(fmt::format(R"(cell "{}" has {}, and waits for the next commit)", cell.region,
+                                  format_cell(cell, topology)));
+    }
+  }
+  return lines;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,148 @@
+#pragma once
+
+#include "base/key_value_store.h"
+#include "base/metrics.h"
+#include "configuration/document_exchange.h"
+#include "configuration/local_configuration.h"
+#include "configuration/version_consensus.h"
+
+namespace zephyr {
+
+/// What the daemon or the simulator does for a `ConfigurationService`.
+class ConfigurationHost {
+ public:
+  virtual ~ConfigurationHost() = default;
+
+  /// Replaces the stored state, with the contract of `KeyValueStore::commit_writes`.
+  virtual void store_state(Bytes state, KeyValueStore::CommitCallback callback) = 0;
+  /// The running node has used other site ids or hash targets than `local`, and must start again
+  /// with it. The service does nothing further.
+  virtual void request_restart(const LocalConfiguration& local) = 0;
+  /// For the datagrams of the `DocumentExchange`.
+  virtual DatagramSink& get_exchange_sink() = 0;
+};
+
+/// Keeps this node on the newest configuration, and commits changes; see docs/topology-changes.md.
+/// Sans-I/O.
+class ConfigurationService final : DatagramSink {
+ public:
+  static constexpr Duration poll_interval = 200ms;
+  /// A change that is not committed within this time is reported as undecided.
+  static constexpr Duration change_timeout = 8s;
+
+  struct Config {
+    BootId boot_id{};
+    Bytes cluster_secret;
+    /// Longer than any lease of a session, on any clock.
+    Duration lease_timeout{};
+    /// Puts `topology` into the view before it returns.
+    std::function<void(const Topology& topology, TimePoint now)> apply_topology;
+  };
+
+  /// The references outlive the service, and `host` runs no callback after its destruction.
+  struct Environment {
+    const NetworkView& view;
+    MessageSender& sender;
+    ConfigurationHost& host;
+  };
+
+  /// Gets the version that has the requested target.
+  using ChangeCallback = std::function<void(const Result<uint64_t>& version)>;
+
+  /// The view has `local.build_topology()`.
+  ConfigurationService(const Config& config, LocalConfiguration local,
+                       const Environment& environment, TimePoint now);
+
+  /// The version that would adopt `file`, or nothing if it asks for no change. A file without a
+  /// `version` key counts as an edit of the current version.
+  [[nodiscard]] Result<std::optional<Configuration>> check_file(const TopologyFile& file,
+                                                                bool is_forced) const;
+  /// Commits `file` if no other change is committed first. Calls `callback` once, maybe at once.
+  void apply_file(TopologyFile file, bool is_forced, ChangeCallback callback, TimePoint now);
+  /// Replaces the node's own file, or fails and changes nothing. If the file asks for a change, the
+  /// node proposes it until it is committed or stale. Unless it fails, calls `callback` once.
+  Result<void> reload_file(TopologyFile file, ChangeCallback callback, TimePoint now);
+  /// Joins a deployment of release 0.3.1, which uses `cells`. No effect on a node with a document.
+  void adopt_older_release_cells(std::vector<CellSpec> cells, TimePoint now);
+
+  /// Handles a datagram for which `DocumentExchange::is_exchange_datagram` holds.
+  void handle_datagram(ByteSpan datagram, TimePoint now);
+  /// Queues a `Service::configuration` message for `advance_time`.
+  void handle_message(NodeId source, ByteSpan payload);
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const {
+    return inbox_.empty() && outbox_.empty() ? next_poll_ : TimePoint::min();
+  }
+
+  [[nodiscard]] const LocalConfiguration& get_local() const { return local_; }
+  [[nodiscard]] const std::set<NodeId>& get_foreign_peers() const {
+    return exchange_.get_foreign_peers();
+  }
+  /// These two are for the node's `NodeStatus`; poll them.
+  [[nodiscard]] uint64_t get_stored_version() const { return stored_version_; }
+  [[nodiscard]] uint64_t get_founding_digest() const { return founding_digest_; }
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct PendingChange {
+    TopologyFile file;
+    bool is_forced = false;
+    /// The version that `file` derives from, unless it has a `version` key.
+    uint64_t version = 0;
+    ChangeCallback callback;
+    TimePoint deadline;
+  };
+
+  MutableByteSpan allocate_datagram(NodeId destination, size_t size) override {
+    return outbox_.emplace_back(destination, Bytes(size)).second;
+  }
+  /// Sends each datagram of `exchange_` directly, and also through the overlay if that reaches the
+  /// peer: a firewall may pass only what leaves from the address that a channel has learned.
+  void flush_datagrams(TimePoint now);
+  void poll_state(TimePoint now);
+  void update_founding_digest();
+  void try_found_deployment(TimePoint now);
+  void handle_document(Bytes document, TimePoint now);
+  /// Uses, stores and serves the document that `local_` has just got.
+  void activate_configuration(TimePoint now);
+  /// Returns false if the node has to restart instead.
+  bool try_apply_topology(TimePoint now);
+  void store_state(std::function<void(TimePoint)> handle_success = {});
+  /// Reports the outcome of `change` and resets it, once there is one.
+  void finish_change(std::optional<PendingChange>& change, TimePoint now);
+  void propose_change(TimePoint now);
+  [[nodiscard]] Result<Configuration> build_change(const Topology& target, bool is_forced) const;
+  void submit_document(const Configuration& next, bool is_forced, TimePoint now);
+  void log_problem(std::string problem);
+
+  const NetworkView& view_;
+  MessageSender& sender_;
+  ConfigurationHost& host_;
+  std::function<void(const Topology&, TimePoint)> apply_topology_;
+  LocalConfiguration local_;
+  const TimePoint boot_time_;
+  const Duration lease_timeout_;
+  /// When this boot got its document.
+  TimePoint activation_time_ = boot_time_;
+  DocumentExchange exchange_;
+  VersionConsensus consensus_;
+  /// The last one that the host has applied.
+  Topology applied_topology_;
+  std::optional<PendingChange> applied_change_;
+  std::optional<PendingChange> reloaded_change_;
+  std::vector<std::pair<NodeId, configuration_proto::Message>> inbox_;
+  std::vector<std::pair<NodeId, Bytes>> outbox_;
+  uint64_t dropped_message_count_ = 0;
+  uint64_t stored_version_ = 0;
+  uint64_t founding_digest_ = 0;
+  TimePoint next_poll_;
+  TimePoint next_submission_ = TimePoint::min();
+  TimePoint next_store_retry_ = never;
+  /// The view's version at which the planner last found no step.
+  std::optional<uint64_t> idle_view_version_;
+  /// The last reason for which the node waits, so that each is logged once.
+  std::string logged_problem_;
+  bool is_restarting_ = false;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/key_value_store.h"
+#include "configuration/local_configuration.h"
+
+/// The configuration document in a data directory.
+namespace zephyr {
+
+/// Has no document if the file is missing or damaged, and logs the latter.
+LocalConfiguration read_stored_configuration(const std::filesystem::path& data_directory);
+Result<void> write_stored_configuration(const std::filesystem::path& data_directory,
+                                        ByteSpan state);
+
+/// Gives `local`, which has a file and no document, version 1 from the site ids and the cells that
+/// release 0.3.1 has stored. No effect without stored cells. Throws if the file contradicts them.
+void migrate_configuration(const SiteIds& site_ids, const KeyValueStore& metadata,
+                           LocalConfiguration& local);
+
+}  // namespace zephyr
