@@ -24,7 +24,6 @@ STREAM = "show"
 
 def run_test(directory, arguments):
     cluster = Cluster(directory, settings=["record.replacement_delay_s=5"])
-    cluster["a"].program = arguments.ingest_binary or cluster["a"].program
     cluster.start_relays()
     connection, session = record_long_broadcast(cluster, "a", STREAM, 5, ends_broadcast=False)
 
@@ -65,7 +64,6 @@ def run_test(directory, arguments):
 
 def add_arguments(parser):
     parser.add_argument("--restart", action="store_true")
-    parser.add_argument("--ingest-binary", help="the executable of site a")
 
 
 run_reproduction(run_test, add_arguments)

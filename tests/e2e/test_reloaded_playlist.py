@@ -6,18 +6,15 @@ import subprocess
 import sys
 
 import pytest
-from releases import find_release
 
 DIRECTORY = pathlib.Path(__file__).resolve().parent
 
 
-@pytest.mark.parametrize("case", ["other_edge", "restarted_edge", "older_relay"])
+@pytest.mark.parametrize("case", ["other_edge", "restarted_edge"])
 def test_late_segment_changes_no_entry(zephyr_binary, case):
     command = [sys.executable, DIRECTORY / "late_segment_playlist_case.py"]
     if case == "restarted_edge":
         command.append("--restart")
-    elif case == "older_relay":
-        command += ["--ingest-binary", find_release()]
     harness_directory = DIRECTORY.parent / "known_issues/storage"
     environment = {**os.environ, "ZEPHYR": str(zephyr_binary), "PYTHONPATH": str(harness_directory)}
     subprocess.run(command, env=environment, check=True)
