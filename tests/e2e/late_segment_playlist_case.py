@@ -40,7 +40,7 @@ def run_test(directory, arguments):
                        f"segment {index} is acknowledged")
 
     location = get_playlist(cluster, "b", STREAM)[2]
-    assert "format=" in location
+    assert "format_pin=" in location
 
     def list_entries(site):
         status, body, _ = get_http(cluster[site].http_port, f"/replay/{STREAM}/{location}")

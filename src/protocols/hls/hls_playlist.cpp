@@ -116,7 +116,7 @@ class PlaylistWriter {
     if (omits_audio_codec_ && !recording_.is_running) {
       text_ += options_.format.is_transport_stream
                    ? "# Silence replaces the audio after its change of codec. Open the URL without "
-                     "format=.\n"
+                     "format_pin=.\n"
                    : "# The MP3 audio is omitted: the other codecs need MP4, and browsers play no "
                      "MP3 from it. Select one broadcast with generation=, or use ffmpeg.\n";
     }

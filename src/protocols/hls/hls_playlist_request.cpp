@@ -51,7 +51,7 @@ std::string format_segment_query(const PlaylistInput& input) {
 
 /// Players reload the URL that they were redirected to, also after their token has expired.
 HttpResponse make_redirect(const PlaylistInput& input, const HlsPlaylistOptions& options) {
-  std::string location = "index.m3u8?format=" + encode_hls_format(options.format);
+  std::string location = "index.m3u8?format_pin=" + encode_hls_format(options.format);
   if (input.generation) {
     location += fmt::format("&generation={}", *input.generation);
   }
@@ -117,10 +117,10 @@ class PlaylistRequest final : public HlsRequest {
       generations_ = {std::max(generations_.first, generation),
                       std::min(generations_.last, generation)};
     }
-    if (const auto text = find_parameter("format")) {
+    if (const auto text = find_parameter("format_pin")) {
       format_ = parse_hls_format(name_.get_id(), *text);
       if (!format_) {
-        return make_error("the query parameter \"format\" is invalid; remove it");
+        return make_error("the query parameter \"format_pin\" is invalid; remove it");
       }
     }
     return {};

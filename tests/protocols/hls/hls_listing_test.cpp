@@ -274,7 +274,7 @@ TEST_F(HlsListingTest, OnlyASealEndsAPlaylist) {
 
 TEST_F(HlsListingTest, RefusesInvalidFormatAndIgnoresUnknownParameters) {
   core_.set_listing(create_listing(make_timeline(3), /*is_running=*/true));
-  EXPECT_THAT(read_response(request_playlist("?format=mp4")), StartsWith("HTTP/1.0 400"));
+  EXPECT_THAT(read_response(request_playlist("?format_pin=mp4")), StartsWith("HTTP/1.0 400"));
   EXPECT_EQ(request_redirect("?pin=1-0000000000000002-0,1-0000000000000002-1,2000000,1,0,0,1,0"),
             request_redirect());
 }
