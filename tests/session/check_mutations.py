@@ -20,7 +20,8 @@ MUTATIONS = {
         (
             "registrar.cpp",
             "leases_.add_refusal(edge, request_id, reason);",
-            "leases_.add_refusal(edge, request_id, reason); entry.last_start_nonce = 1;",
+            "leases_.add_refusal(edge, request_id, reason);"
+            "table_.find_entry(stream)->last_start_nonce = 1;",
         ),
         (
             "registrar.cpp",
