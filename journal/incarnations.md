@@ -38,6 +38,11 @@ A lone relay with a damaged database has no witness of its incarnation, so a sec
 **Cost.** A lost quorum ends the cell's running broadcasts, where 0.3.1 resumed them. With one or two sites, one disk is a quorum.
 Each node commits its records once per second while a registrar is busy.
 
+## Names of an added region
+
+They are the only names that change their cell. The survey used to hand over moved entries after a stop of every relay. `EntryImport` now runs the recovery's paged
+transfer against each former home while it keeps voting. A member answers a page only once the leases on its names have ended, so no further protocol fences the old cell.
+
 ## What cannot be detected
 
 Let history A end at a state S of all disks, with a ticket T the newest of its name. Let history B continue from S: T is superseded, and then every
@@ -50,3 +55,4 @@ the declaration, separates the two. A witness writes its record within 1 s, so a
 
 `ColdStartTest`, `LostQuorumTest` (stale, empty and damaged disks on two and on three members), `SoleMemberTest`,
 `RandomFaultTest.KeepsOneLeaseHolderAfterLostQuorums`, the simulator's `ReplacedRegistrarDiskTest`, and `tests/e2e/test_lost_quorum.py`.
+`check_mutations.py` removes six parts of this design and the import's wait for leases, and a test fails for each.

@@ -41,9 +41,10 @@ ConfigurationService::ConfigurationService(const Config& config, LocalConfigurat
       local_(std::move(local)),
       boot_time_(now),
       lease_timeout_(config.lease_timeout),
-      exchange_({config.cluster_secret, std::nullopt,
-                 std::bind_front(&ConfigurationService::handle_document, this)},
-                view_, *this),
+      exchange_(
+          {config.cluster_secret, std::nullopt,
+           std::bind_front(&ConfigurationService::handle_document, this), config.secondary_secret},
+          view_, *this),
       consensus_(config.boot_id, view_, sender_,
                  {std::bind_front(&ConfigurationService::store_state, this),
                   std::bind_front(&ConfigurationService::handle_document, this)},

@@ -37,6 +37,8 @@ class ConfigurationService final : DatagramSink {
     Duration lease_timeout{};
     /// Puts `topology` into the view before it returns.
     std::function<void(const Topology& topology, TimePoint now)> apply_topology;
+    /// See `DocumentExchange::Config`.
+    std::optional<Bytes> secondary_secret;
   };
 
   /// The references outlive the service, and `host` runs no callback after its destruction.

@@ -13,13 +13,18 @@ constexpr Duration request_timeout = 500ms;
 /// Bounds the traffic that replayed requests can cause.
 constexpr Duration min_request_interval = 10ms;
 
+Digest derive_exchange_key(ByteSpan cluster_secret) {
+  return derive_key(cluster_secret, "configuration exchange");
+}
+
 }  // namespace
 
 DocumentExchange::DocumentExchange(Config config, const NetworkView& view, DatagramSink& sink)
     : config_(std::move(config)),
       view_(view),
       sink_(sink),
-      key_(derive_key(config_.cluster_secret, "configuration exchange")) {}
+      key_(derive_exchange_key(config_.cluster_secret)),
+      secondary_key_(config_.secondary_secret.transform(derive_exchange_key)) {}
 
 void DocumentExchange::set_document(const Configuration& configuration, Bytes document) {
   header_ = {.deployment_id = configuration.deployment_id,
@@ -82,8 +87,11 @@ std::optional<NodeId> DocumentExchange::find_peer(std::string_view label) const 
 void DocumentExchange::handle_datagram(ByteSpan datagram, TimePoint now) {
   const ByteSpan content =
       datagram.first(std::max(datagram.size(), sizeof(Digest)) - sizeof(Digest));
+  const auto is_signed_with = [&](const Digest& key) {
+    return is_equal_secret(compute_hmac_sha256(key, content), datagram.last(sizeof(Digest)));
+  };
   if (content.empty() ||
-      !is_equal_secret(compute_hmac_sha256(key_, content), datagram.last(sizeof(Digest)))) {
+      !(is_signed_with(key_) || (secondary_key_ && is_signed_with(*secondary_key_)))) {
     ++invalid_datagram_count_;
     return;
   }

@@ -43,6 +43,8 @@ class DocumentExchange {
     std::optional<NodeId> contact;
     /// Gets a complete document that is newer than the local one.
     std::function<void(Bytes document, TimePoint now)> handle_document;
+    /// Also accepted, while the secret is being rotated.
+    std::optional<Bytes> secondary_secret;
   };
 
   /// `view` and `sink` outlive the exchange.
@@ -93,6 +95,7 @@ class DocumentExchange {
   const NetworkView& view_;
   DatagramSink& sink_;
   Digest key_;
+  std::optional<Digest> secondary_key_;
   DocumentHeader header_;
   Bytes document_;
   std::optional<Download> download_;

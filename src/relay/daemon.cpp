@@ -49,7 +49,8 @@ std::optional<LocalConfiguration> join_deployment(const RelayConfig& config,
     return read(signal_descriptor.get_value(), &info, sizeof(info)) > 0 && info.ssi_signo != SIGHUP;
   };
   return fetch_first_document(config.join_request.value(), config.cluster_secret,
-                              config.backbone_address, is_stop_requested)
+                              config.core.session.secondary_secret, config.backbone_address,
+                              is_stop_requested)
       .transform([&](const Bytes& document) {
         LocalConfiguration local = config.configuration;
         local.set_configuration(get_value_or_throw(decode_configuration(document)), document);

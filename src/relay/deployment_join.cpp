@@ -76,6 +76,7 @@ Result<JoinRequest> create_join_request(std::string_view label,
 }
 
 std::optional<Bytes> fetch_first_document(const JoinRequest& request, const Bytes& cluster_secret,
+                                          const std::optional<Bytes>& secondary_secret,
                                           const SocketAddress& listen_address,
                                           const std::function<bool()>& is_stop_requested) {
   const std::string& contact = request.topology.find_node(request.contact)->backbone_address;
@@ -90,7 +91,8 @@ std::optional<Bytes> fetch_first_document(const JoinRequest& request, const Byte
       result = std::move(document);
     }
   };
-  DocumentExchange exchange({cluster_secret, request.contact, handle_document}, network, network);
+  DocumentExchange exchange({cluster_secret, request.contact, handle_document, secondary_secret},
+                            network, network);
   Result<SocketAddress> address;
   Bytes buffer(max_datagram_bytes);
   TimePoint next_poll = TimePoint::min();

@@ -22,6 +22,7 @@ Result<JoinRequest> create_join_request(std::string_view label, const std::strin
 /// Asks the contact from `listen_address`, where it sends its answer, until it has sent a document
 /// with the node. Returns nothing once `is_stop_requested` is true.
 std::optional<Bytes> fetch_first_document(const JoinRequest& request, const Bytes& cluster_secret,
+                                          const std::optional<Bytes>& secondary_secret,
                                           const SocketAddress& listen_address,
                                           const std::function<bool()>& is_stop_requested);
 

@@ -34,6 +34,8 @@ def test_rotation_loses_no_frame(deployment, start_process, wait_until, tmp_path
     wait_until(lambda: "live at" in log_path.read_text(), description="the publisher is accepted")
 
     restart_relays(OLD_SECRET, NEW_SECRET)
+    # This node must fetch the configuration from nodes that sign with the old secret.
+    (deployment.get_data_directory("a") / "configuration.bin").unlink()
     restart_relays(NEW_SECRET, OLD_SECRET)
     assert publisher.wait(timeout=60) == 0, log_path.read_text()
     restart_relays(NEW_SECRET)

@@ -19,10 +19,10 @@ NodeCore::NodeCore(const NodeCoreConfig& config, LocalConfiguration local,
                 backbone_.get_network_view(), backbone_, devices.metadata, *this, now),
       storage_(config.storage, identity.boot_id, backbone_, devices.shards, devices.metadata,
                devices.segments, devices.spool, *this, now),
-      configuration_({identity.boot_id, identity.cluster_secret, config.session.boot_silence,
-                      std::bind_front(&NodeCore::set_topology, this)},
-                     std::move(local),
-                     {backbone_.get_network_view(), backbone_, devices.configuration}, now) {
+      configuration_(
+          {identity.boot_id, identity.cluster_secret, config.session.boot_silence,
+           std::bind_front(&NodeCore::set_topology, this), config.session.secondary_secret},
+          std::move(local), {backbone_.get_network_view(), backbone_, devices.configuration}, now) {
   unqueried_sessions_ = storage_.get_actor().get_restored_sessions();
 }
 
