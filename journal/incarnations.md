@@ -51,6 +51,10 @@ and a clock that may step tells nothing. A deterministic cell does the same in b
 disks. So it resumes T in B. For the same reason it opens the same incarnation in both, which repeats generations if B had a cold start after S. Only an input from outside,
 the declaration, separates the two. A witness writes its record within 1 s, so a power loss of every witness within that time has the same effect on the last commits.
 
+The proof does not cover a restore of only the metadata on every reachable node. The later recording is then still on a disk, and 0.3.1 found it. This design
+does not look there, so that case is a regression until it is declared. The highest recorded generation alone cannot replace the search: it names no cell, and another name may have a higher one.
+A copy of the disk counter outside the metadata directory would detect it; that was not built.
+
 ## Tests
 
 `ColdStartTest`, `LostQuorumTest` (stale, empty and damaged disks on two and on three members), `SoleMemberTest`,
