@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "simulator/simulation.h"
 
 namespace zephyr {
@@ -168,6 +169,23 @@ TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketWithoutTheLaterRecordin
   simulation_.restart_node(edge, DiskState::empty);
   EXPECT_FALSE(try_resume_broadcast(first_ticket_));
   EXPECT_EQ(close_reason_, CloseReason::rejected);
+}
+
+TEST_F(ReplacedRegistrarDiskTest, KnownIssueRefusesSupersededTicketAfterARestoreOfOnlyTheMetadata) {
+  std::map<NodeId, MemoryKeyValueStore::Entries> backups;
+  for (const NodeId node : {registrar, edge}) {
+    backups[node] = simulation_.get_metadata_store(node).get_snapshot();
+  }
+  // Both stores keep the segment of this broadcast.
+  record_broadcast(registrar);
+  for (const auto& [node, backup] : backups) {
+    simulation_.kill_node(node);
+    simulation_.get_metadata_store(node).restore_snapshot(backup);
+    simulation_.restart_node(node);
+  }
+  simulation_.run_for(4s);
+  const bool is_resumed = try_resume_broadcast(second_ticket_);
+  expect_known_issue([&] { EXPECT_FALSE(is_resumed); });
 }
 
 }  // namespace

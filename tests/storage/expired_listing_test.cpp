@@ -68,6 +68,26 @@ TEST_F(ReplacedHolderTest, StatesNoLossOfDeletionJustAfterARestart) {
   expect_empty_listing_after_deletion(1s);
 }
 
+TEST_F(ReplacedHolderTest, StatesNoLossAfterDeletionOfAnUnverifiedRepairCopy) {
+  constexpr size_t last_site = 8;
+  ASSERT_LT(holders.back(), last_site);
+  for (size_t site = 1; site < last_site; ++site) {
+    cluster.set_full(site, true);
+  }
+  restart_node(0, {.retention_bytes = 5000});
+  cluster.kill_node(holders.back());
+  cluster.get_node(holders.back()).disk.restore_snapshot({});
+  cluster.run_for(33s);
+  ASSERT_TRUE(cluster.get_node(last_site).disk.has_intact_segment(id));
+  // Displaces the source of that copy.
+  cluster.upload_segment(0, make_stream_name("r2.other"), 0, 10'000);
+  cluster.run_for(3s);
+  restart_node(last_site, {.retention_bytes = 1});
+  cluster.run_for(60s);
+  ASSERT_THAT(cluster.find_holders(id), ElementsAre(remote_site));
+  EXPECT_TRUE(cluster.list_segments(8, name));
+}
+
 TEST_F(ReplacedHolderTest, StatesNoLossIfTheReplacementPrecedesTheMetadata) {
   for (const size_t site : holders) {
     cluster.get_node(site).metadata.restore_snapshot({});

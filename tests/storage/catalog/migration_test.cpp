@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "storage/extent.h"
 #include "storage/storage_cluster.h"
 #include "wire/common_codec.h"
@@ -59,6 +60,16 @@ class MigrationTest : public testing::Test {
     cluster.run_for(duration);
   }
 
+  /// Stops the last site and `new_site`, and gives the disks of the former to the latter.
+  void renumber_last_site(size_t new_site) {
+    cluster.topology.sites.pop_back();
+    cluster.kill_node(cluster.topology.sites.size());
+    cluster.kill_node(new_site);
+    const StorageCluster::Node& source = cluster.get_node(cluster.topology.sites.size());
+    cluster.get_node(new_site).disk.restore_snapshot(source.disk.get_snapshot());
+    cluster.get_node(new_site).metadata.restore_snapshot(source.metadata.get_snapshot());
+  }
+
   SegmentsListed request_listing(bool allows_partial = false) {
     return cluster.request_listing(0, {.name = name, .allows_partial = allows_partial});
   }
@@ -102,6 +113,27 @@ TEST_F(MigrationTest, StatesUnmarkedLossOfAStoreThatIsRemovedAfterTheUpgrade) {
   cluster.kill_node(5);
   cluster.run_for(5s);
   EXPECT_THAT(request_listing().missing_segments, ElementsAre(id));
+}
+
+TEST_F(MigrationTest, StatesNoLossOfAStoreThatIsRenumberedAfterTheUpgrade) {
+  record_segment(5, 0);
+  record_segment(4, 1);
+  stop_as_older_release(/*has_marks=*/false);
+  start_nodes(6);
+  renumber_last_site(3);
+  cluster.start_node(3);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.list_segments(0, name).value().size(), 2);
+}
+
+TEST_F(MigrationTest, KnownIssueStatesNoLossOfAStoreThatWasRenumberedBeforeTheUpgrade) {
+  record_segment(5, 0);
+  stop_as_older_release(/*has_marks=*/false);
+  renumber_last_site(3);
+  start_nodes(5);
+  ASSERT_EQ(request_listing(/*allows_partial=*/true).segments.value().size(), 1);
+  const auto segments = cluster.list_segments(0, name);
+  expect_known_issue([&] { EXPECT_TRUE(segments) << segments.error().message; });
 }
 
 TEST_F(MigrationTest, StatesMarkedLossOfAStoreThatWasRemovedBeforeTheUpgrade) {

@@ -1,0 +1,130 @@
+#include "known_issue.h"
+#include "storage/listing_fixture.h"
+
+// What a listing says about a recording that no quorum of the catalog describes.
+namespace zephyr {
+namespace {
+
+class PartialListingTest : public ListingTest {
+ protected:
+  void set_cell_isolated(bool is_isolated) {
+    for (const size_t site : member_sites) {
+      cluster.set_isolated(site, is_isolated);
+    }
+  }
+
+  void stop_session(size_t site) {
+    cluster.get_node(site).storage->stop_recording(static_cast<PublisherId>(name.get_id()),
+                                                   cluster.now);
+  }
+
+  SegmentsListed request_partial_listing(size_t site) {
+    SegmentsListed listing = cluster.request_listing(site, {.name = name, .allows_partial = true});
+    EXPECT_TRUE(listing.is_partial);
+    EXPECT_EQ(listing.segments.value().size(), 1);
+    return listing;
+  }
+
+  void expect_running_broadcast() {
+    const bool is_finished = request_partial_listing(1).is_finished;
+    expect_known_issue([&] { EXPECT_FALSE(is_finished); });
+  }
+};
+
+TEST_F(PartialListingTest, ReopensNoBroadcastThatEndedBeforeAPartition) {
+  record_segment(0, 0);
+  stop_session(0);
+  ASSERT_TRUE(cluster.request_listing(1, {.name = name}).is_finished);
+  set_cell_isolated(true);
+  EXPECT_TRUE(request_partial_listing(1).is_finished);
+  cluster.run_for(30s);
+  EXPECT_TRUE(request_partial_listing(1).is_finished);
+}
+
+TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningDuringLongPartition) {
+  record_segment(6, 0);
+  set_cell_isolated(true);
+  cluster.run_for(40s);
+  expect_running_broadcast();
+}
+
+TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningThatCanResumeBeyondAPartition) {
+  ASSERT_TRUE(cluster.get_node(0).storage->start_recording(
+      static_cast<PublisherId>(name.get_id()), name,
+      {.generation = 1, .start_nonce = 7, .attempt = 1}, {.has_client_segments = true}));
+  record_segment(0, 0);
+  set_cell_isolated(true);
+  cluster.run_for(1s);
+  stop_session(0);
+  cluster.run_for(40s);
+  expect_running_broadcast();
+}
+
+TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningAfterRestartDuringPartition) {
+  const size_t holder_site = cluster.find_holders(record_segment(6, 0)).front();
+  set_cell_isolated(true);
+  restart_node(holder_site);
+  cluster.run_for(100s);
+  expect_running_broadcast();
+}
+
+TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningAfterRestartOfBothHolders) {
+  const std::vector<size_t> holder_sites = cluster.find_holders(record_segment(0, 0));
+  set_cell_isolated(true);
+  for (const size_t site : holder_sites) {
+    restart_node(site);
+  }
+  cluster.run_for(200s);
+  expect_running_broadcast();
+}
+
+TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningAcrossShortReturnsOfTheCell) {
+  for (const size_t site : member_sites) {
+    cluster.get_node(site).live_generation = 1;
+  }
+  record_segment(6, 0);
+  for (const Duration duration : {600ms, 40'000ms, 40'000ms}) {
+    set_cell_isolated(true);
+    cluster.run_for(duration);
+    expect_running_broadcast();
+    set_cell_isolated(false);
+    cluster.run_for(200ms);
+  }
+}
+
+TEST_F(PartialListingTest, KnownIssueStatesSegmentWhileOneCopyIsCorruptAndTheOtherIsDown) {
+  const SegmentId id = record_on_two_pairs();
+  lose_catalog();
+  cluster.kill_node(remote_site);
+  ASSERT_TRUE(cluster.get_node(0).disk.corrupt_segment(id));
+  ASSERT_FALSE(cluster.fetch_segment(0, name, id));
+  for (const Duration duration : {0s, 40s}) {
+    cluster.run_for(duration);
+    const std::vector<SegmentId> missing_ids = request_partial_listing(2).missing_segments;
+    expect_known_issue([&] { EXPECT_THAT(missing_ids, testing::ElementsAre(id)); });
+  }
+}
+
+TEST(RebuiltCatalogTest, KnownIssueOmitsNoSalvagedSegment) {
+  StorageCluster cluster({}, /*region_count=*/1, /*sites_per_region=*/1);
+  const StreamName name = make_stream_name("show");
+  for (uint32_t index = 0; index < 3; ++index) {
+    cluster.upload_segment(0, name, index, 100);
+    cluster.run_for(1s);
+  }
+  cluster.kill_node(0);
+  StorageCluster::Node& node = cluster.get_node(0);
+  MemorySegmentDisk::Entries entries = node.disk.get_snapshot();
+  entries.rbegin()->second.record.is_salvaged = true;
+  node.disk.restore_snapshot(entries);
+  node.metadata.restore_snapshot({});
+  cluster.start_node(0);
+  cluster.run_for(60s);
+  const SegmentsListed listing = cluster.request_listing(0, {.name = name});
+  const size_t entry_count = listing.segments.value().size() + listing.missing_segments.size();
+  ASSERT_GE(entry_count, 2);
+  expect_known_issue([&] { EXPECT_EQ(entry_count, 3); });
+}
+
+}  // namespace
+}  // namespace zephyr
