@@ -22,8 +22,9 @@ Every datagram has the same content and the same local arrival time in both. So 
 The only bound without one charges each hop its whole round trip, and drops every frame of execution A. On a single link of 350 ms it
 would leave 125 ms of the 475 for a repair that takes 350, and for all other hops.
 
-**What is minimized.** The assumption concerns only what no channel has observed: that a link was symmetric at its shortest round trip, and that a delay which both directions
+**What is minimized.** We assume that a link is symmetric at its shortest round trip, and that a delay which both directions
 have gained is not lost again by one alone, in a later session or more slowly than clocks can drift. Every other excess of the round trip is [charged to the frame](clock-offset.md#keeping-the-uncertainty).
+The second half is not proven necessary: a hello could carry the lowest base delay of earlier sessions (`KnownIssueMakesNoFrameYoungerIfOneDelayFallsInALaterSession`).
 Relays drop at 475 ms, which absorbs asymmetries of up to 50 ms along a path. The clients of the native protocol assume nothing, and charge the whole round trip of their last mile.
 
 **Why no timely frame expires.** A hop is charged at most its round trip less the base delay. So a path whose round trip is at most 350 ms is charged under 350 ms,
@@ -49,5 +50,13 @@ half a second would end their playback, which breaks `stall`. `flv_viewer_gets_l
 ## Before the edge
 
 The deadline starts at a frame's arrival at the edge. If the edge has stopped reading, its own pause delays that arrival, so it dates an RTMP publisher's backlog
-by the decode times until the sender's queue [is seen to be empty](bugs/bug-rtmp-blackout-after-edge-pause.md). A delay that remains after that is inside the encoder:
-one that sends a frame 4 s after its capture, and one whose clock stopped for 4 s, produce the same bytes at the same times.
+by the decode times until the sender's queue [is seen to be empty](bugs/bug-rtmp-blackout-after-edge-pause.md).
+That needs the backlog to be in the sender's socket. Let the edge pause for 4 s, and whole frames then arrive at 1.05 times real time:
+
+| | Execution A | Execution B |
+| --- | --- | --- |
+| The publisher | `ffmpeg -re`, which stopped reading its file while it was blocked, and catches up by 5% | A live encoder behind a proxy or network queue that keeps the boundaries of its writes, with 5% of spare capacity |
+| A frame 20 s later | Has waited nowhere: must be delivered | Has waited 3 s because of the pause: must be dropped |
+
+The bytes, the segment boundaries and the arrival times are equal. We deliver, since the frame is timely by its arrival in both (`KnownIssueDatesSlowBacklogThatArrivesInWholeFrames`).
+From 10% of spare capacity on, the edge assumes B.

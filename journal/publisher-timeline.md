@@ -43,5 +43,5 @@ Let frame F arrive at time `t` with a presentation time 10 s after its decode ti
 1. A file with a real pause of 10 s, copied in real time. The next frame arrives at `t + 10 s`. F must keep its time.
 2. A slow encoder whose clock has jumped. The next frame arrives at `t + 501 ms`. F must lose the 10 s.
 
-F must be delivered before `t + 500 ms` or not at all, so no rule gives both viewers the right time. We assume the first, the commoner case, after 250 ms, which leaves the other
+F must be delivered before `t + 500 ms` or not at all, so no rule gives both viewers the right time. Between 250 and 500 ms it is a choice: we assume the first, the commoner case, after 250 ms, which leaves the other
 half of the deadline to the path. `test_timestamp_jump_is_removed_from_presentation_times_of_b_frames[0.5]` is the second publisher, and stays an expected failure.

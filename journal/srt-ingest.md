@@ -101,6 +101,8 @@ Rewriting timestamps so that only the packet behind a hole waits was rejected on
 The cookie carries its time, which lets a slow claim precede the answer. No state exists before a valid cookie, and no key is derived before a valid token.
 It also removes a thread per caller, a mutex per packet and the override of `recvmsg`. The price is about 700 more lines of protocol code, whose cryptography is OpenSSL's.
 
+The tests of `test_srt.py` and `test_srt_callers.py` passed with callers of libsrt 1.5.1 and 1.5.7. No other implementation was run.
+
 Video frames of 1,200 at a viewer at the ingest site, at one 175 ms away, and in the recording (`benchmarks/srt_uplink_loss.py`; seeds 1 to 3, alternating, on a busy machine):
 
 | Round trip, loss | Viewer | libsrt, 400 ms outside the deadline | Receiver, 400 ms | Receiver, 250 ms |

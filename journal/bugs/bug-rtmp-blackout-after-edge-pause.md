@@ -15,4 +15,6 @@ Disconnecting the publisher was the other option. It discards the backlog, which
 
 **Cost.** Viewers get gaps until the backlog is sent: 12 times the pause with 8% of spare capacity. An encoder that drops frames under congestion, as OBS does, ends that sooner.
 
-**Tests.** `IngestTimeEstimatorTest.ResumesEncoderThatPacesItselfSlightlyFaster`, `DatesBacklogOfNearlyFullUplink`.
+**Still open.** A slow backlog behind a proxy that keeps write boundaries [cannot be told from ffmpeg](../deadline-limits.md#before-the-edge).
+
+**Tests.** `test_backlog_of_nearly_full_uplink_is_not_played`, in which the last release played 55 late frames; `IngestTimeEstimatorTest.ResumesEncoderThatPacesItselfSlightlyFaster`, `DatesBacklogOfNearlyFullUplink`.

@@ -31,6 +31,10 @@ class Tag:
     def is_keyframe(self):
         return self.kind == VIDEO and self.is_frame() and self.body[0] >> 4 == 1
 
+    def encode_rtmp_chunk(self):
+        header = b"\x03" + self.time_ms.to_bytes(3, "big") + len(self.body).to_bytes(3, "big")
+        return header + bytes([self.kind, 1, 0, 0, 0]) + self.body
+
     def encode_bytes(self):
         timestamp = (self.time_ms % 2**24).to_bytes(3, "big") + bytes([self.time_ms >> 24])
         header = bytes([self.kind]) + len(self.body).to_bytes(3, "big") + timestamp + bytes(3)
@@ -95,8 +99,7 @@ class RtmpPublisher:
             assert data, f"the edge closed the publisher: {self.received[-200:]}"
 
     def send_tag(self, tag):
-        header = b"\x03" + tag.time_ms.to_bytes(3, "big") + len(tag.body).to_bytes(3, "big")
-        self.socket.sendall(header + bytes([tag.kind, 1, 0, 0, 0]) + tag.body)
+        self.socket.sendall(tag.encode_rtmp_chunk())
 
     def send_command(self, name, arguments):
         body = encode_amf_string(name) + struct.pack(">Bd", 0, 0) + arguments

@@ -121,7 +121,7 @@ def test_pictures_with_b_frames_are_drawn_within_their_deadline(
     start_count, start_ages_ms = read_after_frames(2 * frame_rate)
     end_count, ages_ms = read_after_frames(start_count + 4 * frame_rate)
     # `onPicture` follows the drawing, and the check precedes it.
-    assert max(ages_ms) < 510
+    assert max(ages_ms) < 510 and sum(age_ms > 500 for age_ms in ages_ms) <= len(ages_ms) / 100
     assert len(ages_ms) - len(start_ages_ms) >= min_drawn_share * (end_count - start_count)
 
 

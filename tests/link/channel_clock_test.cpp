@@ -362,6 +362,18 @@ TEST_F(DeadlineTranslationTest, MakesNoFrameYoungerForRandomDelayStepsDriftAndRe
   }
 }
 
+TEST_F(DeadlineTranslationTest, KnownIssueMakesNoFrameYoungerIfOneDelayFallsInALaterSession) {
+  start_link({.delay_ms = 20});
+  set_delays(220, 220);
+  link->run_for(700s);
+  link->restart_end(1);
+  link->run_for(3s);
+  set_delays(220, 20);
+  link->run_for(3s);
+  const double error_ms = measure_error_ms();
+  expect_known_issue([&] { EXPECT_LT(error_ms, 10); });
+}
+
 class RebootDuringReverseQueueTest : public DeadlineTranslationTest {
  protected:
   void SetUp() override {

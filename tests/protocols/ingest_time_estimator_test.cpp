@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
+
 namespace zephyr {
 namespace {
 
@@ -84,6 +86,16 @@ TEST_F(IngestTimeEstimatorTest, DatesBacklogOfNearlyFullUplink) {
     estimate_time(time, time - 2400ms, time);
   }
   EXPECT_EQ(estimate_time(29s, 26600ms, 29s), 29s);
+}
+
+TEST_F(IngestTimeEstimatorTest, KnownIssueDatesSlowBacklogThatArrivesInWholeFrames) {
+  pause_edge();
+  Duration error{};
+  for (Duration time{}; time < 20s; time += 100ms) {
+    const Duration decode_time = 2s + time * 27 / 25;
+    error = estimate_time(6s + time, decode_time, 6s + time) - decode_time;
+  }
+  expect_known_issue([&] { EXPECT_EQ(error, 0s); });
 }
 
 }  // namespace
