@@ -11,17 +11,21 @@ token by default, could keep the other's viewers off a worker or send a node's w
 | Ids keyed per deployment | Every node must change its function at one instant: a relay of 0.3.1 derives ids from names, and the id selects the owner in each site. A deployment that upgrades node by node would stay unprotected until a full stop. Clients and stored segments need the old id anyway, so every name would have two. |
 | Ids assigned at the claim | A viewer's site must pick its owner before the claim, and frames can overtake the record that names the id. Names with different home cells have no common arbiter. |
 | 128-bit ids | No hop may change a packet's body, and a relay of 0.3.1 cannot parse a longer one. Frames from it would still have to be matched by their tag. |
-| The id is a hash, and tables hold names | Chosen. No message, packet or stored byte changes, so any mix of releases works as before, and each upgraded node is right by itself. |
+| The id is a hash, and tables hold names | Chosen. No packet or stored byte changes, so any mix of releases works as before, and each upgraded node is right by itself. |
 
 **Design.** `StreamMap` finds a value by its name, or by the id and the tag in a session's epoch, which frames, gaps, watermarks and records already carry. The workers, their
 watch pacer, the fan-out and all five levels of the directory use it. A shard orders a second name in a second `MediaEgress`, which leaves the common path
 as it was. What stays shared by id is harmless: the owner in a site, and its receivers, which are the union of the names'.
+
+A test that also replayed both names then found two tables that we had missed: the recorder's and the storage actor's running sessions. One name's playlist got no
+end while the other ran. They compare names too, for which a session lookup now carries an optional name.
 
 **Limits.**
 
 - A registrar and an ingest node have one entry per id, so they refuse a second name, with that reason. Both take a publish token for each name. The ingest node did not
   check this before, and dropped the frames of the lower epoch.
 - While one node watches both names, a viewer's keyframe request reaches both publishers, their joins get no graft, and a fetch of reference frames may ask the wrong node.
+- A store reports its uncommitted segments by id. If both names have the same generation, one's can delay the end of the other's playlist until they are committed.
 - The tag has 16 bits, so one session in 65,536 matches the other name. The marker's 24 bits can join it once no relay of 0.3.1 has to check tags.
 
 **Tests.** `CollidingNamesTest` has eight placements with viewers that come and go at every node, while none, one and both names are published. It

@@ -17,10 +17,4 @@ std::optional<SegmentId> find_newest_id(const SegmentIds& ids, StreamId stream) 
   return *std::prev(next);
 }
 
-template <typename SegmentIds>
-std::optional<uint64_t> find_newest_generation(const SegmentIds& ids, StreamId stream) {
-  const std::optional<SegmentId> id = find_newest_id(ids, stream);
-  return id ? std::optional(id->generation) : std::nullopt;
-}
-
 }  // namespace zephyr::storage

@@ -58,7 +58,7 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
         session, std::make_unique<ClientSegmenter>(
                      std::bind_front(&Recorder::schedule_encoding, this, session), discarded_count_,
                      session.confirms_stored_segments ? create_incomplete_sink(session) : nullptr)};
-    open_sessions_.insert(session.get_segment_id(0));
+    open_sessions_.insert(session.get_key());
   } else {
     session.placement->has_edge_segments = true;
     SegmentId first_id =
@@ -82,7 +82,7 @@ void Recorder::add_edge_recording(const Session& session, const SegmentId& first
       std::bind_front(&Recorder::schedule_encoding, this, edge_session), submit_proven_segment);
   SpoolingSegmenter* const spooling_segmenter = segmenter.get();
   recordings_[session.publisher] = {session, std::move(segmenter), spooling_segmenter};
-  open_sessions_.insert(session.get_segment_id(0));
+  open_sessions_.insert(session.get_key());
 }
 
 Segmenter::Sink Recorder::create_incomplete_sink(Session session) {
@@ -197,24 +197,32 @@ void Recorder::schedule_close(PublisherId publisher, TimePoint now) {
 void Recorder::close_session(PublisherId publisher) {
   const auto recording = recordings_.find(publisher);
   if (recording != recordings_.end() && !std::exchange(recording->second.is_closed, true)) {
-    open_sessions_.erase(open_sessions_.find(recording->second.session.get_segment_id(0)));
+    open_sessions_.erase(open_sessions_.find(recording->second.session.get_key()));
   }
 }
 
-std::optional<uint64_t> Recorder::find_recording_generation(StreamId stream) const {
-  return find_newest_generation(open_sessions_, stream);
+std::optional<uint64_t> Recorder::find_recording_generation(StreamId stream,
+                                                            std::string_view name) const {
+  std::optional<uint64_t> newest_generation;
+  for (auto key = open_sessions_.lower_bound(SessionKey{stream, 0, ""});
+       key != open_sessions_.end() && std::get<StreamId>(*key) == stream; ++key) {
+    if (name.empty() || std::get<std::string>(*key) == name) {
+      newest_generation = std::get<uint64_t>(*key);
+    }
+  }
+  return newest_generation;
 }
 
 void Recorder::schedule_encoding(const Session& session, uint32_t index,
                                  const SegmentBuilder& segment, TimePoint now) {
   ++scheduled_encoding_count_;
-  open_sessions_.insert(session.get_segment_id(0));
+  open_sessions_.insert(session.get_key());
   // Runs in the same `advance_time` as the local write, so no listing falls between the two.
   context_.timers.schedule_timer(now, [this, session, index, segment](TimePoint time) {
     --scheduled_encoding_count_;
     const SegmentId id = session.get_segment_id(index);
     submissions_.submit_segment(id, segment.encode_segment(id), create_submission(session), time);
-    open_sessions_.erase(open_sessions_.find(session.get_segment_id(0)));
+    open_sessions_.erase(open_sessions_.find(session.get_key()));
   });
 }
 

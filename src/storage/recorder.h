@@ -35,13 +35,18 @@ class Recorder {
   }
   void abandon_pending_segments();
   /// The newest generation of `stream` for which this node will still submit a segment.
-  [[nodiscard]] std::optional<uint64_t> find_recording_generation(StreamId stream) const;
+  /// An empty `name` matches every name with the id `stream`.
+  [[nodiscard]] std::optional<uint64_t> find_recording_generation(StreamId stream,
+                                                                  std::string_view name) const;
   /// With one region, the first segment of `stream` that its publisher or this edge may still
   /// store.
   [[nodiscard]] std::optional<SegmentId> find_first_unstored_id(StreamId stream) const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  /// The stream's id, the generation and the stream's name.
+  using SessionKey = std::tuple<StreamId, uint64_t, std::string>;
+
   struct Session {
     PublisherId publisher;
     StreamName name;
@@ -53,6 +58,9 @@ class Recorder {
 
     [[nodiscard]] SegmentId get_segment_id(uint32_t index) const {
       return {name.get_id(), epoch.generation, epoch.start_nonce, index};
+    }
+    [[nodiscard]] SessionKey get_key() const {
+      return {name.get_id(), epoch.generation, name.get_text()};
     }
   };
 
@@ -91,8 +99,8 @@ class Recorder {
   SubmissionQueue submissions_{context_.timers, spool_, replicator_, broadcasts_};
   std::vector<HeldSession> restored_sessions_;
   absl::flat_hash_map<PublisherId, Recording> recordings_;
-  /// The first id of the session of each recording, and of each segment that waits for encoding.
-  absl::btree_multiset<SegmentId> open_sessions_;
+  /// The session of each recording, and of each segment that waits for encoding.
+  absl::btree_multiset<SessionKey> open_sessions_;
   /// Each outlasts its session by `replacement_delay`, in which the publisher can resume.
   absl::btree_multiset<SegmentId> first_unstored_ids_;
   size_t scheduled_encoding_count_ = 0;

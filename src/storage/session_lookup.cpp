@@ -40,6 +40,7 @@ void look_up_session(StorageContext& context, const StreamName& name,
   scan.mutable_cell()->set_version(cell.version);
   scan.mutable_cell()->set_region_digest(context.cells.get_region_digest());
   to_proto({name.get_id(), UINT64_MAX}, scan.mutable_first());
+  scan.set_stream_name(name.get_text());
   scan.set_is_single_stream(true);
   scan.set_is_session_lookup(true);
   const auto round = std::make_shared<SessionRound>(get_quorum_size(cell), cell.members.size(),

@@ -88,7 +88,8 @@ struct Storage::Components {
           to_proto(*id, response.mutable_first_unstored_segment());
         }
       }
-      service.handle_list(caller, request, recorder.find_recording_generation(stream),
+      service.handle_list(caller, request,
+                          recorder.find_recording_generation(stream, request.stream_name()),
                           std::move(response), time);
     };
     // Only the first page waits, so that the wait does not grow with the recording.
@@ -105,7 +106,8 @@ struct Storage::Components {
       case pb::Request::kScanExtents:
         return answer_session_lookup(
             context, caller, request.scan_extents(),
-            listener.find_live_generation(from_proto(request.scan_extents().first()).stream, now),
+            listener.find_live_generation(from_proto(request.scan_extents().first()).stream,
+                                          request.scan_extents().stream_name(), now),
             now);
       case pb::Request::kCatalog:
         return catalog.handle_request(caller, request.catalog(), now);

@@ -70,8 +70,10 @@ class StorageListener {
   /// Each request that is not cancelled gets exactly one of these.
   virtual void handle_segments_listed(SegmentsListed event) = 0;
   virtual void handle_segment_fetched(SegmentFetched event) = 0;
-  /// The generation of the session that a local registrar knows to be running.
+  /// The generation of the session that a local registrar knows to be running. An empty `name`
+  /// matches every name with the id `stream`.
   [[nodiscard]] virtual std::optional<uint64_t> find_live_generation(StreamId /*stream*/,
+                                                                     std::string_view /*name*/,
                                                                      TimePoint /*now*/) const {
     return std::nullopt;
   }

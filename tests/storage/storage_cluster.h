@@ -50,7 +50,8 @@ class StorageCluster {
     void handle_segment_fetched(SegmentFetched event) override {
       fetched.push_back(std::move(event.bytes));
     }
-    [[nodiscard]] std::optional<uint64_t> find_live_generation(StreamId, TimePoint) const override {
+    [[nodiscard]] std::optional<uint64_t> find_live_generation(StreamId, std::string_view,
+                                                               TimePoint) const override {
       return live_generation;
     }
 

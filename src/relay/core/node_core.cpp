@@ -180,7 +180,7 @@ void NodeCore::set_destinations(StreamId stream, const SiteSet& sites, uint32_t 
 void NodeCore::handle_record_change(const StreamName& name, const StreamRecord& record,
                                     TimePoint now) {
   directory_.handle_registrar_record(name, record, now);
-  storage_.handle_record_change(name.get_id(), record);
+  storage_.handle_record_change(name, record);
 }
 
 }  // namespace zephyr

@@ -35,7 +35,7 @@ void StorageActor::load_open_sessions() {
   const auto load_record = [&](std::string_view key, ByteSpan value) {
     if (const auto entry = parse_stored_entry(key, value);
         entry && entry->record.state != StreamState::unknown) {
-      merge_session(entry->name.get_id(), {entry->record});
+      merge_session({entry->name, entry->record});
     }
   };
   const CellMap cells(view_.get_topology());
@@ -179,16 +179,18 @@ void StorageActor::execute_command(const QueuePosition& command, TimePoint /*now
 }
 
 void StorageActor::execute_command(const SessionRecordChanged& command, TimePoint /*now*/) {
-  merge_session(command.stream, {command.record, find_boot_id(command.record.ingest_node)});
+  merge_session({command.name, command.record, find_boot_id(command.record.ingest_node)});
 }
 
-void StorageActor::merge_session(StreamId stream, const OpenSession& update) {
-  OpenSession& session = open_sessions_[stream];
+void StorageActor::merge_session(const OpenSession& update) {
+  OpenSession* const known_session = open_sessions_.find_by_name(update.name);
+  OpenSession& session =
+      known_session != nullptr ? *known_session : open_sessions_.add_value(update);
   if (update.record >= session.record) {
     session = update;
   }
   if (session.record.state == StreamState::ended) {
-    open_sessions_.erase(stream);
+    open_sessions_.erase_value(update.name);
   }
 }
 
@@ -197,16 +199,20 @@ std::optional<BootId> StorageActor::find_boot_id(NodeId node) const {
       [](const NodeStatus& status) { return status.boot_id; });
 }
 
-std::optional<uint64_t> StorageActor::find_live_generation(StreamId stream, TimePoint now) const {
-  const auto entry = open_sessions_.find(stream);
-  if (entry == open_sessions_.end()) {
+std::optional<uint64_t> StorageActor::find_live_generation(StreamId stream, std::string_view name,
+                                                           TimePoint now) const {
+  const auto sessions = open_sessions_.list_values(stream);
+  const auto* const entry = std::ranges::find_if(sessions, [&](const OpenSession* session) {
+    return name.empty() || session->name.get_text() == name;
+  });
+  if (entry == sessions.end()) {
     return std::nullopt;
   }
-  const StreamRecord& record = entry->second.record;
+  const StreamRecord& record = (*entry)->record;
   // Only a publisher that keeps its ticket counts its attempts; an edge claims with attempt 0.
   const bool is_resumable = record.epoch.attempt > 0;
   const std::optional<BootId> boot_id = find_boot_id(record.ingest_node);
-  const std::optional<BootId> ingest_boot_id = entry->second.ingest_boot_id;
+  const std::optional<BootId> ingest_boot_id = (*entry)->ingest_boot_id;
   // A quorum ends the session of an absent node within this time; a lone member never does.
   const bool may_hold_session =
       boot_id ? boot_id == ingest_boot_id

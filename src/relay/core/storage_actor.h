@@ -1,10 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
 
+#include "base/stream_map.h"
 #include "relay/core/storage_exchange.h"
 
 namespace zephyr {
@@ -39,6 +39,7 @@ class StorageActor final : StorageListener, KeyValueStore {
 
  private:
   struct OpenSession {
+    StreamName name;
     StreamRecord record;
     /// Of the ingest node when a registrar last changed `record`. Empty for a stored record.
     std::optional<BootId> ingest_boot_id;
@@ -46,7 +47,7 @@ class StorageActor final : StorageListener, KeyValueStore {
 
   /// Reads the records that the local registrars have stored; they report only later changes.
   void load_open_sessions();
-  void merge_session(StreamId stream, const OpenSession& update);
+  void merge_session(const OpenSession& update);
   [[nodiscard]] std::optional<BootId> find_boot_id(NodeId node) const;
   void receive_command(StorageCommand& command, ReadClock read_clock);
   /// Also encodes and submits the segment that the command completes.
@@ -80,7 +81,7 @@ class StorageActor final : StorageListener, KeyValueStore {
                               SegmentOutcome outcome) override;
   void handle_segments_listed(SegmentsListed event) override;
   void handle_segment_fetched(SegmentFetched event) override;
-  [[nodiscard]] std::optional<uint64_t> find_live_generation(StreamId stream,
+  [[nodiscard]] std::optional<uint64_t> find_live_generation(StreamId stream, std::string_view name,
                                                              TimePoint now) const override;
 
   // KeyValueStore: `metadata_`, with the callbacks on the actor's thread.
@@ -99,7 +100,7 @@ class StorageActor final : StorageListener, KeyValueStore {
   uint64_t received_position_ = 0;
   uint64_t queue_position_ = 0;
   /// The records of the local registrars that have not ended.
-  absl::flat_hash_map<StreamId, OpenSession> open_sessions_;
+  StreamMap<OpenSession, &OpenSession::name> open_sessions_;
   Storage storage_;
   StorageState state_;
 };

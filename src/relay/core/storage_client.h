@@ -56,8 +56,8 @@ class StorageClient {
   void handle_message(NodeId source, ByteSpan payload);
   void handle_network_change();
   /// Passes on a local registrar's record, from which listings tell whether a broadcast runs.
-  void handle_record_change(StreamId stream, const StreamRecord& record) {
-    queue_command(SessionRecordChanged{stream, record});
+  void handle_record_change(const StreamName& name, const StreamRecord& record) {
+    queue_command(SessionRecordChanged{name, record});
   }
 
   /// Delivers the actor's events, and passes on the commands that are due.

@@ -55,7 +55,7 @@ struct QueuePosition {
 };
 
 struct SessionRecordChanged {
-  StreamId stream{};
+  StreamName name;
   StreamRecord record;
 };
 
