@@ -104,6 +104,7 @@ Result<HlsFormat> select_hls_format(const HlsRecording& recording, const HlsPlay
         entry.segment_start_times.empty() && has_media(segments.front());
   });
   HlsFormat format{.is_transport_stream = needs_transport_stream(summary, player)};
+  format.lists_stored_segments = format.is_transport_stream && summary.has_undescribed_segment;
   for (const Track track : all_tracks) {
     for (const TrackSource& source : summary.sources[track]) {
       if (!format.first_sources[track] &&
@@ -126,7 +127,8 @@ Result<HlsFormat> select_hls_format(const HlsRecording& recording, const HlsPlay
 }
 
 std::string encode_hls_format(const HlsFormat& format) {
-  std::string text = fmt::format("{},{}", format.is_transport_stream ? "ts" : "mp4",
+  const std::string_view container = format.is_transport_stream ? "ts" : "mp4";
+  std::string text = fmt::format("{},{}", format.lists_stored_segments ? "stored" : container,
                                  target_durations[format.target_index].count());
   for (const Track track : all_tracks) {
     text += ',';
@@ -141,12 +143,14 @@ std::string encode_hls_format(const HlsFormat& format) {
 std::optional<HlsFormat> parse_hls_format(StreamId stream, std::string_view text) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(text), ',');
   int64_t target_s = 0;
-  if (fields.size() != 4 || (fields[0] != "ts" && fields[0] != "mp4") ||
+  if (fields.size() != 4 || (fields[0] != "ts" && fields[0] != "mp4" && fields[0] != "stored") ||
       !absl::SimpleAtoi(fields[1], &target_s)) {
     return std::nullopt;
   }
   const auto* const target = std::ranges::find(target_durations, std::chrono::seconds(target_s));
-  HlsFormat format{fields[0] == "ts", static_cast<size_t>(target - target_durations.begin())};
+  HlsFormat format{.is_transport_stream = fields[0] != "mp4",
+                   .target_index = static_cast<size_t>(target - target_durations.begin()),
+                   .lists_stored_segments = fields[0] == "stored"};
   bool is_valid = target != target_durations.end();
   for (const Track track : all_tracks) {
     const std::string& field = fields[track == Track::video ? 2 : 3];

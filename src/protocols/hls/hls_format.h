@@ -13,6 +13,8 @@ struct HlsFormat {
   size_t target_index = target_durations.size() - 1;
   /// Empty for a track that the playlist omits. Serves the entries that have no usable source.
   TrackMap<std::optional<TrackSource>> first_sources;
+  /// A segment had no `MediaInfo`. Its store may still supply that, so the playlist ignores all.
+  bool lists_stored_segments = false;
 
   /// Returns the audio codecs that `player` can play in this format.
   [[nodiscard]] AudioSelection select_audio(const HlsPlayer& player) const;

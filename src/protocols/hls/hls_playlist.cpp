@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "protocols/http/url_query.h"
 #include "wire/segment_format.h"
 
 namespace zephyr {
@@ -50,9 +51,10 @@ class PlaylistWriter {
   PlaylistWriter(const HlsRecording& recording, const HlsPlaylistOptions& options)
       : recording_(recording),
         options_(options),
+        query_(options.format_query()),
         target_(target_durations[options.format.target_index]) {
     constexpr size_t typical_entry_bytes = 160;
-    text_.reserve(recording.timeline.size() * (typical_entry_bytes + options.query.size()));
+    text_.reserve(recording.timeline.size() * (typical_entry_bytes + query_.size()));
   }
 
   void append_entry(const JoinedEntry& entry, std::span<const TimelineEntry> segments) {
@@ -155,7 +157,7 @@ class PlaylistWriter {
                     options_.format.is_transport_stream ? ".ts" : ".m4s");
     const size_t query_offset = text_.size();
     append_plan_query(plan, text_);
-    append_parameters(query_offset, options_.query);
+    append_parameters(query_offset, query_);
     text_ += '\n';
   }
 
@@ -168,7 +170,7 @@ class PlaylistWriter {
                                                     format_segment_id(source->id)));
       }
     }
-    append_parameters(query_offset, options_.query);
+    append_parameters(query_offset, query_);
     text_ += "\"\n";
   }
 
@@ -180,6 +182,7 @@ class PlaylistWriter {
 
   const HlsRecording& recording_;
   const HlsPlaylistOptions& options_;
+  std::string query_;
   std::chrono::seconds target_;
   /// The entries.
   std::string text_;
@@ -197,6 +200,14 @@ class PlaylistWriter {
 };
 
 }  // namespace
+
+std::string HlsPlaylistOptions::format_query() const {
+  std::string query = allows_partial ? "partial=1" : "";
+  if (!grant.empty()) {
+    absl::StrAppend(&query, query.empty() ? "" : "&", "token=", encode_url_component(grant));
+  }
+  return query;
+}
 
 HlsSegmentPlan create_segment_plan(const JoinedEntry& entry, const GenerationRange& generations,
                                    const HlsPlaylistOptions& options) {

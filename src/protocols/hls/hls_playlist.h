@@ -11,8 +11,11 @@ struct HlsPlaylistOptions {
   HlsPlayer player;
   /// Players reload this playlist, or did so while it was running. It ends with no late part.
   bool is_reloaded = false;
-  /// Added to the query of each URL, since players do not repeat the query of the playlist.
-  std::string query;
+  std::string grant;
+  bool allows_partial = false;
+
+  /// Returns the parameters that each URL gets, since players do not repeat those of the playlist.
+  [[nodiscard]] std::string format_query() const;
 };
 
 /// Returns how to build the whole of `entry` in `options.format`.

@@ -10,7 +10,6 @@
 #include "protocols/hls/hls_playlist.h"
 #include "protocols/hls/hls_segment_builder.h"
 #include "protocols/hls/hls_transport_stream.h"
-#include "protocols/http/url_query.h"
 #include "wire/replay_cursor.h"
 
 namespace zephyr {
@@ -38,25 +37,14 @@ struct PlaylistInput {
   bool allows_partial = false;
 };
 
-std::string format_segment_query(const PlaylistInput& input) {
-  std::vector<std::string> parameters;
-  if (input.allows_partial) {
-    parameters.emplace_back("partial=1");
-  }
-  if (!input.grant.empty()) {
-    parameters.push_back("token=" + encode_url_component(input.grant));
-  }
-  return fmt::format("{}", fmt::join(parameters, "&"));
-}
-
 /// Players reload the URL that they were redirected to, also after their token has expired.
 HttpResponse make_redirect(const PlaylistInput& input, const HlsPlaylistOptions& options) {
   std::string location = "index.m3u8?format_pin=" + encode_hls_format(options.format);
   if (input.generation) {
     location += fmt::format("&generation={}", *input.generation);
   }
-  if (!options.query.empty()) {
-    location += "&" + options.query;
+  if (const std::string query = options.format_query(); !query.empty()) {
+    location += "&" + query;
   }
   return {.status = HttpStatus::found, .headers = {{"Location", location}}};
 }
@@ -69,8 +57,8 @@ HttpResponse create_playlist_response(const PlaylistInput& input) {
   if (!format) {
     return make_error_response(HttpStatus::unprocessable_entity, format.error());
   }
-  const HlsPlaylistOptions options{*format, input.player, input.format.has_value(),
-                                   format_segment_query(input)};
+  const HlsPlaylistOptions options{*format, input.player, input.format.has_value(), input.grant,
+                                   input.allows_partial};
   const auto text = std::make_shared<const std::string>(format_hls_playlist(recording, options));
   if (text->empty()) {
     return make_error_response(
@@ -247,6 +235,11 @@ class PlaylistRequest final : public HlsRequest {
     const bool has_grant = find_grant_generations().has_value();
     std::string grant = has_grant ? credential_ : create_grant(listing.timeline);
     const bool is_grant_new = !has_grant && !grant.empty();
+    if (format_ && format_->lists_stored_segments) {
+      for (TimelineEntry& entry : listing.timeline) {
+        entry.info.media_info.reset();
+      }
+    }
     const size_t segment_count = listing.timeline.size();
     const auto input = std::make_shared<const PlaylistInput>(
         PlaylistInput{.name = name_,

@@ -255,6 +255,21 @@ TEST_F(HlsListingTest, ReloadedPlaylistContinuesItsNumbersAfterATrim) {
   }
 }
 
+TEST_F(HlsListingTest, RunningPlaylistKeepsItsEntriesIfMediaInfoAppears) {
+  std::vector<TimelineEntry> timeline = make_timeline(4);
+  for (TimelineEntry& entry : timeline) {
+    entry.info.media_info.value().video.codec = Codec::h264;
+  }
+  std::vector<TimelineEntry> older_timeline = timeline;
+  older_timeline.front().info.media_info.reset();
+  core_.set_listing(create_listing(older_timeline, /*is_running=*/true));
+  const std::string query = request_redirect();
+  const std::string expected = read_body(query);
+  EXPECT_THAT(expected, HasSubstr("-0.ts\n"));
+  core_.set_listing(create_listing(timeline, /*is_running=*/true));
+  EXPECT_EQ(read_body(query), expected);
+}
+
 TEST_F(HlsListingTest, OnlyASealEndsAPlaylist) {
   SegmentsListed listing = create_listing(make_timeline(3), /*is_running=*/true);
   core_.set_listing(listing);

@@ -297,6 +297,13 @@ TEST(HlsPlaylistTest, MarksMissingIndexesAndNewStartsAsDiscontinuities) {
                                 "#EXT-X-ENDLIST\n"));
 }
 
+TEST(HlsPlaylistTest, PercentEncodesToken) {
+  const std::vector<TimelineEntry> timeline(1);
+  EXPECT_THAT(format_hls_playlist({timeline},
+                                  {.format = {.is_transport_stream = true}, .grant = "a.b\n#c"}),
+              HasSubstr(".ts?token=a.b%0A%23c\n"));
+}
+
 TEST(HlsPlaylistTest, NamesSupportedCodecs) {
   EXPECT_THAT(
       format_finished_playlist(list_broadcasts(Codec::opaque, {Codec::opaque})).error().message,
