@@ -118,7 +118,9 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
         .size_bytes = segment.size_bytes(),
         .checksum = is_committed && !segment.has_checksum() ? entry->checksum : segment.checksum(),
         .duration = Duration(segment.duration_us()),
-        .media_info = parse_media_info(to_byte_span(segment.media_info())),
+        .media_info = is_committed && entry->media_info
+                          ? entry->media_info
+                          : parse_media_info(to_byte_span(segment.media_info())),
         .holders = {node},
         .age = Duration(segment.age_us())};
     if (is_committed && entry->conflicts_with(copy)) {

@@ -148,6 +148,18 @@ TEST_F(ReplayTest, MemberWithEmptyDiskDoesNotVoteBeforeCatchingUp) {
   EXPECT_FALSE(cluster.list_segments(1, name));
   cluster.allows_partial = true;
   EXPECT_TRUE(cluster.check_replay(1, name));
+
+  // The health check waits for the member only while it can catch up.
+  EXPECT_FALSE(cluster.get_node(6).storage->is_catching_up());
+  cluster.filter = [](size_t source, size_t) {
+    return source == 7 ? std::nullopt : std::optional<Duration>(0s);
+  };
+  cluster.set_isolated(7, false);
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.get_node(6).storage->is_catching_up());
+  cluster.filter = nullptr;
+  cluster.run_for(2s);
+  EXPECT_FALSE(cluster.get_node(6).storage->is_catching_up());
 }
 
 TEST_F(ReplayTest, VoteDoesNotOutliveVoterDisk) {

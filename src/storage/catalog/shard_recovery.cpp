@@ -318,8 +318,15 @@ bool ShardRecovery::is_starting(const ShardId& id) const {
 }
 
 bool ShardRecovery::is_catching_up() const {
-  return std::ranges::any_of(shards_, [&](const auto& shard) {
-    return !shard.second.is_recovered && is_starting(shard.first);
+  const auto is_reachable = [&](NodeId member) {
+    return context_.view.find_node_status(member).has_value();
+  };
+  return std::ranges::any_of(shards_, [&](const auto& entry) {
+    const Shard& shard = entry.second;
+    // This node is among the reachable members.
+    return !shard.is_recovered &&
+           (is_discovering_ || std::cmp_greater(std::ranges::count_if(shard.members, is_reachable),
+                                                get_read_quorum_size(shard.members.size())));
   });
 }
 

@@ -27,7 +27,7 @@ class ShardRecovery {
   [[nodiscard]] bool has_history(const ShardId& id, bool has_entries) const;
   /// The shard is likely to make progress without the return of any node.
   [[nodiscard]] bool is_starting(const ShardId& id) const;
-  /// That is true of a shard that has not recovered.
+  /// A shard has not recovered, although enough of its members are reachable or may still be found.
   [[nodiscard]] bool is_catching_up() const;
   [[nodiscard]] bool has_older_release(const ShardId& id) const;
   /// Fills the fields of a first page that describe this node.
