@@ -7,7 +7,7 @@
 namespace zephyr {
 namespace {
 
-constexpr int64_t format_version = 1;
+constexpr int64_t site_id_format_version = 1;
 
 std::string compute_checksum(const SiteIds& ids) {
   std::string text;
@@ -28,7 +28,7 @@ SiteIds read_site_id_file(const std::filesystem::path& data_directory) {
   try {
     const toml::table document = read_toml_file(file);
     TomlTable root(document);
-    root.get_integer("format_version", format_version, format_version);
+    root.get_integer("format_version", site_id_format_version, site_id_format_version);
     for (TomlTable& site : root.get_tables("sites")) {
       ids[site.get_string("name")] =
           static_cast<SiteId>(site.get_integer("id", 0, max_site_count - 1));
