@@ -62,7 +62,7 @@ def test_http_flv_is_forwarded_before_a_buffer_fills(
         )
         publisher.stdin.write(bytes(2 * 8000 * 4))
         publisher.stdin.flush()
-        assert response.read(200).startswith(b"FLV")
+        assert response.read(3) == b"FLV"
         assert read_metrics(relay.get_http_url("admin"))["edge_publishers"] == 1
 
 
