@@ -189,6 +189,23 @@ def test_upgrade_keeps_the_stored_site_ids_and_cells(deployment, write_mesh, wai
     assert [cell["members"] for cell in cells] == [["sin/0", "fra/0", "lon/0"]] * 2
 
 
+@pytest.mark.parametrize("start_order", ["new sites first", "old sites first"])
+def test_region_listed_first_is_added_during_a_stop(deployment, start_order):
+    regions = dict.fromkeys(("iad", "ord", "dfw"), "america") | {"sin": "asia", "fra": "europe"}
+    sites = {name: (region, [find_free_backbone_address()]) for name, region in regions.items()}
+    old_names = ["sin", "fra"]
+    deployment.write_topology(format_topology({n: sites[n] for n in old_names}, [old_names]))
+    start_nodes(deployment, *old_names)
+    for name in old_names:
+        deployment.stop_node(name)
+
+    deployment.write_topology(format_topology(sites, itertools.combinations(sites, 2)))
+    start_nodes(deployment, *(sites if start_order == "new sites first" else reversed(sites)))
+    ids = read_site_ids(deployment, "sin")
+    assert (ids["sin"], ids["fra"], len(set(ids.values()))) == (0, 1, 5)
+    assert all(read_site_ids(deployment, name) == ids for name in sites)
+
+
 def test_damaged_configuration_is_replaced_by_that_of_the_peers(deployment, write_mesh, wait_until):
     names = ("sin", "cgk", "fra", "lon")
     write_mesh(*names)

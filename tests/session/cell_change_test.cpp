@@ -1,5 +1,6 @@
 // The session rules hold while the configuration changes the members of a cell.
 
+#include "known_issue.h"
 #include "session/configured_fixture.h"
 
 namespace zephyr {
@@ -223,6 +224,14 @@ TEST_F(CellChangeTest, ShrinkingKeepsAnEntryThatOnlyARemovedMemberShares) {
   cluster_.run_for(12s);
   expect_members({registrar_a});
   EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
+}
+
+TEST_F(CellChangeTest, KnownIssueRemovesOneOfThreeMembersWithoutALapse) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  ASSERT_EQ(apply_topology(first_edge, build_topology(first_edge, {registrar_a, registrar_b})), "");
+  const bool keeps_lease = keeps_lease_for(publisher, 8s);
+  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.has_lease(publisher); }, 3s));
+  expect_known_issue([&] { EXPECT_TRUE(keeps_lease); });
 }
 
 TEST_F(CellChangeTest, HalvesOfACellDoNotEachStartASuccessor) {

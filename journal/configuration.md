@@ -1,0 +1,81 @@
+# One replicated configuration
+
+## Problem
+
+Every node had its own topology file. Three mechanisms (cell agreement, the cell reports and the site id exchange, 1,483 lines)
+inferred what the other nodes used. The entries on cells, regions and site ids in `bugs/` are cases of that inference, and
+each fix added a state. Three stayed open:
+
+- New nodes that were cut off from the older ones formed the default cell of their file, and two publishers held one name.
+  From their side this is the same as a first boot, so no inference can fix it.
+- A node that missed a reload never reached the added sites.
+- A member's successor that restarted first left the cell without a quorum.
+
+Adding a region also needed a stop of every relay.
+
+## Options
+
+Only the chosen ones were built. The others were rejected on paper, so they have no figures.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Who decides | An external etcd | A second service and a second network between 90 sites, where only linked sites exchange packets. The simulator could not drive it. |
+| | The highest version that any node floods | No compare-and-swap: two operators in a partition both succeed, and two cells can form. |
+| | Raft among some nodes | A log, snapshots, elections and heartbeats for a few writes a day. Each value replaces the last whole, so there is nothing to replay. |
+| | One Paxos instance for each version | Chosen. Version N names the voters of N+1, so voters change without joint consensus. |
+| Voters | One cell | The loss of its region would block the change that removes that region. |
+| | A function of the topology | Nodes that a change adds have not started, and could be a majority. |
+| | Up to five live nodes, chosen at each commit | Chosen. |
+| A voter's lost disk | Trust the disk | An old disk lets two majorities decide differently. |
+| | A new version after each restart | Needs no recovery, but every rolling restart would make all nodes reload. |
+| | Recover as a registrar does | Chosen. It is a request with ballot 0. A phase lasts 1.5 s and a voter is silent for 2 s, so a forgotten promise is never counted late. |
+| Names of an added region | Hash over all cells again | Moves a share of every running stream. |
+| | Only the founding cells are hash targets, and no cell is deleted | Chosen. Only `REGION.*` moves. The cost is that unprefixed names never spread to later regions. |
+| First boot | A majority of the file's nodes | Four new nodes would outvote three old ones. |
+| | A flag on the first start | It stays in a unit file, and the next empty disk founds again. |
+| | The deployment id is the digest of the first topology | Chosen. A file with added nodes cannot match it. A file without it needs every node, which new nodes can never get. |
+| A stale file | Require a `version` key | The documented edit and reload would fail from the second edit on. |
+| | Each node remembers the last version that its file matched | Chosen; the key overrides it. |
+
+## Comparison with etcd
+
+From its [runtime reconfiguration guide](https://etcd.io/docs/latest/op-guide/runtime-configuration), its
+[membership tutorial](https://etcd.io/docs/v3.6/tutorials/how-to-deal-with-membership/) and
+[Talos's use of learners](https://github.com/siderolabs/talos/commit/eefe1c21c); etcd was not run.
+
+| | etcd | Zephyr |
+| --- | --- | --- |
+| New or existing cluster | `--initial-cluster-state` and a token, chosen by the operator at each first start | Follows from the file's digest |
+| Member changes | One at a time, each a command | One at a time, planned from the target by the first live voter |
+| A newcomer | Can be a learner, which counts in no quorum until it has caught up | Counts at once, and votes only after its recovery. The next step waits for it. |
+| Without a majority | No reconfiguration; the cluster has to restart from that failure | No change, or `--force`; everything else runs on the stored copy |
+| Removing one of two | Called unsafe | Allowed while both run, after the leases of the earlier quorum have expired |
+
+etcd's learner is the better design for the newcomer. During the 2 s of its silence, a Zephyr cell of three tolerates no further
+failure, and the second member of a cell costs a short lapse of the leases.
+
+## What went wrong
+
+- **A removal right after an addition.** {a}, {a, b}, {b} are three single steps, and a trace showed the last two 280 ms apart. A lease
+  from `a` alone lasts up to 900 ms, so `b` could have accepted a takeover beside it. A removal now waits 2 s after the newcomer has recovered.
+- **Removing nodes as soon as they had left their cell.** In a chain of three leaving sites, the middle one lost both neighbors while it was still
+  a member, and the change never finished. All leaving nodes now stay until the last step.
+- **Sending the document only in direct datagrams.** On hosts with several addresses behind a firewall, only the channels learn the source
+  address that passes, and a first boot never finished. Each datagram now also goes through the overlay if that reaches the peer.
+- **Proposing at once after a boot.** The view is empty then, so the checks for older releases and running nodes passed vacuously.
+- **Dropping the refusal of contradicting site ids.** A data directory of another deployment with the same secret would have linked. Peers now
+  compare deployment ids after each boot.
+- **Removing one of an odd number** is no single step: an entry of {a, c} is at no quorum of {a, b}. The members recover from each other,
+  which pauses the sessions. Merging while they keep voting would avoid that, and is not built.
+
+## Figures
+
+`configuration_spread scenarios/scale-1000.toml SEED`, simulated time, no streams, a document of 15.5 kB:
+
+| Seed | First node has stored it | All 1,000 |
+| --- | --- | --- |
+| 1 | 260 ms | 700 ms |
+| 2 | 240 ms | 810 ms |
+| 3 | 390 ms | 820 ms |
+
+The module has 2,280 lines, so the code grew; it also does the moves, the join and the checks that operators did by hand.
