@@ -120,6 +120,28 @@ Result<void> validate_live_addresses(const Topology& target, const NetworkView& 
   return {};
 }
 
+/// A segment has one copy in each of two regions, and repair replaces a copy only after its node
+/// has left.
+Result<void> validate_removed_stores(const Configuration& current, const Topology& target,
+                                     const NetworkView& view) {
+  std::set<std::string> regions;
+  bool has_running_node = false;
+  for (const NodeId node : current.topology.list_nodes()) {
+    if (!target.find_node(node)) {
+      regions.insert(current.topology.find_site(node.site)->region);
+      has_running_node |= view.find_node_status(node).has_value();
+    }
+  }
+  if (has_running_node && regions.size() > 1) {
+    return make_error(
+        "the new topology removes nodes of the regions {}, which can have both copies of a "
+        "segment; remove those of one region, and the next once `zephyr status` shows "
+        "`0 only in this region` on every node",
+        fmt::join(regions, ", "));
+  }
+  return {};
+}
+
 Result<void> validate_nodes(const Topology& target, bool is_forced, const NetworkView& view) {
   const Topology& current = view.get_topology();
   for (const NodeId node : current.list_nodes()) {
@@ -162,14 +184,20 @@ CellStep plan_cell_step(const Configuration& current, size_t index, const CellMa
   std::optional<NodeId> recovering_member;
   size_t recovering_count = 0;
   for (const NodeId member : cell.members) {
-    if (!is_ready(member) && current.recovering_members.contains({cell.region, member})) {
-      unready_members.insert(unready_members.begin(), member);
+    if (is_ready(member)) {
+      continue;
+    }
+    unready_members.push_back(member);
+    if (current.recovering_members.contains({cell.region, member})) {
       recovering_member = member;
       ++recovering_count;
-    } else if (!is_ready(member)) {
-      unready_members.push_back(member);
     }
   }
+  // A recovering newcomer leaves first, and then a member that is down.
+  std::ranges::sort(unready_members, {}, [&](NodeId member) {
+    return std::tuple(member != recovering_member, view.find_node_status(member).has_value(),
+                      member);
+  });
   if (std::ranges::is_permutation(cell.members, target.members)) {
     return {.awaited_node = recovering_member};
   }
@@ -240,6 +268,9 @@ Result<Topology> resolve_target(const Configuration& current, Topology file) {
 Result<Configuration> start_change(const Configuration& current, const Topology& target,
                                    bool is_forced, const NetworkView& view) {
   if (const Result<void> result = validate_nodes(target, is_forced, view); !result) {
+    return std::unexpected(result.error());
+  }
+  if (const Result<void> result = validate_removed_stores(current, target, view); !result) {
     return std::unexpected(result.error());
   }
   Configuration next = current;

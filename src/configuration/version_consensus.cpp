@@ -47,19 +47,21 @@ NodeId VersionConsensus::find_proposer() const {
 }
 
 void VersionConsensus::propose_document(Bytes document, bool is_forced, TimePoint now) {
-  if (now < round_.deadline) {
-    return;
-  }
   const Result<Configuration> next = decode_configuration(document);
   if (!next || next->topology.version != version_ + 1) {
     return;
   }
-  proposal_ = {.document = std::string(to_string_view(document)), .sufficient_voters = voters_};
-  std::erase_if(proposal_.sufficient_voters,
-                [&](NodeId voter) { return !next->target.find_node(voter); });
-  if (!is_forced && proposal_.sufficient_voters.size() < get_majority_size()) {
-    proposal_.sufficient_voters = voters_;
+  std::vector<NodeId> sufficient_voters = voters_;
+  std::erase_if(sufficient_voters, [&](NodeId voter) { return !next->target.find_node(voter); });
+  if (!is_forced && sufficient_voters.size() < get_majority_size()) {
+    sufficient_voters = voters_;
   }
+  // Rounds that wait for a dead voter must not starve the change that removes it.
+  if (now < round_.deadline && sufficient_voters.size() >= proposal_.sufficient_voters.size()) {
+    return;
+  }
+  proposal_ = {.document = std::string(to_string_view(document)),
+               .sufficient_voters = std::move(sufficient_voters)};
   if (proposal_.sufficient_voters.empty()) {
     callbacks_.handle_decision(std::move(document), now);
     return;

@@ -38,7 +38,8 @@ class VersionConsensus {
 
   /// The node that proposes: the first live voter, or else this node.
   [[nodiscard]] NodeId find_proposer() const;
-  /// Runs one round for `document`, unless one is running. Another document may be decided instead.
+  /// Runs one round for `document`, unless one is running that needs no more voters. Another
+  /// document may be decided instead.
   void propose_document(Bytes document, bool is_forced, TimePoint now);
 
   void handle_message(NodeId source, const configuration_proto::Message& message, TimePoint now);

@@ -327,6 +327,8 @@ void Relay::apply_config(const RelayConfig& config, const ReloadCallback& report
     report_result(std::unexpected(result.error()));
     return;
   }
+  // Also without a change, a reload resolves the host names again.
+  peer_resolver_.set_topology(core_.get_backbone().get_network_view().get_topology());
   token_verifier_.set_policy(config.token_policy);
   if (config.edge.tls_context) {
     edge_.set_tls_context(config.edge.tls_context);

@@ -46,7 +46,7 @@ TEST(ResolveTargetTest, MovesTheCellOfARemovedRegionToTheNearestOne) {
           .value();
   EXPECT_THAT(describe_steps(two_regions.topology, next),
               ElementsAre("cell east: add a/0, remove d/0", "cell east: add b/0, remove e/0",
-                          "cell east: add c/0, remove f/0"));
+                          "cell east: add c/0, remove f/0", testing::StartsWith("repair copies")));
 }
 
 TEST(ResolveTargetTest, AddsTheCellOfANewRegionAsNoHashTarget) {

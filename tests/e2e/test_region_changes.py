@@ -32,6 +32,20 @@ def change_topology(deployment, *topology):  # noqa: F811
     deployment.wait_for_topology()
 
 
+def change_topology_during_stop(deployment, *topology):  # noqa: F811
+    """The relays propose their edited file when they start."""
+    deployment.kill_relays()
+    previous_sites = deployment.sites
+    deployment.write_topology(*topology)
+    deployment.launch_relays(deployment.sites)
+    if set(previous_sites) - set(deployment.sites):
+        deployment.wait_until(lambda: "apply --force" in deployment.read_log("n1"))
+        path = deployment.directory / "topology.toml"
+        result = deployment.run_topology_command("n1", "apply", path, "--force")
+        assert result.returncode == 0, result.stderr
+    deployment.wait_for_topology()
+
+
 def assert_generations_rose(earlier, later):
     assert [stream for stream in STREAMS if later[stream] <= earlier[stream]] == []
 
@@ -48,11 +62,12 @@ def assert_generations_rose(earlier, later):
     ],
     ids=["add-remove-add", "rename-and-reorder", "replace-every-member"],
 )
-def test_broadcasts_keep_their_order(deployment, clip, topologies):  # noqa: F811
+@pytest.mark.parametrize("apply_change", [change_topology, change_topology_during_stop])
+def test_broadcasts_keep_their_order(deployment, clip, topologies, apply_change):  # noqa: F811
     generations = dict.fromkeys(STREAMS, 0)
     recordings = {stream: [] for stream in STREAMS}
     for topology in topologies:
-        change_topology(deployment, *topology)
+        apply_change(deployment, *topology)
         for stream in STREAMS:
             assert list(deployment.replay_segments("n2", stream).items()) == recordings[stream]
         for _ in range(2):

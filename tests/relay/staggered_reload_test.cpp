@@ -117,7 +117,7 @@ TEST_F(StaggeredReloadTest, AcknowledgesAtAnIngestNodeAndMembersThatMissedTheRel
   });
   workload.run_until(3s);
   for (const char site : {'b', 'c', 'd', 'g'}) {
-    ASSERT_TRUE(workload.get_simulation().reload_topology(get_node(site), topology_));
+    workload.get_simulation().override_topology(get_node(site), topology_);
   }
   workload.run_until(4s);
   constexpr std::string_view metric = "storage_durable_segments_total";

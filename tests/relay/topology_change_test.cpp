@@ -114,6 +114,19 @@ TEST_F(TopologyChangeTest, RemovesARegion) {
   EXPECT_EQ(workload_->get_metric(get_node("src"), "registrar_quorum_reachable"), 3);
 }
 
+TEST_F(TopologyChangeTest, RefusesToRemoveRunningStoresOfTwoRegions) {
+  start_workload(topology_);
+  Topology topology = build_topology_without_south();
+  topology.sites.pop_back();
+  topology.links.erase(topology.links.begin(), topology.links.begin() + 2);
+  const Result<void> result =
+      workload_->get_simulation().reload_topology(get_node("alt"), topology);
+  ASSERT_FALSE(result);
+  EXPECT_TRUE(result.error().message.contains("regions east, south"));
+  workload_->get_simulation().run_for(5s);
+  EXPECT_EQ(get_document().topology.version, 1);
+}
+
 TEST_F(TopologyChangeTest, MovesEveryCell) {
   start_workload(topology_);
   Topology topology = get_document().target;

@@ -290,6 +290,23 @@ TEST_F(CellChangeTest, RefusesASupersededTicketWhileEveryFormerMemberIsDown) {
   EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
 }
 
+TEST_F(CellChangeTest, KnownIssueMovesACellAfterAStopWhileOneVoterStaysDown) {
+  supersede_ticket();
+  cluster_.stop_node(registrar_c);
+  restart_with_members({registrar_a, registrar_b, first_edge, second_edge, third_edge}, edges_);
+  cluster_.run_for(20s);
+  const bool has_moved = cluster_.get_cell(first_edge).version > 1;
+  expect_known_issue([&] { EXPECT_TRUE(has_moved); });
+
+  // The remedy is a change that also removes the voter.
+  Topology topology = build_topology(first_edge, edges_);
+  remove_site(topology, registrar_c);
+  ASSERT_EQ(apply_topology(first_edge, topology), "");
+  cluster_.run_for(20s);
+  expect_members(edges_);
+  EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
+}
+
 class RemovedQuorumTest : public CellChangeTest, public testing::WithParamInterface<size_t> {};
 
 TEST_P(RemovedQuorumTest, NeedsForceAndThenRefusesASupersededTicket) {
