@@ -144,7 +144,7 @@ void Publisher::send_live_frame(Session& session, const InputFrame& input,
     session.live_segment = position->index;
     session.marks_every_frame = session.confirms_stored_segments;
   }
-  if (position && session.confirms_stored_segments) {
+  if (position) {
     position->first_unstored_index = backlog_.get_first_index();
   }
   const MessageKind kind = get_message_kind(frame);

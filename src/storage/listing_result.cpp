@@ -200,6 +200,11 @@ OrderHints derive_order_hints(const StorageContext& context, const ListingState&
   OrderHints hints{.pending_ids = listing.answers.pending_ids,
                    .first_unstored_id = listing.answers.first_unstored_id,
                    .hole_timeout = listing.is_partial ? 0s : context.config.replacement_delay};
+  // Between two sessions, the publisher will either resume and state its uploads, or be ended.
+  if (listing.session.has_quorum && listing.answers.recording_generations.empty() &&
+      !listing.is_partial) {
+    hints.hole_timeout = Duration::max();
+  }
   const auto& broadcasts = listing.catalog.record.broadcasts;
   for (const auto& [generation, broadcast] : broadcasts) {
     const bool is_denied = generation != listing.session.live_generation &&

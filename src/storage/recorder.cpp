@@ -59,12 +59,15 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
                      std::bind_front(&Recorder::schedule_encoding, this, session), discarded_count_,
                      session.confirms_stored_segments ? create_incomplete_sink(session) : nullptr)};
     open_sessions_.insert(session.get_key());
+    set_first_unstored_id(recordings_.at(publisher), session.get_segment_id(0));
   } else {
-    session.placement->has_edge_segments = true;
     SegmentId first_id =
         session.get_segment_id(epoch.attempt % attempts_per_nonce * indexes_per_attempt);
     first_id.start_nonce += epoch.attempt / attempts_per_nonce;
     add_edge_recording(session, first_id);
+    // The publisher uploads nothing.
+    first_id.index = UINT32_MAX;
+    set_first_unstored_id(recordings_.at(publisher), first_id);
   }
   return mode.is_acknowledged;
 }
@@ -103,13 +106,19 @@ void Recorder::record_frame(const PublishFrame& frame, TimePoint now) {
   }
   Recording& recording = entry->second;
   recording.segmenter->add_frame(frame, now);
-  if (!frame.segment || !frame.segment->first_unstored_index ||
-      !recording.session.confirms_stored_segments) {
-    return;
+  if (frame.segment && !recording.spooling_segmenter) {
+    // With two regions, a publisher of release f418d12 omits the index.
+    set_first_unstored_id(
+        recording, frame.segment->first_unstored_index.transform(
+                       [&](uint32_t index) { return recording.session.get_segment_id(index); }));
   }
-  const SegmentId id = recording.session.get_segment_id(*frame.segment->first_unstored_index);
+}
+
+void Recorder::set_first_unstored_id(Recording& recording, const std::optional<SegmentId>& id) {
   if (const auto previous_id = std::exchange(recording.first_unstored_id, id); previous_id != id) {
-    first_unstored_ids_.insert(id);
+    if (id) {
+      first_unstored_ids_.insert(*id);
+    }
     if (previous_id) {
       erase_first_unstored_id(*previous_id);
     }
@@ -138,9 +147,7 @@ void Recorder::erase_first_unstored_id(const SegmentId& id) {
 }
 
 std::optional<SegmentId> Recorder::find_first_unstored_id(StreamId stream) const {
-  return std::max(
-      find_newest_id(first_unstored_ids_, stream),
-      context_.has_two_regions() ? std::nullopt : replicator_.find_first_pending_id(stream));
+  return find_newest_id(first_unstored_ids_, stream);
 }
 
 Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now) {

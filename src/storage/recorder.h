@@ -38,8 +38,7 @@ class Recorder {
   /// An empty `name` matches every name with the id `stream`.
   [[nodiscard]] std::optional<uint64_t> find_recording_generation(StreamId stream,
                                                                   std::string_view name) const;
-  /// With one region, the first segment of `stream` that its publisher or this edge may still
-  /// store.
+  /// The first segment of `stream` that its publisher may still upload.
   [[nodiscard]] std::optional<SegmentId> find_first_unstored_id(StreamId stream) const;
   void collect_metrics(MetricsSink& sink) const;
 
@@ -84,6 +83,7 @@ class Recorder {
   Segmenter::Sink create_incomplete_sink(Session session);
   void schedule_encoding(const Session& session, uint32_t index, const SegmentBuilder& segment,
                          TimePoint now);
+  void set_first_unstored_id(Recording& recording, const std::optional<SegmentId>& id);
   void erase_first_unstored_id(const SegmentId& id);
   /// Bounds the time for which held frames keep the broadcast of `publisher` running.
   void schedule_close(PublisherId publisher, TimePoint now);

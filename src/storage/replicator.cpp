@@ -107,17 +107,6 @@ void Replicator::admit_segment(const PendingPtr& pending, TimePoint now) {
   broadcasts_.admit_segment(pending->segment, pending->placement, handle_result, now);
 }
 
-std::optional<SegmentId> Replicator::find_first_pending_id(StreamId stream) const {
-  const auto end = pending_.lower_bound({stream, UINT64_MAX});
-  if (end == pending_.lower_bound({stream})) {
-    return std::nullopt;
-  }
-  SegmentId start_id = std::prev(end)->first;
-  start_id.index = 0;
-  const auto& [id, pending] = *pending_.lower_bound(start_id);
-  return pending->placement->has_edge_segments ? std::optional(id) : std::nullopt;
-}
-
 bool Replicator::can_accept_segment() const {
   return overflow_bytes_ < max_overflow_bytes;
 }

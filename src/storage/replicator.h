@@ -14,8 +14,6 @@ struct SessionPlacement : SessionFence {
   std::vector<NodeId> stores;
   /// Segments in their first attempt, and those that wait because of the limit on that number.
   size_t active_segment_count = 0;
-  /// The edge cuts the segments, so they are submitted in the order of their indexes.
-  bool has_edge_segments = false;
   std::deque<SegmentId> queued_ids;
 };
 
@@ -44,8 +42,6 @@ class Replicator {
   [[nodiscard]] bool has_pending_segments() const {
     return !pending_.empty() || overflow_bytes_ != 0;
   }
-  /// The oldest pending segment of the newest start of `stream`, if the edge has cut it.
-  [[nodiscard]] std::optional<SegmentId> find_first_pending_id(StreamId stream) const;
   [[nodiscard]] bool can_accept_segment() const;
   [[nodiscard]] uint64_t get_unstored_count() const { return unstored_count_; }
   void collect_metrics(MetricsSink& sink) const;

@@ -231,9 +231,12 @@ void SegmentLister::recover_broadcasts(const ListingPtr& listing, TimePoint now)
     // The order implies these seals, so the listing does not wait for them.
     context_.catalog.merge_record(name, seals, [](const CatalogWrite&, TimePoint) {}, now);
   }
+  // A catalog that was rebuilt from the stores has nothing with which to refute a salvaged copy.
+  const bool is_rebuilt = std::ranges::all_of(
+      record.broadcasts, [](const auto& broadcast) { return broadcast.second.nodes.empty(); });
   std::vector<CatalogEntries> batches;
   for (const auto& [id, copy] : listing->answers.uncommitted_copies) {
-    if (!listing->answers.unverified_ids.contains(id)) {
+    if (is_rebuilt || !listing->answers.unverified_ids.contains(id)) {
       if (batches.empty() || batches.back().size() == max_page_value_count) {
         batches.emplace_back();
       }
@@ -288,6 +291,10 @@ void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
     finish_without_commit(*listing, now);
     return;
   }
+  if (!extension.missing_gaps.empty()) {
+    commit_gaps(listing, std::move(extension.missing_gaps), now);
+    return;
+  }
   const auto handle_order = [this](const ListingPtr& current,
                                    const std::optional<SegmentOrder>& order, TimePoint time) {
     if (order) {
@@ -328,9 +335,25 @@ void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
   }
 }
 
+void SegmentLister::commit_gaps(const ListingPtr& listing, CatalogEntries gaps, TimePoint now) {
+  listing->first_excluded_id = gaps.begin()->first;
+  const auto handle_result = [this](const ListingPtr& current, bool is_visible, TimePoint time) {
+    if (is_visible) {
+      reread_catalog(current, time);
+    } else {
+      finish_without_commit(*current, time);
+    }
+  };
+  context_.catalog.merge_entries(listing->request.name, std::move(gaps),
+                                 guard_callback(listing, handle_result), now);
+}
+
 void SegmentLister::finish_without_commit(Listing& listing, TimePoint now) {
   const StreamName& name = listing.request.name;
   CatalogRecord& record = listing.catalog.record;
+  CatalogRecord gaps;
+  gaps.entries = extend_order(name.get_id(), record, listing.hints).missing_gaps;
+  record.merge_record(gaps);
   record.order = extend_order(name.get_id(), record, listing.hints).order;
   SegmentsListed event = build_listing_result(context_, listing, now);
   if (!listing.is_provisional && context_.catalog.get_shard_map().get_members(name).size() > 2) {

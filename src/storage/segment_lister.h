@@ -66,6 +66,7 @@ class SegmentLister {
   void handle_answers(const ListingPtr& listing, StoreAnswers answers, TimePoint now);
   /// Commits the uncommitted copies and the seals, before the order excludes any segment.
   void recover_broadcasts(const ListingPtr& listing, TimePoint now);
+  void commit_gaps(const ListingPtr& listing, CatalogEntries gaps, TimePoint now);
   /// Reads what the ingest nodes have committed between the first read and their answers.
   void reread_catalog(const ListingPtr& listing, TimePoint now);
   void commit_order(const ListingPtr& listing, TimePoint now);

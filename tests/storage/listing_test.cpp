@@ -292,6 +292,7 @@ TEST(AddedRegionLossTest, StatesLossOfASoleCopyAfterARegionIsAdded) {
 
 TEST(RemovedRegionTest, StatesLossOnlyIfARemovedStoreHadASoleCopy) {
   StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/2);
+  cluster.ignores_skipped_indexes = true;
   const StreamName complete_name = make_stream_name("r0.complete");
   const StreamName partial_name = make_stream_name("r0.partial");
   cluster.upload_segment(2, complete_name, 0, 100);
@@ -320,6 +321,7 @@ class OneRegionListingTest : public testing::TestWithParam<uint32_t> {};
 
 TEST_P(OneRegionListingTest, StatesSegmentOfADownStore) {
   StorageCluster cluster({}, 1, 5);
+  cluster.ignores_skipped_indexes = true;
   const StreamName name = make_stream_name("r0.show");
   const std::array ids{cluster.upload_segment(0, name, 0, 100),
                        cluster.upload_segment(1, name, GetParam(), 100)};

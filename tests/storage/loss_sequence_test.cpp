@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "storage/catalog/shard_map.h"
 #include "storage/storage_cluster.h"
 
 // Sites fail one after another, most of them permanently, and repair runs in between.
@@ -128,6 +129,7 @@ TEST_F(LossSequenceTest, IgnoresExtentThatWasRegisteredButNeverWritten) {
 }
 
 TEST_F(LossSequenceTest, IgnoresExpiredExtentOfLostHolders) {
+  cluster.ignores_skipped_indexes = true;
   const size_t remote_site = cluster.find_holders(record_segments(1)).back();
   cluster.run_for(1010s);
   cluster.acknowledged_ids.clear();
@@ -319,9 +321,21 @@ class RandomLossSequenceTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  bool has_catalog_quorum(const StreamName& name) {
+    const storage::ShardMap shards(cluster.topology);
+    const storage::HolderSet& members = shards.get_members(name);
+    const auto is_voter = [&](NodeId member) {
+      const auto& storage = cluster.get_node(std::to_underlying(member.site)).storage;
+      return storage && storage->is_recovered();
+    };
+    return std::cmp_greater_equal(std::ranges::count_if(members, is_voter),
+                                  storage::get_read_quorum_size(members.size()));
+  }
+
   void check_replay() {
     for (const StreamName& name : names) {
       if (std::ranges::count(cluster.acknowledged_ids, name.get_id(), &SegmentId::stream) != 0) {
+        cluster.allows_partial = !has_catalog_quorum(name);
         ASSERT_TRUE(cluster.check_replay(choose_site(list_running_sites(cluster)), name));
       }
     }
@@ -351,6 +365,7 @@ class RandomLossSequenceTest : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(RandomLossSequenceTest, ReplaysEveryAcknowledgedSegment) {
+  cluster.ignores_skipped_indexes = true;
   cluster.loss_ratio = 0.01;
   cluster.duplicate_ratio = 0.01;
   upload_segments();
@@ -369,8 +384,6 @@ TEST_P(RandomLossSequenceTest, ReplaysEveryAcknowledgedSegment) {
     const auto segments = is_stale ? node.disk.get_snapshot() : MemorySegmentDisk::Entries{};
     upload_segments();
     cluster.kill_node(site);
-    // Only the loss of a second site can remove the catalog's quorum.
-    cluster.allows_partial = !lost_sites.empty();
     ASSERT_NO_FATAL_FAILURE(check_replay());
     cluster.run_for(1s * (cluster.random() % 10));
     finish_loss(site, loss, metadata, segments);

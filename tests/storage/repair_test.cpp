@@ -46,6 +46,7 @@ class RepairTest : public testing::Test {
 
 TEST_F(RepairTest, RefillsEmptyStoreAtOnce) {
   start_cluster();
+  cluster->ignores_skipped_indexes = true;
   const size_t remote_site = record_segments(120, 20);
   cluster->run_for(60s);
   for (const size_t site : {remote_site, size_t{0}}) {

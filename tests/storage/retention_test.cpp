@@ -52,6 +52,7 @@ TEST_F(RetentionTest, StoreAtItsQuotaRefusesWritesUntilItCanTrim) {
 
 TEST_F(RetentionTest, SizeLimitDeletesNothingThatAHolderWithoutALimitKeeps) {
   start_cluster({}, /*region_count=*/3, /*sites_per_region=*/1);
+  cluster->ignores_skipped_indexes = true;
   cluster->set_full(2, true);
   restart_node(0, {.retention_bytes = 25'000});
   const std::array ids{record_segment(0, 0), record_segment(0, 128), record_segment(0, 256)};
@@ -116,6 +117,7 @@ TEST_F(RetentionTest, HolderWithTheShorterAgeDeletesNothingWhileTheOtherIsDown) 
 
 TEST_F(RetentionTest, MovedExtentIsInTwoRegionsAndListedAtEveryMoment) {
   start_cluster();
+  cluster->ignores_skipped_indexes = true;
   const SegmentId id = record_segment(0, 0);
   const std::vector<size_t> holders = cluster->find_holders(id);
   const SegmentId moved_id = record_segment(0, 128);
@@ -235,6 +237,7 @@ TEST_F(RetentionTest, AbsentHolderWithAnUnknownPolicyKeepsRecordingsAsLongAsTheM
 
 TEST_F(RetentionTest, StatesLossAfterAnotherHolderHasDeletedItsPartOfTheExtent) {
   start_cluster({}, /*region_count=*/1, /*sites_per_region=*/6);
+  cluster->ignores_skipped_indexes = true;
   restart_node(3, {.retention_age = 20s});
   record_segment(3, 0);
   const SegmentId id = record_segment(4, 1);

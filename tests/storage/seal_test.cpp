@@ -1,3 +1,4 @@
+#include "known_issue.h"
 #include "storage/listing_fixture.h"
 
 // A recording is finished only by a committed seal, which no fault revokes.
@@ -117,6 +118,50 @@ TEST_F(SealTest, RecoveryCommitsTheCopiesOfADeadIngestNodeBeforeItSeals) {
   EXPECT_TRUE(cluster.fetch_segment(1, name, last_id));
 }
 
+TEST_F(SealTest, SkippedIndexesBecomeGapsOnceNoUploadCanFillThem) {
+  set_live_generation(1);
+  start_resumable_session(0);
+  for (const uint32_t index : {1, 2, 5, 1000}) {
+    record_segment(0, index);
+  }
+  for (const bool is_session_open : {true, false}) {
+    if (!is_session_open) {
+      cluster.kill_node(0);
+    }
+    cluster.run_for(60s);
+    const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+    EXPECT_THAT(listing.timeline, testing::IsEmpty());
+    EXPECT_THAT(listing.missing_segments, testing::IsEmpty());
+  }
+  set_live_generation(std::nullopt);
+  const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  const auto has_index = [](uint32_t index) { return testing::Field(&SegmentId::index, index); };
+  EXPECT_THAT(listing.missing_segments,
+              ElementsAre(has_index(0), has_index(3), has_index(4), has_index(6)));
+  EXPECT_EQ(std::ranges::count(listing.timeline, SegmentState::lost, &TimelineEntry::state), 4);
+  EXPECT_EQ(listing.timeline.size(), 8);
+  EXPECT_TRUE(listing.is_finished);
+}
+
+TEST_F(SealTest, UploadAtAnotherEdgeFillsACommittedGapInPlace) {
+  set_live_generation(1);
+  restart_node(0, {.max_pending_bytes = 1});
+  start_resumable_session(0);
+  record_segment(0, 0);
+  cluster.set_full(0, true);
+  cluster.upload_segment(0, name, 1, 100);
+  cluster.run_for(40s);
+  ASSERT_EQ(cluster.request_listing(1, {.name = name}).missing_segments.size(), 1);
+  cluster.kill_node(0);
+  EXPECT_EQ(cluster.request_listing(1, {.name = name}).timeline.size(), 1);
+  start_resumable_session(2, /*attempt=*/2);
+  EXPECT_EQ(cluster.request_listing(1, {.name = name}).timeline.size(), 1);
+  record_segment(2, 1);
+  const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  ASSERT_EQ(listing.timeline.size(), 2);
+  EXPECT_EQ(listing.timeline[1].state, SegmentState::complete);
+}
+
 TEST_F(SealTest, SegmentAfterTheSealIsAppendedAsLate) {
   record_segment(0, 0);
   record_segment(0, 2);
@@ -130,7 +175,9 @@ TEST_F(SealTest, SegmentAfterTheSealIsAppendedAsLate) {
   for (const TimelineEntry& entry : listing.timeline) {
     entries.emplace_back(entry.info.id.index, entry.is_late);
   }
-  EXPECT_THAT(entries, ElementsAre(std::pair(0, false), std::pair(2, false), std::pair(1, true)));
+  EXPECT_THAT(entries, ElementsAre(std::pair(0, false), std::pair(1, false), std::pair(2, false),
+                                   std::pair(1, true)));
+  EXPECT_EQ(listing.timeline.at(1).state, SegmentState::lost);
   EXPECT_TRUE(listing.is_finished);
   EXPECT_TRUE(cluster.check_replay(4, name));
 }
@@ -225,6 +272,30 @@ TEST_F(SealTest, LossOfTheCellBeforeTheSealReopensNoBroadcast) {
   EXPECT_FALSE(is_broadcast_running());
 }
 
+TEST_F(SealTest, KnownIssueOlderReleaseRewritesNoPosition) {
+  // Release f418d12 answers a catalog request with a bare status.
+  cluster.edit_envelope = [this](proto::storage::Envelope& envelope) {
+    if (BootId{envelope.boot_id()} == cluster.get_node(5).boot_id &&
+        envelope.response().has_catalog()) {
+      envelope.mutable_response()->Clear();
+    }
+  };
+  for (const size_t site : member_sites) {
+    restart_node(site);
+  }
+  cluster.run_for(3s);
+  record_segment(0, 0);
+  const SegmentId served_id = record_segment(0, 2);
+  stop_session(0);
+  ASSERT_EQ(cluster.request_listing(1, {.name = name}).timeline.back().info.id, served_id);
+  start_resumable_session(2, /*attempt=*/2);
+  record_segment(2, 1);
+  stop_session(2);
+  const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  ASSERT_EQ(listing.segments.value().size(), 3);
+  expect_known_issue([&] { EXPECT_EQ(listing.timeline.at(1).state, SegmentState::lost); });
+}
+
 TEST_F(SealTest, StaleRegistrarsReopenNoBroadcast) {
   end_broadcast_without_holder();
   set_live_generation(1);
@@ -263,6 +334,22 @@ TEST_F(TwoSiteSealTest, SurvivorThatRestartsAloneAnswersOnlyPartialListings) {
   EXPECT_FALSE(cluster.list_segments(1, name));
   cluster.allows_partial = true;
   EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+}
+
+TEST_F(TwoSiteSealTest, KnownIssuePartitionRewritesNoPosition) {
+  cluster.run_for(1s);
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(1s);
+  cluster.set_isolated(0, true);
+  // Each side gets a late segment that the other lacks.
+  std::array<SegmentId, 2> served_ids;
+  for (const size_t site : {0, 1}) {
+    ASSERT_TRUE(cluster.list_segments(site, name));
+    cluster.upload_segment(site, name, 1 + site, 100);
+    cluster.run_for(5s);
+    served_ids.at(site) = cluster.request_listing(site, {.name = name}).timeline.at(1).info.id;
+  }
+  expect_known_issue([&] { EXPECT_EQ(served_ids[0], served_ids[1]); });
 }
 
 TEST_F(TwoSiteSealTest, LossOfTheSoleRegistrarReopensNoBroadcast) {

@@ -379,6 +379,7 @@ TEST_F(StoredSegmentTest, MarksTheSuccessorsOfAnIncompleteSegmentAfterARestart) 
 }
 
 TEST_F(StoredSegmentTest, StoresIncompleteSegmentsAfter24Days) {
+  cluster.ignores_skipped_indexes = true;
   constexpr uint32_t sequence = 3 << 20;
   send_frames({0, 2, sequence, sequence + 2});
   stop_session();

@@ -189,7 +189,12 @@ SegmentsListed StorageCluster::request_listing(size_t site, const ListSegments& 
   Node& node = get_node(site);
   node.storage->list_segments(request, now);
   run_until([&] { return node.listing.has_value(); });
-  return std::exchange(node.listing, {}).value();
+  SegmentsListed listing = std::exchange(node.listing, {}).value();
+  if (ignores_skipped_indexes) {
+    std::erase_if(listing.missing_segments,
+                  [&](const SegmentId& id) { return !uploaded_bytes_.contains(id); });
+  }
+  return listing;
 }
 
 Result<std::vector<SegmentInfo>> StorageCluster::list_segments(size_t site,

@@ -120,6 +120,8 @@ class StorageCluster {
   TimePoint now{1h};
   /// Applies to `list_segments`, `fetch_segment` and `check_replay`.
   bool allows_partial = false;
+  /// For a test that skips indexes: `missing_segments` omits the ids that were never uploaded.
+  bool ignores_skipped_indexes = false;
   uint64_t sent_bytes = 0;
   double loss_ratio = 0;
   double duplicate_ratio = 0;

@@ -105,7 +105,7 @@ TEST_F(PartialListingTest, KnownIssueStatesSegmentWhileOneCopyIsCorruptAndTheOth
   }
 }
 
-TEST(RebuiltCatalogTest, KnownIssueOmitsNoSalvagedSegment) {
+TEST(RebuiltCatalogTest, OmitsNoSalvagedSegment) {
   StorageCluster cluster({}, /*region_count=*/1, /*sites_per_region=*/1);
   const StreamName name = make_stream_name("show");
   for (uint32_t index = 0; index < 3; ++index) {
@@ -122,8 +122,7 @@ TEST(RebuiltCatalogTest, KnownIssueOmitsNoSalvagedSegment) {
   cluster.run_for(60s);
   const SegmentsListed listing = cluster.request_listing(0, {.name = name});
   const size_t entry_count = listing.segments.value().size() + listing.missing_segments.size();
-  ASSERT_GE(entry_count, 2);
-  expect_known_issue([&] { EXPECT_EQ(entry_count, 3); });
+  EXPECT_EQ(entry_count, 3);
 }
 
 }  // namespace

@@ -9,6 +9,9 @@ namespace {
 
 using Run = SegmentOrder::Run;
 
+/// A longer hole gets one gap, so that no publisher fills the catalog by skipping indexes.
+constexpr uint32_t max_gaps_per_hole = 64;
+
 /// Finds the ids that have positions. An id can have one as a gap and a later one with its bytes.
 class PositionIndex {
  public:
@@ -69,7 +72,7 @@ void append_entry(OrderExtension& extension, const SegmentId& id, const CatalogE
 }
 
 /// Whether a segment of a running broadcast may still be committed before `id`. `is_after_hole`
-/// includes the case that `entry` is a truncated version, whose upload is missing.
+/// includes the case that `entry` is a gap or a truncated version, whose upload is missing.
 bool is_predecessor_awaited(const CatalogRecord& record, const OrderHints& hints,
                             const SegmentId& id, const CatalogEntry& entry, bool is_after_hole) {
   for (auto pending = hints.pending_ids.lower_bound(record.order.next_id);
@@ -86,6 +89,24 @@ bool is_predecessor_awaited(const CatalogRecord& record, const OrderHints& hints
     return *unstored < id || (*unstored == id && !has_bytes(record, id));
   }
   return entry.age < hints.hole_timeout;
+}
+
+/// Adds gaps for the indexes that are skipped between `extension.order.next_id` and `id`.
+void add_missing_gaps(OrderExtension& extension, const SegmentId& id, Duration age) {
+  const SegmentOrder& order = extension.order;
+  SegmentId gap_id = id;
+  gap_id.index -= id.index % indexes_per_attempt;
+  gap_id = std::max(gap_id, order.next_id);
+  uint32_t count = id.index - gap_id.index;
+  if (count > max_gaps_per_hole) {
+    const bool follows_gap = gap_id == order.next_id && !order.runs.empty() &&
+                             order.runs.back().gap_duration &&
+                             order.runs.back().get_id(order.runs.back().count) == gap_id;
+    count = follows_gap ? 0 : 1;
+  }
+  for (; count > 0; --count, ++gap_id.index) {
+    extension.missing_gaps[gap_id].age = age;
+  }
 }
 
 }  // namespace
@@ -122,13 +143,17 @@ OrderExtension extend_order(StreamId stream, const CatalogRecord& record, const 
     for (; next != ids.end() && next->first.generation == generation; ++next) {
       const auto& [id, stored_id] = *next;
       const CatalogEntry& entry = record.entries.at(stored_id);
-      const bool is_after_hole =
-          id != stored_id || (id != next_id && id.index % indexes_per_attempt != 0);
+      const bool is_after_hole = id != stored_id || !entry.has_bytes() ||
+                                 (id != next_id && id.index % indexes_per_attempt != 0);
       if (!has_ended && is_predecessor_awaited(record, hints, id, entry, is_after_hole)) {
         return extension;
       }
       if (is_after_hole) {
         extension.first_excluded_id = extension.first_excluded_id.value_or(next_id);
+      }
+      // An imported broadcast has no nodes, and its holes may be an older release's deletions.
+      if (is_after_hole && !broadcast->second.nodes.empty()) {
+        add_missing_gaps(extension, id, entry.age);
       }
       append_entry(extension, stored_id, entry, /*is_late=*/false);
       next_id = {stream, generation, id.start_nonce, id.index + 1};

@@ -17,7 +17,7 @@ struct OrderHints {
   absl::btree_set<SegmentId> pending_ids;
   /// The lowest segment of its start that a publisher may still upload.
   std::optional<SegmentId> first_unstored_id;
-  /// Without `first_unstored_id`, a hole is awaited until the next entry has this age.
+  /// Without `first_unstored_id`, a hole or a gap is awaited until the entry has this age.
   Duration hole_timeout{};
 };
 
@@ -28,6 +28,8 @@ struct OrderExtension {
   /// Set if it passes a hole or finishes a broadcast: a segment from this id on that the record
   /// lacks may become late.
   std::optional<SegmentId> first_excluded_id;
+  /// The gaps that must be committed for those holes before `order` is.
+  CatalogEntries missing_gaps;
 };
 
 /// Maps the complete id of each segment that is not trimmed to its stored id: the incomplete one
