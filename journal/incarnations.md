@@ -51,9 +51,18 @@ and a clock that may step tells nothing. A deterministic cell does the same in b
 disks. So it resumes T in B. For the same reason it opens the same incarnation in both, which repeats generations if B had a cold start after S. Only an input from outside,
 the declaration, separates the two. A witness writes its record within 1 s, so a power loss of every witness within that time has the same effect on the last commits.
 
-The proof does not cover a restore of only the metadata on every reachable node. The later recording is then still on a disk, and 0.3.1 found it. This design
-does not look there, so that case is a regression until it is declared. The highest recorded generation alone cannot replace the search: it names no cell, and another name may have a higher one.
-A copy of the disk counter outside the metadata directory would detect it; that was not built.
+## A restore of only the metadata
+
+The proof does not cover it: the later recording is still on a disk, and 0.3.1 found it. A review showed that the first version resumed a superseded ticket there.
+The metadata store now counts its commits in the database and in a file outside `metadata/`, and reports a lower count as the same loss as damage. The floor's file has moved there too.
+The file is written after the sync and is not synced itself, so it is a lower bound and a claim still costs one sync. A power loss can make it stale, which hides only
+a backup from the last seconds before that.
+
+| Option | Result |
+| --- | --- |
+| Compare with the highest recorded generation | Not built. It names no cell, another name may have a higher one, and a broadcast need not be recorded. |
+| Move the existing `commit-count` file | Not built. A lower count there sets the database aside, which would discard the catalog that the operator has just restored. |
+| Let a registrar witness itself in a second store | Not built. A witness writes once per second, so it would miss the last commits before a crash. |
 
 ## Tests
 

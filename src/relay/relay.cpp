@@ -38,7 +38,8 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       token_verifier_(config_.token_policy),
       edge_selection_(config_.node, *config_.topology.find_site(config_.node.site)),
       peer_resolver_(config_.topology, config_.node, config_.backbone_address),
-      metadata_(data_directory / "metadata", damage_report_, create_completion_poster(tasks_)),
+      metadata_(data_directory / "metadata", data_directory, damage_report_,
+                create_completion_poster(tasks_)),
       segments_(open_segment_log(
           data_directory / "segments", create_segment_log_config(config_.segment_log, metadata_),
           damage_report_, create_completion_poster(storage_thread_.get_tasks()))),

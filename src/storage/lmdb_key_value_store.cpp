@@ -1,7 +1,10 @@
 #include "storage/lmdb_key_value_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
+#include "base/byte_codec.h"
 #include "storage/file_system.h"
 #include "storage/mirror_file.h"
 
@@ -13,7 +16,14 @@ using storage::LmdbProcess;
 namespace {
 
 /// Holds the value of `generation_floor_key`.
-constexpr std::string_view mirror_file_name = "generation-floor";
+constexpr std::string_view floor_mirror_name = "generation-floor";
+constexpr std::string_view commit_count_key = "metadata/2/commits";
+/// Holds the value of `commit_count_key`, or an earlier one.
+constexpr std::string_view commit_count_mirror_name = "metadata-commits";
+
+uint64_t parse_commit_count(ByteSpan value) {
+  return ByteReader(value).read_uint<8>();
+}
 
 /// A failure that also occurs with a new database, such as a limit on the address space or a file
 /// system without `mmap`, is no damage.
@@ -29,15 +39,41 @@ bool can_open_new_database(const std::filesystem::path& directory) {
 
 }  // namespace
 
-LmdbKeyValueStore::LmdbKeyValueStore(std::filesystem::path directory, DamageReport& damage_report,
-                                     PostCompletion post)
+LmdbKeyValueStore::LmdbKeyValueStore(std::filesystem::path directory,
+                                     std::filesystem::path mirror_directory,
+                                     DamageReport& damage_report, PostCompletion post)
     : directory_(std::move(directory)),
+      mirror_directory_(std::move(mirror_directory)),
       damage_report_(damage_report),
       post_(std::move(post)),
       thread_("metadata", [this](std::vector<Commit>& batch) { commit_batch(batch); }) {
   create_private_directory(directory_);
   damage_report_.add_set_aside_files(directory_);
-  get_value_or_throw(run_operation([](LmdbProcess&) { return DatabaseResult<>(); }));
+  detect_restore();
+}
+
+void LmdbKeyValueStore::detect_restore() {
+  scan_prefix(commit_count_key, [this](std::string_view, ByteSpan value) {
+    commit_count_ = parse_commit_count(value);
+  });
+  const uint64_t mirrored_count = parse_commit_count(
+      storage::read_mirror_file(mirror_directory_ / commit_count_mirror_name).value_or(Bytes()));
+  if (commit_count_ < mirrored_count) {
+    spdlog::warn(
+        "the metadata database in {} has {} of at least {} commits; it has been restored or "
+        "replaced",
+        directory_.string(), commit_count_, mirrored_count);
+    commit_count_ = mirrored_count;
+    get_value_or_throw(commit_with_count(create_loss_writes()));
+  }
+}
+
+std::vector<KeyValueWrite> LmdbKeyValueStore::create_loss_writes() const {
+  std::vector<KeyValueWrite> writes{{std::string(metadata_loss_key), Bytes()}};
+  if (auto floor = storage::read_mirror_file(mirror_directory_ / floor_mirror_name)) {
+    writes.push_back({std::string(generation_floor_key), std::move(floor)});
+  }
+  return writes;
 }
 
 void LmdbKeyValueStore::scan_prefix(std::string_view prefix, const Visitor& visitor) const {
@@ -102,17 +138,25 @@ DatabaseResult<> LmdbKeyValueStore::start_process() const {
   }
   // After a crash before this commit, the old commit count marks the replacement as damaged.
   if (is_replacing_) {
-    const std::vector<KeyValueWrite> writes{
-        {std::string(metadata_loss_key), Bytes()},
-        {std::string(generation_floor_key),
-         storage::read_mirror_file(directory_ / mirror_file_name)}};
-    if (auto result = (*process)->commit_writes(writes); !result) {
+    if (auto result = (*process)->commit_writes(create_loss_writes()); !result) {
       return result;
     }
     is_replacing_ = false;
   }
   process_ = std::move(*process);
   return {};
+}
+
+Result<void> LmdbKeyValueStore::commit_with_count(std::vector<KeyValueWrite> writes) {
+  Bytes count;
+  ByteWriter(count).write_uint<8>(++commit_count_);
+  writes.push_back({std::string(commit_count_key), count});
+  Result<void> result =
+      run_operation([&](LmdbProcess& process) { return process.commit_writes(writes); });
+  if (result) {
+    storage::update_mirror_file(mirror_directory_ / commit_count_mirror_name, count);
+  }
+  return result;
 }
 
 void LmdbKeyValueStore::commit_batch(std::vector<Commit>& batch) {
@@ -124,11 +168,11 @@ void LmdbKeyValueStore::commit_batch(std::vector<Commit>& batch) {
   const auto floor = std::ranges::find(newest_first, generation_floor_key, &KeyValueWrite::key);
   Result<void> result;
   if (floor != newest_first.end()) {
-    result =
-        storage::write_mirror_file(directory_ / mirror_file_name, floor->value.value_or(Bytes()));
+    result = storage::write_mirror_file(mirror_directory_ / floor_mirror_name,
+                                        floor->value.value_or(Bytes()));
   }
   if (result) {
-    result = run_operation([&](LmdbProcess& process) { return process.commit_writes(writes); });
+    result = commit_with_count(std::move(writes));
   }
   post_([result, commits = std::move(batch)](TimePoint now) {
     for (const Commit& commit : commits) {

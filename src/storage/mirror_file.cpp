@@ -1,17 +1,28 @@
 #include "storage/mirror_file.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "base/byte_codec.h"
 #include "base/file_io.h"
 #include "storage/file_system.h"
 #include "wire/crc32c.h"
 
 namespace zephyr::storage {
+namespace {
 
-Result<void> write_mirror_file(const std::filesystem::path& path, ByteSpan value) {
+Bytes encode_mirror_content(ByteSpan value) {
   Bytes content;
   ByteWriter writer(content);
   writer.write_uint<4>(compute_crc32c(value));
   writer.write_bytes(value);
+  return content;
+}
+
+}  // namespace
+
+Result<void> write_mirror_file(const std::filesystem::path& path, ByteSpan value) {
+  const Bytes content = encode_mirror_content(value);
   try {
     write_file_atomically(path, std::string(content.begin(), content.end()),
                           std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
@@ -19,6 +30,12 @@ Result<void> write_mirror_file(const std::filesystem::path& path, ByteSpan value
     return make_error("{}", error.what());
   }
   return sync_directory(path.parent_path());
+}
+
+void update_mirror_file(const std::filesystem::path& path, ByteSpan value) {
+  const Bytes content = encode_mirror_content(value);
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  std::ignore = pwrite(file.get_value(), content.data(), content.size(), 0);
 }
 
 std::optional<Bytes> read_mirror_file(const std::filesystem::path& path) {

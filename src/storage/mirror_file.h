@@ -12,6 +12,10 @@ namespace zephyr::storage {
 /// Replaces the file atomically and durably.
 Result<void> write_mirror_file(const std::filesystem::path& path, ByteSpan value);
 
+/// Overwrites the file in place with a `value` of constant size, and neither syncs it nor reports a
+/// failure. The file may therefore hold an earlier value, or none.
+void update_mirror_file(const std::filesystem::path& path, ByteSpan value);
+
 /// Returns nothing if the file is absent, unreadable or damaged.
 std::optional<Bytes> read_mirror_file(const std::filesystem::path& path);
 

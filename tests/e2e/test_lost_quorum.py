@@ -1,10 +1,16 @@
 """Registrars whose disks are erased or restored, and `zephyr recover`."""
 
+import asyncio
 import shutil
 import subprocess
 
 import pytest
 from restartable_deployment import deployment, encode_short_clip  # noqa: F401
+
+from audit import native_connection as native
+from audit.carrier import Carrier
+from audit.deployment import NATIVE_PORT
+from audit.encoding import encode_field
 
 STREAM = "europe.show"
 
@@ -18,6 +24,30 @@ def run_recover_command(relays, site, incarnation):
     command = [relays.binary, "recover", "--data-dir", relays.get_data_directory(site)]
     command.append(f"--incarnation={incarnation}")
     return subprocess.run(command, capture_output=True, text=True)
+
+
+def send_publish_request(relays, control_type, fields, reply_type):
+    """Return the reply of site "a". Raise ConnectionError with the reason of a refusal."""
+    request = encode_field(1, STREAM.encode()) + fields
+    request += encode_field(2, relays.create_token(STREAM, "publish"))
+
+    async def exchange_messages():
+        async with native.connect_native(relays.nodes["a"], Carrier(None, False), 30) as edge:
+            edge.open_channel(control_type, request)
+            return await asyncio.wait_for(edge.receive_control(reply_type), 30)
+
+    return asyncio.run(exchange_messages()).message
+
+
+def claim_stream(relays, ticket, attempt):
+    fields = encode_field(3, ticket) + encode_field(4, attempt)
+    send_publish_request(relays, native.CLAIM, fields, native.ACCEPTED)
+
+
+def restore_metadata(relays, site, backup):
+    directory = relays.get_data_directory(site) / "metadata"
+    shutil.rmtree(directory)
+    backup.rename(directory)
 
 
 def test_lost_quorum_waits_for_a_silent_node_or_a_declaration(
@@ -64,7 +94,57 @@ def test_lone_relay_repeats_no_generation_after_a_restore(deployment, clip, tmp_
     shutil.copytree(directory / "metadata", backup)
     lost_generation = deployment.publish_clip("a", [STREAM], clip, "--no-record")[STREAM]
     deployment.kill_relays()
-    shutil.rmtree(directory / "metadata")
-    backup.rename(directory / "metadata")
+    restore_metadata(deployment, "a", backup)
     deployment.start_relays()
     assert deployment.publish_clip("a", [STREAM], clip)[STREAM] > lost_generation
+
+
+@pytest.mark.parametrize("sites", [["a"], ["a", "b", "c"]], ids=["lone_relay", "cell_of_three"])
+def test_superseded_ticket_is_refused_after_a_restore_of_only_the_metadata(
+    deployment, clip, tmp_path, sites  # noqa: F811
+):
+    deployment.write_topology({"europe": sites})
+    deployment.start_relays()
+    reply = send_publish_request(deployment, native.REQUEST_TICKET, b"", native.TICKET)
+    ticket = reply.get_bytes(1)
+    claim_stream(deployment, ticket, attempt=1)
+    deployment.kill_relays()
+    for site in sites:
+        shutil.copytree(deployment.get_data_directory(site) / "metadata", tmp_path / f"{site}.old")
+    deployment.start_relays()
+    claim_stream(deployment, ticket, attempt=2)
+    later_generation = deployment.publish_clip("a", [STREAM], clip, "--no-record")[STREAM]
+    deployment.kill_relays()
+    for site in sites:
+        restore_metadata(deployment, site, tmp_path / f"{site}.old")
+    deployment.start_relays()
+    with pytest.raises(ConnectionError, match="rejected: the registrars no longer know the ticket"):
+        claim_stream(deployment, ticket, attempt=3)
+    assert deployment.publish_clip("a", [STREAM], clip, "--no-record")[STREAM] > later_generation
+
+
+class RejectedBroadcastError(Exception):
+    """The publisher has ended because the cell refused its ticket."""
+
+
+@pytest.mark.xfail(strict=True, raises=RejectedBroadcastError, reason="a reset voids every ticket")
+def test_newest_broadcast_continues_after_a_lost_quorum(
+    deployment, start_process, wait_until, tmp_path  # noqa: F811
+):
+    long_clip = encode_short_clip(tmp_path / "long.flv", 30)
+    deployment.write_topology({"europe": ["a", "b"]}, cells={"europe": ["a"]})
+    deployment.start_relays()
+    publisher = start_process(
+        [deployment.binary, "publish", STREAM, long_clip]
+        + ["--edge", deployment.get_address("b", NATIVE_PORT)]
+        + ["--token", deployment.create_token(STREAM, "publish").decode()],
+        stderr=subprocess.PIPE,
+    )
+    wait_until(lambda: deployment.read_metrics("b")["session_accepted_claims_total"] > 0)
+    deployment.kill_relays(["a"])
+    shutil.rmtree(deployment.get_data_directory("a") / "metadata")
+    deployment.start_relays(["a"])
+    errors = publisher.communicate(timeout=90)[1]
+    if b"was rejected: the registrars no longer know the ticket" in errors:
+        raise RejectedBroadcastError(errors)
+    assert publisher.returncode == 0, errors

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "simulator/simulation.h"
 
 namespace zephyr {
@@ -171,10 +170,12 @@ TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketWithoutTheLaterRecordin
   EXPECT_EQ(close_reason_, CloseReason::rejected);
 }
 
-TEST_F(ReplacedRegistrarDiskTest, KnownIssueRefusesSupersededTicketAfterARestoreOfOnlyTheMetadata) {
+TEST_F(ReplacedRegistrarDiskTest, RefusesSupersededTicketAfterARestoreOfOnlyTheMetadata) {
   std::map<NodeId, MemoryKeyValueStore::Entries> backups;
   for (const NodeId node : {registrar, edge}) {
     backups[node] = simulation_.get_metadata_store(node).get_snapshot();
+    // `LmdbKeyValueStore` adds this key to a database that is older than its data directory.
+    backups[node][std::string(metadata_loss_key)] = {};
   }
   // Both stores keep the segment of this broadcast.
   record_broadcast(registrar);
@@ -184,8 +185,8 @@ TEST_F(ReplacedRegistrarDiskTest, KnownIssueRefusesSupersededTicketAfterARestore
     simulation_.restart_node(node);
   }
   simulation_.run_for(4s);
-  const bool is_resumed = try_resume_broadcast(second_ticket_);
-  expect_known_issue([&] { EXPECT_FALSE(is_resumed); });
+  EXPECT_FALSE(try_resume_broadcast(second_ticket_));
+  EXPECT_EQ(close_reason_, CloseReason::rejected);
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ class LmdbKeyValueStoreTest : public DiskFixture {
  protected:
   void reopen_store() {
     open_store.reset();
-    open_store.emplace(directory, damage_report, post);
+    open_store.emplace(directory, directory, damage_report, post);
   }
 
   /// Changes random keys, here and in `expected_entries`.
@@ -92,7 +92,7 @@ class LmdbKeyValueStoreTest : public DiskFixture {
 
 TEST_F(LmdbKeyValueStoreTest, AppliesCommitsInOrderAndKeepsThemAcrossReopening) {
   {
-    LmdbKeyValueStore store(directory / "nested", damage_report, post);
+    LmdbKeyValueStore store(directory / "nested", directory, damage_report, post);
     std::vector<int> completion_order;
     const auto record_completion = [&](int number) {
       return [&, number](const Result<void>& result, TimePoint) {
@@ -108,7 +108,7 @@ TEST_F(LmdbKeyValueStoreTest, AppliesCommitsInOrderAndKeepsThemAcrossReopening) 
     EXPECT_THAT(completion_order, testing::ElementsAre(1, 2));
   }
   std::vector<std::pair<std::string, Bytes>> entries;
-  LmdbKeyValueStore(directory / "nested", damage_report, post)
+  LmdbKeyValueStore(directory / "nested", directory, damage_report, post)
       .scan_prefix("a/", [&](std::string_view key, ByteSpan value) {
         entries.emplace_back(key, to_bytes(value));
       });
@@ -145,6 +145,52 @@ TEST_F(LmdbKeyValueStoreTest, KeepsTheGenerationFloorOfADamagedDatabase) {
   write_file_atomically(directory / "generation-floor", "damaged");
   damage_database();
   EXPECT_THAT(read_entries(key), testing::IsEmpty());
+}
+
+TEST_F(LmdbKeyValueStoreTest, DeclaresTheLossOfARestoredOrErasedDirectory) {
+  const std::filesystem::path metadata = directory / "metadata";
+  const std::filesystem::path backup = directory / "backup";
+  const std::string floor_key(generation_floor_key);
+  const auto reopen_metadata = [&] {
+    open_store.emplace(metadata, directory, damage_report, post);
+  };
+  reopen_metadata();
+  commit_random_writes(10);
+  std::filesystem::copy(metadata, backup);
+  for (const bool is_restored : {true, false}) {
+    // The destructor completes this commit.
+    open_store->commit_writes(
+        {{floor_key, Bytes{7}}, {std::string(metadata_loss_key), std::nullopt}},
+        [](const Result<void>&, TimePoint) {});
+    reopen_metadata();
+    EXPECT_THAT(read_entries(metadata_loss_key), testing::IsEmpty());
+    open_store.reset();
+    std::filesystem::remove_all(metadata);
+    if (is_restored) {
+      std::filesystem::copy(backup, metadata);
+    }
+    // A boot that ends before the recovery must not forget the loss.
+    for (int boot = 0; boot < 2; ++boot) {
+      reopen_metadata();
+      EXPECT_EQ(read_entries(metadata_loss_key).size(), 1);
+      EXPECT_THAT(read_entries(floor_key),
+                  testing::ElementsAre(testing::Pair(floor_key, Bytes{7})));
+      EXPECT_EQ(read_entries("key/"), is_restored ? expected_entries : Entries());
+    }
+  }
+  EXPECT_THAT(damage_report.get_descriptions(), testing::IsEmpty());
+}
+
+TEST_F(LmdbKeyValueStoreTest, DeclaresNoLossForAStaleOrDamagedCommitCountMirror) {
+  const std::filesystem::path mirror = directory / "metadata-commits";
+  reopen_store();
+  commit_random_writes(10);
+  for (const std::string& content : {read_file(mirror), std::string(12, 'x'), std::string()}) {
+    commit_random_writes(10);
+    write_file_atomically(mirror, content);
+    reopen_store();
+    EXPECT_THAT(read_entries(metadata_loss_key), testing::IsEmpty());
+  }
 }
 
 TEST_F(LmdbKeyValueStoreTest, KeepsDatabaseAfterShortWrite) {
