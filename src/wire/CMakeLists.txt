@@ -23,6 +23,8 @@ zephyr_add_client_library(client_schemas DEPENDS protobuf::libprotobuf-lite)
 zephyr_add_schemas(zephyr_client_schemas ${client_schemas})
 zephyr_add_client_library(client_wire SOURCES ${client_sources}
                           DEPENDS zephyr_client_base zephyr_client_schemas Boost::headers)
+# It must be an archive member of its own, so that zephyr_crc32c_isal can replace it.
+set_source_files_properties(crc32c_portable.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 if(ZEPHYR_CLIENT_ONLY)
   return()
 endif()
