@@ -55,8 +55,8 @@ void DocumentExchange::poll_peers(TimePoint now) {
   std::vector<NodeId> peers = list_peer_nodes(view_.get_topology(), view_.get_local_node());
   const bool has_live_peer = std::ranges::any_of(
       peers, [&](NodeId peer) { return view_.find_node_status(peer).has_value(); });
-  // Advertisements show a newer version, but not the newer cells of another migrated document.
-  if (has_live_peer && header_.deployment_id != 0) {
+  // Advertisements show a newer version, but neither another deployment nor newer migrated cells.
+  if (has_live_peer && header_.version != 0) {
     std::erase_if(peers, [&](NodeId peer) {
       const std::optional<NodeStatus> status = view_.find_node_status(peer);
       return !foreign_peers_.contains(peer) &&
