@@ -60,15 +60,22 @@ delays counts that rise twice for up to 10 minutes.
 ## Keeping the uncertainty
 
 The estimator had both bounds, but forgot why they differed: after 5 to 10 minutes it took any round trip for symmetric. A queue that began during a reboot then
-[hid half its length](bugs/bug-long-one-way-queue-hides-age.md). Looking for the same kind of error, we found two more.
+[hid half its length](bugs/bug-long-one-way-queue-hides-age.md). Looking for the same kind of error, we found four more.
 
 | Case, each with a one-way excess of 200 ms | Younger by, before | After | Change |
 | --- | --- | --- | --- |
 | The queue begins during a reboot | 100 ms | under 4 ms | The base delay rises only by what the bounds have shown in both directions. |
 | It grows by 0.4 ms per second, like drift | 100 ms | under 10 ms | A bound follows a slow change only if its own direction shows it. |
-| Both delays rise for 12 minutes, and one falls again | 100 ms | under 10 ms | The base delay can fall to the session's lowest, by the measured asymmetry. |
+| Both delays rise for 12 minutes, and one falls again | 100 ms | under 10 ms | The base delay can fall to its lowest value, by the measured asymmetry. |
+| The same, with a restart before the fall | 100 ms | under 10 ms | Hellos carry that lowest value, in 4 bytes. |
+| The same, with a fall of 0.4 ms per second | 100 ms | under 10 ms | The base delay falls by all of a slow fall. |
 
-The first change alone left the other two rows at 100 ms. Taking the proven delay from the existing window of 15 to 30 s froze 5.5 ms of the bounds' creep into it, so it uses the minima of the last second.
+Each later row was measured with the earlier changes in place. Taking the proven delay from the existing window of 15 to 30 s froze 5.5 ms of the bounds' creep into it, so it uses the minima of the last second.
+
+A random test of 480 delay steps with drift and reboots then had 9 errors of 19 to 41 ms, from a wrong belief about which direction is slower. Dropping an inherited asymmetry once the round trip
+has changed left 6. Comparing the asymmetry with the delay that nothing has attributed left 4, which we wrongly blamed on falls during a reboot. A trace showed that a session which starts with
+an unattributed excess keeps that error in every later asymmetry. The estimator now carries it as `asymmetry_uncertainty_`, and 1,600 steps had no error of 10 ms or more.
+These steps exclude a fall during a reboot, which [stays an assumption](deadline-limits.md#clock-offset).
 
 `scenarios/long-haul.toml` (seed 1, one run each) had every frame on time before and after, with `latency_ms.p99` of 214 and 212; `zephyr simulate --count 40` passed with both.
 Neither lasts the 5 minutes after which the base delay could rise, so they show only that nothing else changed.

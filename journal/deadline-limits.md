@@ -22,9 +22,9 @@ Every datagram has the same content and the same local arrival time in both. So 
 The only bound without one charges each hop its whole round trip, and drops every frame of execution A. On a single link of 350 ms it
 would leave 125 ms of the 475 for a repair that takes 350, and for all other hops.
 
-**What is minimized.** We assume that a link is symmetric at its shortest round trip, and that a delay which both directions
-have gained is not lost again by one alone, in a later session or more slowly than clocks can drift. Every other excess of the round trip is [charged to the frame](clock-offset.md#keeping-the-uncertainty).
-The second half is not proven necessary: a hello could carry the lowest base delay of earlier sessions (`KnownIssueMakesNoFrameYoungerIfOneDelayFallsInALaterSession`).
+**What is minimized.** We assume that a link is symmetric at its shortest round trip, and that a delay which both directions have gained is not lost by one of them during a reboot.
+Every other excess of the round trip is [charged to the frame](clock-offset.md#keeping-the-uncertainty).
+The second assumption is a choice (`KnownIssueMakesNoFrameYoungerIfTheDelaysTradeDuringAReboot`). Without it, any reboot would charge a link that has ever become longer twice for that, until both sites restart together.
 Relays drop at 475 ms, which absorbs asymmetries of up to 50 ms along a path. The clients of the native protocol assume nothing, and charge the whole round trip of their last mile.
 
 **Why no timely frame expires.** A hop is charged at most its round trip less the base delay. So a path whose round trip is at most 350 ms is charged under 350 ms,

@@ -23,6 +23,8 @@ struct KnownAsymmetry {
   std::optional<Duration> clock_offset;
   /// Of the same session.
   std::optional<ClockOffsetBounds> offset_bounds;
+  /// The lowest base delay of any of them.
+  Duration min_base_delay = Duration::max();
 };
 
 /// Of two asymmetries, the one that keeps the base delay lower, so that no frame looks younger.

@@ -15,6 +15,8 @@ constexpr Duration common_delay_period = 15s;
 constexpr Duration confirmation_period = 100ms;
 /// Differences up to this are jitter.
 constexpr Duration offset_tolerance = 2ms;
+/// Covers the jitter of a single sample.
+constexpr Duration max_unchanged_delay_difference = 10ms;
 /// Clock rates differ by under 1/20, as leases assume. A faster change is a false kernel timestamp.
 constexpr int max_drift_divisor = 20;
 
@@ -24,6 +26,28 @@ double to_microseconds(Duration duration) {
 
 Duration to_one_way_delay(Duration round_trip_time) {
   return std::max(round_trip_time / 2, Duration::zero());
+}
+
+Duration select_initial_base_delay(const DelaySample& first_sample,
+                                   std::optional<Duration> known_base_delay,
+                                   Duration min_base_delay) {
+  const Duration mean_delay = to_one_way_delay(first_sample.get_round_trip_time());
+  const Duration previous_delay = known_base_delay.value_or(mean_delay);
+  // One direction may have lost all that the round trip has lost since the last session.
+  return previous_delay <= mean_delay
+             ? previous_delay
+             : std::max(2 * mean_delay - previous_delay, std::min(min_base_delay, mean_delay));
+}
+
+/// An asymmetry of earlier sessions says nothing about a round trip that has changed since.
+KnownAsymmetry remove_outdated_asymmetry(KnownAsymmetry known, const DelaySample& first_sample,
+                                         std::optional<Duration> known_base_delay) {
+  const Duration previous_delay = known_base_delay.value_or(0s) + std::chrono::abs(known.asymmetry);
+  if (std::chrono::abs(to_one_way_delay(first_sample.get_round_trip_time()) - previous_delay) >
+      max_unchanged_delay_difference) {
+    known.asymmetry = {};
+  }
+  return known;
 }
 
 }  // namespace
@@ -40,7 +64,7 @@ void ClockOffsetEstimator::Direction::add_sample(Duration sample, TimePoint now)
 }
 
 void ClockOffsetEstimator::Direction::follow_drift(const Direction& reverse, Duration base_delay,
-                                                   bool is_slower, Duration own_offset,
+                                                   bool is_slower, Duration max_unchanged_offset,
                                                    double max_step_us) {
   const Duration symmetric_offset =
       (recent_samples.get_minimum() - reverse.recent_samples.get_minimum()) / 2;
@@ -48,9 +72,9 @@ void ClockOffsetEstimator::Direction::follow_drift(const Direction& reverse, Dur
       !is_slower && symmetric_offset < get_max_offset() - offset_tolerance;
   Duration target =
       is_reverse_slower ? recent_samples.get_minimum() - base_delay : symmetric_offset;
-  // Drift changes both directions. A slow change of `reverse` alone may be a growing queue.
+  // Drift changes both directions. A slow change of one alone may be a change of its queue.
   if (!is_slower) {
-    target = std::max(target, own_offset - 2 * offset_tolerance);
+    target = std::max(target, max_unchanged_offset - 2 * offset_tolerance);
   }
   max_offset_us += std::clamp(to_microseconds(target) - max_offset_us, -max_step_us, max_step_us);
 }
@@ -73,17 +97,20 @@ ClockOffsetEstimator::ClockOffsetEstimator(double max_drift_ppm, const DelaySamp
                                            const KnownAsymmetry& known_asymmetry, TimePoint now)
     : max_drift_ppm_(max_drift_ppm),
       recent_round_trips_(confirmation_period, first_sample.get_round_trip_time(), now),
-      base_delay_(base_delay_period,
-                  std::min(to_one_way_delay(first_sample.get_round_trip_time()),
-                           known_base_delay.value_or(Duration::max())),
-                  now),
+      base_delay_(
+          base_delay_period,
+          select_initial_base_delay(first_sample, known_base_delay, known_asymmetry.min_base_delay),
+          now),
       common_delay_(common_delay_period, base_delay_.get_minimum(), now),
-      min_base_delay_(base_delay_.get_minimum()),
+      min_base_delay_(std::min(base_delay_.get_minimum(), known_asymmetry.min_base_delay)),
       max_base_delay_(base_delay_.get_minimum()),
       outgoing_(first_sample.outgoing, base_delay_.get_minimum(), now),
       incoming_(first_sample.incoming, base_delay_.get_minimum(), now),
-      asymmetry_(first_sample, base_delay_.get_minimum(), known_asymmetry),
+      asymmetry_(first_sample, base_delay_.get_minimum(),
+                 remove_outdated_asymmetry(known_asymmetry, first_sample, known_base_delay)),
       last_sample_time_(now) {
+  asymmetry_uncertainty_ = to_one_way_delay(first_sample.get_round_trip_time()) -
+                           std::chrono::abs(asymmetry_.get_asymmetry()) - base_delay_.get_minimum();
   if (known_asymmetry.offset_bounds) {
     inherit_bounds(*known_asymmetry.offset_bounds, now);
   }
@@ -101,6 +128,7 @@ void ClockOffsetEstimator::inherit_bounds(const ClockOffsetBounds& previous, Tim
   if (outgoing_us + incoming_us >= -to_microseconds(offset_tolerance)) {
     outgoing_.max_offset_us = outgoing_us;
     incoming_.max_offset_us = incoming_us;
+    asymmetry_uncertainty_ = std::max((get_max_offset() - get_min_offset()) / 2, Duration::zero());
   }
 }
 
@@ -123,23 +151,30 @@ void ClockOffsetEstimator::add_sample(const DelaySample& sample, TimePoint now) 
                                          incoming_.recent_samples.get_minimum() + get_min_offset());
   max_base_delay_ = std::min(std::max(max_base_delay_, proven_delay), mean_delay);
   min_base_delay_ = std::min(min_base_delay_, mean_delay);
-  base_delay_.add_sample(std::clamp(mean_delay - std::chrono::abs(asymmetry), min_base_delay_,
-                                    std::max(min_base_delay_, max_base_delay_)),
-                         now);
+  asymmetry_uncertainty_ = std::min(asymmetry_uncertainty_, 2 * (mean_delay - min_base_delay_));
+  const Duration outgoing_offset = asymmetry_.get_outgoing_offset();
+  const Duration incoming_offset = asymmetry_.get_incoming_offset();
+  // A round trip that has fallen more slowly than clocks drift may have done so in one direction.
+  const Duration slow_fall = std::max(-outgoing_offset - incoming_offset, Duration::zero());
+  base_delay_.add_sample(
+      std::clamp(mean_delay - std::chrono::abs(asymmetry) - asymmetry_uncertainty_ - slow_fall / 2,
+                 min_base_delay_, std::max(min_base_delay_, max_base_delay_)),
+      now);
   const Duration base_delay = base_delay_.get_minimum();
   // Each bound has relied on the previous base delay.
   const Duration correction = std::max(previous_base_delay - base_delay, Duration::zero());
 
+  const Duration min_asymmetry = asymmetry_uncertainty_ + offset_tolerance;
   const auto update_bound = [&](Direction& direction, const Direction& reverse, bool is_slower,
-                                Duration own_offset) {
+                                Duration max_unchanged_offset) {
     direction.max_offset_us += to_microseconds(correction);
-    direction.follow_drift(reverse, base_delay, is_slower, own_offset, max_step_us);
+    direction.follow_drift(reverse, base_delay, is_slower, max_unchanged_offset, max_step_us);
     direction.apply_base_delay(reverse, base_delay);
   };
-  update_bound(outgoing_, incoming_, std::min(own_asymmetry, asymmetry) > offset_tolerance,
-               asymmetry_.get_outgoing_offset());
-  update_bound(incoming_, outgoing_, std::max(own_asymmetry, asymmetry) < -offset_tolerance,
-               asymmetry_.get_incoming_offset());
+  update_bound(outgoing_, incoming_, std::min(own_asymmetry, asymmetry) > min_asymmetry,
+               std::max(outgoing_offset, -incoming_offset));
+  update_bound(incoming_, outgoing_, std::max(own_asymmetry, asymmetry) < -min_asymmetry,
+               std::max(incoming_offset, -outgoing_offset));
 
   const Duration common_delay =
       std::min(sample.outgoing - get_max_offset(), sample.incoming + get_min_offset());

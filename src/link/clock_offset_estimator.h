@@ -41,7 +41,8 @@ class ClockOffsetEstimator {
   [[nodiscard]] KnownAsymmetry get_known_asymmetry() const {
     return {asymmetry_.get_asymmetry(), asymmetry_.get_clock_offset(),
             ClockOffsetBounds{get_min_offset(), get_max_offset(), base_delay_.get_minimum(),
-                              last_sample_time_}};
+                              last_sample_time_},
+            min_base_delay_};
   }
   /// The asymmetry that other channels of the link measure also keeps the base delay from rising.
   void set_link_asymmetry(Duration asymmetry) { link_asymmetry_ = asymmetry; }
@@ -52,10 +53,11 @@ class ClockOffsetEstimator {
     Direction(Duration first_sample, Duration base_delay, TimePoint now);
 
     void add_sample(Duration sample, TimePoint now);
-    /// With `is_slower`, this direction has been measured to have the longer delay. `own_offset` is
-    /// the offset if no slow change of this direction was one of its delay.
+    /// With `is_slower`, this direction has been measured to have the longer delay.
+    /// `max_unchanged_offset` is the greater of the offsets that result if either direction's delay
+    /// had no slow change.
     void follow_drift(const Direction& reverse, Duration base_delay, bool is_slower,
-                      Duration own_offset, double max_step_us);
+                      Duration max_unchanged_offset, double max_step_us);
     void apply_base_delay(const Direction& reverse, Duration base_delay);
     [[nodiscard]] Duration get_max_offset() const {
       return Duration(static_cast<int64_t>(max_offset_us));
@@ -73,7 +75,7 @@ class ClockOffsetEstimator {
   WindowedMinimum recent_round_trips_;
   WindowedMinimum base_delay_;
   WindowedMinimum common_delay_;
-  /// The lowest base delay of the session. A direction that alone becomes faster can return to it.
+  /// The lowest base delay of any session. A direction that alone becomes faster can return to it.
   Duration min_base_delay_;
   /// The greatest delay that the bounds have shown in both directions, and that the round trip
   /// still permits. The rest of the round trip may belong to either direction, however long it
@@ -82,6 +84,8 @@ class ClockOffsetEstimator {
   Direction outgoing_;
   Direction incoming_;
   AsymmetryEstimator asymmetry_;
+  /// The error that `asymmetry_` may have had at the start, and that the round trip still permits.
+  Duration asymmetry_uncertainty_{};
   Duration link_asymmetry_{};
   /// The least that the neighbor's clock has gained since the last sample.
   Duration unsampled_drift_{};

@@ -161,6 +161,8 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
   const ProtocolVersion neighbor_version = is_answer && is_versioned_nonce(hello.nonce)
                                                ? static_cast<ProtocolVersion>(reader.read_uint<1>())
                                                : ProtocolVersion::release_0_3_1;
+  // It is 0 if the field is absent.
+  const Duration min_base_delay(reader.read_uint<4>());
 
   Hello reply{.requests_reply = !session_,
               .boot_id = identity_.local_boot_id,
@@ -191,7 +193,9 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
             select_larger_magnitude(known_asymmetry_.asymmetry, received.asymmetry),
             known_asymmetry_.clock_offset ? known_asymmetry_.clock_offset : received.clock_offset,
             known_asymmetry_.offset_bounds ? known_asymmetry_.offset_bounds
-                                           : received.offset_bounds}};
+                                           : received.offset_bounds,
+            std::min(known_asymmetry_.min_base_delay,
+                     min_base_delay > 0us ? min_base_delay : Duration::max())}};
   }
   // A restarted neighbor answers the session's hello with another nonce. If it holds an outdated
   // session itself, it requests no reply.
@@ -221,6 +225,7 @@ void Handshake::send_hello(Hello hello, TimePoint now) {
     write_asymmetry(writer, known_asymmetry_, now);
     if (is_versioned_nonce(hello.echoed_nonce)) {
       writer.write_uint<1>(std::to_underlying(ProtocolVersion::current));
+      writer.write_uint<4>(encode_base_delay(known_asymmetry_.min_base_delay));
     }
   }
   const Digest tag = compute_tag(secrets_.front(), content, identity_.neighbor);

@@ -340,18 +340,21 @@ TEST_F(DeadlineTranslationTest, WidensInheritedOffsetBoundsForALowerBaseDelay) {
   EXPECT_NEAR(measure_error_ms(), 0, 3);
 }
 
-TEST_F(DeadlineTranslationTest, MakesNoFrameYoungerForRandomDelayStepsDriftAndReboots) {
-  for (uint32_t seed = 0; seed < 8; ++seed) {
+TEST_F(DeadlineTranslationTest, MakesNoFrameYoungerForRandomDelayChangesDriftAndReboots) {
+  for (uint32_t seed = 0; seed < 16; ++seed) {
     std::mt19937 random(seed);
     start_link({.delay_ms = 20});
     link->ends[1].drift_ppm = link->ends[0].drift_ppm + (seed % 3 - 1.0) * 300;
+    std::array<double, 2> delays_ms{20, 20};
     for (int step = 0; step < 8; ++step) {
-      // A new session assumes that neither direction becomes faster than both have lately been.
-      const bool is_reboot = step >= 5 && random() % 2 == 0;
-      const auto draw_delay_ms = [&] { return 20 + random() % 3 * 80.0; };
-      const double reverse_ms = step < 4 ? draw_delay_ms() : 20;
-      set_delays(draw_delay_ms(), reverse_ms);
-      if (is_reboot) {
+      const std::array previous_ms = delays_ms;
+      for (double& delay_ms : delays_ms) {
+        delay_ms = 20 + random() % 3 * 80.0;
+      }
+      set_delays(delays_ms[0], delays_ms[1]);
+      // `KnownIssueMakesNoFrameYoungerIfTheDelaysTradeDuringAReboot` has a fall during a reboot.
+      const bool has_fallen = delays_ms[0] < previous_ms[0] || delays_ms[1] < previous_ms[1];
+      if (random() % 3 == 0 && !has_fallen) {
         const size_t end = random() % 2;
         link->ends[end].clock_offset += 100s;
         link->restart_end(end);
@@ -362,15 +365,54 @@ TEST_F(DeadlineTranslationTest, MakesNoFrameYoungerForRandomDelayStepsDriftAndRe
   }
 }
 
-TEST_F(DeadlineTranslationTest, KnownIssueMakesNoFrameYoungerIfOneDelayFallsInALaterSession) {
+TEST_F(DeadlineTranslationTest, MakesNoFrameYoungerIfOneDelayFallsInALaterSession) {
+  for (const size_t end : {0, 1}) {
+    start_link({.delay_ms = 20});
+    set_delays(220, 220);
+    link->run_for(700s);
+    link->ends[end].clock_offset += 100s;
+    link->restart_end(end);
+    link->run_for(3s);
+    set_delays(220, 20);
+    link->run_for(3s);
+    EXPECT_LT(measure_error_ms(), 10) << "end " << end;
+  }
+}
+
+TEST_F(DeadlineTranslationTest, MakesNoFrameYoungerIfOneDelayFallsMoreSlowlyThanDrift) {
   start_link({.delay_ms = 20});
   set_delays(220, 220);
   link->run_for(700s);
-  link->restart_end(1);
-  link->run_for(3s);
-  set_delays(220, 20);
-  link->run_for(3s);
-  const double error_ms = measure_error_ms();
+  for (int second = 0; second <= 500; ++second) {
+    set_delays(220, 220 - second * 0.4);
+    link->run_for(1s);
+  }
+  EXPECT_LT(measure_error_ms(), 10);
+  link->run_for(700s);
+  EXPECT_LT(measure_error_ms(), 10);
+}
+
+class RebootOnLongerRouteTest : public DeadlineTranslationTest {
+ protected:
+  /// Both delays have risen from 20 to 220 ms. They change again while the receiver reboots.
+  double measure_error_after_reboot_ms(double forward_ms, double reverse_ms) {
+    start_link({.delay_ms = 20});
+    set_delays(220, 220);
+    link->run_for(700s);
+    set_delays(forward_ms, reverse_ms);
+    link->ends[1].clock_offset += 100s;
+    link->restart_end(1);
+    link->run_for(3s);
+    return measure_error_ms(500ms);
+  }
+};
+
+TEST_F(RebootOnLongerRouteTest, MakesNoFrameYoungerIfOneDelayFalls) {
+  EXPECT_LT(measure_error_after_reboot_ms(220, 20), 10);
+}
+
+TEST_F(RebootOnLongerRouteTest, KnownIssueMakesNoFrameYoungerIfTheDelaysTradeDuringAReboot) {
+  const double error_ms = measure_error_after_reboot_ms(420, 20);
   expect_known_issue([&] { EXPECT_LT(error_ms, 10); });
 }
 
