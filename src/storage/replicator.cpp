@@ -99,7 +99,7 @@ void Replicator::admit_segment(const PendingPtr& pending, TimePoint now) {
       report_conflict(pending->segment, pending->callback);
       finish_segment(*pending, time);
     } else {
-      set_unstored(*pending, time >= pending->start_time + first_copy_timeout);
+      set_unstored(*pending, time >= pending->start_time + first_copy_timeout, time);
       context_.timers.schedule_timer(time + selection_retry_delay,
                                      std::bind_front(&Replicator::admit_segment, this, pending));
     }
@@ -147,6 +147,7 @@ void Replicator::write_overflow_segment(const OutgoingSegment& segment,
     if (status == pb::STATUS_CONFLICT) {
       report_conflict(segment, callback);
     } else {
+      state_unstored_segment(segment, time);
       callback(segment.id.index, SegmentOutcome::lost);
     }
     broadcasts_.remove_pending_segment(segment.id, time);
@@ -196,9 +197,9 @@ void Replicator::advance_segment(const PendingPtr& pending, TimePoint now) {
   }
   const size_t synced_count = std::ranges::count_if(pending->copies, &Copy::is_synced);
   if (synced_count != 0) {
-    set_unstored(*pending, false);
+    set_unstored(*pending, false, now);
   } else if (stores.empty() || now >= pending->start_time + first_copy_timeout) {
-    set_unstored(*pending, true);
+    set_unstored(*pending, true, now);
   }
   if (stores.empty()) {
     schedule_retry(pending, selection_retry_delay, now);
@@ -386,7 +387,7 @@ void Replicator::defer_second_copy(const SegmentId& id, OutcomeCallback callback
       now);
 }
 
-void Replicator::set_unstored(PendingSegment& pending, bool is_unstored) {
+void Replicator::set_unstored(PendingSegment& pending, bool is_unstored, TimePoint now) {
   if (std::exchange(pending.is_unstored, is_unstored) == is_unstored) {
     return;
   }
@@ -398,7 +399,13 @@ void Replicator::set_unstored(PendingSegment& pending, bool is_unstored) {
     spdlog::error("no store accepts segment {} of stream {}; it goes to the spool",
                   format_segment_id(pending.segment.id), pending.segment.name.get_text());
   }
+  state_unstored_segment(pending.segment, now);
   pending.callback(pending.segment.id.index, SegmentOutcome::store_failed);
+}
+
+void Replicator::state_unstored_segment(const OutgoingSegment& segment, TimePoint now) {
+  broadcasts_.commit_gap(
+      segment.name, segment.id, create_entry(segment).duration, [](bool, TimePoint) {}, now);
 }
 
 void Replicator::schedule_retry(const PendingPtr& pending, Duration delay, TimePoint now) {
@@ -421,7 +428,7 @@ void Replicator::finish_segment(PendingSegment& pending, TimePoint now) {
   deactivate_segment(pending, now);
   broadcasts_.remove_pending_segment(pending.segment.id, now);
   pending.is_finished = true;
-  set_unstored(pending, false);
+  set_unstored(pending, false, now);
   pending_bytes_ -= get_cost_bytes(pending.segment);
   pending_.erase(pending.segment.id);
 }

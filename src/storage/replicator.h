@@ -100,7 +100,9 @@ class Replicator {
   void acknowledge_segment(PendingSegment& pending, TimePoint now);
   void finish_single_copy(const PendingPtr& pending, NodeId store, TimePoint now);
   void defer_second_copy(const SegmentId& id, OutcomeCallback callback, TimePoint now);
-  void set_unstored(PendingSegment& pending, bool is_unstored);
+  void set_unstored(PendingSegment& pending, bool is_unstored, TimePoint now);
+  /// Commits a gap, so that listings state the segment until a later copy fills the gap.
+  void state_unstored_segment(const OutgoingSegment& segment, TimePoint now);
   void schedule_retry(const PendingPtr& pending, Duration delay, TimePoint now);
   [[nodiscard]] std::optional<BootId> find_boot_id(NodeId store) const;
   void finish_segment(PendingSegment& pending, TimePoint now);

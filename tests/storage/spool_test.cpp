@@ -67,6 +67,33 @@ TEST_F(SpoolTest, KeepsMoreThanFitsInMemoryUntilAStoreHasRoom) {
   EXPECT_EQ(cluster.acknowledged_ids.size(), upload_count);
 }
 
+TEST_F(SpoolTest, ListingStatesSpooledSegmentsUntilTheyAreStored) {
+  set_stores_full(true);
+  upload_segments();
+  get_storage().stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(1s);
+  const SegmentsListed waiting = cluster.request_listing(1, {.name = name});
+  EXPECT_EQ(waiting.missing_segments, ids);
+  EXPECT_FALSE(waiting.is_finished);
+  set_stores_full(false);
+  expect_all_segments_stored();
+  const SegmentsListed stored = cluster.request_listing(1, {.name = name});
+  EXPECT_THAT(stored.missing_segments, IsEmpty());
+  EXPECT_EQ(stored.timeline.size(), upload_count);
+  EXPECT_TRUE(stored.is_finished);
+}
+
+TEST_F(SpoolTest, ListingStatesTheSpooledSegmentsOfADeadEdge) {
+  set_stores_full(true);
+  upload_segments();
+  cluster.kill_node(0);
+  EXPECT_EQ(cluster.request_listing(1, {.name = name}).missing_segments, ids);
+  cluster.start_node(0);
+  set_stores_full(false);
+  expect_all_segments_stored();
+  EXPECT_EQ(cluster.list_segments(1, name).value().size(), upload_count);
+}
+
 TEST_F(SpoolTest, StoresSpooledSegmentsAfterACrash) {
   set_stores_full(true);
   upload_segments();

@@ -20,7 +20,10 @@ void append_id(std::string& list, const SegmentId& id) {
 
 /// Writes the text directly, because a JSON tree takes ten times the memory and the time.
 AdminResponse create_response(const SegmentsListed& event, bool allows_partial) {
-  if (!event.segments || (event.unavailability && !allows_partial)) {
+  // The list is in id order, so it needs no committed positions.
+  const bool has_unavailable_segment =
+      event.unavailability && !(event.is_order_provisional && event.missing_segments.empty());
+  if (!event.segments || (has_unavailable_segment && !allows_partial)) {
     return make_error_response(
         503, event.segments ? event.unavailability->message : event.segments.error().message);
   }
@@ -42,7 +45,7 @@ AdminResponse create_response(const SegmentsListed& event, bool allows_partial) 
               "\n",
               durable_list, single_region_list,
               lost_list.empty() ? "" : fmt::format(R"(,"lost_segments":[{}])", lost_list),
-              event.is_partial || event.unavailability ? R"(,"is_partial":true)" : "")};
+              event.is_partial || has_unavailable_segment ? R"(,"is_partial":true)" : "")};
 }
 
 }  // namespace
