@@ -77,7 +77,7 @@ has changed left 6. Comparing the asymmetry with the delay that nothing has attr
 an unattributed excess keeps that error in every later asymmetry. The estimator now carries it as `asymmetry_uncertainty_`, and 1,600 steps had no error of 10 ms or more.
 These steps exclude a fall during a reboot, which [stays an assumption](deadline-limits.md#clock-offset).
 
-`scenarios/long-haul.toml` (seed 1, one run each) had every frame on time before and after, with `latency_ms.p99` of 214 and 212; `zephyr simulate --count 40` passed with both.
+`scenarios/long-haul.toml` (seed 1, one run each) had every frame on time before and after, with `latency_ms.p99` of 214 before and 220 after, on a busy machine and with other changes in between. `zephyr simulate` passed 40 seeds before and 100 after.
 Neither lasts the 5 minutes after which the base delay could rise, so they show only that nothing else changed.
 
 The price: if a link moves to a longer route while a host reboots, its frames look older by the difference until the round trip falls or both sites restart.
