@@ -52,10 +52,6 @@ class CellMap {
 
   /// Identifies the set of hash targets.
   [[nodiscard]] uint64_t get_region_digest() const;
-  /// Whether a peer's `region_digest` differs. Releases up to 0.3.0 send 0, which matches.
-  [[nodiscard]] bool has_other_regions(uint64_t region_digest) const {
-    return region_digest != 0 && region_digest != get_region_digest();
-  }
 
   /// `<region>.<id>` is homed in that region's cell; any other name in `get_hashed_cell`.
   [[nodiscard]] const CellSpec& get_home_cell(const StreamName& name) const;
