@@ -38,6 +38,23 @@ A lone relay with a damaged database has no witness of its incarnation, so a sec
 **Cost.** A lost quorum ends the cell's running broadcasts, where 0.3.1 resumed them. With one or two sites, one disk is a quorum.
 Each node commits its records once per second while a registrar is busy.
 
+## Continuing the newest broadcast (open)
+
+`test_newest_broadcast_continues_after_a_lost_quorum` is the expected failure: a native publisher ends as `rejected`, with its unacknowledged segments. None of these options was built.
+
+Take a sole member that stops answering P1's edge. In history A it has crashed. In history B it is partitioned, waits out the lease, accepts P2 at its own edge, and then crashes.
+With its disk gone, P1 and its edge have seen the same in both. Whatever lets P1 continue in A therefore lets a superseded P1 continue in B.
+
+| Option | Why not |
+| --- | --- |
+| Keep a session whose lease outlasted the last witnessed counter | No node has witnessed P2's commit in B. It also fails in a busy cell, where other names raise the counter. |
+| The client requests an ordinary ticket | The last publisher to reconnect wins, which may be P1. |
+| The same, only if the name has had no ticket since the reset | The first one wins, and P1 then blocks P2. |
+| A replacement ticket that keeps the order: one generation above the void ones and below all new ones, with the old generation as its start nonce | P2 and every new start supersede P1, without any stored state. But P1 is live until P2 has reconnected. If P2 has ended, P1's backlog becomes the name's latest recording, which 0.3.1 refused. |
+
+The last option is the one to build on. It needs each node's latest recorded broadcast per name in the reset's survey, so that P1 can follow only a P2 that left no recording,
+and a wait in which P2 can reconnect first. Rule 1 of `docs/sessions.md` would then have to name that exception.
+
 ## Names of an added region
 
 They are the only names that change their cell. The survey used to hand over moved entries after a stop of every relay. `EntryImport` now runs the recovery's paged
