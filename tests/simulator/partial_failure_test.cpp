@@ -635,6 +635,64 @@ TEST_P(MajorityInboundFailureTest, KnownIssueMovesNoClientsOfOtherNodesBehindLon
 
 INSTANTIATE_TEST_SUITE_P(TwoOfThree, MajorityInboundFailureTest, testing::Values(std::pair(3, 2)));
 
+/// Nodes 1, 3 and 7 of site `d` stop receiving from the other five.
+class OneWaySplit final : public SimulationListener {
+ public:
+  explicit OneWaySplit(uint64_t seed)
+      : simulation_({.step_interval = 1ms}, scenario_, seed, *this) {}
+
+  /// Cuts the paths from nodes 0, 2 and 4 at `start_time`, and those from 5 and 6 after `lag`.
+  /// Returns the nodes of the larger side that have told their clients to move.
+  std::set<NodeId> run_split(Duration start_time, Duration lag) {
+    simulation_.run_until(start_time);
+    EXPECT_THAT(isolated_nodes_, IsEmpty());
+    cut_paths_from({0, 2, 4});
+    simulation_.run_for(lag);
+    cut_paths_from({5, 6});
+    simulation_.run_for(2s);
+    for (const int index : smaller_side) {
+      EXPECT_EQ(isolated_nodes_.erase(make_node('d', index)), 1);
+    }
+    return isolated_nodes_;
+  }
+
+  void handle_core_event(NodeId node, const CoreEvent& event) override {
+    if (const auto* change = std::get_if<ConnectivityChanged>(&event);
+        change != nullptr && change->is_isolated) {
+      isolated_nodes_.insert(node);
+    }
+  }
+
+ private:
+  static constexpr std::array smaller_side{1, 3, 7};
+
+  void cut_paths_from(std::initializer_list<int> sources) {
+    for (const int source : sources) {
+      for (const int destination : smaller_side) {
+        simulation_.set_path_failed(make_node('d', source), make_node('d', destination), true);
+      }
+    }
+  }
+
+  std::set<NodeId> isolated_nodes_;
+  Scenario scenario_ = parse_scenario(
+      boost::replace_first_copy(std::string(leaf_site), "nodes = 3", "nodes = 8"), "scenario");
+  Simulation simulation_;
+};
+
+// The race depends on the phases of the channels' reports, which any change of the messages moves.
+// About 1.5% of these schedules have it, so the test searches for one.
+TEST(OneWaySplitTest, KnownIssueOneWaySplitExcludesNoNodeOfTheLargerSide) {
+  constexpr uint64_t max_seed = 1000;
+  std::set<NodeId> isolated_nodes;
+  for (uint64_t seed = 1; seed <= max_seed && isolated_nodes.empty(); ++seed) {
+    RandomSource random(seed);
+    const Duration start_time = random.draw_duration(4s, 4400ms);
+    isolated_nodes = OneWaySplit(seed).run_split(start_time, random.draw_duration(175ms, 275ms));
+  }
+  expect_known_issue([&] { EXPECT_THAT(isolated_nodes, IsEmpty()); });
+}
+
 TEST_F(PartialFailureTest, NodeThatAnOldAdvertisementOmitsRestartsItsDeadSite) {
   simulation_.run_until(4s);
   simulation_.kill_node(make_node('d', 0));

@@ -1,9 +1,7 @@
 #include "simulator/path_fault_campaign.h"
 
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
-
-#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -30,15 +28,6 @@ INSTANTIATE_TEST_SUITE_P(RegressionSeeds, PathFaultCampaignTest,
                                          std::tuple(PathFault::split_site, uint64_t{974}),
                                          std::tuple(PathFault::isolated_nodes, uint64_t{891}),
                                          std::tuple(PathFault::isolated_nodes, uint64_t{1245})));
-
-TEST_F(PathFaultCampaignTest, KnownIssueOneWaySplitExcludesNoNodeOfTheLargerSide) {
-  const std::string violation = run_path_fault_campaign(9578, PathFault::split_site).violation;
-  ASSERT_THAT(violation, testing::AnyOf("", testing::HasSubstr("tells its clients to move")));
-  if (violation.empty()) {
-    GTEST_SKIP() << "about one seed in 1,700 has the race, and any change of the messages moves it";
-  }
-  expect_known_issue([&] { EXPECT_EQ(violation, ""); });
-}
 
 }  // namespace
 }  // namespace zephyr
