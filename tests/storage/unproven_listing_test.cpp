@@ -125,5 +125,30 @@ TEST(RebuiltCatalogTest, OmitsNoSalvagedSegment) {
   EXPECT_EQ(entry_count, 3);
 }
 
+/// Without the log's salt, the scanner has taken a part of a payload for a segment.
+TEST(RebuiltCatalogTest, KnownIssueListsNoSegmentFromAPayload) {
+  StorageCluster cluster({}, /*region_count=*/1, /*sites_per_region=*/1);
+  const StreamName name = make_stream_name("show");
+  cluster.upload_segment(0, name, 0, 100);
+  cluster.run_for(1s);
+  cluster.kill_node(0);
+  StorageCluster::Node& node = cluster.get_node(0);
+  MemorySegmentDisk::Entries entries = node.disk.get_snapshot();
+  MemorySegmentDisk::Entry forged = entries.begin()->second;
+  forged.record.id.generation = 1000;
+  forged.bytes = make_segment(forged.record.id, 100);
+  forged.record.size_bytes = forged.bytes.size();
+  forged.record.checksum = read_segment_checksum(forged.bytes.get_span());
+  forged.record.is_salvaged = true;
+  entries[DiskLocation{1}] = forged;
+  node.disk.restore_snapshot(entries);
+  node.metadata.restore_snapshot({});
+  cluster.start_node(0);
+  cluster.run_for(60s);
+  const size_t segment_count = cluster.list_segments(0, name).value().size();
+  ASSERT_GE(segment_count, 1);
+  expect_known_issue([&] { EXPECT_EQ(segment_count, 1); });
+}
+
 }  // namespace
 }  // namespace zephyr
