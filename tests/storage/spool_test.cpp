@@ -10,7 +10,13 @@
 namespace zephyr {
 namespace {
 
+using testing::_;
+using testing::Each;
+using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Key;
+using testing::Pair;
+using testing::SizeIs;
 
 constexpr size_t upload_payload_bytes = 1000;
 constexpr uint32_t upload_count = 50;
@@ -143,6 +149,56 @@ TEST_F(SpoolTest, CountsNoLossIfTheSpoolGetsRoomBeforeACrash) {
   restart_edge();
   set_stores_full(false);
   expect_all_segments_stored();
+}
+
+/// The ingest node commits the gaps of segments 1 and 2, and crashes while the broadcast runs.
+class RefusedUploadTest : public SpoolTest {
+ protected:
+  RefusedUploadTest() {
+    set_live_generation(1);
+    upload_segment(0, 0);
+    set_stores_full(true, /*is_spool_full=*/true);
+    upload_segment(0, 1);
+    upload_segment(0, 2);
+    cluster.kill_node(0);
+    set_stores_full(false);
+    cluster.run_for(1s);
+  }
+
+  void set_live_generation(std::optional<uint64_t> generation) {
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      cluster.get_node(site).live_generation = generation;
+    }
+  }
+
+  void upload_segment(size_t site, uint32_t index) {
+    cluster.upload_segment(site, name, index, upload_payload_bytes);
+    cluster.run_for(1s);
+  }
+
+  std::vector<std::pair<uint32_t, SegmentState>> list_positions() {
+    std::vector<std::pair<uint32_t, SegmentState>> positions;
+    for (const TimelineEntry& entry : cluster.request_listing(1, {.name = name}).timeline) {
+      positions.emplace_back(entry.info.id.index, entry.state);
+    }
+    return positions;
+  }
+};
+
+TEST_F(RefusedUploadTest, UploadsOfTheResumedPublisherReplaceTheGaps) {
+  EXPECT_THAT(cluster.request_listing(1, {.name = name}).missing_segments, SizeIs(2));
+  for (const uint32_t index : {3, 1, 2}) {
+    upload_segment(1, index);
+    EXPECT_THAT(list_positions(), Each(Pair(_, SegmentState::complete))) << index;
+  }
+  EXPECT_THAT(list_positions(), ElementsAre(Key(0), Key(1), Key(2), Key(3)));
+}
+
+TEST_F(RefusedUploadTest, GapsWithoutUploadAreLostOnceTheBroadcastEnds) {
+  set_live_generation(std::nullopt);
+  EXPECT_THAT(list_positions(),
+              ElementsAre(Pair(0, SegmentState::complete), Pair(1, SegmentState::lost),
+                          Pair(2, SegmentState::lost)));
 }
 
 TEST_F(SpoolTest, CountsACorruptSpoolFileAsLostAndKeepsItsBytes) {
