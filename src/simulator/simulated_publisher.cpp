@@ -179,8 +179,14 @@ void SimulatedPublisher::handle_session_event(const PublisherClosed& event, Sess
 
 void SimulatedPublisher::handle_session_event(const SegmentAcknowledged& event, Session& session) {
   const auto segment = session.start->unacknowledged_segments.extract(event.id.index);
-  checker_.check_acknowledgement(event.id, segment ? segment.mapped().bytes : SharedBytes(),
-                                 simulation_.get_time());
+  if (!event.has_single_copy) {
+    checker_.check_acknowledgement(event.id, segment ? segment.mapped().bytes : SharedBytes(),
+                                   simulation_.get_time());
+  } else if (segment && !checker_.get_listing_checker(name_.get_id())
+                             .may_have_expired(segment.mapped().end_time, simulation_.get_time())) {
+    throw_error("retention: segment {} was released before its retention age",
+                format_segment_id(event.id));
+  }
 }
 
 void SimulatedPublisher::handle_node_exit(NodeId node) {
@@ -194,10 +200,7 @@ std::optional<Epoch> SimulatedPublisher::find_current_epoch() const {
 
 bool SimulatedPublisher::is_acknowledged_until(Duration time) const {
   return !start_ || std::ranges::all_of(start_->unacknowledged_segments, [&](const auto& segment) {
-    // An upload below the trim point is never acknowledged.
-    return !segment.second.upload_time || segment.second.end_time >= time ||
-           checker_.get_listing_checker(name_.get_id())
-               .may_have_expired(segment.second.end_time, simulation_.get_time());
+    return !segment.second.upload_time || segment.second.end_time >= time;
   });
 }
 

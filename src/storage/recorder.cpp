@@ -240,7 +240,13 @@ SubmissionQueue::Submission Recorder::create_submission(const Session& session) 
       return;
     }
     const auto recording = recordings_.find(session.publisher);
-    if (outcome != SegmentOutcome::stored) {
+    if (outcome == SegmentOutcome::deleted) {
+      // No upload can succeed, so the publisher may release the segment.
+      if (recording != recordings_.end() && recording->second.spooling_segmenter == nullptr) {
+        listener_.handle_segment_acknowledged(
+            {session.publisher, reported_id, /*has_single_copy=*/true});
+      }
+    } else if (outcome != SegmentOutcome::stored) {
       if (outcome == SegmentOutcome::acknowledged && recording != recordings_.end()) {
         listener_.handle_segment_acknowledged({session.publisher, reported_id});
       }

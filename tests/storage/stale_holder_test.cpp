@@ -102,6 +102,7 @@ TEST_F(StaleHolderTest, LateSegmentBelowTheTrimPointIsNeitherAcknowledgedNorKept
   const SegmentId id = cluster.upload_segment(0, name, 0, payload_bytes);
   cluster.run_for(20s);
   EXPECT_FALSE(cluster.acknowledged_ids.contains(id));
+  EXPECT_EQ(cluster.stored_ids, std::set{id}) << "the publisher may release the segment";
   EXPECT_EQ(cluster.count_regions(id), 0);
 }
 

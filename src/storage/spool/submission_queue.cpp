@@ -49,8 +49,7 @@ void SubmissionQueue::start_attempt(const std::shared_ptr<Attempt>& attempt, Tim
         broadcasts_.remove_pending_segment(attempt->id, time);
       });
     }
-    if (outcome != SegmentOutcome::lost && outcome != SegmentOutcome::conflict &&
-        outcome != SegmentOutcome::deleted) {
+    if (outcome != SegmentOutcome::lost && outcome != SegmentOutcome::conflict) {
       attempt->submission.callback(index, outcome);
     }
   };
