@@ -309,16 +309,30 @@ int64_t count_slices(Duration duration, std::chrono::seconds target) {
   return 1 + std::max<Duration>(duration - 500ms, 0s) / target;
 }
 
+bool starts_next_part(const TimelineState& state, const TimelineEntry& segment) {
+  if (state.open_segments.empty()) {
+    return false;
+  }
+  const SegmentId& previous_id = state.open_segments.back().id;
+  return previous_id.generation != segment.info.id.generation || segment.is_late != state.is_late ||
+         (segment.is_late && !is_consecutive(previous_id, segment.info.id));
+}
+
+JoinedEntry close_part(TimelineState& state, AudioSelection selection) {
+  const Duration end_time = std::max(state.placed_end_times.video, state.placed_end_times.audio);
+  // Its index 0 is consecutive to no segment.
+  TimelineSegment next;
+  next.info.video = next.info.audio = {
+      end_time + (state.open_segments.back().has_media_info ? session_spacing : 0s), 1};
+  state.last_described_id.reset();
+  return close_entry(state, SegmentGroup(state.open_segments), &next, selection);
+}
+
 std::optional<JoinedEntry> append_to_timeline(TimelineState& state, const TimelineEntry& segment,
                                               AudioSelection selection) {
   std::optional<JoinedEntry> entry;
-  // Players may have got the last entry with `EXT-X-ENDLIST`, so a late part leaves it unchanged.
-  if (!state.open_segments.empty() && segment.is_late &&
-      !(state.is_late && is_consecutive(state.open_segments.back().id, segment.info.id))) {
-    entry = close_entry(state, SegmentGroup(state.open_segments), nullptr, selection);
-    state.start_times.reset();
-    state.last_described_id.reset();
-    state.follows_interruption = true;
+  if (starts_next_part(state, segment)) {
+    entry = close_part(state, selection);
   }
   state.is_late = segment.is_late;
   const TimelineSegment placed = place_segment(state, segment.info);

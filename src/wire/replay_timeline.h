@@ -85,7 +85,7 @@ struct JoinedEntry {
   /// An interruption is a new session, or a segment that is absent or has no `MediaInfo`.
   bool follows_interruption = false;
   bool precedes_interruption = false;
-  /// The entry ends as a recording does: only a late part follows it, if anything.
+  /// The entry ends as a recording does, without the spacing that precedes a next part.
   bool is_final = false;
   /// No segment follows yet. Only such an entry can change.
   bool is_open = false;
@@ -117,7 +117,7 @@ struct TimelineState {
   TrackMap<Duration> placed_end_times;
   std::optional<uint16_t> last_video_checksum;
 
-  /// The remaining members exclude `open_segments`. `start_times` is empty after a final entry.
+  /// The remaining members exclude `open_segments`. `start_times` is empty until an entry ends.
   std::optional<TrackMap<Duration>> start_times;
   TrackMap<Duration> frames_end_times;
   bool has_previous_video = false;
@@ -131,6 +131,12 @@ struct TimelineState {
   uint64_t reference_bytes = 0;
   SequenceNumbers sequence_numbers{};
 };
+
+/// A part is a broadcast, or a run of late segments. False if `state` has no open segment.
+bool starts_next_part(const TimelineState& state, const TimelineEntry& segment);
+
+/// Closes the entry of `state.open_segments`, which is not empty, as any next part does.
+JoinedEntry close_part(TimelineState& state, AudioSelection selection = AudioSelection::all);
 
 /// Returns the entry that `segment` completes by starting the next one. `selection` affects only
 /// its audio source and discontinuity number, and not `state`.

@@ -16,7 +16,7 @@ std::vector<JoinedEntry> join_segments(TimelineState state,
       entries.push_back(*entry);
     }
   }
-  entries.push_back(finish_timeline(state));
+  entries.push_back(close_part(state));
   return entries;
 }
 
@@ -27,22 +27,23 @@ TEST(ReplayTimelineTest, EntriesAdjoinAndCoverEverySegment) {
       const JoinedEntry& previous = entries[index - 1];
       const JoinedEntry& entry = entries[index];
       ASSERT_GT(previous.duration, 0s) << seed;
-      ASSERT_TRUE(previous.is_final || previous.end_times == entry.start_times) << seed;
+      ASSERT_TRUE(previous.end_times == entry.start_times) << seed;
       ASSERT_EQ(entry.first_position - previous.first_position,
                 std::max<size_t>(previous.segment_start_times.size(), 1));
     }
   }
 }
 
-TEST(ReplayTimelineTest, LatePartChangesNoEntryOfAFinishedRecording) {
+TEST(ReplayTimelineTest, NextPartChangesNoEntryOfAClosedPart) {
   size_t part_count = 0;
   for (uint32_t seed = 0; seed < 30; ++seed) {
     const std::vector<TimelineEntry> timeline = create_random_timeline(seed, 100);
     const std::vector<JoinedEntry> all_entries = join_segments({}, timeline);
     for (size_t count = 1; count < timeline.size(); ++count) {
-      if (timeline[count].is_late && !timeline[count - 1].is_late) {
-        std::vector<JoinedEntry> entries = join_segments({}, std::span(timeline).first(count));
-        entries.back().is_open = false;
+      if ((timeline[count].is_late && !timeline[count - 1].is_late) ||
+          timeline[count].info.id.generation != timeline[count - 1].info.id.generation) {
+        const std::vector<JoinedEntry> entries =
+            join_segments({}, std::span(timeline).first(count));
         ASSERT_TRUE(std::ranges::equal(entries, std::span(all_entries).first(entries.size())));
         ASSERT_GT(all_entries.at(entries.size()).discontinuity_number,
                   entries.back().discontinuity_number);

@@ -242,7 +242,7 @@ std::string format_hls_playlist(HlsRecording recording, const HlsPlaylistOptions
   }
   PlaylistWriter writer(recording, options);
   visit_hls_entries(recording, options.format.select_audio(options.player),
-                    std::bind_front(&PlaylistWriter::append_entry, &writer));
+                    std::bind_front(&PlaylistWriter::append_entry, &writer), options.is_reloaded);
   return writer.take_playlist();
 }
 

@@ -34,7 +34,7 @@ bool has_media(const TimelineEntry& entry) {
 }
 
 void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
-                       const HlsEntryVisitor& visit) {
+                       const HlsEntryVisitor& visit, bool is_reloaded) {
   TimelineState state = recording.trimmed_state;
   const uint64_t trimmed_count = state.segment_count;
   const auto visit_if_selected = [&](const JoinedEntry& entry) {
@@ -48,19 +48,25 @@ void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
   bool was_selected = false;
   for (const TimelineEntry& segment : recording.timeline) {
     const bool is_selected = recording.generations.contains(segment.info.id.generation);
-    // A broadcast that the playlist omits does not change its last entry.
-    const bool ends_selection = std::exchange(was_selected, is_selected) && !is_selected;
-    if (ends_selection) {
+    // Neither a broadcast that the playlist omits nor a late part changes a final entry.
+    const bool follows_final_entry =
+        std::exchange(was_selected, is_selected) &&
+        (!is_selected || (!is_reloaded && segment.is_late && starts_next_part(state, segment)));
+    if (follows_final_entry) {
       JoinedEntry entry = finish_timeline(state, selection);
       entry.is_open = false;
       visit_if_selected(entry);
     }
     if (const auto entry = append_to_timeline(state, segment, selection);
-        entry && !ends_selection) {
+        entry && !follows_final_entry) {
       visit_if_selected(*entry);
     }
   }
-  if (was_selected) {
+  if (was_selected && is_reloaded && recording.generations.last == GenerationRange().last) {
+    JoinedEntry entry = close_part(state, selection);
+    entry.is_open = true;
+    visit_if_selected(entry);
+  } else if (was_selected) {
     visit_if_selected(finish_timeline(std::move(state), selection));
   }
 }

@@ -27,8 +27,9 @@ bool has_media(const TimelineEntry& entry);
 using HlsEntryVisitor = std::function<void(const JoinedEntry&, std::span<const TimelineEntry>)>;
 
 /// Visits the entries of `recording.generations` in order, except one that is partly trimmed.
+/// If `is_reloaded` and a later broadcast can follow, the last entry already ends as it will then.
 void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
-                       const HlsEntryVisitor& visit);
+                       const HlsEntryVisitor& visit, bool is_reloaded = false);
 
 /// A URL outlasts the references and the sources that it names. This removes the references of
 /// `plan` if one has no media in `recording`. It replaces each such source by the nearest one that

@@ -152,7 +152,7 @@ TEST(HlsPlaylistTest, LaterMediaChangesNoEntryOfASelectedBroadcast) {
       return entry.is_late || entry.info.id.generation > 1;
     });
     HlsPlaylistOptions options = open_playlist(timeline, {.ends_in_gap = true});
-    const std::string sealed = format_hls_playlist({{timeline.begin(), end}}, options);
+    const std::string sealed = format_hls_playlist({{timeline.begin(), end}, {}, {1, 1}}, options);
     ASSERT_EQ(format_hls_playlist({timeline, {}, {1, 1}}, options), sealed) << seed;
     options.is_reloaded = false;
     const ParsedPlaylist later(format_hls_playlist({timeline, {}, {1, 1}}, options));
@@ -160,6 +160,24 @@ TEST(HlsPlaylistTest, LaterMediaChangesNoEntryOfASelectedBroadcast) {
     ASSERT_EQ(later.entries.size() > ParsedPlaylist(sealed).entries.size(),
               std::ranges::any_of(timeline, &TimelineEntry::is_late));
   }
+}
+
+TEST(HlsPlaylistTest, LaterBroadcastChangesNoEntryOfAnEndedReloadedPlaylist) {
+  size_t compared_count = 0;
+  for (uint32_t seed = 0; seed < 50; ++seed) {
+    const std::vector<TimelineEntry> timeline = create_random_timeline(seed, 100);
+    const HlsPlaylistOptions options = open_playlist(timeline, {.ends_in_gap = true});
+    const ParsedPlaylist later(format_hls_playlist({timeline}, options));
+    for (size_t count = 1; count < timeline.size(); ++count) {
+      if (timeline[count].info.id.generation != timeline[count - 1].info.id.generation) {
+        const ParsedPlaylist ended(
+            format_hls_playlist({std::span(timeline).first(count)}, options));
+        ASSERT_THAT(ended.entries, testing::IsSubsetOf(later.entries)) << seed;
+        ++compared_count;
+      }
+    }
+  }
+  EXPECT_GT(compared_count, 50);
 }
 
 TEST(HlsPlaylistTest, NumbersOutlastTheLossOfAllButTheOldestSegment) {
