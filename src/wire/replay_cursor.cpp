@@ -41,10 +41,15 @@ class StateTransfer {
  public:
   explicit StateTransfer(Coder& coder) : coder_(coder) {}
 
-  void transfer_state(TimelineState& state) {
+  void transfer_cursor(ReplayCursor& cursor) {
     uint64_t version = cursor_version;
     transfer_value(version);
     coder_.require_condition(version == cursor_version);
+    transfer_values(cursor.joined_state, cursor.stored_state);
+  }
+
+ private:
+  void transfer_value(TimelineState& state) {
     transfer_values(state.open_segments, state.segment_count, state.is_late,
                     state.last_described_id, state.offset, state.placed_end_times,
                     state.last_video_checksum, state.start_times, state.frames_end_times,
@@ -53,7 +58,6 @@ class StateTransfer {
                     state.reference_bytes, state.sequence_numbers);
   }
 
- private:
   void transfer_values(auto&... values) { (transfer_value(values), ...); }
 
   template <typename Value>
@@ -127,27 +131,30 @@ class StateTransfer {
 }  // namespace
 
 void advance_replay_cursor(std::string& cursor, const TimelineEntry& trimmed) {
-  TimelineState state =
-      parse_replay_cursor(trimmed.info.id.stream, cursor).value_or(TimelineState());
-  append_to_timeline(state, trimmed);
-  cursor = encode_replay_cursor(std::move(state));
+  ReplayCursor states =
+      parse_replay_cursor(trimmed.info.id.stream, cursor).value_or(ReplayCursor());
+  append_to_timeline(states.joined_state, trimmed);
+  TimelineEntry stored = trimmed;
+  stored.info.media_info.reset();
+  append_to_timeline(states.stored_state, stored);
+  cursor = encode_replay_cursor(std::move(states));
 }
 
-std::string encode_replay_cursor(TimelineState state) {
+std::string encode_replay_cursor(ReplayCursor cursor) {
   Bytes bytes;
   CursorEncoder encoder{ByteWriter(bytes)};
-  StateTransfer(encoder).transfer_state(state);
+  StateTransfer(encoder).transfer_cursor(cursor);
   return std::string(to_string_view(bytes));
 }
 
-std::optional<TimelineState> parse_replay_cursor(StreamId stream, std::string_view cursor) {
-  TimelineState state;
+std::optional<ReplayCursor> parse_replay_cursor(StreamId stream, std::string_view cursor) {
+  ReplayCursor states;
   if (cursor.empty()) {
-    return state;
+    return states;
   }
   CursorDecoder decoder{ByteReader(to_byte_span(cursor)), stream};
-  StateTransfer(decoder).transfer_state(state);
-  return decoder.reader.is_valid() ? std::optional(std::move(state)) : std::nullopt;
+  StateTransfer(decoder).transfer_cursor(states);
+  return decoder.reader.is_valid() ? std::optional(std::move(states)) : std::nullopt;
 }
 
 }  // namespace zephyr

@@ -70,7 +70,7 @@ TEST(ReplayCursorTest, ContinuesTheTimelineAtAnyTrimPoint) {
       advance_replay_cursor(cursor, timeline[count - 1]);
       ASSERT_LE(cursor.size(), 4096);
       const std::vector<JoinedEntry> entries = join_segments(
-          parse_replay_cursor({}, cursor).value(), std::span(timeline).subspan(count));
+          parse_replay_cursor({}, cursor).value().joined_state, std::span(timeline).subspan(count));
       ASSERT_TRUE(std::ranges::equal(entries, std::span(all_entries).last(entries.size())))
           << "seed " << seed << ", " << count << " trimmed segments";
     }

@@ -221,9 +221,8 @@ class PlaylistRequest final : public HlsRequest {
   }
 
   void send_playlist(SegmentsListed listing) {
-    std::optional<TimelineState> trimmed_state =
-        parse_replay_cursor(name_.get_id(), listing.trim_cursor);
-    if (!trimmed_state) {
+    std::optional<ReplayCursor> cursor = parse_replay_cursor(name_.get_id(), listing.trim_cursor);
+    if (!cursor) {
       send_uncached(make_error_response(
           HttpStatus::service_unavailable,
           {fmt::format("this edge cannot read the replay cursor of stream {}; use an edge of the "
@@ -235,7 +234,9 @@ class PlaylistRequest final : public HlsRequest {
     const bool has_grant = find_grant_generations().has_value();
     std::string grant = has_grant ? credential_ : create_grant(listing.timeline);
     const bool is_grant_new = !has_grant && !grant.empty();
+    TimelineState trimmed_state = std::move(cursor->joined_state);
     if (format_ && format_->lists_stored_segments) {
+      trimmed_state = std::move(cursor->stored_state);
       for (TimelineEntry& entry : listing.timeline) {
         entry.info.media_info.reset();
       }
@@ -244,7 +245,7 @@ class PlaylistRequest final : public HlsRequest {
     const auto input = std::make_shared<const PlaylistInput>(
         PlaylistInput{.name = name_,
                       .timeline = std::move(listing.timeline),
-                      .recording = {.trimmed_state = std::move(*trimmed_state),
+                      .recording = {.trimmed_state = std::move(trimmed_state),
                                     .generations = generations_,
                                     .is_running = is_running(listing)},
                       .player = player_,

@@ -270,6 +270,30 @@ TEST_F(HlsListingTest, RunningPlaylistKeepsItsEntriesIfMediaInfoAppears) {
   EXPECT_EQ(read_body(query), expected);
 }
 
+TEST_F(HlsListingTest, PlaylistOfStoredSegmentsContinuesItsNumbersAfterATrim) {
+  std::vector<TimelineEntry> timeline = make_timeline(10);
+  for (TimelineEntry& entry : timeline) {
+    // With their `MediaInfo`, two stored segments make one entry.
+    TrackInfo& video = entry.info.media_info.value().video;
+    video.codec = Codec::h264;
+    video.keyframe_position =
+        entry.info.id.index % 2 == 0 ? KeyframePosition::first : KeyframePosition::none;
+  }
+  std::vector<TimelineEntry> older_timeline = timeline;
+  older_timeline.front().info.media_info.reset();
+  core_.set_listing(create_listing(older_timeline, /*is_running=*/true));
+  const std::string query = request_redirect();
+  const std::string before = read_body(query);
+  SegmentsListed listing = create_listing({timeline.begin() + 6, timeline.end()}, true);
+  for (const TimelineEntry& entry : std::span(timeline).first(6)) {
+    advance_replay_cursor(listing.trim_cursor, entry);
+  }
+  core_.set_listing(listing);
+  const std::string after = read_body(query);
+  EXPECT_THAT(after, HasSubstr("MEDIA-SEQUENCE:6\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n"));
+  EXPECT_THAT(before, testing::EndsWith(after.substr(after.find("#EXTINF"))));
+}
+
 TEST_F(HlsListingTest, OnlyASealEndsAPlaylist) {
   SegmentsListed listing = create_listing(make_timeline(3), /*is_running=*/true);
   core_.set_listing(listing);

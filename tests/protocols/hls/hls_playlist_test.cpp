@@ -61,7 +61,10 @@ HlsRecording trim_recording(std::span<const TimelineEntry> timeline, size_t trim
   for (const TimelineEntry& entry : timeline.first(trimmed_count)) {
     advance_replay_cursor(cursor, entry);
   }
-  return {timeline.subspan(trimmed_count), parse_replay_cursor({}, cursor).value(), {}, true};
+  return {timeline.subspan(trimmed_count),
+          parse_replay_cursor({}, cursor).value().joined_state,
+          {},
+          true};
 }
 
 ParsedPlaylist reload_playlist(const HlsPlaylistOptions& options,
