@@ -10,6 +10,7 @@
 #include "storage/repairer.h"
 #include "storage/replayer.h"
 #include "storage/scrubber.h"
+#include "storage/spool/recovered_deleter.h"
 #include "storage/spool/unclaimed_media.h"
 #include "storage/store_service.h"
 #include "storage/unreachable_segment_counter.h"
@@ -41,6 +42,7 @@ struct Storage::Components {
         unreachable_segments(context, catalog, now),
         replicator(context, store, selector, repairer, broadcasts),
         spool(context.config, spool_disk, context.timers, broadcasts, now),
+        recovered_deleter(context, spool_disk),
         unclaimed_media(context.config, context.timers, spool, boot_id, now),
         recorder(context, replicator, broadcasts, spool, listener, now),
         replayer(context, listener) {
@@ -121,6 +123,8 @@ struct Storage::Components {
         return policies.handle_request(caller, now);
       case pb::Request::kApplyTrim:
         return trimmer.handle_trim(caller, request.apply_trim(), now);
+      case pb::Request::kDeleteRecovered:
+        return recovered_deleter.handle_request(caller, request.delete_recovered(), now);
       case pb::Request::kGetInventory:
         repairer.handle_inventory_request(request.get_inventory(), caller.node, now);
         return service.handle_inventory(caller, request.get_inventory(), now);
@@ -152,6 +156,7 @@ struct Storage::Components {
   BroadcastWriter broadcasts{context};
   Replicator replicator;
   Spool spool;
+  RecoveredDeleter recovered_deleter;
   UnclaimedMedia unclaimed_media;
   Recorder recorder;
   Replayer replayer;
@@ -232,7 +237,15 @@ void Storage::fetch_segment(const FetchSegment& request, TimePoint now) {
 void Storage::delete_recordings(const StreamName& name, uint64_t last_generation,
                                 std::function<void(const Result<void>&, TimePoint)> callback,
                                 TimePoint now) {
-  components_->trimmer.delete_recordings(name, last_generation, std::move(callback), now);
+  auto handle_trim = [this, name, last_generation, callback = std::move(callback)](
+                         const Result<void>& result, TimePoint time) {
+    if (result) {
+      components_->recovered_deleter.delete_recordings(name, last_generation, callback, time);
+    } else {
+      callback(result, time);
+    }
+  };
+  components_->trimmer.delete_recordings(name, last_generation, std::move(handle_trim), now);
 }
 
 void Storage::cancel_request(RequestId request) {

@@ -133,7 +133,7 @@ class Storage {
 
   void list_segments(const ListSegments& request, TimePoint now);
   void fetch_segment(const FetchSegment& request, TimePoint now);
-  /// See `Trimmer::delete_recordings`.
+  /// Runs `Trimmer::delete_recordings`, and then `RecoveredDeleter::delete_recordings`.
   void delete_recordings(const StreamName& name, uint64_t last_generation,
                          std::function<void(const Result<void>&, TimePoint)> callback,
                          TimePoint now);

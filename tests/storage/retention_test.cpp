@@ -297,6 +297,31 @@ TEST_F(RetentionTest, DeletionOnRequestErasesEveryCopyWhateverThePolicies) {
   EXPECT_THAT(list_ids(), ElementsAre(next_id));
 }
 
+TEST_F(RetentionTest, DeletionOnRequestSucceedsOnlyOnceEveryNodeHasDeletedItsRecoveredRecordings) {
+  start_cluster();
+  record_segment(0, 0);
+  const SegmentId later_id{name.get_id(), 2};
+  const std::array<size_t, 2> sites = {2, 5};
+  for (const size_t site : sites) {
+    cluster->get_node(site).spool.restore_snapshot(
+        {.recovered_segments = {
+             {{name.get_id(), 0}, {}}, {{name.get_id(), 1}, {}}, {later_id, {}}}});
+  }
+  cluster->kill_node(5);
+  const Result<void> result = delete_recordings(2, /*last_generation=*/1);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message,
+              HasSubstr("confirmed by " +
+                        cluster->topology.format_node(StorageCluster::get_node_id(5)) + ";"));
+  EXPECT_THAT(list_ids(), IsEmpty());
+  cluster->start_node(5);
+  ASSERT_TRUE(delete_recordings(2, /*last_generation=*/1));
+  for (const size_t site : sites) {
+    EXPECT_THAT(cluster->get_node(site).spool.get_snapshot().recovered_segments,
+                ElementsAre(testing::Key(later_id)));
+  }
+}
+
 TEST_F(RetentionTest, DeletionOnRequestFailsWithoutAQuorum) {
   start_cluster();
   const SegmentId id = record_segment(0, 0);
@@ -358,10 +383,17 @@ TEST_F(RetentionTest, ListingThatHasReadTheCatalogBeforeATrimStatesNoLoss) {
   };
   cluster->get_node(1).storage->list_segments({.name = name}, cluster->now);
   cluster->run_for(500ms);
-  ASSERT_TRUE(delete_recordings(2));
+  // The request ends only after the delayed confirmation of site 1.
+  bool is_deleted = false;
+  cluster->get_node(2).storage->delete_recordings(
+      name, UINT64_MAX,
+      [&](const Result<void>& result, TimePoint) { is_deleted = result.has_value(); },
+      cluster->now);
+  cluster->run_for(1200ms);
   ASSERT_THAT(cluster->find_holders(id), IsEmpty());
   ASSERT_FALSE(cluster->get_node(1).listing);
   cluster->run_for(2s);
+  EXPECT_TRUE(is_deleted);
   EXPECT_THAT(cluster->get_node(1).listing.value().missing_segments, IsEmpty());
 }
 

@@ -99,6 +99,22 @@ TEST_F(SpoolDirectoryTest, DeletesTheOldestRecoveredRecordingAboveTheBound) {
   EXPECT_EQ(recovered.update_recordings(1s).deleted_count, 1);
 }
 
+TEST_F(SpoolDirectoryTest, DeletesTheRecoveredRecordingsOfOneStreamUpToAGeneration) {
+  open_spool();
+  for (const uint64_t generation : {0, 2, 10}) {
+    ASSERT_TRUE(write_file(describe_file(generation, SpoolState::recovered), bytes));
+  }
+  SpoolFile other_file = describe_file(1, SpoolState::recovered);
+  other_file.name = make_stream_name("r1.a-b2");
+  ASSERT_TRUE(write_file(other_file, bytes));
+  std::optional<Result<void>> outcome;
+  spool->delete_recovered(name, 2,
+                          [&](const Result<void>& result, TimePoint) { outcome = result; });
+  wait_until([&] { return outcome.has_value(); });
+  EXPECT_TRUE(outcome.value());
+  EXPECT_THAT(list_recovered_ids(), ElementsAre("r1.a-b2@1-abc", "r1.a-b@10-abc"));
+}
+
 TEST_F(SpoolDirectoryTest, CountsTheAgeOfRecoveredRecordingsOverRestarts) {
   for (int boot = 0; boot < 2; ++boot) {
     RecoveredDirectory recovered(recovered_path, {.retention_age = 3h});

@@ -52,6 +52,17 @@ void MemorySpoolDisk::remove_file(const SpoolKey& key) {
   pending_.emplace_back([this, key](TimePoint /*now*/) { state_.files.erase(key); });
 }
 
+void MemorySpoolDisk::delete_recovered(const StreamName& name, uint64_t last_generation,
+                                       WriteCallback callback) {
+  pending_.emplace_back([this, stream = name.get_id(), last_generation,
+                         callback = std::move(callback)](TimePoint now) {
+    std::erase_if(state_.recovered_segments, [&](const auto& segment) {
+      return segment.first.stream == stream && segment.first.generation <= last_generation;
+    });
+    callback({}, now);
+  });
+}
+
 void MemorySpoolDisk::write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) {
   pending_.emplace_back(
       [this, slot_index, bytes = std::move(bytes), callback = std::move(callback)](TimePoint now) {

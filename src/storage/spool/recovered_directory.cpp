@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <charconv>
 #include <fstream>
 
 #include "storage/file_system.h"
@@ -94,6 +95,31 @@ void RecoveredDirectory::synchronize_recordings() {
       recordings_[id] = recording;
     }
   }
+}
+
+Result<void> RecoveredDirectory::delete_recordings(const StreamName& name,
+                                                   uint64_t last_generation) {
+  const std::string prefix = fmt::format("{}@", name.get_text());
+  try {
+    if (!fs::exists(directory_)) {
+      return {};
+    }
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
+      const std::string id = entry.path().filename().string();
+      uint64_t generation = 0;
+      if (id.starts_with(prefix) &&
+          std::from_chars(id.data() + prefix.size(), id.data() + id.size(), generation).ec ==
+              std::errc() &&
+          generation <= last_generation) {
+        fs::remove_all(entry);
+        recordings_.erase(id);
+        spdlog::info("deleted the recovered recording {} on request", id);
+      }
+    }
+  } catch (const fs::filesystem_error& error) {
+    return make_error("{}", error.what());
+  }
+  return sync_directory(directory_);
 }
 
 RecoveredDirectory::Status RecoveredDirectory::update_recordings(Duration elapsed) {

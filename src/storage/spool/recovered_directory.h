@@ -50,6 +50,8 @@ class RecoveredDirectory {
   Result<std::filesystem::path> prepare_path(const SpoolFile& file);
   /// Adds `elapsed` to the ages, notices new files and deleted recordings, and applies the limits.
   Status update_recordings(Duration elapsed);
+  /// Durably deletes the recordings of `name` up to `last_generation`.
+  Result<void> delete_recordings(const StreamName& name, uint64_t last_generation);
 
  private:
   struct Recording {

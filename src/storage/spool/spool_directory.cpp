@@ -254,6 +254,14 @@ void SpoolDirectory::remove_file(const SpoolKey& key) {
   });
 }
 
+void SpoolDirectory::delete_recovered(const StreamName& name, uint64_t last_generation,
+                                      WriteCallback callback) {
+  queue_operation([this, name, last_generation, callback = std::move(callback)]() mutable {
+    post_(
+        std::bind_front(std::move(callback), recovered_.delete_recordings(name, last_generation)));
+  });
+}
+
 void SpoolDirectory::write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) {
   queue_operation(
       [this, slot_index, bytes = std::move(bytes), callback = std::move(callback)]() mutable {

@@ -31,6 +31,8 @@ class SpoolDirectory final : public SpoolDisk {
   void read_file(const SpoolKey& key, ReadCallback callback) override;
   void change_state(const SpoolFile& file) override;
   void remove_file(const SpoolKey& key) override;
+  void delete_recovered(const StreamName& name, uint64_t last_generation,
+                        WriteCallback callback) override;
   void write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) override;
 
   /// From any thread.

@@ -35,6 +35,9 @@ class SpoolDisk {
   /// Gives the file with `file.key`, if any, the state `file.state`. A failure keeps the old state.
   virtual void change_state(const SpoolFile& file) = 0;
   virtual void remove_file(const SpoolKey& key) = 0;
+  /// Deletes the recovered recordings of `name` up to `last_generation`. Succeeds after the sync.
+  virtual void delete_recovered(const StreamName& name, uint64_t last_generation,
+                                WriteCallback callback) = 0;
 
   /// Overwrites preallocated space, so it succeeds on a full disk.
   virtual void write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) = 0;
