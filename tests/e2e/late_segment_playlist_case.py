@@ -47,6 +47,8 @@ def run_test(directory, arguments):
         assert status == 200 and b"MEDIA-SEQUENCE:0\n" in body, (status, body)
         return [line for line in body.decode().splitlines() if ".m4s" in line]
 
+    # This frame does not state the awaited uploads, so no edge knows that segment 6 will follow.
+    connection.send_first_frame(12, encode_media(24_000_000, b"k", True))
     upload_segments(5, *([6] if arguments.control else []), 7, 8, 9, 10)
     # The playlist waits for segment 6 until record.replacement_delay_s has passed.
     wait_until(lambda: "-9.m4s" in list_entries("b")[-1], 30, "segment 9 is listed")

@@ -358,6 +358,10 @@ class NativeConnection:
         epoch = dict(decode_fields(dict(self.receive_reply(timeout_s))[1]))
         return epoch[1], epoch[2]
 
+    def send_first_frame(self, index, media):
+        """Send the first live frame of segment index, without an unstored count."""
+        self.send_message(2, encode_signed_varint(1 << 60) + struct.pack(">BI", 3, index) + media)
+
     def upload_segment(self, index, data):
         self.send_message(3, struct.pack(">IB", index, 1) + data)
 
