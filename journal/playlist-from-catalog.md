@@ -63,7 +63,21 @@ substitutes the nearest retained source, at the cost of one listing.
 
 An unreachable segment stays in a reloaded playlist. The original URL still answers 503 then, since ffmpeg would skip the segment and exit with 0.
 
-## What can still change
+## The last entry before a later broadcast
 
-The last entry of an ended playlist is extended by about 100 ms when a later broadcast follows, because hls.js needs both tracks to end at one time
-before a discontinuity (`hls-timeline.md`). A late part does not do that, and a playlist with `generation=` or a grant never changes.
+hls.js needs both tracks to end at one time before a discontinuity (`hls-timeline.md`), so a later broadcast extended the last entry of an ended
+playlist by about 100 ms. No player saw that, since none reloads after `EXT-X-ENDLIST`, but one URL had two versions of an entry.
+
+| Option | Result |
+| --- | --- |
+| Leave the last entry as it ended, as a late part did | Not built: every change of broadcast would have the hole that stalled hls.js. |
+| An entry of filler between broadcasts | Not built: it shows an earlier keyframe, and adds a frame to every copy. |
+| End every recording with the 100 ms | Not built: each `ffmpeg -c copy` of a finished recording would gain silence. |
+| End only a reloaded playlist that can continue with them | Chosen. `close_part` computes the boundary without the next segment, for broadcasts and late parts alike. |
+
+The original URL of a finished stream still gets the longer entry once the next broadcast has ended. The filler after a final gap gives its number to the next broadcast.
+
+## Playlists of stored segments
+
+A playlist that starts while a segment has no `MediaInfo` ignores all of it, because a store can supply it later. It has one entry for each stored segment, while the cursor
+counted joined entries, so a trim renumbered it. Numbering by catalog position would miss slices and discontinuities. The cursor holds a second state of the same fold instead.

@@ -42,3 +42,19 @@ One retention seed left a native publisher uploading a segment below the trim po
 two synced copies, so that was undone; the protocol needs a message that releases a segment.
 
 **Not spooled.** The open segment of a session with a lease, which would double every write, and the frames of a native publisher that keeps its own segments, which would make a recovered duplicate at each failover.
+
+## Gaps of a publisher that resumes
+
+A chaos run (all disks full, then the ingest site killed) listed segments as `EXT-X-GAP` and again after the end, although the resumed publisher had uploaded them.
+The gap, committed at the refusal, got its position as soon as the edge that awaited the segment was gone. Committing no gap for a native publisher would hide
+the loss when the publisher fails too. The gap stays, and waits for its position as a missing upload does. The dead edge's count of lost segments still includes it.
+
+## Uploads below the trim point
+
+Such a segment can never be acknowledged, so its publisher repeated it for ever. A new message would leave released clients in that loop. They already drop a segment at
+`segment_stored` without reporting it as durable, whatever the number of regions, so the edge sends that.
+
+## Deleting recovered recordings on request
+
+A committed fact would also reach absent nodes and restored disks. The trim point cannot be that fact: it also rises by size, which would delete media that an operator has not seen, and it
+does not order generation 0. The request instead goes to every node, and fails with the names of those that have not confirmed.
