@@ -69,11 +69,13 @@ struct Storage::Components {
       const SiteSpec* next = context.view.get_topology().find_site(site.id);
       return next != nullptr && next->region != site.region;
     });
+    const bool had_two_regions = has_two_regions(topology);
     topology = context.view.get_topology();
     context.catalog.reload_topology();
     catalog.reload_topology(now);
     const CellMap previous = std::exchange(context.cells, CellMap(topology));
-    if (has_moved_site || !std::ranges::equal(previous.get_cells(), context.cells.get_cells())) {
+    if (has_moved_site || had_two_regions != context.has_two_regions() ||
+        !std::ranges::equal(previous.get_cells(), context.cells.get_cells())) {
       repairer.schedule_all_verifications(now);
     }
   }

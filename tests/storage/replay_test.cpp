@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "storage/storage_cluster.h"
+#include "topology/cell_map.h"
 
 namespace zephyr {
 namespace {
@@ -257,6 +259,64 @@ TEST_F(ReplayTest, AcknowledgesAfterReplacementOfMemberWhileAnotherIsDown) {
   record_segment(128);
   EXPECT_TRUE(cluster.check_replay(1, name));
   EXPECT_EQ(cluster.get_metric(1, "storage_lookups_without_quorum_total"), 0);
+}
+
+TEST(StaleMemberReplayTest, MemberOfASmallCellThatMissesItsReplacementAnswersNoListing) {
+  StorageCluster cluster({}, 2, 2);
+  const StreamName name = make_stream_name("r0.show");
+  const auto set_member = [&](uint32_t version, size_t site) {
+    cluster.topology.cells = {{"r0", version, {StorageCluster::get_node_id(site)}}};
+    cluster.announce_change();
+    cluster.run_for(3s);
+  };
+  set_member(1, 3);
+  cluster.get_node(3).topology = cluster.topology;
+  cluster.set_isolated(3, true);
+  set_member(2, 2);
+  cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.acknowledged_ids.size(), 1);
+  EXPECT_FALSE(cluster.list_segments(3, name));
+}
+
+TEST(StaleMemberReplayTest, KnownIssueOneOfTwoSitesThatMissesItsReplacementOmitsNoSegment) {
+  StorageCluster cluster({}, 3, 1);
+  const StreamName name = make_stream_name("r0.show");
+  cluster.topology.sites[2].region = "r1";
+  cluster.topology.cells = {{"r0", 1, {StorageCluster::get_node_id(0)}},
+                            {"r1", 1, {StorageCluster::get_node_id(0)}}};
+  const auto sites = cluster.topology.sites;
+  const auto set_second_site = [&](size_t site) {
+    cluster.topology.sites = {sites[0], sites[site]};
+    cluster.announce_change();
+    cluster.run_for(3s);
+    cluster.upload_segment(0, name, site - 1);
+    cluster.run_for(1s);
+  };
+  set_second_site(1);
+  cluster.get_node(1).topology = cluster.topology;
+  cluster.set_isolated(1, true);
+  set_second_site(2);
+  ASSERT_EQ(cluster.acknowledged_ids.size(), 2);
+  const auto segments = cluster.list_segments(1, name);
+  expect_known_issue([&] { EXPECT_TRUE(!segments || segments->size() == 2); });
+}
+
+TEST(AddedRegionReplayTest, CopiesTheSegmentsOfOneRegionAtOnce) {
+  StorageCluster cluster({}, 2, 3);
+  const StreamName name = make_stream_name("r0.show");
+  const auto sites = cluster.topology.sites;
+  const CellMap cells(cluster.topology);
+  cluster.topology.cells = {cells.get_cells().begin(), cells.get_cells().end()};
+  cluster.topology.sites.resize(3);
+  cluster.announce_change();
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(60s);
+  ASSERT_EQ(cluster.count_regions(id), 1);
+  cluster.topology.sites = sites;
+  cluster.announce_change();
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.count_regions(id), 2);
 }
 
 TEST(LoneRelayReplayTest, ListsWhileAnAddedSiteHasNotStarted) {

@@ -133,7 +133,12 @@ void CatalogReplica::handle_read(const Caller& caller, const StreamName& name,
 
 void CatalogReplica::handle_pull(const Caller& caller, const catalog_pb::Pull& request,
                                  TimePoint now) {
-  if (request.region_digest() != context_.catalog.get_shard_map().get_region_digest()) {
+  const ShardMap& map = context_.catalog.get_shard_map();
+  // A node that lacks an added region assigns that region's names to other shards.
+  if (request.region_digest() != map.get_region_digest() ||
+      !std::ranges::all_of(request.shards(), [&](const catalog_pb::Shard& shard) {
+        return map.get_shards().contains(shard.region());
+      })) {
     send_response(caller, pb::STATUS_UNAVAILABLE, {}, now);
     return;
   }

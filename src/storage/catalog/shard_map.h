@@ -21,9 +21,8 @@ inline size_t get_read_quorum_size(size_t member_count) {
 
 /// Maps stream names to the members of their catalog shards. A pure function of the topology.
 ///
-/// A shard has the members of its region's cell, so a stream that can be published can be
-/// committed, and a running deployment changes one member at a time. A cell of one member is
-/// widened by a node of a second site.
+/// A shard has the members of its region's cell, so a running deployment changes one member at a
+/// time. A cell of fewer than three is widened by nodes of other sites.
 class ShardMap {
  public:
   explicit ShardMap(const Topology& topology);
@@ -35,7 +34,7 @@ class ShardMap {
     return shards_.at(get_shard(name));
   }
   [[nodiscard]] const std::map<ShardId, HolderSet>& get_shards() const { return shards_; }
-  /// Two maps with the same digest assign each name to the same `ShardId`.
+  /// Two maps with the same digest and shards assign each name to the same one.
   [[nodiscard]] uint64_t get_region_digest() const { return cells_.get_region_digest(); }
 
  private:

@@ -22,8 +22,10 @@ constexpr std::string_view marker_key = "catalog/1/history";
 bool is_single_step(const HolderSet& current, const HolderSet& next) {
   const auto retained_count = static_cast<size_t>(
       std::ranges::count_if(current, [&](NodeId member) { return next.contains(member); }));
+  const size_t added_count = next.size() - retained_count;
   return current.size() <= 2 ||
-         (next.size() - retained_count == 1 && current.size() - retained_count <= 1);
+         (current.size() - retained_count <= 1 &&
+          (added_count == 1 || (added_count == 0 && current.size() % 2 == 0)));
 }
 
 }  // namespace
@@ -270,10 +272,12 @@ bool ShardRecovery::has_history(const ShardId& id, bool has_entries) const {
   }
   const bool has_two_regions = context_.has_two_regions();
   std::set<std::string_view> silent_domains;
+  std::set<std::string_view> regions;
   std::set<std::string_view> answering_regions;
   size_t earlier_member_count = 0;
   bool is_new_deployment = true;
   for (const SiteSpec& site : context_.view.get_topology().sites) {
+    regions.insert(site.region);
     for (const NodeId node : site.list_nodes()) {
       const Source& source = get_source(node);
       if (source.is_answering() && !source.has_inventory) {
@@ -301,7 +305,7 @@ bool ShardRecovery::has_history(const ShardId& id, bool has_entries) const {
     return true;
   }
   // A region may have recorded alone before the others were added.
-  if (!has_entries && answering_regions.size() < context_.cells.get_cells().size()) {
+  if (!has_entries && answering_regions != regions) {
     return false;
   }
   return silent_domains.empty() || is_new_deployment ||
