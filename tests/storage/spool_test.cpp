@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "known_issue.h"
 #include "storage/spool/ledger_format.h"
 #include "storage/storage_cluster.h"
 
@@ -192,6 +193,15 @@ TEST_F(RefusedUploadTest, UploadsOfTheResumedPublisherReplaceTheGaps) {
     EXPECT_THAT(list_positions(), Each(Pair(_, SegmentState::complete))) << index;
   }
   EXPECT_THAT(list_positions(), ElementsAre(Key(0), Key(1), Key(2), Key(3)));
+}
+
+TEST_F(RefusedUploadTest, KnownIssueUploadAtAnotherEdgeIsNotCountedAsLost) {
+  upload_segment(1, 1);
+  upload_segment(1, 2);
+  cluster.start_node(0);
+  cluster.run_for(10s);
+  ASSERT_THAT(cluster.list_segments(0, name).value(), SizeIs(3));
+  expect_known_issue([&] { EXPECT_EQ(get_storage().get_status().lost_segment_count, 0); });
 }
 
 TEST_F(RefusedUploadTest, GapsWithoutUploadAreLostOnceTheBroadcastEnds) {

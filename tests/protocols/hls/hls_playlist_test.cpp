@@ -298,6 +298,13 @@ TEST(HlsPlaylistTest, KnownIssueBrowserGetsAudioAfterPinnedMp3) {
   expect_known_issue([&] { EXPECT_EQ(generation, 3); });
 }
 
+TEST(HlsPlaylistTest, KnownIssueLaterBroadcastChangesNoEntryAtTheOriginalUrl) {
+  const auto timeline = list_broadcasts(Codec::h264, {Codec::aac, Codec::aac});
+  const ParsedPlaylist ended(format_finished_playlist(std::span(timeline).first(1)).value());
+  const ParsedPlaylist later(format_finished_playlist(timeline).value());
+  expect_known_issue([&] { EXPECT_EQ(later.entries.at(0), ended.entries.at(0)); });
+}
+
 TEST(HlsPlaylistTest, RefusesInvalidFormat) {
   for (const char* text : {"", "mp4,10,", "flv,10,,", "mp4,11,,", "mp4,10,x,",
                            "mp4,10,1-000000000000000a-0.0.0,", "ts,10,,1-000000000000000a-0.x.0"}) {
