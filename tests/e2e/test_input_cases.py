@@ -228,7 +228,9 @@ async def relay_one_frame(stream, ingest_node, egress_node):
     viewer_writer.close()
 
 
-def test_tables_return_to_baseline_after_short_lived_streams(start_cluster, wait_until):
+def test_tables_return_to_baseline_after_short_lived_streams(
+    dedicated_cores, start_cluster, wait_until
+):
     stream_count, concurrency = 10_000, 400
     settings = ["--set", "auth.anonymous_publish=true", "--set", "record.enabled=false"]
     cluster = start_cluster("small", *settings)

@@ -100,7 +100,7 @@ def test_session_leaves_a_tunnel_whose_close_is_lost(
 
 
 def test_sessions_survive_address_changes_at_several_workers(
-    zephyr_binary, network, start_lone_relay, noise_clip
+    dedicated_cores, zephyr_binary, network, start_lone_relay, noise_clip
 ):
     host = network.root
     start_lone_relay(host, "edge.workers=4")
