@@ -9,7 +9,7 @@
 namespace zephyr {
 namespace {
 
-/// A node with a stamped file gives its peers this long to answer with a document.
+/// A node gives its peers this long to send a document. A registrar is silent for longer anyway.
 constexpr Duration founding_delay = 1s;
 /// A node that is still provisional after this time logs what it waits for.
 constexpr Duration provisional_log_delay = 5s;
@@ -150,6 +150,12 @@ void ConfigurationService::adopt_older_release_cells(std::vector<CellSpec> cells
 
 void ConfigurationService::try_found_deployment(TimePoint now) {
   const TopologyFile& file = *local_.find_file();
+  // The deployment may have grown since the file was written, unless the file is the built-in one
+  // of a lone relay, which has no name.
+  if (exchange_.get_newest_version() > 1 ||
+      (now < boot_time_ + founding_delay && !file.name.empty())) {
+    return;
+  }
   const auto has_same_file = [&](NodeId node) {
     const std::optional<NodeStatus> status = view_.find_node_status(node);
     return node == view_.get_local_node() ||
@@ -164,17 +170,25 @@ void ConfigurationService::try_found_deployment(TimePoint now) {
     const std::optional<NodeStatus> status = view_.find_node_status(node);
     return status && status->configuration_version > 0;
   });
-  if (missing_node == nodes.end() ||
-      (file.deployment_id == founding_digest_ && now >= boot_time_ + founding_delay &&
-       2 * voter_count > founded.voters.size() && !has_founded_node)) {
+  // A sole voter cannot tell its first boot from the replacement of its site's disks.
+  const bool has_second_founder = std::ranges::any_of(nodes, [&](NodeId node) {
+    const NodeId local_node = view_.get_local_node();
+    return (file.topology.sites.size() > 1 ? node.site != local_node.site : node != local_node) &&
+           has_same_file(node);
+  });
+  const bool has_founders =
+      missing_node == nodes.end() ||
+      (file.deployment_id == founding_digest_ && 2 * voter_count > founded.voters.size() &&
+       has_second_founder && !has_founded_node);
+  if (has_founders) {
     local_.set_configuration(std::move(founded));
     activate_configuration(now);
   } else if (now >= boot_time_ + provisional_log_delay) {
     log_problem(fmt::format(
         "no peer has sent a configuration. To join a running deployment, apply a topology with "
-        "this "
-        "node there. A new deployment starts once every node runs with this file, which {} does "
-        "not; to start it with a majority, begin every node's file with deployment = \"{:016x}\"",
+        "this node there. A new deployment starts once every node runs with this file, which {} "
+        "does not; to start it with two sites and a majority of its voters, begin every node's "
+        "file with deployment = \"{:016x}\"",
         file.topology.format_node(*missing_node), founding_digest_));
   }
 }

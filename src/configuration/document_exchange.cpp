@@ -8,6 +8,7 @@ namespace zephyr {
 namespace {
 
 constexpr size_t queries_per_poll = 4;
+constexpr size_t pushed_chunks_per_poll = 4;
 /// Above the round trip of any link.
 constexpr Duration request_timeout = 500ms;
 /// Bounds the traffic that replayed requests can cause.
@@ -53,6 +54,7 @@ void DocumentExchange::poll_peers(TimePoint now) {
     return;
   }
   std::vector<NodeId> peers = list_peer_nodes(view_.get_topology(), view_.get_local_node());
+  push_chunks(peers);
   const bool has_live_peer = std::ranges::any_of(
       peers, [&](NodeId peer) { return view_.find_node_status(peer).has_value(); });
   // Advertisements show a newer version, but neither another deployment nor newer migrated cells.
@@ -69,6 +71,20 @@ void DocumentExchange::poll_peers(TimePoint now) {
   });
   for (size_t count = std::min(queries_per_poll, peers.size()); count > 0; --count) {
     send_datagram(peers[next_peer_index_++ % peers.size()], Kind::query);
+  }
+}
+
+void DocumentExchange::push_chunks(std::vector<NodeId> peers) {
+  // The peers' topologies have every node of version 1.
+  if (header_.version <= 1) {
+    return;
+  }
+  std::erase_if(peers, [&](NodeId peer) { return view_.find_node_status(peer).has_value(); });
+  const size_t chunk_count = (document_.size() + chunk_bytes - 1) / chunk_bytes;
+  for (size_t count = std::min(pushed_chunks_per_poll, peers.size() * chunk_count); count > 0;
+       --count, ++pushed_chunk_count_) {
+    send_chunk(peers[pushed_chunk_count_ % peers.size()],
+               pushed_chunk_count_ / peers.size() % chunk_count);
   }
 }
 
@@ -104,15 +120,20 @@ void DocumentExchange::handle_datagram(ByteSpan datagram, TimePoint now) {
     ++invalid_datagram_count_;
     return;
   }
+  const bool is_foreign = header.deployment_id != header_.deployment_id &&
+                          header.deployment_id != 0 && header_.deployment_id != 0;
   if (!sender) {
+    if (kind == Kind::chunk && !is_foreign &&
+        ((download_ && download_->header == header) || try_start_download(header, now))) {
+      handle_chunk(header, reader, now);
+    }
     return;
   }
   known_peers_.insert(*sender);
   if (kind == Kind::query) {
     send_datagram(*sender, Kind::notice);
   }
-  if (header.deployment_id != header_.deployment_id && header.deployment_id != 0 &&
-      header_.deployment_id != 0) {
+  if (is_foreign) {
     if (foreign_peers_.insert(*sender).second) {
       spdlog::error(
           "this node refuses to link to {}, which belongs to deployment {:016x} instead of "
@@ -132,10 +153,10 @@ void DocumentExchange::handle_datagram(ByteSpan datagram, TimePoint now) {
   }
 }
 
-void DocumentExchange::handle_header(NodeId sender, const DocumentHeader& header, TimePoint now) {
+bool DocumentExchange::try_start_download(const DocumentHeader& header, TimePoint now) {
   if (!header.is_newer_than(header_) || header.size == 0 || header.digest == handled_digest_ ||
       (download_ && now < download_->retry_time && !header.is_newer_than(download_->header))) {
-    return;
+    return false;
   }
   if (!download_ || download_->header != header) {
     download_ = {.header = header, .document = Bytes(header.size)};
@@ -143,8 +164,14 @@ void DocumentExchange::handle_header(NodeId sender, const DocumentHeader& header
       download_->missing_chunks.set(index);
     }
   }
-  download_->source = sender;
-  request_chunks(*download_, now);
+  return true;
+}
+
+void DocumentExchange::handle_header(NodeId sender, const DocumentHeader& header, TimePoint now) {
+  if (try_start_download(header, now)) {
+    download_.value().source = sender;
+    request_chunks(*download_, now);
+  }
 }
 
 void DocumentExchange::request_chunks(Download& download, TimePoint now) {
@@ -159,7 +186,7 @@ void DocumentExchange::request_chunks(Download& download, TimePoint now) {
     }
   }
   download.retry_time = now + request_timeout;
-  send_datagram(download.source, Kind::request, content);
+  send_datagram(download.source.value(), Kind::request, content);
 }
 
 void DocumentExchange::handle_request(NodeId sender, ByteReader& reader, TimePoint now) {
@@ -176,10 +203,7 @@ void DocumentExchange::handle_request(NodeId sender, ByteReader& reader, TimePoi
   for (size_t index = 0; index / 8 < bitmap.size() && index * chunk_bytes < document_.size();
        ++index) {
     if ((bitmap[index / 8] >> index % 8 & 1) != 0) {
-      const ByteSpan rest = ByteSpan(document_).subspan(index * chunk_bytes);
-      Bytes content{static_cast<uint8_t>(index)};
-      ByteWriter(content).write_bytes(rest.first(std::min(rest.size(), chunk_bytes)));
-      send_datagram(sender, Kind::chunk, content);
+      send_chunk(sender, index);
     }
   }
 }
@@ -202,9 +226,16 @@ void DocumentExchange::handle_chunk(const DocumentHeader& header, ByteReader& re
       handled_digest_ = header.digest;
       config_.handle_document(std::move(document), now);
     }
-  } else if (index == download.last_requested_index) {
+  } else if (download.source && index == download.last_requested_index) {
     request_chunks(download, now);
   }
+}
+
+void DocumentExchange::send_chunk(NodeId destination, size_t index) {
+  const ByteSpan rest = ByteSpan(document_).subspan(index * chunk_bytes);
+  Bytes content{static_cast<uint8_t>(index)};
+  ByteWriter(content).write_bytes(rest.first(std::min(rest.size(), chunk_bytes)));
+  send_datagram(destination, Kind::chunk, content);
 }
 
 void DocumentExchange::send_datagram(NodeId destination, Kind kind, ByteSpan content) {

@@ -35,6 +35,9 @@ struct DocumentHeader {
 ///     notice:   no content
 ///     request:  the digest of the receiver's document, and a bitmap of the missing chunks
 ///     chunk:    its index, and up to `chunk_bytes` of the sender's document
+///
+/// A peer with an empty or old disk may have a topology that lacks the sender, and then cannot
+/// answer. So a peer that is not alive gets the chunks without a request.
 class DocumentExchange {
  public:
   struct Config {
@@ -59,8 +62,14 @@ class DocumentExchange {
   /// Tells every peer of the view's topology about the document.
   void notify_peers();
   void handle_datagram(ByteSpan datagram, TimePoint now);
-  /// Call it periodically. Asks the next peers that may have another document.
+  /// Call it periodically. Asks the next peers that may have another document, and sends the next
+  /// chunks to those that are not alive.
   void poll_peers(TimePoint now);
+
+  /// Of the document that is being downloaded, or else of the one that is served.
+  [[nodiscard]] uint64_t get_newest_version() const {
+    return (download_ ? download_->header : header_).version;
+  }
 
   /// The peers with the document of another deployment. No link may be used with them.
   [[nodiscard]] const std::set<NodeId>& get_foreign_peers() const { return foreign_peers_; }
@@ -75,20 +84,25 @@ class DocumentExchange {
   enum class Kind : uint8_t { query, notice, request, chunk };
 
   struct Download {
-    NodeId source;
+    /// Unset while only nodes that the topology lacks have sent the header.
+    std::optional<NodeId> source;
     DocumentHeader header;
     Bytes document;
     std::bitset<max_chunk_count> missing_chunks;
     /// The highest index in the last request.
     size_t last_requested_index = 0;
-    TimePoint retry_time;
+    TimePoint retry_time = TimePoint::min();
   };
 
   [[nodiscard]] std::optional<NodeId> find_peer(std::string_view label) const;
+  void push_chunks(std::vector<NodeId> peers);
+  /// Returns false if the document of `header` is not needed.
+  bool try_start_download(const DocumentHeader& header, TimePoint now);
   void handle_header(NodeId sender, const DocumentHeader& header, TimePoint now);
   void handle_request(NodeId sender, ByteReader& reader, TimePoint now);
   void handle_chunk(const DocumentHeader& header, ByteReader& reader, TimePoint now);
   void request_chunks(Download& download, TimePoint now);
+  void send_chunk(NodeId destination, size_t index);
   void send_datagram(NodeId destination, Kind kind, ByteSpan content = {});
 
   Config config_;
@@ -107,6 +121,7 @@ class DocumentExchange {
   /// By peer: the earliest time at which a further request is served.
   std::map<NodeId, TimePoint> next_request_times_;
   size_t next_peer_index_ = 0;
+  size_t pushed_chunk_count_ = 0;
   uint64_t invalid_datagram_count_ = 0;
 };
 

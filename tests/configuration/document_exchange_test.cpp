@@ -36,15 +36,19 @@ class ExchangeNode final : public NetworkView, public DatagramSink {
     exchange_.set_document({deployment_id, {.version = version}}, std::move(document));
   }
 
+  void remove_peer() {
+    topology_.links.clear();
+    std::erase_if(topology_.sites, [&](const SiteSpec& site) { return site.id != node_.site; });
+  }
+
   std::vector<Bytes> sent_datagrams;
   std::vector<Bytes> documents;
 
  private:
   /// The names have the greatest length.
-  const Topology topology_{
-      .sites = {{.id = SiteId{0}, .name = std::string(32, 'a'), .nodes = {{}}},
-                {.id = SiteId{1}, .name = std::string(32, 'b'), .nodes = {{}}}},
-      .links = {{SiteId{0}, SiteId{1}}}};
+  Topology topology_{.sites = {{.id = SiteId{0}, .name = std::string(32, 'a'), .nodes = {{}}},
+                               {.id = SiteId{1}, .name = std::string(32, 'b'), .nodes = {{}}}},
+                     .links = {{SiteId{0}, SiteId{1}}}};
   NodeId node_;
   DocumentExchange exchange_;
 };
@@ -137,6 +141,29 @@ TEST_F(DocumentExchangeTest, ReplayedDatagramsBringNoOlderDocumentBack) {
   }
   EXPECT_TRUE(newer.documents.empty());
   EXPECT_EQ(receiver_.documents.size(), 1);
+}
+
+TEST_F(DocumentExchangeTest, PushesOnlyANewerDocumentToANodeWhoseTopologyLacksTheSender) {
+  const auto push_document = [&](uint64_t version, uint64_t deployment_id) {
+    const Bytes document = create_document(15'500);
+    server_.set_document(version, document, deployment_id);
+    for (const TimePoint end = now_ + 10s; now_ < end; now_ += 200ms) {
+      server_.get_exchange().poll_peers(now_);
+      for (const Bytes& datagram : std::exchange(server_.sent_datagrams, {})) {
+        if (random_() % 100 >= 20) {
+          receiver_.get_exchange().handle_datagram(datagram, now_);
+        }
+      }
+    }
+    return document;
+  };
+  receiver_.remove_peer();
+  receiver_.set_document(3, create_document(100));
+  push_document(2, /*deployment_id=*/1);
+  push_document(9, /*deployment_id=*/2);
+  const Bytes document = push_document(4, /*deployment_id=*/1);
+  EXPECT_EQ(receiver_.documents, std::vector<Bytes>{document});
+  EXPECT_TRUE(receiver_.sent_datagrams.empty());
 }
 
 TEST_F(DocumentExchangeTest, TakesNoDocumentOfAnotherDeployment) {

@@ -1,0 +1,143 @@
+// A founder loses its disk after the deployment has grown, and still has the file of `zephyr init`.
+
+#include <gtest/gtest.h>
+
+#include "known_issue.h"
+#include "relay/simulated_workload.h"
+
+namespace zephyr {
+namespace {
+
+constexpr std::string_view grown_network = R"(
+name = "grown"
+duration_s = 60
+sites = [
+  {name = "a", region = "east", latitude = 0, longitude = 0},
+  {name = "b", region = "east", latitude = 0, longitude = 1},
+  {name = "c", region = "east", latitude = 0, longitude = 2},
+]
+links = [
+  {sites = ["a", "b"], delay_ms = 100, capacity_mbps = 1000},
+  {sites = ["a", "c"], delay_ms = 100, capacity_mbps = 1000},
+  {sites = ["b", "c"], delay_ms = 10, capacity_mbps = 1000},
+]
+)";
+
+class FounderDiskTest : public testing::Test {
+ protected:
+  static constexpr NodeId founder{SiteId{0}, 0};
+
+  /// Founds the deployment with `site_count` sites, and then makes all three sites its cell.
+  void grow_deployment(size_t site_count) {
+    Topology topology = scenario_.make_topology();
+    Topology initial = topology;
+    initial.sites.resize(site_count);
+    initial.links.resize(site_count - 1);
+    initial.cells = {{.region = "east", .members = {founder}}};
+    workload_.emplace(SimulationConfig{.step_interval = 2ms, .initial_topology = initial},
+                      scenario_);
+    Simulation& simulation = get_simulation();
+    simulation.run_for(5s);
+    backup_ = simulation.get_metadata_store(founder).get_snapshot();
+    topology.cells = {{.region = "east", .members = topology.list_nodes()}};
+    simulation.apply_topology(founder, topology);
+    for (const NodeId node : topology.list_nodes()) {
+      if (!initial.find_node(node)) {
+        ASSERT_TRUE(simulation.reload_topology(node, topology));
+        simulation.restart_node(node);
+      }
+    }
+    simulation.run_for(20s);
+    ASSERT_TRUE(has_joined());
+  }
+
+  void restore_backup() {
+    get_simulation().kill_node(founder);
+    get_simulation().get_metadata_store(founder).restore_snapshot(backup_);
+    get_simulation().restart_node(founder);
+  }
+
+  Simulation& get_simulation() { return workload_.value().get_simulation(); }
+  const NodeCore& get_core() { return *get_simulation().find_core(founder); }
+  size_t get_member_count() {
+    return get_core().get_backbone().get_network_view().get_topology().cells[0].members.size();
+  }
+  bool has_joined() { return get_core().is_healthy() && get_member_count() == 3; }
+
+  /// Whether the founder becomes the quorum of its first cell within 10 s.
+  bool runs_first_cell() {
+    for (Duration time{}; time < 10s; time += 10ms) {
+      get_simulation().run_for(10ms);
+      if (get_core().is_healthy() && get_member_count() == 1) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  const Scenario scenario_ = parse_scenario(grown_network, "grown");
+  std::optional<SimulatedWorkload> workload_;
+  MemoryKeyValueStore::Entries backup_;
+};
+
+TEST_F(FounderDiskTest, EmptyDiskGetsTheDocumentFromPeersThatTheFileLacks) {
+  ASSERT_NO_FATAL_FAILURE(grow_deployment(1));
+  get_simulation().restart_node(founder, DiskState::empty);
+  EXPECT_FALSE(runs_first_cell());
+  EXPECT_TRUE(has_joined());
+}
+
+TEST_F(FounderDiskTest, BackupGetsTheDocumentFromPeersThatItLacks) {
+  ASSERT_NO_FATAL_FAILURE(grow_deployment(1));
+  restore_backup();
+  EXPECT_FALSE(runs_first_cell());
+  EXPECT_TRUE(has_joined());
+}
+
+TEST_F(FounderDiskTest, IsolatedSoleVoterWithAnEmptyDiskWaitsForASecondSite) {
+  ASSERT_NO_FATAL_FAILURE(grow_deployment(2));
+  get_simulation().set_node_isolated(founder, true);
+  get_simulation().restart_node(founder, DiskState::empty);
+  EXPECT_FALSE(runs_first_cell());
+  get_simulation().set_node_isolated(founder, false);
+  get_simulation().run_for(10s);
+  EXPECT_TRUE(has_joined());
+}
+
+TEST_F(FounderDiskTest, IsolatedSoleFounderWithAnEmptyDiskAndTheCurrentFileWaits) {
+  ASSERT_NO_FATAL_FAILURE(grow_deployment(1));
+  get_simulation().kill_node(founder);
+  Topology topology = scenario_.make_topology();
+  topology.cells = {{.region = "east", .members = {founder}}};
+  ASSERT_TRUE(get_simulation().reload_topology(founder, topology));
+  get_simulation().set_node_isolated(founder, true);
+  get_simulation().restart_node(founder, DiskState::empty);
+  EXPECT_FALSE(runs_first_cell());
+}
+
+// No node can detect the next two cases; see journal/configuration.md.
+
+TEST_F(FounderDiskTest, KnownIssueIsolatedSoleFounderWithAnEmptyDiskWaits) {
+  ASSERT_NO_FATAL_FAILURE(grow_deployment(1));
+  get_simulation().set_node_isolated(founder, true);
+  get_simulation().restart_node(founder, DiskState::empty);
+  const bool has_run_first_cell = runs_first_cell();
+  expect_known_issue([&] { EXPECT_FALSE(has_run_first_cell); });
+  get_simulation().set_node_isolated(founder, false);
+  get_simulation().run_for(10s);
+  EXPECT_TRUE(has_joined());
+}
+
+TEST_F(FounderDiskTest, KnownIssueIsolatedBackupOfAFormerSoleMemberWaits) {
+  ASSERT_NO_FATAL_FAILURE(grow_deployment(2));
+  get_simulation().set_node_isolated(founder, true);
+  restore_backup();
+  const bool has_run_first_cell = runs_first_cell();
+  expect_known_issue([&] { EXPECT_FALSE(has_run_first_cell); });
+  get_simulation().set_node_isolated(founder, false);
+  get_simulation().run_for(10s);
+  EXPECT_TRUE(has_joined());
+}
+
+}  // namespace
+}  // namespace zephyr
