@@ -97,8 +97,8 @@ std::vector<std::string> describe_steps(const Topology& current, const Configura
   if (!std::ranges::all_of(current.list_nodes(),
                            [&](NodeId node) { return target.find_node(node) != nullptr; })) {
     lines.emplace_back(
-        "repair copies the segments of the removed nodes; keep their disks, and remove no node of "
-        "another region, until `zephyr status` shows `0 only in this region` on every node");
+        "repair copies the segments of the removed nodes; keep their disks until `zephyr status` "
+        "shows `0 only in this region` on every node");
   }
   return lines;
 }

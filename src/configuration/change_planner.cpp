@@ -142,6 +142,45 @@ Result<void> validate_removed_stores(const Configuration& current, const Topolog
   return {};
 }
 
+/// Fails if a node that `target` is the first to remove may have the last copy of a segment. A
+/// deployment that has always had one region, and therefore one cell, has acknowledged none.
+Result<void> validate_repair_progress(const Configuration& current, const Topology& target,
+                                      const NetworkView& view) {
+  if (current.topology.cells.size() == 1) {
+    return {};
+  }
+  const bool has_unreachable_segments =
+      std::ranges::any_of(current.topology.list_nodes(), [&](NodeId node) {
+        return view.find_node_status(node).value_or(NodeStatus{}).has_unreachable_segments;
+      });
+  for (const NodeId node : current.target.list_nodes()) {
+    if (target.find_node(node)) {
+      continue;
+    }
+    const std::optional<NodeStatus> status = view.find_node_status(node);
+    const std::string label = current.target.format_node(node);
+    if (!status && has_unreachable_segments) {
+      return make_error(
+          "{} is not running, and some segments have no reachable copy; start it, or if it is lost "
+          "for good, use `zephyr topology apply --force`",
+          label);
+    }
+    if (status && status->is_repair_pending) {
+      return make_error(
+          "{} has segments without a copy in another region; remove it once its `zephyr status` "
+          "shows `0 only in this region`, or to discard them, stop it and use `zephyr topology "
+          "apply --force`",
+          label);
+    }
+    if (status && status->configuration_version < current.topology.version &&
+        current.topology.version > 1) {
+      return make_error("{} has not yet applied version {}; remove it once it has", label,
+                        current.topology.version);
+    }
+  }
+  return {};
+}
+
 Result<void> validate_nodes(const Topology& target, bool is_forced, const NetworkView& view) {
   const Topology& current = view.get_topology();
   for (const NodeId node : current.list_nodes()) {
@@ -271,6 +310,10 @@ Result<Configuration> start_change(const Configuration& current, const Topology&
     return std::unexpected(result.error());
   }
   if (const Result<void> result = validate_removed_stores(current, target, view); !result) {
+    return std::unexpected(result.error());
+  }
+  if (const Result<void> result = validate_repair_progress(current, target, view);
+      !result && !is_forced) {
     return std::unexpected(result.error());
   }
   Configuration next = current;

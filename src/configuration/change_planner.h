@@ -14,7 +14,8 @@ Result<Topology> resolve_target(const Configuration& current, Topology file);
 
 /// The version that adopts `target`. Cells keep their members, and these stay in the topology,
 /// until `plan_next_step` replaces them. With `is_forced`, a cell that `target` deprives of its
-/// quorum is rebuilt at once. Fails if `view` shows that the change is unsafe or cannot finish.
+/// quorum is rebuilt at once, and a stopped node may leave with the last copy of a segment. Fails
+/// if `view` shows that the change is unsafe or cannot finish.
 Result<Configuration> start_change(const Configuration& current, const Topology& target,
                                    bool is_forced, const NetworkView& view);
 

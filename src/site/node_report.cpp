@@ -69,6 +69,8 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_protocol_version(std::to_underlying(status.protocol_version));
   output->set_configuration_version(status.configuration_version);
   output->set_founding_digest(status.founding_digest);
+  output->set_is_repair_pending(status.is_repair_pending);
+  output->set_has_unreachable_segments(status.has_unreachable_segments);
 }
 
 NodeStatus from_proto(const proto::site::NodeStatus& status) {
@@ -88,7 +90,9 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
               std::clamp<uint32_t>(status.protocol_version(),
                                    std::to_underlying(ProtocolVersion::release_0_3_1), UINT8_MAX)),
           .configuration_version = status.configuration_version(),
-          .founding_digest = status.founding_digest()};
+          .founding_digest = status.founding_digest(),
+          .is_repair_pending = status.is_repair_pending(),
+          .has_unreachable_segments = status.has_unreachable_segments()};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {

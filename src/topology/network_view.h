@@ -43,6 +43,11 @@ struct NodeStatus {
   uint64_t configuration_version = 0;
   /// Identifies the topology file of a node that has neither founded nor joined a deployment.
   uint64_t founding_digest = 0;
+  /// Since it booted or applied `configuration_version`, the node has always had a segment without
+  /// a copy in another region. False in version 1, which follows no removal.
+  bool is_repair_pending = false;
+  /// The node's catalog has segments that only absent stores can have.
+  bool has_unreachable_segments = false;
 
   /// The site's other nodes take over the node's streams and transit.
   [[nodiscard]] bool is_bypassed() const { return is_slow || is_draining; }

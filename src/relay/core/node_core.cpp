@@ -48,8 +48,17 @@ void NodeCore::advance_time(TimePoint now) {
   status_.is_registrar_recovered = sessions_.is_recovered();
   status_.recovered_cell_mask =
       status_.is_registrar_recovered ? 0 : sessions_.get_recovered_cell_mask();
-  status_.is_store_writable = storage_.get_status().is_store_writable;
-  status_.configuration_version = configuration_.get_stored_version();
+  const StorageStatus& storage = storage_.get_status();
+  status_.is_store_writable = storage.is_store_writable;
+  const uint64_t version =
+      std::min(configuration_.get_stored_version(), storage_.get_topology_version());
+  // Only a new version sets the flag, so that the failure of a store floods no advertisements.
+  status_.is_repair_pending |= version > std::max<uint64_t>(status_.configuration_version, 1);
+  status_.is_repair_pending &=
+      storage.single_region_segment_count + storage.unrepairable_segment_count >
+      storage.unreachable_segment_count;
+  status_.has_unreachable_segments = storage.unreachable_segment_count > 0;
+  status_.configuration_version = version;
   status_.founding_digest = configuration_.get_founding_digest();
   NodeStatus status = status_;
   status.is_accepting_clients &= !is_site_drained_;

@@ -227,14 +227,16 @@ StorageState StorageActor::read_state() const {
           storage_.has_pending_segments(),
           storage_.is_spooling(),
           queue_position_,
-          received_position_};
+          received_position_,
+          view_.get_topology().version};
 }
 
 void StorageActor::flush_events() {
   const StorageState previous = std::exchange(state_, read_state());
   // The other fields are only polled.
-  const bool is_urgent =
-      !events_.empty() || state_.status.is_store_writable != previous.status.is_store_writable;
+  const bool is_urgent = !events_.empty() ||
+                         state_.status.is_store_writable != previous.status.is_store_writable ||
+                         state_.topology_version != previous.topology_version;
   if (state_ != previous) {
     events_.emplace_back(state_);
   }

@@ -69,6 +69,8 @@ class StorageClient {
   [[nodiscard]] uint64_t get_highest_generation() const { return exchange_.highest_generation; }
   [[nodiscard]] bool is_recovered() const { return state_.is_recovered; }
   [[nodiscard]] const StorageStatus& get_status() const { return state_.status; }
+  /// Of the topology that `get_status` refers to.
+  [[nodiscard]] uint64_t get_topology_version() const { return state_.topology_version; }
   /// Without the metrics of the actor.
   void collect_metrics(MetricsSink& sink) const;
 

@@ -81,6 +81,8 @@ struct StorageState {
   uint64_t queue_position = 0;
   /// Up to here, only frames, uploads and stops can still wait.
   uint64_t received_position = 0;
+  /// Of the topology that the counts of `status` refer to.
+  uint64_t topology_version = 0;
 
   bool operator==(const StorageState&) const = default;
 };
