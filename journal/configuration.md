@@ -68,6 +68,45 @@ failure, and the second member of a cell costs a short lapse of the leases.
 - **Removing one of an odd number** is no single step: an entry of {a, c} is at no quorum of {a, b}. The members recover from each other,
   which pauses the sessions. Merging while they keep voting would avoid that, and is not built.
 
+## A founder that loses its disk
+
+A fault test grew a deployment from one site to four with `topology apply`, and replaced the first node's disk. Its file was still the one of
+`zephyr init`, so it founded the deployment again: a second publisher got generation 1 after 2.2 s, and an acknowledged recording was listed as empty.
+No partition was needed, because the node dropped the datagrams of peers that its file lacked, and they did not poll a dead node. With two
+founding sites, the sole voter did the same while it was isolated. The wrong guess was that a digest of the file is safer than a flag: both outlive the disk.
+
+| Option | Verdict |
+| --- | --- |
+| `zephyr init` puts a one-time token into the data directory | It runs on the operator's machine, and the documented installation copies only files for `/etc/zephyr`. A token from the package would return with each reinstalled host. |
+| The relay rewrites its file, or deletes a token beside it | The unit lets it write only its data directory, and a reinstallation copies the original again. |
+| A peer sends its address, and the node restarts to join through it | Needs a second path through the daemon and the simulator, and fails with per-node addresses. |
+| Peers send the chunks to every peer that is down, without a request | Chosen. The receiver needs no address. It costs at most four datagrams in 200 ms, and also updates a restored backup. |
+| Founding needs a second site | Chosen. One lost site can then found again only if the file has no other. |
+
+Two cases remain, and no protocol can detect them. Let node A reach no peer after its boot.
+
+1. A's file has only A's site, and that site's disks are empty. Its files, its disks and the packets that it receives equal those of the deployment's first boot,
+   which must serve without any further input. So it serves in both runs. The same holds if a majority of the founders lose their disks and reach only each other.
+2. A's disk is a backup from a version in which A alone was a quorum of a cell. Its inputs equal those of a restart at the time of the backup while its peers
+   are down, which must serve too. This is the rollback of a quorum of [incarnations.md](incarnations.md), for a former cell.
+
+Only an input that differs can separate the runs: a current file in the first case, or an explicit founding command, which would change every first start. Both end when a peer's
+datagram arrives. A restored one-node topology has nobody to wait for, so it also answers listings until then; that was one listing, 0.4 s after the process had started.
+
+## Removing both holders
+
+Two consecutive changes could each remove one holder of a segment before repair had copied it.
+
+| Option | Verdict |
+| --- | --- |
+| A removed store stays until its segments have a third copy | Repair would need a draining state for stores, and a removal that leaves one region could never finish. |
+| Refuse while any node counts single-region segments | It blocks the removal of a dead node, and of nodes that have no last copy. |
+| Advertise whether the count is 0 | Each failure of a store would flood two advertisements from every other holder. |
+| A flag that each version sets, and that the first count of 0 clears | Chosen, for the nodes that are removed. The catalog's count of unreachable segments stands for those that have stopped. |
+
+A node advertises a version only once its storage thread has applied it, so the flag is never older than the version. The flag misses a copy that is lost to a failure
+after the last change, and the count of unreachable segments follows a stop only after the failure has been detected and advertised.
+
 ## Figures
 
 `configuration_spread scenarios/scale-1000.toml SEED`, simulated time, no streams, a document of 15.5 kB:
