@@ -2,9 +2,9 @@
 
 ## Problem and method
 
-The catalog, the versioned configuration and the incarnations replaced mechanisms that about 250 tests described. A fault test may only be replaced by one as strict.
+The catalog, the versioned configuration and the incarnations removed or renamed about 270 tests. A fault test may only be replaced by one as strict.
 A reviewer who wrote none of the code read the whole diff of the tests and checkers since f418d12. Where a successor had other faults or fewer assertions,
-the former test was run against the new code, with only the partial option added. The reviewer ran unit tests and simulations, and only read the end-to-end tests.
+the former test was run against the new code, with only the partial option added. The reviewer ran unit tests and simulations, and only read the end-to-end tests, whose results below are their authors'.
 
 The verdicts are **equal** (as strict or stricter), **obsolete** (the mechanism or the release is gone), **reversed** (a design rule demands the opposite) and **weakened**.
 
@@ -39,7 +39,7 @@ The authors' lists named most changes, but seldom the lost assertion. Most regre
 | `RestartAfterLossOfTheSoleRegistrar...`, `test_upgrade_reveals_recording...` | `SurvivorThatRestartsAlone...`, the same test with the option | Reversed: a restarted member does not answer before it has caught up. One lost site and one restart now need the option. |
 | `is_partial` with one of two sites down, or with a lost sole copy | No option; `missing_segments` | Reversed, and stricter |
 | `MissedReloadTest` with a derived cell | The same with a configured cell | Equal. With the derived cell the listing fails, which is safe. |
-| Eight known issues of retention and moved streams, except salvage; five of listings | The same bodies | Fixed. `...RemovedBeforeTheUpgrade` fails the listing, since the loss is unknown. |
+| Seven known issues of retention and moved streams; four of listings | The same faults | Fixed. `...RemovedBeforeTheUpgrade` fails the listing, since the loss is unknown. |
 | Three known issues of a broadcast's end | `SealTest`, `TwoSiteSealTest` | Fixed for plain listings. Their partial listings pass only by the default that the first row above faults. |
 | Four known issues of pins and checkpoints; the tests of `PlaylistStateStore` | `hls_playlist_test.cpp`, `ListingChecker` | Fixed, or obsolete. The property test covers trims, losses and late parts. |
 | `...GainsNoSegmentWhenItsEdgeReturns`, `...RecordsHeldFramesAfterTwoTakeovers` | `...GainsOnlyALatePart...`, `KeepsHeldFrames...` | Reversed: late media is a further part, and unproven media stays apart. |
@@ -54,6 +54,8 @@ The authors' lists named most changes, but seldom the lost assertion. Most regre
 | `early_reload_ends_relay`, `stream_name_with_flv_suffix` | `Type=notify`, `/watch` | Avoided, not fixed: a raw SIGHUP during the load still ends a relay. |
 | `DegradedLinkThatFitsNoStream...`, `KeepsLowerPictures...`, `ReorderedJumpFilterTest`, RTMP timestamp limits | Six seeds, 22 cases, `PublisherTimelineTest`, the wrap test | Equal |
 | `SafetyChecker::check_listing`; skips of saturated runs | `ListingChecker`; a skip needs a measured host stall | Stricter |
+| `test_late_segment_changes_no_entry`, `MarksAFinishedBroadcastOnlyIf...` | With a live frame, a hole timeout of 5 s, or an earlier listing | Equal: a playlist now waits at a hole, and these steps restore the late arrival. Whole URLs are compared. |
+| `ReplayLoadTest`, `SpreadsLongListingOverIterations`, `MediaInfoTest` | The same with data imported into the catalog | Equal, except that the 20 ms apply to the second listing; the first commits the positions. |
 | Tests that skip segment indexes | `ignores_skipped_indexes` | Equal: it hides only gaps of ids that were never uploaded. |
 
 ## Proofs of impossibility
