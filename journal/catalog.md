@@ -33,10 +33,14 @@ The first session owns the lowest, and pays nothing.
 | A skipped index is only a discontinuity | An independent test: segment 2 of 5 was never uploaded, and the replay exited with 0. | Holes become gaps. |
 | A gap gets its position at once | A resumed publisher uploaded all of them again, and the playlist had gaps and a late part. | A gap is awaited like a hole. That also lets a spooled segment be stated as a gap. |
 | A listing that loses the race adopts the winner's order | It was finished without entries that it had not read. The simulator's checker and `CatalogProtocolTest` found it independently, the latter in 1 of 576 runs. | It reads them. |
+| Members with equally many entries have the same entries; a position always has its entry | Once holes were gaps, `CatalogProtocolTest` failed in 5 of about 680 runs: a member had a gap where another had bytes, or one of two members had lost its disk with entries that it had accepted alone. The playlist shrank, or never ended. | Members are compared by a digest, and a position without an entry becomes a gap. One of the next 1,152 runs then showed a lone member's order outlasting a trim; such positions are removed. |
 | The entries are written back page by page before the order | 65,536 segments took 10.1 s to list, against a limit of 2.56 s. | Only those that a quorum may lack, in parallel. |
 | `std::map` and sequential lookups for long listings | 40 playlists of 129,600 segments: 31 s against 36 s, one run each on a loaded machine. f418d12 takes 16 s. | Reverted. The cost is in reading the whole record from three members; a revision number and a cache at the edge should remove it. |
 
 ## Figures
+
+Each of three mutations fails `CatalogProtocolTest` in 4 to 8 of its 12 seeds: ignoring promises, voting without catching up, and serving positions without a commit. Ignoring the recent boots fails
+only `VoteDoesNotOutliveVoterDiskWithinTheVoteTimeout`.
 
 `zephyr run scenarios/steady.toml` on four cores of a loaded machine: 1,186 segments acknowledged, p99 619 ms.
 

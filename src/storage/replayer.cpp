@@ -246,6 +246,9 @@ void Replayer::collect_metrics(MetricsSink& sink) const {
   sink.add_counter("storage_refused_replay_requests_total",
                    "Listings and fetches refused at the concurrency limit.",
                    overflow_count_ + lister_.get_overflow_count());
+  sink.add_counter("storage_uncommitted_orders_total",
+                   "Listings whose positions were not committed.",
+                   lister_.get_uncommitted_order_count());
   sink.add_counter("storage_lookups_without_quorum_total",
                    "Listings for which the catalog had no quorum.",
                    lister_.get_missing_quorum_count());

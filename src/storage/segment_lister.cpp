@@ -57,19 +57,18 @@ CatalogEntries add_media_info(const CatalogEntries& copies, CatalogRecord& recor
   return completed_entries;
 }
 
-/// The lowest id that has a position but no entry, as after adopting another listing's order.
-std::optional<SegmentId> find_first_unread_id(const CatalogRecord& record) {
-  std::optional<SegmentId> first_id;
+/// Gaps for the positions whose entries or bytes `record` lacks.
+CatalogEntries list_unread_entries(const CatalogRecord& record) {
+  CatalogEntries gaps;
   for (const SegmentOrder::Run& run : record.order.runs) {
     for (uint32_t offset = 0; offset < run.count; ++offset) {
-      const SegmentId id = run.get_id(offset);
-      const CatalogEntry* entry = record.find_entry(id);
-      if (entry == nullptr || (!run.gap_duration && !entry->has_bytes())) {
-        first_id = std::min(first_id.value_or(id), id);
+      const auto entry = record.entries.find(run.get_id(offset));
+      if (entry == record.entries.end() || (!run.gap_duration && !entry->second.has_bytes())) {
+        gaps.try_emplace(run.get_id(offset));
       }
     }
   }
-  return first_id;
+  return gaps;
 }
 
 }  // namespace
@@ -283,11 +282,14 @@ void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
   const bool is_current = extension.order == catalog.record.order &&
                           (catalog.is_order_committed || extension.order == SegmentOrder());
   if (is_current || extension.order.runs.size() > max_committed_run_count) {
-    catalog.record.order = std::move(extension.order);
-    send_result(build_listing_result(context_, *listing, now));
+    if (!try_read_positions(listing, now)) {
+      uncommitted_order_count_ += is_current ? 0 : 1;
+      catalog.record.order = std::move(extension.order);
+      send_result(build_listing_result(context_, *listing, now));
+    }
     return;
   }
-  if (listing->order_attempt_count++ == max_order_attempt_count) {
+  if (listing->order_attempt_count++ >= max_order_attempt_count) {
     finish_without_commit(*listing, now);
     return;
   }
@@ -300,12 +302,8 @@ void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
     if (order) {
       current->catalog.record.order = *order;
       current->catalog.is_order_committed = true;
-      if (const std::optional<SegmentId> id = find_first_unread_id(current->catalog.record)) {
-        current->first_excluded_id = *id;
-        reread_catalog(current, time);
-      } else {
-        commit_order(current, time);
-      }
+      current->has_read_positions = false;
+      commit_order(current, time);
     } else {
       finish_without_commit(*current, time);
     }
@@ -335,6 +333,31 @@ void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
   }
 }
 
+bool SegmentLister::try_read_positions(const ListingPtr& listing, TimePoint now) {
+  const CatalogRecord& record = listing->catalog.record;
+  CatalogEntries gaps = list_unread_entries(record);
+  if (!gaps.empty() && !std::exchange(listing->has_read_positions, true)) {
+    listing->first_excluded_id = gaps.begin()->first;
+    reread_catalog(listing, now);
+    return true;
+  }
+  absl::erase_if(gaps, [&](const auto& gap) { return record.entries.contains(gap.first); });
+  if (gaps.empty()) {
+    return false;
+  }
+  if (listing->order_attempt_count++ >= max_order_attempt_count) {
+    finish_without_commit(*listing, now);
+  } else if (record.is_trimmed(gaps.begin()->first) &&
+             record.order.trim_point < record.trim_point) {
+    // A trim has erased the entries since the order was read.
+    listing->catalog.is_order_committed = false;
+    commit_order(listing, now);
+  } else {
+    commit_gaps(listing, std::move(gaps), now);
+  }
+  return true;
+}
+
 void SegmentLister::commit_gaps(const ListingPtr& listing, CatalogEntries gaps, TimePoint now) {
   listing->first_excluded_id = gaps.begin()->first;
   const auto handle_result = [this](const ListingPtr& current, bool is_visible, TimePoint time) {
@@ -351,6 +374,7 @@ void SegmentLister::commit_gaps(const ListingPtr& listing, CatalogEntries gaps, 
 void SegmentLister::finish_without_commit(Listing& listing, TimePoint now) {
   const StreamName& name = listing.request.name;
   CatalogRecord& record = listing.catalog.record;
+  ++uncommitted_order_count_;
   CatalogRecord gaps;
   gaps.entries = extend_order(name.get_id(), record, listing.hints).missing_gaps;
   record.merge_record(gaps);

@@ -20,6 +20,7 @@ class SegmentLister {
   [[nodiscard]] uint64_t get_failed_count() const { return failed_count_; }
   [[nodiscard]] uint64_t get_overflow_count() const { return overflow_count_; }
   [[nodiscard]] uint64_t get_missing_quorum_count() const { return missing_quorum_count_; }
+  [[nodiscard]] uint64_t get_uncommitted_order_count() const { return uncommitted_order_count_; }
 
  private:
   struct Listing : ListingState {
@@ -29,6 +30,8 @@ class SegmentLister {
     /// Of the steps that run in parallel.
     size_t pending_step_count = 0;
     size_t order_attempt_count = 0;
+    /// The entries of the order's positions have been read after the order.
+    bool has_read_positions = false;
     size_t probe_count = 0;
     /// The segments that the previous probe has not found, ascending.
     std::vector<SegmentId> absent_ids;
@@ -66,6 +69,9 @@ class SegmentLister {
   void handle_answers(const ListingPtr& listing, StoreAnswers answers, TimePoint now);
   /// Commits the uncommitted copies and the seals, before the order excludes any segment.
   void recover_broadcasts(const ListingPtr& listing, TimePoint now);
+  /// Returns false if the listing has an entry for each position. Otherwise it reads those that are
+  /// newer than its record, and commits gaps for those that a lone member has lost with its disk.
+  bool try_read_positions(const ListingPtr& listing, TimePoint now);
   void commit_gaps(const ListingPtr& listing, CatalogEntries gaps, TimePoint now);
   /// Reads what the ingest nodes have committed between the first read and their answers.
   void reread_catalog(const ListingPtr& listing, TimePoint now);
@@ -84,6 +90,7 @@ class SegmentLister {
   absl::btree_map<RequestId, ListingPtr> listings_;
   /// By name; only streams with a lookup in progress.
   std::map<std::string, StreamLookups> lookups_;
+  uint64_t uncommitted_order_count_ = 0;
   uint64_t failed_count_ = 0;
   uint64_t overflow_count_ = 0;
   uint64_t missing_quorum_count_ = 0;

@@ -30,11 +30,13 @@ void run_fuzz_input(ByteSpan input) {
   require_property(paged_entries == record.entries, "the pages have every entry");
 
   OrderHints hints;
+  extend_order(stream, record, hints);
   for (const auto& [generation, broadcast] : record.broadcasts) {
     if (broadcast.is_sealed) {
       hints.ended_generations.insert(generation);
     }
   }
+  record.compaction_point = {};
   const size_t position_count = build_timeline(record).size();
   record.order = extend_order(stream, record, hints).order;
   require_property(build_timeline(record).size() >= position_count, "no position is removed");

@@ -8,6 +8,16 @@ namespace {
 /// Outlasts the recovery of a member that has just started, which answers no read until then.
 constexpr Duration page_timeout = 5s;
 
+/// Of the ids and their bytes. The digests of disjoint pages add up.
+uint64_t compute_entry_digest(const CatalogEntries& entries) {
+  uint64_t digest = 0;
+  for (const auto& [id, entry] : entries) {
+    digest += mix_bits(mix_bits(mix_bits(id.generation) + id.start_nonce + id.index) +
+                       (uint64_t{entry.size_bytes} << 32 | entry.checksum));
+  }
+  return digest;
+}
+
 class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
  public:
   QuorumRead(RpcEndpoint& rpc, pb::Request request, StreamId stream, CatalogRange range,
@@ -28,7 +38,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
  private:
   struct Member {
     size_t range_count = 0;
-    size_t entry_count = 0;
+    uint64_t entry_digest = 0;
     /// Pages from two boots are not one consistent read.
     std::optional<BootId> boot_id;
     bool is_voter = true;
@@ -90,7 +100,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
   }
 
   void merge_page(Member& member, const CatalogRecord& page, bool includes_order) {
-    member.entry_count += page.entries.size();
+    member.entry_digest += compute_entry_digest(page.entries);
     if (includes_order) {
       // Without any accepted order, a promise cannot hide a committed one.
       if (page.order_promise == page.order_ballot || page.order_ballot == Ballot::none) {
@@ -107,6 +117,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     size_t order_vote_count = 0;
     size_t entry_vote_count = 0;
     bool has_history = false;
+    const uint64_t entry_digest = compute_entry_digest(result_.record.entries);
     for (const auto& [node, member] : members_) {
       finished_count += member.range_count == 0 ? 1 : 0;
       if (member.range_count == 0 && member.is_voter) {
@@ -114,7 +125,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
         has_history |= member.has_history;
         if (member.is_synced) {
           order_vote_count += member.order_ballot == result_.record.order_ballot ? 1 : 0;
-          entry_vote_count += member.entry_count == result_.record.entries.size() ? 1 : 0;
+          entry_vote_count += member.entry_digest == entry_digest ? 1 : 0;
         }
       }
     }

@@ -45,8 +45,9 @@ bool has_bytes(const CatalogRecord& record, const SegmentId& id) {
 }
 
 /// Maps complete ids to the stored ids of the versions that need a position.
-absl::btree_map<SegmentId, SegmentId> list_unpositioned_ids(const CatalogRecord& record) {
-  const PositionIndex positions(record.order);
+absl::btree_map<SegmentId, SegmentId> list_unpositioned_ids(const CatalogRecord& record,
+                                                            const SegmentOrder& order) {
+  const PositionIndex positions(order);
   auto ids = list_current_versions(record);
   absl::erase_if(ids, [&](const auto& version) {
     const auto& [id, stored_id] = version;
@@ -54,6 +55,30 @@ absl::btree_map<SegmentId, SegmentId> list_unpositioned_ids(const CatalogRecord&
            positions.contains(stored_id, !record.entries.at(stored_id).has_bytes());
   });
   return ids;
+}
+
+/// Removes the positions up to the last one whose entry compaction has erased. Only an order that
+/// one of two members has accepted alone can have such positions.
+SegmentOrder remove_compacted_positions(const CatalogRecord& record) {
+  SegmentOrder order = record.order;
+  const SegmentId& point = record.compaction_point;
+  const auto last = std::find_if(order.runs.rbegin(), order.runs.rend(), [&](const Run& run) {
+    return get_complete_id(run.first) < point;
+  });
+  auto end = last.base();
+  if (last != order.runs.rend() && PositionIndex::has_same_start(last->first, point) &&
+      point.index - get_complete_id(last->first).index < last->count) {
+    const uint32_t count = point.index - get_complete_id(last->first).index;
+    order.first_position += count;
+    last->first.index += count;
+    last->count -= count;
+    --end;
+  }
+  for (auto run = order.runs.begin(); run != end; ++run) {
+    order.first_position += run->count;
+  }
+  order.runs.erase(order.runs.begin(), end);
+  return order;
 }
 
 void append_entry(OrderExtension& extension, const SegmentId& id, const CatalogEntry& entry,
@@ -124,9 +149,9 @@ absl::btree_map<SegmentId, SegmentId> list_current_versions(const CatalogRecord&
 }
 
 OrderExtension extend_order(StreamId stream, const CatalogRecord& record, const OrderHints& hints) {
-  OrderExtension extension{record.order};
+  OrderExtension extension{remove_compacted_positions(record)};
   SegmentId& next_id = extension.order.next_id;
-  const auto ids = list_unpositioned_ids(record);
+  const auto ids = list_unpositioned_ids(record, extension.order);
   const auto late_end = ids.lower_bound(next_id);
   auto late = ids.begin();
   const auto append_late_entries = [&] {
@@ -200,7 +225,7 @@ std::vector<TimelineEntry> build_timeline(const CatalogRecord& record) {
     for (uint32_t offset = 0; offset < run.count; ++offset) {
       const SegmentId id = run.get_id(offset);
       const auto entry = record.entries.find(id);
-      if (entry == record.entries.end() || (!run.gap_duration && !entry->second.has_bytes())) {
+      if (entry == record.entries.end()) {
         return timeline;
       }
       TimelineEntry& position = timeline.emplace_back(
@@ -210,7 +235,7 @@ std::vector<TimelineEntry> build_timeline(const CatalogRecord& record) {
                                                  : describe_entry(id, entry->second)});
       if (record.is_trimmed(id)) {
         position.state = SegmentState::deleted;
-      } else if (run.gap_duration) {
+      } else if (run.gap_duration || !entry->second.has_bytes()) {
         position.state = SegmentState::lost;
       } else if (is_incomplete_id(id)) {
         position.state = SegmentState::truncated;

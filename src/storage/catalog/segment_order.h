@@ -46,7 +46,7 @@ SegmentOrder trim_order(const CatalogRecord& record, const SegmentId& trim_point
 /// The highest point, up to `trim_point`, below which `order` refers to no entry.
 SegmentId get_compaction_point(const SegmentOrder& order, const SegmentId& trim_point);
 
-/// The positions of `record.order`, up to the first one whose entry is newer than `record`.
+/// The positions of `record.order`, up to the first one that has no entry.
 std::vector<TimelineEntry> build_timeline(const CatalogRecord& record);
 
 /// Has the complete id, and `is_incomplete` if `id` is an incomplete one.

@@ -17,11 +17,13 @@ struct Shape {
 /// Shards of 3, 3, 5, 3, 2 and 1 members.
 constexpr std::array<Shape, 6> shapes{{{3, 1}, {2, 3}, {2, 5}, {1, 3}, {2, 1}, {1, 1}}};
 constexpr int step_count = 1200;
+/// The remainder selects the shape and the retention, so a failed seed can become a parameter.
+constexpr uint64_t seeds_per_shuffle = 1000;
 
 uint64_t get_seed(uint64_t parameter) {
   const int shuffle_seed =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
-  return parameter + uint64_t{1000} * shuffle_seed;
+  return parameter + seeds_per_shuffle * shuffle_seed;
 }
 
 class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
@@ -236,8 +238,8 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
     collect_results();
   }
 
-  const Shape shape = shapes[GetParam() % shapes.size()];
-  const bool has_retention = GetParam() / shapes.size() % 2 == 1;
+  const Shape shape = shapes[GetParam() % seeds_per_shuffle % shapes.size()];
+  const bool has_retention = GetParam() % seeds_per_shuffle / shapes.size() % 2 == 1;
   StorageCluster cluster{{.retention_age = has_retention ? 20s : 0s, .replacement_delay = 2s},
                          shape.region_count,
                          shape.sites_per_region,
@@ -282,13 +284,25 @@ TEST_P(CatalogProtocolTest, ListsEveryAcknowledgedSegmentAtOnePosition) {
   check_positions(listing, knowledge);
   EXPECT_TRUE(listing.is_finished);
   if (!has_retention) {
-    EXPECT_EQ(listing.timeline.size(), listing.segments->size() + listing.missing_segments.size());
+    // A segment that fills its gap late has two positions.
+    std::set<SegmentId> positioned_ids;
+    for (const TimelineEntry& entry : listing.timeline) {
+      positioned_ids.insert(entry.info.id);
+    }
+    std::set<SegmentId> ids(listing.missing_segments.begin(), listing.missing_segments.end());
+    for (const SegmentInfo& info : *listing.segments) {
+      ids.insert(info.id);
+    }
+    EXPECT_EQ(positioned_ids, ids);
   }
   EXPECT_EQ(acknowledged_sizes.empty(), shape.region_count == 1);
   EXPECT_EQ(checked_listing_count > 0, cluster.get_site_count() > 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CatalogProtocolTest, testing::Range<uint64_t>(0, 12));
+// A lone member loses an entry; a member has a gap where another has bytes; an order misses a trim.
+INSTANTIATE_TEST_SUITE_P(PositionsWithoutEntries, CatalogProtocolTest,
+                         testing::Values(11008004, 31013003, 31011010));
 
 }  // namespace
 }  // namespace zephyr
