@@ -48,14 +48,15 @@ void BroadcastWriter::admit_segment(const OutgoingSegment& segment, const FenceP
   const Admission without_quorum{context_.has_two_regions() ? Admission::Result::unknown
                                                             : Admission::Result::admitted};
   if (fence->first_unused_index == UINT64_MAX) {
-    fence->waiters.emplace_back([=, this](TimePoint time) {
+    auto& waiters = fence_waiters_[fence.get()];
+    waiters.emplace_back([=, this](TimePoint time) {
       if (fence->first_unused_index == UINT64_MAX) {
         callback(without_quorum, time);
       } else {
         admit_segment(segment, fence, callback, time);
       }
     });
-    if (fence->waiters.size() == 1) {
+    if (waiters.size() == 1) {
       fence_broadcast(segment, fence, now);
     }
   } else if (id.index >= fence->first_unused_index) {
@@ -78,7 +79,8 @@ void BroadcastWriter::admit_segment(const OutgoingSegment& segment, const FenceP
 
 void BroadcastWriter::fence_broadcast(const OutgoingSegment& segment, const FencePtr& fence,
                                       TimePoint now) {
-  const auto handle_result = [fence, id = segment.id](const CatalogWrite& result, TimePoint time) {
+  const auto handle_result = [this, fence, id = segment.id](const CatalogWrite& result,
+                                                            TimePoint time) {
     if (result.has_read_quorum) {
       const auto broadcast = result.record.broadcasts.find(id.generation);
       const SegmentId last_id =
@@ -91,7 +93,8 @@ void BroadcastWriter::fence_broadcast(const OutgoingSegment& segment, const Fenc
             uint64_t{last_id.start_nonce == id.start_nonce ? last_id.index : UINT32_MAX} + 1;
       }
     }
-    for (const auto& waiter : std::exchange(fence->waiters, {})) {
+    const auto waiters = fence_waiters_.extract(fence.get());
+    for (const auto& waiter : waiters.mapped()) {
       waiter(time);
     }
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "storage/segment_transfer.h"
 
@@ -15,8 +16,6 @@ struct SessionFence {
   uint64_t first_unused_index = 0;
   /// The nodes that the session has added to its broadcast.
   HolderSet announced_nodes;
-  /// Not empty while the fence is in progress.
-  std::vector<std::function<void(TimePoint)>> waiters;
 };
 
 /// An ingest node's side of the catalog: it opens broadcasts, obtains the ballots for their
@@ -75,6 +74,9 @@ class BroadcastWriter {
   /// By the first id of the generation. Each waits for a pending segment.
   absl::btree_map<SegmentId, Seal> seals_;
   size_t active_seal_count_ = 0;
+  /// For each fence in progress. A waiter owns its fence, so the fence must not own the waiters.
+  absl::flat_hash_map<const SessionFence*, std::vector<std::function<void(TimePoint)>>>
+      fence_waiters_;
 };
 
 /// The entry of `segment`, without ballot and holders.
