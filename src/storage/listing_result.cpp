@@ -210,7 +210,11 @@ OrderHints derive_order_hints(const StorageContext& context, const ListingState&
     const bool is_denied = generation != listing.session.live_generation &&
                            (listing.session.has_quorum || listing.is_partial ||
                             generation != broadcasts.rbegin()->first);
-    if ((broadcast.is_sealed || is_denied) && !is_being_recorded(listing, generation)) {
+    // An f418d12 node reports segments that it cannot register as being recorded until its upgrade.
+    const bool is_superseded =
+        listing.catalog.has_older_release && generation != broadcasts.rbegin()->first;
+    if ((broadcast.is_sealed || is_denied) &&
+        (is_superseded || !is_being_recorded(listing, generation))) {
       hints.ended_generations.insert(generation);
     }
   }

@@ -31,6 +31,20 @@ class SealTest : public ListingTest {
     cluster.get_node(site).storage->stop_recording(get_publisher(), cluster.now, ends_stream);
   }
 
+  void emulate_older_release(size_t older_site) {
+    // Release f418d12 answers a catalog request with a bare status.
+    cluster.edit_envelope = [this, older_site](proto::storage::Envelope& envelope) {
+      if (BootId{envelope.boot_id()} == cluster.get_node(older_site).boot_id &&
+          envelope.response().has_catalog()) {
+        envelope.mutable_response()->Clear();
+      }
+    };
+    for (const size_t site : member_sites) {
+      restart_node(site);
+    }
+    cluster.run_for(3s);
+  }
+
   /// Returns the site of the holder, which is down.
   size_t end_broadcast_without_holder() {
     const size_t holder_site = cluster.find_holders(record_segment(0, 0)).back();
@@ -272,18 +286,19 @@ TEST_F(SealTest, LossOfTheCellBeforeTheSealReopensNoBroadcast) {
   EXPECT_FALSE(is_broadcast_running());
 }
 
+TEST_F(SealTest, BroadcastThatAnOlderReleaseNeverEndsHidesNoLaterOne) {
+  emulate_older_release(5);
+  record_segment(5, 0);
+  Storage& storage = *cluster.get_node(0).storage;
+  ASSERT_TRUE(storage.start_recording({}, name, {2, 1}, {}));
+  storage.record_frame({.media = make_keyframe(0s, 50, 0)}, cluster.now);
+  storage.stop_recording({}, cluster.now);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.request_listing(1, {.name = name}).timeline.size(), 2);
+}
+
 TEST_F(SealTest, KnownIssueOlderReleaseRewritesNoPosition) {
-  // Release f418d12 answers a catalog request with a bare status.
-  cluster.edit_envelope = [this](proto::storage::Envelope& envelope) {
-    if (BootId{envelope.boot_id()} == cluster.get_node(5).boot_id &&
-        envelope.response().has_catalog()) {
-      envelope.mutable_response()->Clear();
-    }
-  };
-  for (const size_t site : member_sites) {
-    restart_node(site);
-  }
-  cluster.run_for(3s);
+  emulate_older_release(5);
   record_segment(0, 0);
   const SegmentId served_id = record_segment(0, 2);
   stop_session(0);
