@@ -60,6 +60,7 @@ Each entry records a design decision: the problem, the options with their number
 
 ## Recordings
 
+- [One committed catalog](catalog.md)
 - [Damaged data files](damaged-files.md)
 - [HLS replay of irregular broadcasts](hls-timeline.md)
 - [A playlist as a function of the catalog](playlist-from-catalog.md)
@@ -135,6 +136,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Measuring the link cost and the latency of each pair](link-cost.md)
 - [Load generator](load-generator.md)
 - [Runs across machines](multi-machine-runs.md)
+- [Independent check of the fault tests that changed after 0.3.1](replaced-fault-tests.md)
 - [End-to-end tests on two cores](test-robustness.md)
 - [The testbed's own executable](testbed-executable.md)
 - [A thousand nodes on 250 machines](thousand-nodes.md)

@@ -21,12 +21,13 @@ The figures are CPU times on a shared 32-core VM, from single runs; other jobs r
 | Precompiled headers (standard library, Abseil, spdlog, Protobuf, Asio, GoogleMock) | With the sanitizer flags, 12 units of `routing`: 40 s to 31 s, plus 8 s for the header. 12 of `edge_tests`: 134 s to 136 s, plus 14 s. At `-O2`, 12 mixed units: 58 s to 55 s. | Rejected. We had expected 40%, from the share of parsing; the likely reason is that g++ still instantiates the templates in each unit. |
 | Unity builds, 12 sources in a unit | The same units: 40 s to 19 s, and 134 s to 71 s | Taken for the sanitizer builds. About 35 file-local names collided and were renamed. The release build stays as it is, so an edit recompiles one file and every file still compiles alone. |
 | Unity units for clang-tidy | Not measured | Rejected: `misc-unused-using-decls` and the warnings about unused constants look only at the main file, so they would have stopped working silently. |
-| clang-tidy 22, which does not match inside system headers | Four units: 6.0 s to 1.3 s, 13.9 s to 4.7 s, 25.6 s to 6.7 s, 48.2 s to 5.7 s | Taken. It has every check of version 19 and 18 more; six of those are off. It found two unused fields. |
+| clang-tidy 22, which does not match inside system headers | Four units: 6.0 s to 1.3 s, 13.9 s to 4.7 s, 25.6 s to 6.7 s, 48.2 s to 5.7 s | Taken. It has every check of version 19 and 19 more; six of those are off. It found two unused fields. |
 | ccache | Nothing in a cold run. A second checkout builds in 25 s instead of 150 s, with `base_dir` set. | It was already there. |
 | Compile at idle priority beside the end-to-end tests, with 16 workers | Hides the tests' waiting | Taken. A lock keeps the timing tests alone. |
 
 One WHEP flood test failed under load: its 4,400 offers reached the edge's CPU limit on a contended core. Its result depends on the processor's
-speed, so it now runs with the timing tests, unchanged.
+speed, so it now runs with the timing tests, unchanged. So do two tests that failed in the first concurrent run, beside other jobs: an edge closed one of 10,000
+publishers, and a QUIC viewer counted one more migration. We inferred load as the cause of those two, and did not prove it.
 
 ## When a timing test is inconclusive
 
