@@ -81,6 +81,7 @@ founding sites, the sole voter did the same while it was isolated. The wrong gue
 | The relay rewrites its file, or deletes a token beside it | The unit lets it write only its data directory, and a reinstallation copies the original again. |
 | A peer sends its address, and the node restarts to join through it | Needs a second path through the daemon and the simulator, and fails with per-node addresses. |
 | Peers send the chunks to every peer that is down, without a request | Chosen. The receiver needs no address. It costs at most four datagrams in 200 ms, and also updates a restored backup. |
+| The catalog's sole member recovers only once its node has a document | Chosen, after one of two further runs had listed the recording as empty before the chunks arrived. |
 | Founding needs a second site | Chosen. One lost site can then found again only if the file has no other. |
 
 Two cases remain, and no protocol can detect them. Let node A reach no peer after its boot.

@@ -87,6 +87,18 @@ TEST_F(FounderDiskTest, EmptyDiskGetsTheDocumentFromPeersThatTheFileLacks) {
   EXPECT_TRUE(has_joined());
 }
 
+TEST_F(FounderDiskTest, CatalogOfAnEmptyDiskDoesNotVoteBeforeTheNodeHasADocument) {
+  ASSERT_NO_FATAL_FAILURE(grow_deployment(1));
+  get_simulation().set_node_isolated(founder, true);
+  get_simulation().restart_node(founder, DiskState::empty);
+  get_simulation().run_for(500ms);
+  ASSERT_EQ(get_core().get_configuration().get_local().find_configuration(), nullptr);
+  EXPECT_EQ(workload_.value().get_metric(founder, "storage_catalog_recovered"), 0);
+  get_simulation().set_node_isolated(founder, false);
+  get_simulation().run_for(10s);
+  EXPECT_EQ(workload_.value().get_metric(founder, "storage_catalog_recovered"), 1);
+}
+
 TEST_F(FounderDiskTest, BackupGetsTheDocumentFromPeersThatItLacks) {
   ASSERT_NO_FATAL_FAILURE(grow_deployment(1));
   restore_backup();

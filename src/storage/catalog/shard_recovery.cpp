@@ -216,7 +216,10 @@ void ShardRecovery::finish_pull(Pull& pull, const Reply& reply, TimePoint now) {
 }
 
 void ShardRecovery::update_shard(const ShardId& id, Shard& shard) {
-  if (shard.is_settled) {
+  // A sole member needs no answer, and version 0 is only the file of a node without a document,
+  // whose deployment may have grown since.
+  if (shard.is_settled ||
+      (shard.members.size() == 1 && context_.view.get_topology().version == 0)) {
     return;
   }
   size_t answer_count = 0;
