@@ -131,6 +131,7 @@ Each entry records a design decision: the problem, the options with their number
 - [The whole-stack fault campaign](fault-campaign.md)
 - [Fuzzing the parsers](fuzzing.md)
 - [Judging a run](history-checker.md)
+- [Independent check of the catalog, the spool and the shared configuration](independent-check-catalog.md)
 - [Tests of open bugs](known-issue-tests.md)
 - [The last mile in the testbed](last-mile-testbed.md)
 - [Measuring the link cost and the latency of each pair](link-cost.md)

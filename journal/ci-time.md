@@ -29,6 +29,20 @@ One WHEP flood test failed under load: its 4,400 offers reached the edge's CPU l
 speed, so it now runs with the timing tests, unchanged. So do two tests that failed in the first concurrent run, beside other jobs: an edge closed one of 10,000
 publishers, and a QUIC viewer counted one more migration. We inferred load as the cause of those two, and did not prove it.
 
+## Result
+
+One cold run on the idle machine, with the packages installed, took 20.2 minutes and 422 CPU-minutes. The target was 15.
+
+| Phase | Minutes |
+| --- | --- |
+| The release build and the three earlier releases | 5.5 |
+| Unit and end-to-end tests, beside the other builds and the linters | 5.5 |
+| The rest of the other configurations, mostly their tests; the timing tests wait | 6.3 |
+| Timing tests | 2.7 |
+
+The CPU time alone is 13 minutes on 32 cores, so the target needs less work, not more overlap. Untried: stored data of 0.2.0 and 0.3.0 as fixtures in place of
+their builds (51 CPU-minutes), a unity build for the release tests, and starting the longest sanitized simulations first.
+
 ## When a timing test is inconclusive
 
 A run was excused when the emulator or the load generator fell behind. A costlier relay causes that too, so the excuse could hide a regression.

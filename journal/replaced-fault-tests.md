@@ -27,7 +27,7 @@ The verdicts are **equal** (as strict or stricter), **obsolete** (the mechanism 
 | `test_broadcasts_keep_their_order` | Changes across a stop | Passes; removing a stopped region needs `--force` | Both modes |
 | `browser_presents_b_frames_late` | At most 1% over 500 ms | Passes | Restored |
 | `StatesNoLossAfterDeletionOfAnUnverifiedRepairCopy`, `PercentEncodesToken`, renumbering after an upgrade, the datagram tests of `SiteIdExchangeTest` | No successor with these faults | Pass | Restored; `document_exchange_test.cpp` |
-| `KnownIssueOneWaySplitExcludesNoNodeOfTheLargerSide` | It skips, since its seed no longer has the race | The bug is not fixed | **Still weakened.** A search takes about 40 CPU-minutes, and the next change of a message moves the seed. |
+| `KnownIssueOneWaySplitExcludesNoNodeOfTheLargerSide` | It skips, since its seed no longer has the race | The bug is not fixed | Its author then replaced it by a search of up to 1,000 staged schedules, which fails if none has the race. The reviewer has not checked that successor. |
 
 The authors' lists named most changes, but seldom the lost assertion. Most regressions were behind tests that had been deleted "with their mechanism", although they also described behavior.
 
