@@ -13,7 +13,8 @@ declare -A groups=(
     libngtcp2-dev/bookworm-backports libngtcp2-crypto-gnutls-dev/bookworm-backports"
   [demo]="ffmpeg"
   [bench]="ethtool iperf3 iproute2"
-  [test]="ffmpeg git openssl python3-pytest python3-pytest-xdist python3-selenium chromium
+  # The earlier releases, which the upgrade tests build, link libsrt.
+  [test]="libsrt-gnutls-dev ffmpeg git openssl python3-pytest python3-pytest-xdist python3-selenium chromium
     curl e2fsprogs mount iproute2 nftables python3-aiortc python3-cryptography
     chromium-driver firefox-esr npm dpkg-dev file"
   [thread]="clang-19 libclang-rt-19-dev llvm-19"
