@@ -288,6 +288,7 @@ Report create_report(const Scenario& scenario, const RunRecord& record) {
                            });
   report["is_vacuous"] = has_viewers && findings.frames.expected == 0;
   add_client_figures(findings, record.history, report);
+  report.update(describe_views(scenario, record.history, findings.views));
   add_link_figures(scenario, findings, record.measurements, report);
   report["egress_gbps"] =
       static_cast<double>(findings.delivered_bytes) * 8 / 1e9 / to_seconds(scenario.duration);

@@ -61,6 +61,19 @@ class SummaryWriter {
     }
   }
 
+  void write_views() {
+    for (const auto& [profile, views] : report_["views_by_profile"].items()) {
+      const Report::json_pointer pointer = Report::json_pointer("/views_by_profile") / profile;
+      for (const std::string kind : {"cold", "warm"}) {
+        write_distribution(fmt::format("  {}, {}", absl::Utf8SafeCHexEscape(profile), kind),
+                           (pointer / (kind + "_join_ms")).to_string());
+      }
+    }
+    if (!report_["freeze_free_view_ratio"].is_null()) {
+      write_row("without freeze", "{:.4f} of views", get_number("/freeze_free_view_ratio"));
+    }
+  }
+
   void write_client_figures() {
     write_row("on time", "{:.6f} of {:.0f} expected frames; worst second {:.4f}",
               get_number("/on_time_ratio"), get_number("/frames/expected"),
@@ -84,6 +97,7 @@ class SummaryWriter {
     }
     write_distribution("latency", "/latency_ms");
     write_distribution("join", "/join_ms");
+    write_views();
     write_distribution("reconnect", "/reconnect_ms");
     write_distribution("battle skew", "/battle_skew_ms");
     write_row("longest waits", "stall {:.0f}, freeze {:.0f}, edge failover {:.0f} ms",

@@ -8,6 +8,7 @@
 
 #include "testbed/checker/link_cost.h"
 #include "testbed/checker/pair_latency.h"
+#include "testbed/checker/view_figures.h"
 #include "testbed/duration_histogram.h"
 #include "testbed/scenario.h"
 
@@ -94,6 +95,8 @@ struct Findings {
   DurationHistogram reconnect;
   DurationHistogram battle_skew;
   DurationHistogram acknowledgement;
+  /// They refer to the checked `History`.
+  std::vector<View> views;
 
   LongestWait stall;
   LongestWait edge_failover_stall;

@@ -69,6 +69,8 @@ class ViewerChecker {
     arrivals_.frames.clear();
     arrivals_.decodable_times.clear();
     arrivals_.picture_times.clear();
+    arrivals_.has_freeze = false;
+    last_picture_send_time_.reset();
     arrivals_.latest_start = std::max(viewer.subscribe_time, stream_.live_time) +
                              stream_.group->keyframe_interval + join_allowance;
     expected_begin_ = arrivals_.latest_start;
@@ -303,6 +305,9 @@ class ViewerChecker {
       }
       if (is_video && is_on_time && decoder.has_picture) {
         arrivals_.picture_times.push_back(outcome.receive_time);
+        last_picture_send_time_ = send_time;
+      } else if (is_video && is_expected && last_picture_send_time_) {
+        arrivals_.has_freeze |= send_time - *last_picture_send_time_ >= max_picture_interval;
       }
       if (!is_expected) {
         findings_.excused_frame_count += is_due ? 1 : 0;
@@ -377,6 +382,7 @@ class ViewerChecker {
   std::vector<std::vector<FrameOutcome>> outcomes_;
   ViewerArrivals arrivals_;
   std::optional<RenditionIndex> keyframe_rendition_;
+  std::optional<Duration> last_picture_send_time_;
   /// The send time of the first expected frame.
   Duration expected_begin_{};
 };

@@ -23,10 +23,20 @@ class WaitChecker {
   void check_join() {
     const TimeRange wait{std::max(viewer_.subscribe_time, stream_.live_time),
                          arrivals_.picture_times.empty() ? end_ : arrivals_.picture_times.front()};
+    View& view = findings_.views.emplace_back(&viewer_);
+    view.has_freeze = arrivals_.has_freeze;
+    if (!arrivals_.picture_times.empty()) {
+      view.picture_time = wait.end;
+    }
     // A viewer that leaves without a picture counts with its whole wait, once frames were due.
     if (!arrivals_.picture_times.empty() || end_ > arrivals_.latest_start) {
-      (viewer_.subscribe_time >= stream_.live_time ? findings_.join : findings_.early_join)
-          .add_sample(exceptions_.measure_wait(wait).length);
+      const Duration length = exceptions_.measure_wait(wait).length;
+      if (viewer_.subscribe_time >= stream_.live_time) {
+        findings_.join.add_sample(length);
+        view.join_delay = length;
+      } else {
+        findings_.early_join.add_sample(length);
+      }
     }
   }
 

@@ -19,6 +19,8 @@ struct ViewerArrivals {
   std::vector<Duration> decodable_times;
   /// Like `decodable_times`, but a requested keyframe ends the effect of a loss.
   std::vector<Duration> picture_times;
+  /// After a picture, the viewer lacked those of the next `max_picture_interval`.
+  bool has_freeze = false;
 };
 
 /// Measures one viewer's join, stalls, freezes and publisher reconnects, and checks their bounds.
