@@ -22,11 +22,18 @@ end while the other ran. They compare names too, for which a session lookup now 
 
 **Limits.**
 
-- A registrar and an ingest node have one entry per id, so they refuse a second name, with that reason. Both take a publish token for each name. The ingest node did not
+- An ingest node has one session per id, so it refuses a second name as `unavailable` while the first is published there. That takes a publish token for each name. It did not
   check this before, and dropped the frames of the lower epoch.
-- While one node watches both names, a viewer's keyframe request reaches both publishers, their joins get no graft, and a fetch of reference frames may ask the wrong node.
+- While one node watches both names, their joins get no graft, and a fetch of reference frames may ask the wrong node. Both cost time only.
 - A store reports its uncommitted segments by id. If both names have the same generation, one's can delay the end of the other's playlist until they are committed.
-- The tag has 16 bits, so one session in 65,536 matches the other name. The marker's 24 bits can join it once no relay of 0.3.1 has to check tags.
+
+**Registrars.** They had one entry per id and refused the second name for good. The key is now the id and an index among the table's names with that id. The name itself as
+the key of the holders, orphans, revocations and pending commits would have cost a string for each. The index is local, so messages did not change, and the first name of an id keeps its
+stored key. A page of a recovery and a commit never end inside an id: a page is requested by id, and a split commit could store one name under two indexes.
+
+**A longer tag.** With 16 bits, one session in 65,536 matched the other name. The 24 marker bits cannot simply join the tag, because registrars still have epochs of 0.3.0, whose
+random connection ids must match every name. A shorter marker would misread those. So the marker moved into the start nonce, which keeps 40 random bits, and the tag has 40 bits: one
+session in 10^12, of a name for which somebody has searched a collision. A relay of 0.3.1 takes such a session for untagged, so an edge issues these nonces only while it sees none.
 
 **Tests.** `CollidingNamesTest` has eight placements with viewers that come and go at every node, while none, one and both names are published. It
 checks each frame's origin and sequence, and each viewer's state. `test_one_worker_serves_both_names` uses real relays.

@@ -27,7 +27,7 @@ struct SetViewerCount {
 
 /// Asks the publisher of a subscribed stream for a keyframe. The core coalesces requests.
 struct RequestKeyframe {
-  StreamId stream{};
+  StreamName name;
 };
 
 /// A viewer has lost the first keyframe of the stream's newest session. May be answered by

@@ -36,11 +36,10 @@ void Directory::set_viewer_count(const StreamName& name, uint32_t viewer_count, 
   }
 }
 
-void Directory::request_keyframe(StreamId stream, TimePoint now) {
-  for (WatchEntry* entry : get_entries(WatchLevel::node).list_values(stream)) {
-    if (!std::exchange(entry->needs_keyframe, true)) {
-      schedule_entry(*entry, now);
-    }
+void Directory::request_keyframe(const StreamName& name, TimePoint now) {
+  WatchEntry* entry = get_entries(WatchLevel::node).find_by_name(name);
+  if (entry != nullptr && !std::exchange(entry->needs_keyframe, true)) {
+    schedule_entry(*entry, now);
   }
 }
 

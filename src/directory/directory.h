@@ -26,7 +26,7 @@ class Directory {
   /// Sets the number of viewers at this node.
   void set_viewer_count(const StreamName& name, uint32_t viewer_count, TimePoint now);
   /// For a stream with viewers at this node.
-  void request_keyframe(StreamId stream, TimePoint now);
+  void request_keyframe(const StreamName& name, TimePoint now);
   /// For a viewer that has failed over to this node: its site's watch also goes directly to two
   /// registrars, past the watch tree's rate limits and failed parents.
   void expedite_watch(const StreamName& name, TimePoint now);

@@ -259,7 +259,7 @@ void LiveStream::remove_viewer() {
 void LiveStream::request_keyframe(TimePoint now) {
   if (now >= next_keyframe_request_time_) {
     next_keyframe_request_time_ = now + keyframe_request_interval;
-    table_.requests_.emplace_back(name_, RequestKeyframe{name_.get_id()});
+    table_.requests_.emplace_back(name_, RequestKeyframe{name_});
   }
 }
 

@@ -15,14 +15,13 @@ void WatchPacer::submit_command(EdgeCommand command) {
     return;
   }
   const auto* request = std::get_if<RequestKeyframe>(&command);
-  if (request == nullptr || watches_.find_first(request->stream) == nullptr) {
+  Watch* const watch = request == nullptr ? nullptr : watches_.find_by_name(request->name);
+  if (watch == nullptr) {
     send_command_(std::move(command));
     return;
   }
-  for (Watch* watch : watches_.list_values(request->stream)) {
-    watch->has_queued_keyframe_request = true;
-    enqueue_watch(*watch);
-  }
+  watch->has_queued_keyframe_request = true;
+  enqueue_watch(*watch);
 }
 
 void WatchPacer::submit_viewer_count(SetViewerCount command) {
@@ -72,7 +71,7 @@ void WatchPacer::send_queued_commands(Watch& watch) {
     send_command_(*std::exchange(watch.queued_count, std::nullopt));
   }
   if (std::exchange(watch.has_queued_keyframe_request, false)) {
-    send_command_(RequestKeyframe{watch.name.get_id()});
+    send_command_(RequestKeyframe{watch.name});
   }
 }
 

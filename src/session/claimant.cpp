@@ -15,7 +15,9 @@ std::pair<CloseReason, const char*> describe_refusal(session_proto::RefusalReaso
     case session_proto::REFUSAL_ENDED:
       return {CloseReason::unavailable, "the registrars ended the session after its leases lapsed"};
     case session_proto::REFUSAL_NAME_COLLISION:
-      return {CloseReason::rejected, "the name has the id of another stream; choose another name"};
+      return {
+          CloseReason::rejected,
+          "a registrar of release 0.3.1 has another name with the same id; choose another name"};
     case session_proto::REFUSAL_TABLE_FULL:
       return {CloseReason::unavailable, "a registrar has reached max_stream_count"};
     case session_proto::REFUSAL_WRONG_CELL:
@@ -50,7 +52,8 @@ Claimant::Claimant(SessionContext& context, ByteSpan cluster_secret)
 
 void Claimant::request_ticket(const RequestTicket& command, TimePoint now) {
   if (Request* request = try_add_request(command.publisher, command.name, now)) {
-    request->epoch.start_nonce = context_.random();
+    request->epoch.start_nonce =
+        create_start_nonce(context_.random(), !context_.has_older_release());
     set_target_level(*request, 0);
   }
 }

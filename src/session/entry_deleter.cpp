@@ -10,7 +10,7 @@ constexpr size_t max_deletion_scan_count = 4096;
 
 void EntryDeleter::start_batch(const CellSpec& cell, TimePoint now) {
   const auto& entries = table_.get_entries();
-  auto entry = entries.lower_bound(next_stream_);
+  auto entry = entries.lower_bound(next_key_);
   for (size_t count = 0; entry != entries.end() && count < max_deletion_scan_count &&
                          batch_.size() < context_.config.max_batch_size;
        ++count, ++entry) {
@@ -18,7 +18,7 @@ void EntryDeleter::start_batch(const CellSpec& cell, TimePoint now) {
       batch_.push_back(entry->second);
     }
   }
-  next_stream_ = entry == entries.end() ? StreamId{} : entry->first;
+  next_key_ = entry == entries.end() ? EntryKey{} : entry->first;
   batch_nonce_ = context_.random();
   pending_members_ = {cell.members.begin(), cell.members.end()};
   pending_members_.erase(context_.view.get_local_node());
@@ -48,11 +48,11 @@ void EntryDeleter::handle_reply(NodeId source, const session_proto::DeletionRepl
 
 void EntryDeleter::delete_batch(TimePoint now) {
   for (const RegistrarEntry& confirmed : std::exchange(batch_, {})) {
-    const RegistrarEntry* entry = table_.find_entry(confirmed.name.get_id());
+    const RegistrarEntry* entry = table_.find_entry(confirmed.key);
     if (entry != nullptr && entry->record == confirmed.record &&
         entry->reserved_generation == confirmed.reserved_generation && is_unused_(*entry, now)) {
-      table_.delete_entry(confirmed.name.get_id());
-      handle_deletion_(confirmed.name.get_id());
+      table_.delete_entry(confirmed.key);
+      handle_deletion_(confirmed.key);
       ++context_.counters.deleted_entries;
     }
   }

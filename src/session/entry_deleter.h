@@ -16,7 +16,7 @@ class EntryDeleter {
   using EntryPredicate = std::function<bool(const RegistrarEntry& entry, TimePoint now)>;
 
   EntryDeleter(SessionContext& context, EntryTable& table, GenerationFloor& floor,
-               EntryPredicate is_unused, std::function<void(StreamId)> handle_deletion)
+               EntryPredicate is_unused, std::function<void(EntryKey)> handle_deletion)
       : context_(context),
         table_(table),
         floor_(floor),
@@ -40,8 +40,8 @@ class EntryDeleter {
   EntryTable& table_;
   GenerationFloor& floor_;
   EntryPredicate is_unused_;
-  std::function<void(StreamId)> handle_deletion_;
-  StreamId next_stream_{};
+  std::function<void(EntryKey)> handle_deletion_;
+  EntryKey next_key_;
   std::vector<RegistrarEntry> batch_;
   uint64_t batch_nonce_ = 0;
   /// The members that have not confirmed `batch_`.

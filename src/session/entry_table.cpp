@@ -1,5 +1,6 @@
 #include "session/entry_table.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 namespace zephyr {
@@ -11,8 +12,20 @@ constexpr size_t max_commit_size = 8192;
 /// Exceeds the commits that an unreachable node may have witnessed beyond the reachable ones.
 constexpr uint64_t recovery_counter_step = uint64_t{1} << 32;
 
-std::string format_entry_key(std::string_view prefix, StreamId stream) {
-  return fmt::format("{}{:016x}", prefix, std::to_underlying(stream));
+std::string format_entry_key(std::string_view prefix, EntryKey key) {
+  const uint64_t id = std::to_underlying(key.stream);
+  return key.collision_index == 0 ? fmt::format("{}{:016x}", prefix, id)
+                                  : fmt::format("{}{:016x}+{}", prefix, id, key.collision_index);
+}
+
+auto find_named_entry(auto& entries, const StreamName& name) -> decltype(&entries.begin()->second) {
+  for (auto entry = entries.lower_bound({name.get_id()});
+       entry != entries.end() && entry->first.stream == name.get_id(); ++entry) {
+    if (entry->second.name == name) {
+      return &entry->second;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -35,13 +48,21 @@ std::string format_entry_key_prefix(std::string_view region) {
   return fmt::format("{}{}/", entry_key_prefix, region);
 }
 
-std::optional<RegistrarEntry> parse_stored_entry(std::string_view key, ByteSpan value) {
+std::optional<RegistrarEntry> parse_stored_entry(std::string_view stored_key, ByteSpan value) {
   const auto message = parse_message<session_proto::Entry>(value);
   if (!message) {
     return std::nullopt;
   }
   Result<RegistrarEntry> entry = parse_entry(*message);
-  if (!entry || !key.ends_with(format_entry_key("/", entry->name.get_id()))) {
+  if (!entry) {
+    return std::nullopt;
+  }
+  entry->key = {entry->name.get_id()};
+  if (const size_t separator = stored_key.find('+', stored_key.rfind('/'));
+      (separator != std::string_view::npos &&
+       !absl::SimpleAtoi(std::string(stored_key.substr(separator + 1)),
+                         &entry->key.collision_index)) ||
+      !stored_key.ends_with(format_entry_key("/", entry->key))) {
     return std::nullopt;
   }
   return std::move(*entry);
@@ -65,47 +86,62 @@ EntryTable::EntryTable(SessionContext& context, KeyValueStore& store, const std:
 }
 
 // Skipping a damaged entry is safe: recovery treats every disk as possibly incomplete.
-void EntryTable::load_entry(std::string_view key, ByteSpan value) {
-  auto entry = parse_stored_entry(key, value);
+void EntryTable::load_entry(std::string_view stored_key, ByteSpan value) {
+  auto entry = parse_stored_entry(stored_key, value);
   if (!entry) {
     ++context_.counters.invalid_entries;
     return;
   }
   context_.highest_generation = std::max(context_.highest_generation, entry->get_generation());
-  const StreamId stream = entry->name.get_id();
-  entries_.emplace_hint(entries_.end(), stream, std::move(*entry));
+  const EntryKey key = entry->key;
+  entries_.emplace_hint(entries_.end(), key, std::move(*entry));
 }
 
 void EntryTable::mark_changed(const RegistrarEntry& entry) {
   context_.highest_generation = std::max(context_.highest_generation, entry.get_generation());
-  changed_.insert(entry.name.get_id());
+  changed_.insert(entry.key);
 }
 
 void EntryTable::clear_confirmations() {
-  for (auto& [stream, entry] : entries_) {
+  for (auto& [key, entry] : entries_) {
     entry.is_confirmed = false;
   }
 }
 
-void EntryTable::delete_entry(StreamId stream) {
-  entries_.erase(stream);
-  changed_.insert(stream);
+void EntryTable::delete_entry(EntryKey key) {
+  entries_.erase(key);
+  changed_.insert(key);
 }
 
-RegistrarEntry* EntryTable::find_entry(StreamId stream) {
-  const auto entry = entries_.find(stream);
+RegistrarEntry* EntryTable::find_entry(EntryKey key) {
+  const auto entry = entries_.find(key);
   return entry == entries_.end() ? nullptr : &entry->second;
 }
 
-std::expected<RegistrarEntry*, session_proto::RefusalReason> EntryTable::find_or_add_entry(
-    const StreamName& name) {
-  if (RegistrarEntry* entry = find_entry(name.get_id())) {
-    if (entry->name != name) {
-      return std::unexpected(session_proto::REFUSAL_NAME_COLLISION);
-    }
-    return entry;
+RegistrarEntry* EntryTable::find_entry(const StreamName& name) {
+  return find_named_entry(entries_, name);
+}
+
+const RegistrarEntry* EntryTable::find_entry(const StreamName& name) const {
+  return find_named_entry(entries_, name);
+}
+
+RegistrarEntry& EntryTable::find_or_add_entry(const StreamName& name) {
+  if (RegistrarEntry* entry = find_entry(name)) {
+    return *entry;
   }
-  return &(entries_[name.get_id()] = {.name = name});
+  EntryKey key{name.get_id()};
+  while (entries_.contains(key)) {
+    ++key.collision_index;
+  }
+  return entries_[key] = {.name = name, .key = key};
+}
+
+bool EntryTable::is_id_synced(StreamId stream) const {
+  return std::ranges::none_of(std::array{&changed_, &committing_}, [&](const auto* keys) {
+    const auto key = keys->lower_bound({stream});
+    return key != keys->end() && key->stream == stream;
+  });
 }
 
 void EntryTable::start_counter(uint64_t witnessed_counter) {
@@ -120,11 +156,13 @@ void EntryTable::advance_time(TimePoint now) {
   }
   std::vector<KeyValueWrite> writes;
   session_proto::Entry message;
-  while (!changed_.empty() && writes.size() < max_commit_size) {
-    const StreamId stream = changed_.extract(changed_.begin()).value();
-    committing_.insert(stream);
-    writes.push_back({format_entry_key(key_prefix_, stream), std::nullopt});
-    if (const RegistrarEntry* entry = find_entry(stream)) {
+  // The entries of one id are committed together, so that no name is stored under two keys.
+  while (!changed_.empty() &&
+         (writes.size() < max_commit_size || changed_.begin()->collision_index > 0)) {
+    const EntryKey key = changed_.extract(changed_.begin()).value();
+    committing_.insert(key);
+    writes.push_back({format_entry_key(key_prefix_, key), std::nullopt});
+    if (const RegistrarEntry* entry = find_entry(key)) {
       to_proto(*entry, &message);
       writes.back().value = serialize_message(message);
     }
@@ -148,23 +186,23 @@ void EntryTable::advance_time(TimePoint now) {
 void EntryTable::handle_commit(const Result<void>& result, std::optional<uint64_t> counter,
                                TimePoint now) {
   is_committing_ = false;
-  const absl::btree_set<StreamId> streams = std::exchange(committing_, {});
+  const absl::btree_set<EntryKey> keys = std::exchange(committing_, {});
   const bool had_failed_commit = std::exchange(has_failed_commit_, !result);
   if (!result) {
     if (!had_failed_commit) {
       spdlog::error("the registrar cannot store {} entries and withholds its votes for them: {}",
-                    streams.size(), result.error().message);
+                    keys.size(), result.error().message);
     }
     ++context_.counters.failed_commits;
-    changed_.insert(streams.begin(), streams.end());
+    changed_.insert(keys.begin(), keys.end());
     is_counter_due_ = next_counter_.has_value();
     next_commit_ = now + commit_retry_delay;
     return;
   }
   disk_counter_ = counter.value_or(disk_counter_);
-  for (const StreamId stream : streams) {
-    if (is_synced(stream)) {
-      handle_sync_(stream);
+  for (const EntryKey key : keys) {
+    if (is_synced(key)) {
+      handle_sync_(key);
     }
   }
 }

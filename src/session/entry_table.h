@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/key_value_store.h"
+#include "session/entry_key.h"
 #include "session/session_context.h"
 
 namespace zephyr {
@@ -27,6 +28,8 @@ struct RegistrarEntry {
   TimePoint epoch_change_time = TimePoint::min();
   /// The last recovery has shown that no later entry of the name was deleted. Not stored.
   bool is_confirmed = false;
+  /// Set by the `EntryTable`.
+  EntryKey key;
 
   [[nodiscard]] uint64_t get_generation() const {
     return std::max(reserved_generation, record.epoch.generation);
@@ -38,29 +41,28 @@ Result<RegistrarEntry> parse_entry(const session_proto::Entry& input);
 
 inline constexpr std::string_view entry_key_prefix = "session/1/";
 std::string format_entry_key_prefix(std::string_view region);
-/// Returns nothing unless `value` is an entry of the stream that `key` names.
-std::optional<RegistrarEntry> parse_stored_entry(std::string_view key, ByteSpan value);
+/// Returns nothing unless `value` is an entry of the stream that `stored_key` names.
+std::optional<RegistrarEntry> parse_stored_entry(std::string_view stored_key, ByteSpan value);
 
 /// A registrar's entries and their group commit: one commit is in flight at a time, and the next
 /// one takes everything that changed meanwhile.
 class EntryTable {
  public:
-  using Iterator = std::map<StreamId, RegistrarEntry>::const_iterator;
-  using SyncCallback = std::function<void(StreamId stream)>;
+  using Iterator = std::map<EntryKey, RegistrarEntry>::const_iterator;
+  using SyncCallback = std::function<void(EntryKey key)>;
 
   /// Loads the entries of `region`. `handle_sync` is called for each entry that becomes synced.
   EntryTable(SessionContext& context, KeyValueStore& store, const std::string& region,
              SyncCallback handle_sync);
 
-  [[nodiscard]] const std::map<StreamId, RegistrarEntry>& get_entries() const { return entries_; }
-  [[nodiscard]] RegistrarEntry* find_entry(StreamId stream);
-
-  /// Fails if another name has the same id.
-  std::expected<RegistrarEntry*, session_proto::RefusalReason> find_or_add_entry(
-      const StreamName& name);
+  [[nodiscard]] const std::map<EntryKey, RegistrarEntry>& get_entries() const { return entries_; }
+  [[nodiscard]] RegistrarEntry* find_entry(EntryKey key);
+  [[nodiscard]] RegistrarEntry* find_entry(const StreamName& name);
+  [[nodiscard]] const RegistrarEntry* find_entry(const StreamName& name) const;
+  RegistrarEntry& find_or_add_entry(const StreamName& name);
 
   /// Takes effect on disk with the next commit.
-  void delete_entry(StreamId stream);
+  void delete_entry(EntryKey key);
 
   /// Resets `is_confirmed` of every entry.
   void clear_confirmations();
@@ -68,9 +70,11 @@ class EntryTable {
   /// Schedules the entry for the next commit.
   void mark_changed(const RegistrarEntry& entry);
 
-  [[nodiscard]] bool is_synced(StreamId stream) const {
-    return !changed_.contains(stream) && !committing_.contains(stream);
+  [[nodiscard]] bool is_synced(EntryKey key) const {
+    return !changed_.contains(key) && !committing_.contains(key);
   }
+  /// No change or deletion of a name with the id `stream` awaits its commit.
+  [[nodiscard]] bool is_id_synced(StreamId stream) const;
   [[nodiscard]] bool is_fully_synced() const { return changed_.empty() && committing_.empty(); }
 
   /// The `session_proto::DiskCounter` on the disk; 0 for none.
@@ -90,7 +94,7 @@ class EntryTable {
   }
 
  private:
-  void load_entry(std::string_view key, ByteSpan value);
+  void load_entry(std::string_view stored_key, ByteSpan value);
   void handle_commit(const Result<void>& result, std::optional<uint64_t> counter, TimePoint now);
 
   SessionContext& context_;
@@ -98,9 +102,9 @@ class EntryTable {
   std::string key_prefix_;
   std::string counter_key_;
   SyncCallback handle_sync_;
-  std::map<StreamId, RegistrarEntry> entries_;
-  absl::btree_set<StreamId> changed_;
-  absl::btree_set<StreamId> committing_;
+  std::map<EntryKey, RegistrarEntry> entries_;
+  absl::btree_set<EntryKey> changed_;
+  absl::btree_set<EntryKey> committing_;
   uint64_t disk_counter_ = 0;
   uint64_t first_counter_ = 0;
   std::optional<uint64_t> next_counter_;

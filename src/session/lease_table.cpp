@@ -100,33 +100,33 @@ void LeaseTable::add_refusal(const EdgeId& edge, uint64_t request_id,
   get_changed_lease(edge).refusals.push_back(make_refusal(request_id, reason));
 }
 
-void LeaseTable::revoke_vote(const EdgeId& edge, uint64_t request_id, StreamId stream,
+void LeaseTable::revoke_vote(const EdgeId& edge, uint64_t request_id, EntryKey key,
                              session_proto::RefusalReason reason) {
   Lease& lease = get_changed_lease(edge);
   // Later renewals do not move the deadline, because they carry this revocation.
-  lease.revocations.push_back({make_refusal(request_id, reason), stream, lease.expiry});
-  ++blocker_counts_[stream];
+  lease.revocations.push_back({make_refusal(request_id, reason), key, lease.expiry});
+  ++blocker_counts_[key];
   next_expiry_ = std::min(next_expiry_, lease.expiry);
   ++context_.counters.revocations;
 }
 
 void LeaseTable::acknowledge_revocations(Lease& lease, uint64_t applied_count) {
   while (!lease.revocations.empty() && lease.first_revocation_index < applied_count) {
-    const StreamId stream = lease.revocations.front().stream;
+    const EntryKey key = lease.revocations.front().key;
     lease.revocations.pop_front();
     ++lease.first_revocation_index;
     if (lease.expired_revocation_count > 0) {
       --lease.expired_revocation_count;
     } else {
-      remove_blocker(stream);
+      remove_blocker(key);
     }
   }
 }
 
-void LeaseTable::remove_blocker(StreamId stream) {
-  if (--blocker_counts_.at(stream) == 0) {
-    blocker_counts_.erase(stream);
-    callbacks_.handle_unblocked_stream(stream);
+void LeaseTable::remove_blocker(EntryKey key) {
+  if (--blocker_counts_.at(key) == 0) {
+    blocker_counts_.erase(key);
+    callbacks_.handle_unblocked_stream(key);
   }
 }
 
@@ -160,7 +160,7 @@ void LeaseTable::expire_leases(TimePoint now) {
       }
       ++lease.expired_revocation_count;
       ++context_.counters.expired_revocations;
-      remove_blocker(revocation.stream);
+      remove_blocker(revocation.key);
     }
     const TimePoint removal_time = lease.expiry + context_.config.edge_timeout;
     if (removal_time <= now) {

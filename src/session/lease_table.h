@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 
+#include "session/entry_key.h"
 #include "session/session_context.h"
 
 namespace zephyr {
@@ -24,7 +25,7 @@ class LeaseTable {
  public:
   struct Callbacks {
     /// Every revoked holder of the stream has acknowledged or has outlived its lease.
-    std::function<void(StreamId stream)> handle_unblocked_stream;
+    std::function<void(EntryKey key)> handle_unblocked_stream;
     /// The edge's grant has been discarded; its lease expired `edge_timeout` ago.
     std::function<void(const EdgeId& edge, TimePoint now)> handle_edge_removal;
   };
@@ -49,11 +50,11 @@ class LeaseTable {
   /// In these three functions, `edge` is in the table.
   session_proto::Answer& add_answer(const EdgeId& edge, uint64_t request_id, uint64_t level);
   void add_refusal(const EdgeId& edge, uint64_t request_id, session_proto::RefusalReason reason);
-  /// Blocks `stream` until the edge acknowledges or the lease that it holds now expires.
-  void revoke_vote(const EdgeId& edge, uint64_t request_id, StreamId stream,
+  /// Blocks `key` until the edge acknowledges or the lease that it holds now expires.
+  void revoke_vote(const EdgeId& edge, uint64_t request_id, EntryKey key,
                    session_proto::RefusalReason reason);
 
-  [[nodiscard]] bool is_blocked(StreamId stream) const { return blocker_counts_.contains(stream); }
+  [[nodiscard]] bool is_blocked(EntryKey key) const { return blocker_counts_.contains(key); }
 
   /// Every edge with a current lease has had its earlier requests answered under its grant.
   [[nodiscard]] bool have_edges_reclaimed(TimePoint now) const;
@@ -70,7 +71,7 @@ class LeaseTable {
  private:
   struct Revocation {
     session_proto::Refusal refusal;
-    StreamId stream{};
+    EntryKey key;
     TimePoint deadline;
   };
 
@@ -100,7 +101,7 @@ class LeaseTable {
 
   Lease& get_changed_lease(const EdgeId& edge);
   void acknowledge_revocations(Lease& lease, uint64_t applied_count);
-  void remove_blocker(StreamId stream);
+  void remove_blocker(EntryKey key);
   void send_renewal(const CellSpec& cell, const EdgeId& edge, Lease& lease, TimePoint now);
 
   SessionContext& context_;
@@ -109,7 +110,7 @@ class LeaseTable {
   /// The edges that get a renewal with the next flush.
   absl::btree_set<EdgeId> changed_edges_;
   /// The number of revocations per stream that are neither acknowledged nor expired.
-  absl::flat_hash_map<StreamId, uint32_t> blocker_counts_;
+  absl::flat_hash_map<EntryKey, uint32_t> blocker_counts_;
   TimePoint next_expiry_ = never;
 };
 

@@ -9,14 +9,14 @@ constexpr size_t max_scan_size = 4096;
 
 }  // namespace
 
-void OrphanTracker::add_orphan(StreamId stream, TimePoint start_time) {
+void OrphanTracker::add_orphan(EntryKey key, TimePoint start_time) {
   const TimePoint deadline = start_time + timeout_;
   next_scan_ = orphans_.empty() ? deadline : std::min(next_scan_, deadline);
-  orphans_[stream] = {.deadline = deadline};
+  orphans_[key] = {.deadline = deadline};
 }
 
-size_t OrphanTracker::record_report(StreamId stream, NodeId reporter, TimePoint now) {
-  const auto orphan = orphans_.find(stream);
+size_t OrphanTracker::record_report(EntryKey key, NodeId reporter, TimePoint now) {
+  const auto orphan = orphans_.find(key);
   if (orphan == orphans_.end() || orphan->second.deadline > now) {
     return 0;
   }
@@ -27,20 +27,20 @@ size_t OrphanTracker::record_report(StreamId stream, NodeId reporter, TimePoint 
   return reporters.size();
 }
 
-std::vector<StreamId> OrphanTracker::collect_expired_orphans(TimePoint now) {
-  std::vector<StreamId> streams;
+std::vector<EntryKey> OrphanTracker::collect_expired_orphans(TimePoint now) {
+  std::vector<EntryKey> keys;
   if (get_next_wakeup() > now) {
-    return streams;
+    return keys;
   }
   next_scan_ = now + scan_interval;
   auto orphan = orphans_.lower_bound(scan_position_);
   for (size_t count = 0; count < max_scan_size && orphan != orphans_.end(); ++count, ++orphan) {
     if (orphan->second.deadline <= now) {
-      streams.push_back(orphan->first);
+      keys.push_back(orphan->first);
     }
   }
-  scan_position_ = orphan == orphans_.end() ? StreamId{} : orphan->first;
-  return streams;
+  scan_position_ = orphan == orphans_.end() ? EntryKey{} : orphan->first;
+  return keys;
 }
 
 }  // namespace zephyr

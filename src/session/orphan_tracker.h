@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include "session/entry_key.h"
 #include "topology/cell_map.h"
 
 namespace zephyr {
@@ -14,17 +15,17 @@ class OrphanTracker {
   explicit OrphanTracker(Duration timeout) : timeout_(timeout) {}
 
   /// Starts the stream's timeout at `start_time`, or starts it again.
-  void add_orphan(StreamId stream, TimePoint start_time);
-  /// Returns false if `stream` was no orphan.
-  bool remove_orphan(StreamId stream) { return orphans_.erase(stream) > 0; }
+  void add_orphan(EntryKey key, TimePoint start_time);
+  /// Returns false if `key` was no orphan.
+  bool remove_orphan(EntryKey key) { return orphans_.erase(key) > 0; }
   [[nodiscard]] bool is_empty() const { return orphans_.empty(); }
 
   /// Records that the timeout has passed at `reporter`. Returns the number of members that have
   /// reported the stream, or 0 unless the timeout has also passed locally.
-  size_t record_report(StreamId stream, NodeId reporter, TimePoint now);
+  size_t record_report(EntryKey key, NodeId reporter, TimePoint now);
 
   /// Examines the next part of the table, if due, and returns the streams past their timeout.
-  std::vector<StreamId> collect_expired_orphans(TimePoint now);
+  std::vector<EntryKey> collect_expired_orphans(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const { return orphans_.empty() ? never : next_scan_; }
 
  private:
@@ -34,8 +35,8 @@ class OrphanTracker {
   };
 
   Duration timeout_;
-  absl::btree_map<StreamId, Orphan> orphans_;
-  StreamId scan_position_{};
+  absl::btree_map<EntryKey, Orphan> orphans_;
+  EntryKey scan_position_;
   TimePoint next_scan_;
 };
 

@@ -58,16 +58,16 @@ bool Recovery::is_complete() const {
          (has_recovered_quorum() || std::ranges::all_of(peers_, &Peer::has_sent_state));
 }
 
-std::optional<StreamRecord> Recovery::add_epoch_holder(NodeId source, StreamId stream,
+std::optional<StreamRecord> Recovery::add_epoch_holder(NodeId source, const StreamName& name,
                                                        const StreamRecord& record,
                                                        bool has_local_epoch) {
-  PendingEpoch& pending = pending_epochs_[stream];
+  PendingEpoch& pending = pending_epochs_[name.get_text()];
   pending.record = std::max(pending.record, record);
   pending.holders.set(std::ranges::find(peers_, source, &Peer::node) - peers_.begin());
   if (pending.holders.count() + (has_local_epoch ? 1 : 0) < get_quorum_size(cell_)) {
     return std::nullopt;
   }
-  return pending_epochs_.extract(stream).mapped().record;
+  return pending_epochs_.extract(name.get_text()).mapped().record;
 }
 
 void Recovery::advance_time(TimePoint now) {

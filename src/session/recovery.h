@@ -43,9 +43,9 @@ class Recovery {
   [[nodiscard]] bool has_started() const { return has_started_; }
   [[nodiscard]] std::span<const Peer> get_peers() const { return peers_; }
 
-  /// Counts `source` as a holder of an epoch of `stream`. Returns the highest of the holders'
+  /// Counts `source` as a holder of an epoch of `name`. Returns the highest of the holders'
   /// records once they are a quorum, which includes this member if `has_local_epoch`.
-  std::optional<StreamRecord> add_epoch_holder(NodeId source, StreamId stream,
+  std::optional<StreamRecord> add_epoch_holder(NodeId source, const StreamName& name,
                                                const StreamRecord& record, bool has_local_epoch);
 
   void advance_time(TimePoint now);
@@ -65,7 +65,8 @@ class Recovery {
   bool has_started_ = false;
   uint64_t nonce_;
   std::vector<Peer> peers_;
-  absl::flat_hash_map<StreamId, PendingEpoch> pending_epochs_;
+  /// By name.
+  absl::flat_hash_map<std::string, PendingEpoch> pending_epochs_;
 };
 
 }  // namespace zephyr

@@ -9,14 +9,14 @@ Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFl
     : context_(context),
       floor_(floor),
       survey_(survey),
-      table_(context, store, cell.region, [this](StreamId stream) { answer_requests(stream); }),
+      table_(context, store, cell.region, [this](EntryKey key) { answer_requests(key); }),
       leases_(context,
-              {.handle_unblocked_stream = [this](StreamId stream) { answer_requests(stream); },
+              {.handle_unblocked_stream = [this](EntryKey key) { answer_requests(key); },
                .handle_edge_removal = [this](const EdgeId& edge,
                                              TimePoint time) { remove_edge(edge, time); }}),
       orphans_(context.config.orphan_timeout),
       deleter_(context, table_, floor, std::bind_front(&Registrar::is_unused, this),
-               [this](StreamId stream) { orphans_.remove_orphan(stream); }) {
+               [this](EntryKey key) { orphans_.remove_orphan(key); }) {
   set_membership(cell, /*is_single_step=*/false, now);
 }
 
@@ -132,27 +132,22 @@ void Registrar::handle_request(const EdgeId& edge, const session_proto::Request&
     leases_.add_refusal(edge, request.id(), session_proto::REFUSAL_WRONG_CELL);
     return;
   }
-  if (get_entry_count() >= context_.config.max_stream_count && !table_.find_entry(name->get_id())) {
+  if (get_entry_count() >= context_.config.max_stream_count && !table_.find_entry(*name)) {
     ++context_.counters.overflows;
     leases_.add_refusal(edge, request.id(), session_proto::REFUSAL_TABLE_FULL);
     return;
   }
-  const auto entry = table_.find_or_add_entry(*name);
-  if (!entry) {
-    leases_.add_refusal(edge, request.id(), entry.error());
-    return;
+  RegistrarEntry& entry = table_.find_or_add_entry(*name);
+  if (request.has_reservation() && request.reservation().start_nonce() != entry.last_start_nonce) {
+    entry.contention_time = entry.last_request_time;
   }
-  if (request.has_reservation() &&
-      request.reservation().start_nonce() != (*entry)->last_start_nonce) {
-    (*entry)->contention_time = (*entry)->last_request_time;
-  }
-  (*entry)->last_request_time = now;
+  entry.last_request_time = now;
   if (request.has_reservation()) {
-    handle_reservation({edge, request.id()}, **entry, request.reservation());
+    handle_reservation({edge, request.id()}, entry, request.reservation());
   } else if (request.claim().has_query_time_us()) {
-    handle_epoch_query({edge, request.id()}, **entry, request.claim(), now);
+    handle_epoch_query({edge, request.id()}, entry, request.claim(), now);
   } else {
-    handle_claim({edge, request.id()}, **entry, request.claim(), now);
+    handle_claim({edge, request.id()}, entry, request.claim(), now);
   }
 }
 
@@ -170,13 +165,13 @@ void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& e
     generation = std::max(entry.get_generation(), context_.generation_floor) + 1;
     entry.last_start_nonce = reservation.start_nonce();
   }
-  const StreamId stream = entry.name.get_id();
+  const EntryKey key = entry.key;
   if (generation > entry.reserved_generation) {
     entry.reserved_generation = generation;
     table_.mark_changed(entry);
   }
-  reservations_.emplace(stream, requester);
-  answer_requests(stream);
+  reservations_.emplace(key, requester);
+  answer_requests(key);
 }
 
 void Registrar::handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
@@ -198,18 +193,18 @@ void Registrar::handle_epoch_query(const Requester& requester, RegistrarEntry& e
 
 void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
                              const session_proto::Claim& claim, TimePoint now) {
-  const StreamId stream = entry.name.get_id();
+  const EntryKey key = entry.key;
   const Epoch epoch = from_proto(claim.epoch());
   const NodeId ingest_node = requester.edge.node;
   if (claim.phase() >= session_proto::PHASE_RELEASED) {
     const bool has_ended = claim.phase() == session_proto::PHASE_ENDED;
-    const auto holder = holders_.find(stream);
+    const auto holder = holders_.find(key);
     if (holder != holders_.end() && holder->second.requester == requester) {
       holders_.erase(holder);
-      orphans_.add_orphan(stream, now);
+      orphans_.add_orphan(key, now);
     }
     if (has_ended && epoch == entry.record.epoch) {
-      orphans_.remove_orphan(stream);
+      orphans_.remove_orphan(key);
     }
     const FrameSequence end_sequence{claim.end_sequence()};
     if ((has_ended || end_sequence.value > 0) && !may_be_forgotten(entry, epoch)) {
@@ -253,19 +248,19 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   const bool is_live = claim.phase() == session_proto::PHASE_LIVE;
   merge_record(entry, {epoch, is_live ? StreamState::live : StreamState::claimed, ingest_node},
                now);
-  SessionHolder& holder = holders_.try_emplace(stream, SessionHolder{requester}).first->second;
+  SessionHolder& holder = holders_.try_emplace(key, SessionHolder{requester}).first->second;
   holder.phase = std::max(holder.phase, claim.phase());
-  orphans_.remove_orphan(stream);
-  answer_requests(stream);
+  orphans_.remove_orphan(key);
+  answer_requests(key);
 }
 
-void Registrar::answer_requests(StreamId stream) {
-  if (!table_.is_synced(stream)) {
+void Registrar::answer_requests(EntryKey key) {
+  if (!table_.is_synced(key)) {
     return;
   }
-  auto reservation = reservations_.lower_bound(std::pair{stream, Requester{}});
-  while (reservation != reservations_.end() && reservation->first == stream) {
-    const RegistrarEntry& entry = *table_.find_entry(stream);
+  auto reservation = reservations_.lower_bound(std::pair{key, Requester{}});
+  while (reservation != reservations_.end() && reservation->first == key) {
+    const RegistrarEntry& entry = *table_.find_entry(key);
     // Earlier requests are forgotten at a boot, and with the entry of an unused name.
     const Duration uncontended_duration =
         std::min(entry.last_request_time - std::max(entry.contention_time, recovery_end_),
@@ -276,8 +271,8 @@ void Registrar::answer_requests(StreamId stream) {
         .set_uncontended_us(uncontended_duration.count());
     reservation = reservations_.erase(reservation);
   }
-  const auto found = holders_.find(stream);
-  if (found != holders_.end() && !leases_.is_blocked(stream)) {
+  const auto found = holders_.find(key);
+  if (found != holders_.end() && !leases_.is_blocked(key)) {
     SessionHolder& holder = found->second;
     holder.has_vote = true;
     leases_.add_answer(holder.requester.edge, holder.requester.request_id, holder.phase);
@@ -293,7 +288,7 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   if (record <= entry.record) {
     return;
   }
-  const StreamId stream = entry.name.get_id();
+  const EntryKey key = entry.key;
   const bool is_new_epoch = record.epoch != entry.record.epoch;
   if (is_new_epoch) {
     entry.previous_epoch = entry.record.epoch;
@@ -303,11 +298,11 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   // The step from CLAIMED to LIVE is not stored: the holder repeats it after a reboot.
   if (is_new_epoch || record.state == StreamState::ended) {
     table_.mark_changed(entry);
-    revoke_holder(stream,
+    revoke_holder(key,
                   is_new_epoch ? session_proto::REFUSAL_SUPERSEDED : session_proto::REFUSAL_ENDED);
     if (record.state != StreamState::ended) {
-      orphans_.add_orphan(stream, now);
-    } else if (orphans_.remove_orphan(stream) && !is_new_epoch && is_voting() &&
+      orphans_.add_orphan(key, now);
+    } else if (orphans_.remove_orphan(key) && !is_new_epoch && is_voting() &&
                context_.cell_map.get_home_cell(entry.name).region == cell_.region &&
                context_.cell_map.find_root(entry.name, context_.view) ==
                    context_.view.get_local_node()) {
@@ -315,19 +310,18 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
     }
   }
   if (is_voting() && (record.state == StreamState::ended || record.end_sequence.value > 0)) {
-    releases_.add_release(stream, now);
+    releases_.add_release(key, now);
   }
   context_.listener.handle_record_change(entry.name, record, now);
 }
 
 RegistrarEntry* Registrar::merge_entry(const session_proto::Entry& input, TimePoint now) {
   const Result<RegistrarEntry> remote = parse_entry(input);
-  RegistrarEntry* entry =
-      remote ? table_.find_or_add_entry(remote->name).value_or(nullptr) : nullptr;
-  if (entry == nullptr) {
+  if (!remote) {
     ++context_.counters.invalid_entries;
     return nullptr;
   }
+  RegistrarEntry* entry = &table_.find_or_add_entry(remote->name);
   if (remote->reserved_generation > entry->reserved_generation) {
     entry->reserved_generation = remote->reserved_generation;
     table_.mark_changed(*entry);
@@ -340,7 +334,7 @@ RegistrarEntry* Registrar::merge_undeleted_entry(session_proto::Entry input, Tim
   const uint64_t deleted_generation = context_.deleted_generation;
   const Result<RegistrarEntry> remote = parse_entry(input);
   if (remote && deleted_generation > 0 && remote->record.epoch.generation <= deleted_generation) {
-    const RegistrarEntry* entry = table_.find_entry(remote->name.get_id());
+    const RegistrarEntry* entry = table_.find_entry(remote->name);
     // Otherwise the entry accepts an old ticket already, and merging can only supersede that.
     if (entry == nullptr || (entry->record.state == StreamState::unknown &&
                              (entry->reserved_generation == 0 ||
@@ -361,10 +355,9 @@ void Registrar::merge_recovery_entry(NodeId source, bool is_source_recovered,
   std::optional<StreamRecord> quorum_record;
   if (has_epoch && !is_source_recovered) {
     if (const Result<StreamName> name = StreamName::parse(input.stream_name())) {
-      const bool has_local_epoch = find_record(name->get_id()).has_value();
-      if (!has_local_epoch || !table_.find_entry(name->get_id())->is_confirmed) {
-        quorum_record =
-            recovery_.value().add_epoch_holder(source, name->get_id(), record, has_local_epoch);
+      const bool has_local_epoch = find_record(*name).has_value();
+      if (!has_local_epoch || !table_.find_entry(*name)->is_confirmed) {
+        quorum_record = recovery_.value().add_epoch_holder(source, *name, record, has_local_epoch);
       }
       // Storing it would make this member count as another holder.
       if (!has_local_epoch && record.epoch.generation <= context_.deleted_generation) {
@@ -384,11 +377,11 @@ void Registrar::merge_recovery_entry(NodeId source, bool is_source_recovered,
   }
 }
 
-void Registrar::revoke_holder(StreamId stream, session_proto::RefusalReason reason) {
-  if (const auto holder = holders_.extract(stream)) {
+void Registrar::revoke_holder(EntryKey key, session_proto::RefusalReason reason) {
+  if (const auto holder = holders_.extract(key)) {
     const auto& [edge, request_id] = holder.mapped().requester;
     if (holder.mapped().has_vote) {
-      leases_.revoke_vote(edge, request_id, stream, reason);
+      leases_.revoke_vote(edge, request_id, key, reason);
     } else {
       leases_.add_refusal(edge, request_id, reason);
     }
@@ -397,10 +390,10 @@ void Registrar::revoke_holder(StreamId stream, session_proto::RefusalReason reas
 
 void Registrar::revoke_void_tickets(TimePoint now) {
   revoked_generation_ = context_.get_void_generation(cell_.region);
-  for (const auto& [stream, entry] : table_.get_entries()) {
-    if (entry.record.epoch.generation <= revoked_generation_ && holders_.contains(stream)) {
-      revoke_holder(stream, session_proto::REFUSAL_VOID_TICKET);
-      orphans_.add_orphan(stream, now);
+  for (const auto& [key, entry] : table_.get_entries()) {
+    if (entry.record.epoch.generation <= revoked_generation_ && holders_.contains(key)) {
+      revoke_holder(key, session_proto::REFUSAL_VOID_TICKET);
+      orphans_.add_orphan(key, now);
     }
   }
 }
@@ -433,7 +426,7 @@ session_proto::StateReply& Registrar::start_state_reply(
 void Registrar::set_next_page(session_proto::StateReply& reply, EntryTable::Iterator entry) const {
   reply.set_is_last_page(entry == table_.get_entries().end());
   if (!reply.is_last_page()) {
-    reply.set_next_stream(std::to_underlying(entry->first));
+    reply.set_next_stream(std::to_underlying(entry->first.stream));
   }
 }
 
@@ -442,8 +435,8 @@ void Registrar::send_state(NodeId destination, const session_proto::StateRequest
   session_proto::Message message;
   session_proto::StateReply& reply = start_state_reply(message, request);
   const auto& entries = table_.get_entries();
-  auto entry = entries.lower_bound(StreamId{request.first_stream()});
-  for (size_t size = 0; entry != entries.end() && size < context_.config.max_page_bytes; ++entry) {
+  auto entry = entries.lower_bound({StreamId{request.first_stream()}});
+  for (size_t size = 0; continues_page(entry, size < context_.config.max_page_bytes); ++entry) {
     session_proto::Entry* output = reply.add_entries();
     to_proto(entry->second, output);
     size += output->ByteSizeLong();
@@ -453,12 +446,12 @@ void Registrar::send_state(NodeId destination, const session_proto::StateRequest
 }
 
 bool Registrar::try_release_name(const RegistrarEntry& entry, TimePoint now) {
-  const StreamId stream = entry.name.get_id();
-  if (holders_.contains(stream)) {
-    revoke_holder(stream, session_proto::REFUSAL_WRONG_CELL);
-    orphans_.add_orphan(stream, now);
+  const EntryKey key = entry.key;
+  if (holders_.contains(key)) {
+    revoke_holder(key, session_proto::REFUSAL_WRONG_CELL);
+    orphans_.add_orphan(key, now);
   }
-  return !leases_.is_blocked(stream);
+  return !leases_.is_blocked(key);
 }
 
 void Registrar::send_moved_entries(NodeId destination, const session_proto::StateRequest& request,
@@ -477,9 +470,9 @@ void Registrar::send_moved_entries(NodeId destination, const session_proto::Stat
   session_proto::StateReply& reply = start_state_reply(message, request);
   bool is_released = true;
   const auto& entries = table_.get_entries();
-  auto entry = entries.lower_bound(StreamId{request.first_stream()});
+  auto entry = entries.lower_bound({StreamId{request.first_stream()}});
   for (size_t count = 0, size = 0;
-       entry != entries.end() && count < max_scanned_count && size < context_.config.max_page_bytes;
+       continues_page(entry, count < max_scanned_count && size < context_.config.max_page_bytes);
        ++count, ++entry) {
     if (context_.cell_map.get_home_cell(entry->second.name).region != request.importing_region()) {
       continue;
@@ -516,11 +509,10 @@ void Registrar::finish_recovery(TimePoint now) {
     cold_start_.reset();
   }
   recovery_end_ = now;
-  for (const auto& [stream, entry] : table_.get_entries()) {
+  for (const auto& [key, entry] : table_.get_entries()) {
     const StreamState state = entry.record.state;
-    if ((state == StreamState::claimed || state == StreamState::live) &&
-        !holders_.contains(stream)) {
-      orphans_.add_orphan(stream, now);
+    if ((state == StreamState::claimed || state == StreamState::live) && !holders_.contains(key)) {
+      orphans_.add_orphan(key, now);
     }
   }
   // Every edge that holds a session sends a heartbeat within one lease.
@@ -530,10 +522,10 @@ void Registrar::finish_recovery(TimePoint now) {
 }
 
 bool Registrar::is_unused(const RegistrarEntry& entry, TimePoint now) const {
-  return !holders_.contains(entry.name.get_id()) &&
+  return !holders_.contains(entry.key) &&
          std::max(entry.last_request_time, recovery_end_) + context_.config.unused_name_timeout <=
              now &&
-         table_.is_synced(entry.name.get_id()) && !leases_.is_blocked(entry.name.get_id());
+         table_.is_synced(entry.key) && !leases_.is_blocked(entry.key);
 }
 
 bool Registrar::may_be_forgotten(const RegistrarEntry& entry, const Epoch& epoch) const {
@@ -549,7 +541,8 @@ void Registrar::confirm_deletion(NodeId source, const session_proto::DeletionReq
   for (const session_proto::Entry& entry : request.entries()) {
     if (const Result<StreamName> name = StreamName::parse(entry.stream_name())) {
       merge_undeleted_entry(entry, now);
-      is_synced &= table_.is_synced(name->get_id());
+      // An entry that is absent may still be on the disk.
+      is_synced &= table_.is_id_synced(name->get_id());
     }
   }
   if (is_synced) {
@@ -561,20 +554,19 @@ void Registrar::confirm_deletion(NodeId source, const session_proto::DeletionReq
 
 // Forgetting an epoch is safe: `may_be_forgotten` then refuses every ticket up to its generation.
 void Registrar::delete_unconfirmed_epochs() {
-  std::vector<StreamId> streams;
-  for (const auto& [stream, entry] : table_.get_entries()) {
+  std::vector<EntryKey> keys;
+  for (const auto& [key, entry] : table_.get_entries()) {
     if (!entry.is_confirmed && context_.deleted_generation > 0 &&
-        entry.record.epoch.generation <= context_.deleted_generation &&
-        !holders_.contains(stream)) {
-      streams.push_back(stream);
+        entry.record.epoch.generation <= context_.deleted_generation && !holders_.contains(key)) {
+      keys.push_back(key);
     }
   }
-  for (const StreamId stream : streams) {
-    orphans_.remove_orphan(stream);
-    RegistrarEntry& entry = *table_.find_entry(stream);
+  for (const EntryKey key : keys) {
+    orphans_.remove_orphan(key);
+    RegistrarEntry& entry = *table_.find_entry(key);
     if (entry.reserved_generation <= context_.deleted_generation) {
-      absl::erase_if(reservations_, [&](const auto& item) { return item.first == stream; });
-      table_.delete_entry(stream);
+      absl::erase_if(reservations_, [&](const auto& item) { return item.first == key; });
+      table_.delete_entry(key);
     } else {
       entry.record = {};
       table_.mark_changed(entry);
@@ -596,9 +588,9 @@ void Registrar::handle_orphans(NodeId source, const session_proto::EntryList& or
 }
 
 bool Registrar::try_end_orphan(RegistrarEntry& entry, NodeId reporter, TimePoint now) {
-  const StreamId stream = entry.name.get_id();
-  orphans_.record_report(stream, context_.view.get_local_node(), now);
-  if (orphans_.record_report(stream, reporter, now) < get_quorum_size(cell_)) {
+  const EntryKey key = entry.key;
+  orphans_.record_report(key, context_.view.get_local_node(), now);
+  if (orphans_.record_report(key, reporter, now) < get_quorum_size(cell_)) {
     return false;
   }
   merge_record(entry, {entry.record.epoch, StreamState::ended, entry.record.ingest_node}, now);
@@ -608,8 +600,8 @@ bool Registrar::try_end_orphan(RegistrarEntry& entry, NodeId reporter, TimePoint
 
 void Registrar::report_orphans(TimePoint now) {
   session_proto::Message message;
-  for (const StreamId stream : orphans_.collect_expired_orphans(now)) {
-    RegistrarEntry& entry = *table_.find_entry(stream);
+  for (const EntryKey key : orphans_.collect_expired_orphans(now)) {
+    RegistrarEntry& entry = *table_.find_entry(key);
     try_end_orphan(entry, context_.view.get_local_node(), now);
     to_proto(entry, message.mutable_orphans()->add_entries());
     if (std::cmp_equal(message.orphans().entries_size(), context_.config.max_batch_size)) {
@@ -631,12 +623,12 @@ void Registrar::send_to_peers(session_proto::Message& message, TimePoint now) {
   message.clear_body();
 }
 
-std::optional<StreamRecord> Registrar::find_record(StreamId stream) const {
-  const auto entry = table_.get_entries().find(stream);
-  if (entry == table_.get_entries().end() || entry->second.record.state == StreamState::unknown) {
+std::optional<StreamRecord> Registrar::find_record(const StreamName& name) const {
+  const RegistrarEntry* entry = table_.find_entry(name);
+  if (entry == nullptr || entry->record.state == StreamState::unknown) {
     return std::nullopt;
   }
-  return entry->second.record;
+  return entry->record;
 }
 
 void Registrar::advance_time(TimePoint now) {

@@ -49,7 +49,7 @@ class Registrar {
   /// Handles every message of the cell but renewals.
   void handle_message(NodeId source, const session_proto::Message& message, TimePoint now);
 
-  [[nodiscard]] std::optional<StreamRecord> find_record(StreamId stream) const;
+  [[nodiscard]] std::optional<StreamRecord> find_record(const StreamName& name) const;
   [[nodiscard]] size_t get_entry_count() const { return table_.get_entries().size(); }
   [[nodiscard]] bool is_recovered() const { return !recovery_; }
   [[nodiscard]] bool is_member() const { return is_member_; }
@@ -91,8 +91,8 @@ class Registrar {
                     const session_proto::Claim& claim, TimePoint now);
   void handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
                           const session_proto::Claim& query, TimePoint now);
-  /// Sends the vote and the reservations of `stream` that no longer wait for anything.
-  void answer_requests(StreamId stream);
+  /// Sends the vote and the reservations of `key` that no longer wait for anything.
+  void answer_requests(EntryKey key);
   /// Revokes the holder if `record` supersedes or ends its epoch.
   void merge_record(RegistrarEntry& entry, StreamRecord record, TimePoint now);
   RegistrarEntry* merge_entry(const session_proto::Entry& input, TimePoint now);
@@ -102,13 +102,17 @@ class Registrar {
   /// a recovered member or a quorum with an epoch of its name, since only a minority is restored.
   void merge_recovery_entry(NodeId source, bool is_source_recovered, session_proto::Entry input,
                             TimePoint now);
-  /// Takes the vote or the request of the holder of `stream`, if there is one.
-  void revoke_holder(StreamId stream, session_proto::RefusalReason reason);
+  /// Takes the vote or the request of the holder of `key`, if there is one.
+  void revoke_holder(EntryKey key, session_proto::RefusalReason reason);
   void revoke_void_tickets(TimePoint now);
   void remove_edge(const EdgeId& edge, TimePoint now);
 
   session_proto::StateReply& start_state_reply(session_proto::Message& message,
                                                const session_proto::StateRequest& request) const;
+  /// A request names the id at which its page starts, so a page ends only between ids.
+  [[nodiscard]] bool continues_page(EntryTable::Iterator entry, bool has_room) const {
+    return entry != table_.get_entries().end() && (has_room || entry->first.collision_index > 0);
+  }
   void set_next_page(session_proto::StateReply& reply, EntryTable::Iterator entry) const;
   void send_state(NodeId destination, const session_proto::StateRequest& request, TimePoint now);
   /// Stops voting for `entry`, whose name has moved. Returns false while a lease on it may be left.
@@ -156,9 +160,9 @@ class Registrar {
   EntryDeleter deleter_;
   DiskAnnouncer announcer_{context_, table_, std::bind_front(&Registrar::awaits_witness, this)};
   ReleaseLog releases_{context_, table_};
-  absl::flat_hash_map<StreamId, SessionHolder> holders_;
+  absl::flat_hash_map<EntryKey, SessionHolder> holders_;
   /// Ticket requests that wait for their entry to be synced.
-  absl::btree_set<std::pair<StreamId, Requester>> reservations_;
+  absl::btree_set<std::pair<EntryKey, Requester>> reservations_;
 };
 
 }  // namespace zephyr

@@ -2,8 +2,8 @@
 
 namespace zephyr {
 
-void ReleaseLog::add_release(StreamId stream, TimePoint now) {
-  releases_.push_back({stream, now});
+void ReleaseLog::add_release(EntryKey key, TimePoint now) {
+  releases_.push_back({key, now});
   const auto is_first_missed = [&](const auto& item) {
     return item.second.next_index <= first_index_;
   };
@@ -42,7 +42,7 @@ void ReleaseLog::send_missed_entries(const CellSpec& cell, TimePoint now) {
     for (size_t count = 0; range.next_index < end_index && count < context_.config.max_batch_size;
          ++count, ++range.next_index) {
       if (const RegistrarEntry* entry =
-              table_.find_entry(releases_[range.next_index - first_index_].stream)) {
+              table_.find_entry(releases_[range.next_index - first_index_].key)) {
         to_proto(*entry, message.mutable_updates()->add_entries());
       }
     }

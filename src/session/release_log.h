@@ -14,7 +14,7 @@ class ReleaseLog {
   ReleaseLog(SessionContext& context, EntryTable& table) : context_(context), table_(table) {}
 
   /// Beyond `max_request_count` releases, the oldest is left to the orphan timeout.
-  void add_release(StreamId stream, TimePoint now);
+  void add_release(EntryKey key, TimePoint now);
   void update_peers(const CellSpec& cell, TimePoint now);
 
   /// Sends one batch to each returned member, if due.
@@ -23,7 +23,7 @@ class ReleaseLog {
 
  private:
   struct Release {
-    StreamId stream{};
+    EntryKey key;
     TimePoint time;
   };
 

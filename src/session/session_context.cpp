@@ -9,6 +9,17 @@ uint64_t SessionContext::get_void_generation(const std::string& region) const {
   return found == void_generations.end() ? 0 : found->second;
 }
 
+bool SessionContext::has_older_release() const {
+  if (!older_release_cache || older_release_cache->first != view.get_version()) {
+    const auto is_older = [&](NodeId node) {
+      return view.find_protocol_version(node) == ProtocolVersion::release_0_3_1;
+    };
+    older_release_cache.emplace(view.get_version(),
+                                std::ranges::any_of(view.get_topology().list_nodes(), is_older));
+  }
+  return older_release_cache->second;
+}
+
 bool SessionContext::can_reach_quorum(const CellSpec& cell) const {
   const auto is_reachable = [&](NodeId member) {
     return view.find_node_status(member).has_value();

@@ -63,8 +63,12 @@ struct SessionContext {
   /// The local metadata was damaged before this boot, and a local registrar has not recovered
   /// since.
   bool has_lost_metadata = false;
+  /// The version of `view` and the result of the last `has_older_release`.
+  mutable std::optional<std::pair<uint64_t, bool>> older_release_cache;
 
   [[nodiscard]] uint64_t get_void_generation(const std::string& region) const;
+  /// A reachable node runs release 0.3.1.
+  [[nodiscard]] bool has_older_release() const;
   /// A majority of the members is in the network view; they may not be voting yet.
   [[nodiscard]] bool can_reach_quorum(const CellSpec& cell) const;
 

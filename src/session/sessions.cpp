@@ -4,7 +4,6 @@
 
 #include <cassert>
 
-#include "base/session_tag.h"
 #include "session/cell_table.h"
 #include "session/claimant.h"
 #include "session/incarnation.h"
@@ -75,11 +74,9 @@ void Sessions::prefetch_publisher(PublisherId publisher) const {
 std::optional<StreamRecord> Sessions::find_record(const StreamName& name) const {
   // The former home of a name keeps an earlier record.
   std::optional<StreamRecord> record;
+  const StreamName main_name = name.derive_rendition_name(0);
   for (const auto& registrar : registrars_) {
-    if (const auto found = registrar->find_record(name.get_main_id());
-        found && !has_tag_of_other_name(found->epoch, name)) {
-      record = std::max(record, found);
-    }
+    record = std::max(record, registrar->find_record(main_name));
   }
   return record;
 }

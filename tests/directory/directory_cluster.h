@@ -177,7 +177,7 @@ class DirectoryCluster {
     get_node(site, index).directory.set_viewer_count(name_, viewer_count, now_);
   }
   void request_keyframe(int site, int index) {
-    get_node(site, index).directory.request_keyframe(name_.get_id(), now_);
+    get_node(site, index).directory.request_keyframe(name_, now_);
   }
   void expedite_watch(int site, int index) {
     get_node(site, index).directory.expedite_watch(name_, now_);

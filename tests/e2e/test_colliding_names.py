@@ -9,7 +9,8 @@ from http_tools import read_metrics
 from media_tools import FFMPEG, FlvViewer
 from replay_tools import fetch_playlist
 
-NAMES = ("europe.2a25b54e61ed8bd2", "asia.3f90a97e02c301af")
+NAMES_IN_TWO_CELLS = ("europe.2a25b54e61ed8bd2", "asia.3f90a97e02c301af")
+NAMES_IN_ONE_CELL = ("e2cd405791ee6d82", "ffd3356230bef6c1")
 SCENARIO = """duration_s = 60
 sites = [{name = "fra", region = "europe", latitude = 50, longitude = 9},
          {name = "sin", region = "asia", latitude = 1, longitude = 104},
@@ -19,21 +20,24 @@ links = [{sites = ["fra", "sin"], delay_ms = 20, capacity_mbps = 100},
 """
 
 
-@pytest.mark.parametrize("ending_order", [(0, 1), (1, 0)])
+@pytest.mark.parametrize(
+    ("names", "ending_order"),
+    [(NAMES_IN_TWO_CELLS, (0, 1)), (NAMES_IN_TWO_CELLS, (1, 0)), (NAMES_IN_ONE_CELL, (0, 1))],
+)
 def test_one_worker_serves_both_names(
-    start_cluster, start_process, wait_until, tmp_path, ending_order
+    start_cluster, start_process, wait_until, tmp_path, names, ending_order
 ):
-    assert len({hashlib.sha256(name.encode()).digest()[:8] for name in NAMES}) == 1
+    assert len({hashlib.sha256(name.encode()).digest()[:8] for name in names}) == 1
     (scenario_path := tmp_path / "scenario.toml").write_text(SCENARIO)
     cluster = start_cluster(scenario_path, "--set=edge.workers=1")
-    viewers = [FlvViewer(cluster, "cgk", name) for name in NAMES]
+    viewers = [FlvViewer(cluster, "cgk", name) for name in names]
     encoder = "-c:v libx264 -preset ultrafast -tune zerolatency -g 15 -f flv".split()
     publishers = {}
     # The second name starts while the viewer of the first still waits.
     for index, site, size in [(1, "fra", "160x90"), (0, "sin", "320x180")]:
         publishers[index] = start_process(
             [*FFMPEG, "-re", "-f", "lavfi", "-i", f"testsrc=s={size}:r=15", *encoder]
-            + [cluster.create_publish_url(site, NAMES[index])]
+            + [cluster.create_publish_url(site, names[index])]
         )
         viewers[index].read_video_frames(15)
     for _ in range(3):
@@ -43,7 +47,7 @@ def test_one_worker_serves_both_names(
     assert viewers[0].video_records != viewers[1].video_records
     assert read_metrics(cluster.get_node("cgk")["admin_url"])["edge_viewers"] == 2
 
-    urls = [cluster.get_replay_url("cgk", name) for name in NAMES]
+    urls = [cluster.get_replay_url("cgk", name) for name in names]
     for index in ending_order:
         assert "#EXT-X-ENDLIST" not in wait_until(lambda: fetch_playlist(urls[index]))
         publishers[index].terminate()

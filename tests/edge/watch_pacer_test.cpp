@@ -38,7 +38,7 @@ TEST_F(WatchPacerTest, PacesBulkNamesAndLetsPlayerPass) {
   now_ += 100 * WatchPacer::watch_interval;
   EXPECT_EQ(count_due_commands(), 100);
   pacer_.submit_command(SetViewerCount{player_name_, 1, /*has_resumed_viewer=*/true});
-  pacer_.submit_command(RequestKeyframe{player_name_.get_id()});
+  pacer_.submit_command(RequestKeyframe{player_name_});
   pacer_.submit_command(SetViewerCount{player_name_, 2});
   ASSERT_EQ(count_due_commands(), 2);
   EXPECT_EQ(std::get<SetViewerCount>(commands_[0]).viewer_count, 2);

@@ -129,7 +129,7 @@ void SimulatedWorkload::change_viewer_count(NodeId node, StreamIndex stream, boo
     join_times_.emplace_back();
   } else if (is_join) {
     subscription.join_times.push_back(now);
-    simulation_.submit_command(node, RequestKeyframe{get_stream_id(stream)});
+    simulation_.submit_command(node, RequestKeyframe{get_stream_name(stream)});
   }
 }
 
@@ -178,7 +178,7 @@ void SimulatedWorkload::handle_core_event(NodeId node, const CoreEvent& event) {
       if (gap.reason == GapReason::expired &&
           now - subscription.last_request_time >= min_keyframe_request_interval) {
         subscription.last_request_time = now;
-        simulation_.submit_command(node, RequestKeyframe{gap.stream});
+        simulation_.submit_command(node, RequestKeyframe{get_stream_name(entry->first.second)});
       }
     }
   } else if (const auto* issued = std::get_if<TicketIssued>(&event)) {

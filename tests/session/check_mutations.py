@@ -14,20 +14,20 @@ SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
 # Maps a GoogleTest filter to its replacements: (file name, original text, mutated text).
 MUTATIONS = {
     "UnsafeShortcutTest.WaitsForTheLeaseOfAnUnreachableHolder": [
-        ("registrar.cpp", "end() && !leases_.is_blocked(stream)", "end()"),
+        ("registrar.cpp", "end() && !leases_.is_blocked(key)", "end()"),
     ],
     "UnsafeShortcutTest.WaitsForEveryEarlierHolder": [
         (
             "registrar.cpp",
             "leases_.add_refusal(edge, request_id, reason);",
             "leases_.add_refusal(edge, request_id, reason);"
-            "table_.find_entry(stream)->last_start_nonce = 1;",
+            "table_.find_entry(key)->last_start_nonce = 1;",
         ),
         (
             "registrar.cpp",
-            "end() && !leases_.is_blocked(stream)",
-            "end() && (!leases_.is_blocked(stream)"
-            " || table_.find_entry(stream)->last_start_nonce == 1)",
+            "end() && !leases_.is_blocked(key)",
+            "end() && (!leases_.is_blocked(key)"
+            " || table_.find_entry(key)->last_start_nonce == 1)",
         ),
     ],
     "UnsafeShortcutTest.CarriesRevocationsInEveryRenewal": [
@@ -92,7 +92,7 @@ MUTATIONS = {
         ("registrar.cpp", "cold_start_->check_sole_member();", ""),
     ],
     "*.WaitsForTheLeaseOfAHolderThatGetsNoRevocation/*": [
-        ("registrar.cpp", "return !leases_.is_blocked(stream);", "return true;"),
+        ("registrar.cpp", "return !leases_.is_blocked(key);", "return true;"),
     ],
 }
 

@@ -83,15 +83,51 @@ TEST_F(ClaimTest, RejectsAnAlteredOrForeignTicket) {
   }
 }
 
-TEST_F(ClaimTest, RejectsANameWhoseIdCollides) {
+TEST_F(ClaimTest, KeepsNamesWithTheSameIdApart) {
   // The SHA-256 digests of both names start with c8815fff1f45e92e.
-  cluster_.obtain_ticket(first_edge, "e2cd405791ee6d82");
+  const std::array<std::string_view, 2> names{"e2cd405791ee6d82", "ffd3356230bef6c1"};
+  const Bytes superseded_ticket = cluster_.obtain_ticket(first_edge, names[1]);
+  std::vector<PublisherId> publishers;
+  for (const auto& [edge, name] : {std::pair{first_edge, names[0]}, {second_edge, names[1]}}) {
+    publishers.push_back(cluster_.claim_stream(edge, name, cluster_.obtain_ticket(edge, name), 1));
+    ASSERT_TRUE(cluster_.run_until_accepted(publishers.back()));
+  }
+  cluster_.close_publisher(publishers[0], /*ends_stream=*/true);
+  EXPECT_TRUE(keeps_lease_for(publishers[1], 1s));
+  const auto expect_states = [&] {
+    ASSERT_TRUE(cluster_.run_until_ready());
+    cluster_.run_for(1s);
+    EXPECT_EQ(cluster_.get_state(registrar_a, names[0]), StreamState::ended);
+    EXPECT_EQ(cluster_.get_state(registrar_a, names[1]), StreamState::live);
+    EXPECT_EQ(cluster_.get_metric(registrar_a, "session_invalid_entries_total"), 0);
+  };
+  cluster_.stop_node(registrar_a);
+  cluster_.get_disk(registrar_a).restore_snapshot({});
+  cluster_.restart_node(registrar_a);
+  expect_states();
   for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
     cluster_.restart_node(registrar);
   }
-  const PublisherId publisher = cluster_.request_ticket(first_edge, "ffd3356230bef6c1");
-  cluster_.run_for(3s);
-  EXPECT_EQ(find_close_reason(publisher), CloseReason::rejected);
+  expect_states();
+  const PublisherId late = cluster_.claim_stream(third_edge, names[1], superseded_ticket, 1);
+  EXPECT_TRUE(keeps_lease_for(publishers[1], 1s));
+  EXPECT_EQ(find_close_reason(late), CloseReason::superseded);
+}
+
+TEST(SessionTagTest, OnlyShortTagsMatchAnotherNameInAMillionSessions) {
+  const StreamName name = *StreamName::parse("e2cd405791ee6d82");
+  const StreamName other_name = *StreamName::parse("ffd3356230bef6c1");
+  for (const bool has_long_tags : {false, true}) {
+    std::mt19937_64 random(1);
+    int match_count = 0;
+    for (int session = 0; session < 1'000'000 && match_count == 0; ++session) {
+      Epoch epoch{.start_nonce = create_start_nonce(random(), has_long_tags)};
+      epoch.connection_id = create_connection_id(name, epoch.start_nonce, random());
+      ASSERT_TRUE(session > 100 || !has_tag_of_other_name(epoch, name));
+      match_count += has_tag_of_other_name(epoch, other_name) ? 0 : 1;
+    }
+    EXPECT_EQ(match_count, has_long_tags ? 0 : 1);
+  }
 }
 
 TEST_F(ClaimTest, EndsStreamWhoseClaimArrivesAfterItsRelease) {

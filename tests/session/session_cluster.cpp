@@ -70,7 +70,7 @@ class SessionCluster::Node final : public NetworkView,
       cluster_.violations_.push_back(fmt::format("ticket generation {} follows generation {}",
                                                  generation, history.earlier_generation));
     }
-    uint64_t& highest = cluster_.highest_generations_[history.name.get_id()];
+    uint64_t& highest = cluster_.highest_generations_[history.name.get_text()];
     highest = std::max(highest, generation);
   }
   void handle_epoch_confirmed(PublisherId publisher, TimePoint end_time, TimePoint) override {
@@ -80,7 +80,7 @@ class SessionCluster::Node final : public NetworkView,
     PublisherHistory& history = cluster_.histories_[std::to_underlying(publisher)];
     history.epoch = epoch;
     history.accept_time = cluster_.now_;
-    Epoch& highest = cluster_.highest_epochs_[history.name.get_id()];
+    Epoch& highest = cluster_.highest_epochs_[history.name.get_text()];
     highest = std::max(highest, epoch);
     cluster_.accepted_publishers_.push_back(publisher);
   }
@@ -250,7 +250,7 @@ void SessionCluster::check_leases() {
   std::erase_if(accepted_publishers_, [&](PublisherId publisher) {
     const PublisherHistory& history = get_history(publisher);
     const bool is_violation =
-        *history.epoch < highest_epochs_.at(history.name.get_id()) && has_lease(publisher);
+        *history.epoch < highest_epochs_.at(history.name.get_text()) && has_lease(publisher);
     if (is_violation) {
       violations_.push_back(fmt::format("node {} holds a superseded lease on {} at {} ms",
                                         history.node, history.name.get_text(),
@@ -401,7 +401,7 @@ void SessionCluster::restore_links() {
 
 PublisherId SessionCluster::add_publisher(size_t node, std::string_view name) {
   PublisherHistory history{.node = node, .name = get_value_or_throw(StreamName::parse(name))};
-  history.earlier_generation = highest_generations_[history.name.get_id()];
+  history.earlier_generation = highest_generations_[history.name.get_text()];
   histories_.push_back(std::move(history));
   return PublisherId{histories_.size() - 1};
 }

@@ -131,8 +131,9 @@ class SessionCluster {
   std::vector<PublisherHistory> histories_;
   /// Accepted publishers that are not known to be gone.
   std::vector<PublisherId> accepted_publishers_;
-  std::map<StreamId, Epoch> highest_epochs_;
-  std::map<StreamId, uint64_t> highest_generations_;
+  /// Both by name.
+  std::map<std::string, Epoch> highest_epochs_;
+  std::map<std::string, uint64_t> highest_generations_;
   std::vector<std::string> violations_;
 };
 

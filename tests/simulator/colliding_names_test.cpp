@@ -1,4 +1,5 @@
-// Two names with the same `StreamId` and different home cells.
+// Two names with the same `StreamId` and, depending on the seed, different home cells or the same
+// one.
 
 #include <gmock/gmock.h>
 
@@ -121,8 +122,10 @@ class CollidingNamesTest : public testing::TestWithParam<uint64_t>, public Simul
     }
   }
 
-  const std::array<StreamName, 2> names_{*StreamName::parse("europe.2a25b54e61ed8bd2"),
-                                         *StreamName::parse("asia.3f90a97e02c301af")};
+  const bool has_one_cell_ = GetParam() > 8;
+  const std::array<StreamName, 2> names_{
+      *StreamName::parse(has_one_cell_ ? "e2cd405791ee6d82" : "europe.2a25b54e61ed8bd2"),
+      *StreamName::parse(has_one_cell_ ? "ffd3356230bef6c1" : "asia.3f90a97e02c301af")};
   std::mt19937_64 random_{GetParam()};
   std::map<PublisherId, Publisher> publishers_;
 
@@ -201,7 +204,7 @@ TEST_P(CollidingNamesTest, EdgeIngestsOneNameAtATime) {
   expect_viewers(second_name, StreamState::live);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CollidingNamesTest, testing::Range(uint64_t{1}, uint64_t{9}));
+INSTANTIATE_TEST_SUITE_P(Seeds, CollidingNamesTest, testing::Range(uint64_t{1}, uint64_t{13}));
 
 }  // namespace
 }  // namespace zephyr

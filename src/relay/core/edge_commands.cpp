@@ -59,7 +59,7 @@ void NodeCore::execute_command(WorkerIndex worker, const SetViewerCount& command
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, const RequestKeyframe& command,
                                TimePoint now) {
-  directory_.request_keyframe(command.stream, now);
+  directory_.request_keyframe(command.name, now);
 }
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, const FetchReferenceFrames& command,
