@@ -1,13 +1,17 @@
 #!/usr/bin/python3
 """Print a scenario with a fixed load per node, on the sites and links of celebrity.toml.
 
-Each node adds 250 streams of 16 kbit/s at 5 fps, 1,000 Zipf-distributed viewers of them worldwide,
-half a recorded stream of 2-4 Mbit/s with two viewers at other sites of its region, and ten viewers
-of the celebrity.
+Each node adds 250 streams and 1,000 viewers at a low bitrate and 5 fps, on shared TCP connections.
+Of the viewers, 30% watch a celebrity, and most others Zipf-distributed streams worldwide. Each node
+also adds half a recorded stream of 2-4 Mbit/s with two viewers in its region, and one viewer of a
+worldwide stream of 4 Mbit/s; those clients use the default transport, with a connection each.
+
+At peak the celebrity goes live, the busiest trunk degrades, publishers switch edges and a hub dies.
 """
 
 import argparse
 import collections
+import dataclasses
 import functools
 import heapq
 import json
@@ -21,14 +25,18 @@ Table = dict[str, Any]
 LinkLoads = dict[frozenset[str], float]
 
 TOPOLOGY_PATH = pathlib.Path(__file__).resolve().parents[1] / "scenarios/celebrity.toml"
-STREAMS_PER_NODE = 250
+# Each of these streams has one viewer, beyond the trunk that degrades.
+HERD_STREAMS_PER_NODE = 25
+TAIL_STREAMS_PER_NODE = 250 - HERD_STREAMS_PER_NODE
 VIEWERS_PER_NODE = 1000
+CELEBRITY_VIEWERS_PER_NODE = 300
+FIRST_CELEBRITY_VIEWERS_PER_NODE = 10
+TAIL_VIEWERS_PER_NODE = VIEWERS_PER_NODE - CELEBRITY_VIEWERS_PER_NODE - HERD_STREAMS_PER_NODE
 ZIPF_EXPONENT = 1.2
-TAIL_KBPS = 16
 MEAN_RECORDED_KBPS = 3000
 NODES_PER_RECORDED_STREAM = 2
 VIEWERS_PER_RECORDED_STREAM = 2
-CELEBRITY_VIEWERS_PER_NODE = 10
+COHORT_MEAN_WATCH_S = 10
 SWITCHES_PER_NODE = 5
 # These recorded streams have viewers worldwide and are replayed; a replay of all of them would
 # exceed one machine's network.
@@ -38,13 +46,24 @@ MIN_HUB_DEGREE = 8
 # A link gets the base plus this multiple of its expected load.
 BASE_CAPACITY_MBPS = 400
 CAPACITY_HEADROOM = 3
-FAILED_TRUNK = ["sin", "fra"]
+DEGRADED_TRUNK = ["sin", "fra"]
+DEGRADED_LOSS_PERCENT = 15
 FAILED_HUB = "lon"
 CELEBRITY_SITE = "cgk"
 # As in the relays' path cost.
 HOP_COST_MS = 2
 # A viewer costs its edge about as much as forwarding this much traffic.
 VIEWER_COST_MBPS = 0.024
+
+
+@dataclasses.dataclass
+class LoadModel:
+    # By site.
+    regions: dict[str, str]
+    node_count: int
+    tail_kbps: int
+    herd_sources: list[str]
+    herd_destinations: list[str]
 
 
 def select_sites(topology: Table, site_count: int) -> list[str]:
@@ -81,18 +100,29 @@ def compute_parents(links: list[Table], source: str) -> dict[str, str]:
     return parents
 
 
+def select_herd_sites(links: list[Table]) -> tuple[list[str], list[str]]:
+    """Return, for each end of the trunk, the sites that reach the other end through it."""
+    sides = []
+    for near_end, far_end in (DEGRADED_TRUNK, DEGRADED_TRUNK[::-1]):
+        side = [near_end]
+        for site, parent in compute_parents(links, far_end).items():
+            side += [site] if parent in side else []
+        sides.append(side)
+    return sides[0], sides[1]
+
+
 @functools.cache
-def estimate_tail_mbps(viewer_share: float, node_count: int) -> float:
-    """Return the rate of the 16 kbit/s streams that viewer_share of all viewers watch."""
-    weights = [rank**-ZIPF_EXPONENT for rank in range(1, STREAMS_PER_NODE * node_count + 1)]
-    scale = VIEWERS_PER_NODE * node_count * viewer_share / sum(weights)
-    return sum(1 - math.exp(-scale * weight) for weight in weights) * TAIL_KBPS / 1000
+def estimate_watched_tail_count(viewer_share: float, node_count: int) -> float:
+    """Return the number of tail streams that viewer_share of their viewers watch."""
+    weights = [rank**-ZIPF_EXPONENT for rank in range(1, TAIL_STREAMS_PER_NODE * node_count + 1)]
+    scale = TAIL_VIEWERS_PER_NODE * node_count * viewer_share / sum(weights)
+    return sum(1 - math.exp(-scale * weight) for weight in weights)
 
 
-def add_source_loads(
-    source: str, regions: dict[str, str], links: list[Table], node_count: int, loads: LinkLoads
-) -> None:
+def add_source_loads(source: str, model: LoadModel, links: list[Table], loads: LinkLoads) -> None:
     """Add the traffic of the streams that are published at source to loads."""
+    regions, node_count, tail_mbps = model.regions, model.node_count, model.tail_kbps / 1000
+    herd_mbps = HERD_STREAMS_PER_NODE * node_count * tail_mbps / len(model.herd_sources)
     parents = compute_parents(links, source)
     neighbors = {name for name in regions if regions[name] == regions[source] and name != source}
     region_recorded_count = node_count / NODES_PER_RECORDED_STREAM / len(set(regions.values()))
@@ -104,21 +134,25 @@ def add_source_loads(
         subtree = subtrees[site]
         subtrees[parent] |= subtree
         unwatched_share = (1 - len(subtree & neighbors) / len(neighbors)) ** 2
-        mbps = estimate_tail_mbps(len(subtree) / len(regions), node_count) / len(regions)
+        watched_count = estimate_watched_tail_count(len(subtree) / len(regions), node_count)
+        mbps = watched_count * tail_mbps / len(regions)
         mbps += recorded_mbps * (1 - unwatched_share + (copy_site in subtree))
         loads[frozenset((site, parent))] += mbps / 2
+        if source in model.herd_sources:
+            herd_share = len(subtree & set(model.herd_destinations)) / len(model.herd_destinations)
+            loads[frozenset((site, parent))] += herd_mbps * herd_share
 
 
-def estimate_link_loads(regions: dict[str, str], links: list[Table], node_count: int) -> LinkLoads:
+def estimate_link_loads(model: LoadModel, links: list[Table]) -> LinkLoads:
     """Return the higher of each link's loads before and after the faults."""
     surviving_links = [
-        link for link in links if link["sites"] != FAILED_TRUNK and FAILED_HUB not in link["sites"]
+        x for x in links if x["sites"] != DEGRADED_TRUNK and FAILED_HUB not in x["sites"]
     ]
     peak_loads: LinkLoads = collections.defaultdict(float)
     for phase_links in (links, surviving_links):
         loads: LinkLoads = collections.defaultdict(float)
-        for source in regions:
-            add_source_loads(source, regions, phase_links, node_count, loads)
+        for source in model.regions:
+            add_source_loads(source, model, phase_links, loads)
         peak_loads |= {link: max(peak_loads[link], mbps) for link, mbps in loads.items()}
     return peak_loads
 
@@ -134,39 +168,56 @@ def allocate_nodes(names: list[str], loads: LinkLoads, node_count: int) -> dict[
     return counts
 
 
-def create_workload(regions: dict[str, str], node_count: int) -> dict[str, list[Table]]:
+def create_cohort(regions: dict[str, str], node_count: int) -> tuple[list[Table], list[Table]]:
+    """Return the publisher and viewer groups that run at the full bitrate."""
     region_names = sorted(set(regions.values()))
     recorded_count = node_count // NODES_PER_RECORDED_STREAM
     regional_count = recorded_count * (100 - REPLAYED_PERCENT) // 100 // len(region_names)
-    recorded_groups: list[Table] = [
+    groups: list[Table] = [
         dict(group=region, count=regional_count, sites=[x for x in regions if regions[x] == region])
         for region in region_names
     ]
-    replayed_count = recorded_count - regional_count * len(region_names)
-    recorded_groups.append(dict(group="replayed", count=replayed_count))
-    publishers: list[Table] = [
-        dict(group="tail", count=STREAMS_PER_NODE * node_count, bitrate_kbps=TAIL_KBPS, fps=5)
-        | dict(start_s=5, ramp_s=20, stop_ramp_s=12, record=False),
-        dict(group="star", sites=[CELEBRITY_SITE], bitrate_kbps=4000, start_s=55),
+    groups.append(dict(group="replayed", count=recorded_count - regional_count * len(region_names)))
+    publishers = [group | dict(start_s=10, ramp_s=10) for group in groups]
+    publishers.append(dict(group="star", sites=[CELEBRITY_SITE], bitrate_kbps=4000, start_s=45))
+    viewers = [
+        group
+        | dict(count=VIEWERS_PER_RECORDED_STREAM * group["count"], remote_round_robin=True)
+        | dict(start_s=20, ramp_s=10, mean_watch_s=COHORT_MEAN_WATCH_S)
+        for group in groups
     ]
-    viewers: list[Table] = [
-        dict(group="tail", count=VIEWERS_PER_NODE * node_count, zipf_exponent=ZIPF_EXPONENT)
+    viewers.append(dict(group="star", count=node_count, start_s=45, ramp_s=2))
+    phone = dict(transport="automatic", connection_per_client=True)
+    return [group | phone for group in publishers], [group | phone for group in viewers]
+
+
+def create_workload(model: LoadModel) -> dict[str, list[Table]]:
+    regions, node_count = model.regions, model.node_count
+    herd_count = HERD_STREAMS_PER_NODE * node_count
+    first_wave_count = FIRST_CELEBRITY_VIEWERS_PER_NODE * node_count
+    celebrity_count = CELEBRITY_VIEWERS_PER_NODE * node_count
+    low_rate = dict(bitrate_kbps=model.tail_kbps, fps=5, record=False)
+    ramps = dict(start_s=5, ramp_s=20, stop_ramp_s=8)
+    publishers, viewers = create_cohort(regions, node_count)
+    publishers += [
+        dict(group="tail", count=TAIL_STREAMS_PER_NODE * node_count) | low_rate | ramps,
+        dict(group="herd", count=herd_count, sites=model.herd_sources) | low_rate | ramps,
+        dict(group="celebrity", sites=[CELEBRITY_SITE], start_s=45) | low_rate,
+    ]
+    viewers += [
+        dict(group="tail", count=TAIL_VIEWERS_PER_NODE * node_count, zipf_exponent=ZIPF_EXPONENT)
         | dict(start_s=20, ramp_s=20, mean_watch_s=60),
-        dict(group="star", count=CELEBRITY_VIEWERS_PER_NODE * node_count, start_s=55, ramp_s=2),
+        dict(group="herd", count=herd_count, sites=model.herd_destinations)
+        | dict(start_s=20, ramp_s=20, remote_round_robin=True),
+        dict(group="celebrity", count=first_wave_count, start_s=45, ramp_s=2),
+        dict(group="celebrity", count=celebrity_count - first_wave_count, start_s=47, ramp_s=10),
     ]
-    for group in recorded_groups:
-        publishers.append(group | dict(start_s=10, ramp_s=10))
-        viewers.append(
-            group
-            | dict(count=VIEWERS_PER_RECORDED_STREAM * group["count"], remote_round_robin=True)
-            | dict(start_s=20, ramp_s=10)
-        )
     events: list[Table] = [
-        dict(at_s=60, type="fail_link", sites=FAILED_TRUNK),
-        dict(at_s=65, type="kill_site", site=FAILED_HUB),
-        dict(at_s=70, type="switch_publisher", group="tail", count=SWITCHES_PER_NODE * node_count)
-        | dict(to_sites=["cgk", "dxb", "gru", "mad"], spread_s=2, old_session="silent"),
-        dict(at_s=75, type="replay", group="replayed", from_sites=["fra"]),
+        dict(at_s=60, type="set_link", sites=DEGRADED_TRUNK, loss_percent=DEGRADED_LOSS_PERCENT),
+        dict(at_s=66, type="switch_publisher", group="tail", count=SWITCHES_PER_NODE * node_count)
+        | dict(to_sites=list(regions), spread_s=2, old_session="silent"),
+        dict(at_s=72, type="kill_site", site=FAILED_HUB),
+        dict(at_s=78, type="replay", group="replayed", from_sites=["fra"]),
     ]
     return {"publishers": publishers, "viewers": viewers, "events": events}
 
@@ -175,15 +226,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=1000)
     parser.add_argument("--sites", type=int, default=90, choices=range(12, 91), metavar="12..90")
+    parser.add_argument("--tail-kbps", type=int, default=16, help="the low bitrate; default: 16")
     arguments = parser.parse_args()
     if not arguments.sites <= arguments.nodes <= MAX_NODES_PER_SITE * arguments.sites:
         parser.error(f"--nodes must be 1 to {MAX_NODES_PER_SITE} times --sites")
+    if arguments.tail_kbps < 1:
+        parser.error(f"--tail-kbps is {arguments.tail_kbps}; expected at least 1")
 
     topology = tomllib.loads(TOPOLOGY_PATH.read_text())
     names = select_sites(topology, arguments.sites)
     links = [link for link in topology["links"] if set(link["sites"]) <= set(names)]
     regions = {site["name"]: site["region"] for site in topology["sites"] if site["name"] in names}
-    loads = estimate_link_loads(regions, links, arguments.nodes)
+    model = LoadModel(regions, arguments.nodes, arguments.tail_kbps, *select_herd_sites(links))
+    loads = estimate_link_loads(model, links)
     for link in links:
         load_mbps = loads[frozenset(link["sites"])]
         link["capacity_mbps"] = round(BASE_CAPACITY_MBPS + CAPACITY_HEADROOM * load_mbps)
@@ -193,9 +248,10 @@ def main() -> None:
         for site in topology["sites"]
         if site["name"] in names
     ]
-    document = {"sites": sites, "links": links} | create_workload(regions, arguments.nodes)
+    document = {"sites": sites, "links": links} | create_workload(model)
 
-    print(f"# Output of scripts/{parser.prog} --nodes {arguments.nodes} --sites {arguments.sites}")
+    options = " ".join(f"--{k.replace('_', '-')} {v}" for k, v in vars(arguments).items())
+    print(f"# Output of scripts/{parser.prog} {options}")
     print(f'name = "scale-{arguments.nodes}"\nduration_s = 90')
     for key, tables in document.items():
         print(f"\n{key} = [")

@@ -19,6 +19,29 @@ constexpr std::string_view config_file_name = "relay.toml";
 constexpr int64_t max_clock_offset_ms = 10'000'000;
 constexpr size_t max_default_edge_workers = 4;
 
+/// The machine of a site's last node sums the rates of the links that leave the site.
+LinkSharing plan_link_sharing(const Scenario& scenario, const ClusterLayout& layout,
+                              const HostOptions& hosts) {
+  const std::string& local_host = layout.nodes.at(*layout.local_nodes.begin()).host;
+  LinkSharing sharing{hosts.format_address(get_listen_host(local_host), RunnerPort::link_rates)};
+  SiteSet shared_sites;
+  std::map<SiteId, std::string> aggregators;
+  for (const auto& [node, address] : layout.nodes) {
+    aggregators[node.site] = hosts.format_address(address.host, RunnerPort::link_rates);
+    if (!layout.local_nodes.contains(node)) {
+      shared_sites.insert(node.site);
+    }
+  }
+  const SiteSet local_sites = layout.get_local_sites();
+  for (DirectionIndex direction = 0; direction < scenario.get_direction_count(); ++direction) {
+    const SiteId site = scenario.get_source_site(direction);
+    if (local_sites.contains(site) && shared_sites.contains(site)) {
+      sharing.directions.push_back({direction, aggregators[site]});
+    }
+  }
+  return sharing;
+}
+
 std::string get_topology_file_name(const ScenarioSite& site) {
   return fmt::format("topology-{}.toml", site.name);
 }
@@ -82,10 +105,10 @@ void Cluster::start_emulator_and_write_topologies() {
       replaced_addresses.push_back(&node.backbone_address);
     }
   }
-  if (options_.uses_emulator) {
-    emulator_ =
-        std::make_unique<EmulatorProcess>(scenario_, routes, options_.emulator_tick_interval,
-                                          options_.state_directory / "emulator.log");
+  if (options_.uses_emulator && !layout_.local_nodes.empty()) {
+    emulator_ = std::make_unique<EmulatorProcess>(
+        scenario_, routes, plan_link_sharing(scenario_, layout_, options_.hosts),
+        options_.emulator_tick_interval, options_.state_directory / "emulator.log");
     for (size_t index = 0; index < routes.size(); ++index) {
       *replaced_addresses[index] = emulator_->get_route_addresses()[index];
     }

@@ -40,7 +40,11 @@ std::string NodeAddress::get_admin_url() const {
 }
 
 std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
-                                      const Scenario& scenario) {
+                                      const Scenario& scenario, size_t client_host_count) {
+  if (client_host_count >= entries.size()) {
+    throw_error("--client-hosts is {}, which leaves none of the {} --hosts for the relays",
+                client_host_count, entries.size());
+  }
   std::vector<HostSpec> hosts;
   std::vector<size_t> automatic_hosts;
   const Topology topology = scenario.make_topology();
@@ -52,6 +56,13 @@ std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
       throw_error(R"(--hosts entry "{}" is invalid; expected a host name or an IPv4 address, )"
                   "without a port",
                   entry);
+    }
+    if (hosts.size() <= client_host_count) {
+      if (separator != std::string::npos) {
+        throw_error(R"(--hosts entry "{}" is one of the {} --client-hosts; expected no "=")", entry,
+                    client_host_count);
+      }
+      continue;
     }
     if (separator == std::string::npos) {
       automatic_hosts.push_back(hosts.size() - 1);
@@ -94,15 +105,33 @@ std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
   return hosts;
 }
 
+std::string HostOptions::format_address(const std::string& host, RunnerPort port) const {
+  return fmt::format("{}:{}", host, base_port + std::to_underlying(port));
+}
+
+SocketAddress HostOptions::resolve_address(const std::string& host, RunnerPort port) const {
+  return get_value_or_throw(SocketAddress::resolve(format_address(host, port)));
+}
+
 std::string ClusterLayout::get_native_address(NodeId node) const {
   return std::string(uses_tls ? tls_address_prefix : "") +
          nodes.at(node).get_address(PortRole::native);
 }
 
-bool ClusterLayout::has_client(NodeId first_edge, uint32_t client_id, bool has_profile) const {
-  return has_profile && last_mile_host_count > 0
-             ? local_last_mile_index == client_id % last_mile_host_count
-             : local_nodes.contains(first_edge);
+bool ClusterLayout::has_client(NodeId first_edge, uint32_t client_id, bool has_profile,
+                               const std::vector<SiteId>& group_sites) const {
+  if (has_profile && last_mile_host_count > 0) {
+    return local_last_mile_index == client_id % last_mile_host_count;
+  }
+  if (has_profile || client_host_count == 0) {
+    return local_nodes.contains(first_edge);
+  }
+  // Each machine gets an equal part of each group, from few sites, so it needs few connections.
+  const size_t site_position =
+      (std::ranges::find(group_sites, first_edge.site) - group_sites.begin()) % group_sites.size();
+  const size_t position =
+      site_position * client_host_count + mix_bits(client_id) % client_host_count;
+  return local_client_host_index == position / group_sites.size();
 }
 
 SiteSet ClusterLayout::get_local_sites() const {
@@ -125,12 +154,17 @@ Topology ClusterLayout::make_topology(const Scenario& scenario) const {
 }
 
 ClusterLayout make_multi_host_layout(const Scenario& scenario, const HostOptions& options) {
-  const std::vector<HostSpec> hosts = parse_host_list(options.entries, scenario);
+  const std::vector<HostSpec> hosts =
+      parse_host_list(options.entries, scenario, options.client_host_count);
   if (options.local_index >= hosts.size()) {
     throw_error("--host-index is {}; expected 0 to {}", options.local_index, hosts.size() - 1);
   }
-  ClusterLayout layout{.local_nodes = hosts[options.local_index].nodes};
-  for (size_t index = 0; index < hosts.size(); ++index) {
+  ClusterLayout layout{.local_nodes = hosts[options.local_index].nodes,
+                       .client_host_count = options.client_host_count};
+  if (options.local_index < options.client_host_count) {
+    layout.local_client_host_index = options.local_index;
+  }
+  for (size_t index = options.client_host_count; index < hosts.size(); ++index) {
     if (index == options.local_index && hosts[index].nodes.empty()) {
       layout.local_last_mile_index = layout.last_mile_host_count;
     }

@@ -145,6 +145,14 @@ struct LastMileHistory {
   LastMileCounters counters;
 };
 
+/// The clients of a machine on which the `HostProbe` detected stalls. Ids may repeat.
+struct StalledClients {
+  std::vector<TimeRange> stalls;
+  std::vector<uint32_t> viewer_ids;
+  /// Of the publishers.
+  std::vector<StreamIndex> streams;
+};
+
 struct History {
   /// Indexed by `StreamIndex`; lists every stream of the scenario.
   std::vector<StreamHistory> streams;
@@ -155,6 +163,7 @@ struct History {
   /// Both are empty in a scenario without profiles.
   std::vector<CaptureHistory> captures;
   std::vector<LastMileHistory> last_miles;
+  std::vector<StalledClients> stalled_clients;
   uint32_t connection_count = 0;
   uint32_t max_subscriptions_per_connection = 0;
   /// One sentence with the measured value for each way in which the harness fell behind.

@@ -7,7 +7,9 @@
 #include "base/file_io.h"
 #include "testbed/checker/checker.h"
 #include "testbed/checker/violation_timeline.h"
+#include "testbed/hosts/host_report.h"
 #include "testbed/last_mile/last_mile_report.h"
+#include "testbed/load/workload.h"
 
 namespace zephyr {
 namespace {
@@ -102,6 +104,10 @@ void add_frame_breakdowns(const Scenario& scenario, const Findings& findings, Re
   for (const auto& [site, counts] : findings.frames_by_site) {
     report["frames_by_site"][scenario.get_site(site).name] = describe_counts(counts);
   }
+  report["frames_by_group"] = Report::object();
+  for (const auto& [group, counts] : findings.frames_by_group) {
+    report["frames_by_group"][group] = describe_counts(counts);
+  }
   std::vector<FrameCounts> seconds;
   for (size_t step = 0; step < findings.frames_by_time.size(); ++step) {
     seconds.resize(step / steps_per_second + 1);
@@ -187,6 +193,19 @@ SiteSet find_missing_sites(const Scenario& scenario, const RunRecord& record) {
     }
   }
   return sites;
+}
+
+/// Null if no machine with clients stalled.
+Report describe_without_client_stalls(const Scenario& scenario, const RunRecord& record) {
+  Report report;
+  if (!record.history.stalled_clients.empty()) {
+    const Findings findings = check_history(
+        scenario, record.history, find_missing_sites(scenario, record), ClientStallPolicy::exempt);
+    add_promises(scenario, findings, record.history, report);
+    add_client_figures(findings, record.history, report);
+    add_frame_breakdowns(scenario, findings, report);
+  }
+  return report;
 }
 
 void add_relay_figures(const RunMeasurements& measurements, Report& report) {
@@ -293,11 +312,45 @@ Report create_report(const Scenario& scenario, const RunRecord& record) {
   report["egress_gbps"] =
       static_cast<double>(findings.delivered_bytes) * 8 / 1e9 / to_seconds(scenario.duration);
   add_relay_figures(record.measurements, report);
+  report["relay_cpu_s_per_gbit"] =
+      findings.delivered_bytes == 0 ? Report()
+                                    : Report(report["relay_cpu_s"].get<double>() * 1e9 /
+                                             (8 * static_cast<double>(findings.delivered_bytes)));
   add_frame_breakdowns(scenario, findings, report);
   report["latency_by_pair"] = describe_pair_latencies(scenario, findings.latency_by_pair);
   add_last_mile_figures(scenario, record.history, report);
   report["links"] = describe_links(scenario, record.measurements);
+  report["hosts"] = describe_hosts(scenario, record.measurements.hosts);
+  report["without_client_stalls"] = describe_without_client_stalls(scenario, record);
   return report;
+}
+
+Report check_history_files(const std::vector<std::filesystem::path>& paths,
+                           bool allows_missing_sites) {
+  RunRecord merged = read_run_record(paths.front());
+  for (const std::filesystem::path& path : std::span(paths).subspan(1)) {
+    if (const Result<void> result = merge_run_record(merged, read_run_record(path)); !result) {
+      throw_error("cannot merge {}: {}", path.string(), result.error().message);
+    }
+  }
+  Scenario scenario = parse_scenario(merged.scenario_text, merged.scenario_name);
+  scenario.seed = merged.seed;
+  merged.history.streams = Workload(scenario).list_streams();
+  if (const size_t node_count = scenario.list_nodes().size();
+      merged.nodes.size() < node_count && !allows_missing_sites) {
+    throw_error(
+        "the histories cover {} of {} nodes; add the other machines' files, or pass "
+        "--allow-missing-sites to `zephyr check` if those machines were lost",
+        merged.nodes.size(), node_count);
+  }
+  const std::vector<HostRecord>& hosts = merged.measurements.hosts;
+  for (uint32_t index = 0; !hosts.empty() && index < hosts.front().client_host_count; ++index) {
+    if (std::ranges::count(hosts, index, &HostRecord::index) == 0) {
+      throw_error("the history of host {} is missing; every one of the {} --client-hosts is needed",
+                  index, hosts.front().client_host_count);
+    }
+  }
+  return create_report(scenario, merged);
 }
 
 Verdict get_verdict(const Report& report) {

@@ -19,6 +19,11 @@ Report describe_link_counters(const LinkCounters& counters);
 /// outside `record.nodes` counts as missing.
 Report create_report(const Scenario& scenario, const RunRecord& record);
 
+/// Merges the history files of one run and reports it. Throws if a machine's file is missing,
+/// unless `allows_missing_sites` is set and that machine is not one of the `--client-hosts`.
+Report check_history_files(const std::vector<std::filesystem::path>& paths,
+                           bool allows_missing_sites);
+
 /// A page of text for a terminal.
 std::string format_summary(const Report& report);
 

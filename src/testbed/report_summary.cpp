@@ -21,6 +21,7 @@ class SummaryWriter {
     text_ += "\n";
     write_client_figures();
     write_network_figures();
+    write_host_stalls();
     text_ += format_last_mile_table(report_);
     write_verdict();
     return std::move(text_);
@@ -139,6 +140,10 @@ class SummaryWriter {
     write_row("cost", "{:.3f} Gbit/s egress, {:.1f} s relay CPU, {:.0f} MB peak relay memory",
               get_number("/egress_gbps"), get_number("/relay_cpu_s"),
               get_number("/relay_max_rss_mb"));
+    if (!report_["relay_cpu_s_per_gbit"].is_null()) {
+      write_row("", "{:.2f} s of relay CPU per delivered Gbit",
+                get_number("/relay_cpu_s_per_gbit"));
+    }
     if (get_number("/relay_wait_s") > get_number("/relay_cpu_s") / 2) {
       write_row("contention", "relay threads waited {:.1f} s for a processor",
                 get_number("/relay_wait_s"));
@@ -149,6 +154,35 @@ class SummaryWriter {
     if (get_number("/clock_error_bound_ms") > 0) {
       write_row("clock error", "at most {:.2f} ms between machines",
                 get_number("/clock_error_bound_ms"));
+    }
+  }
+
+  void write_host_stalls() {
+    if (report_["hosts"].empty()) {
+      return;
+    }
+    size_t stalled_host_count = 0;
+    double max_stall_ms = 0;
+    for (const Report& host : report_["hosts"]) {
+      stalled_host_count +=
+          host["processor_stalls"].empty() && host["network_stalls"].empty() ? 0 : 1;
+      for (const char* key : {"processor_stalls", "network_stalls"}) {
+        for (const Report& stall : host[key]) {
+          max_stall_ms = std::max(max_stall_ms, stall["length_ms"].get<double>());
+        }
+      }
+    }
+    write_row("machine stalls", "on {} of {} machines, at most {:.0f} ms", stalled_host_count,
+              report_["hosts"].size(), max_stall_ms);
+    if (const Report& exempt = report_["without_client_stalls"]; !exempt.is_null()) {
+      std::string broken_promises;
+      for (const auto& [name, count] : exempt["violation_counts"].items()) {
+        broken_promises +=
+            count == 0 ? "" : fmt::format("{} BROKEN {} times, ", name, count.dump());
+      }
+      write_row("", "without the clients of stalled machines: {}on time {:.6f}, decodable {:.6f}",
+                broken_promises.empty() ? "every promise held, " : broken_promises,
+                exempt["on_time_ratio"].get<double>(), exempt["decodable_ratio"].get<double>());
     }
   }
 

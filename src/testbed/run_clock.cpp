@@ -5,7 +5,6 @@
 #include <bit>
 
 #include "base/byte_codec.h"
-#include "testbed/cluster_layout.h"
 #include "testbed/shutdown_signal.h"
 #include "testbed/wildcard_address.h"
 
@@ -18,10 +17,6 @@ constexpr Duration query_interval = 200ms;
 constexpr Duration decision_lead_time = 3s;
 /// A machine that has not reported running clients for this long has finished, or is lost.
 constexpr Duration busy_timeout = 2s;
-
-SocketAddress resolve_address(const std::string& host, uint16_t port) {
-  return get_value_or_throw(SocketAddress::resolve(fmt::format("{}:{}", host, port)));
-}
 
 /// A reply is its query with `run_time` filled in, and has the same size.
 struct TimeMessage {
@@ -86,18 +81,19 @@ Duration RunClockEstimator::compute_error_bound(TimePoint start_time) const {
   return bound;
 }
 
-RunClock::RunClock(const std::string& server_host, uint16_t port, bool is_server,
-                   double start_time_s)
+RunClock::RunClock(const std::string& server_host, const HostOptions& hosts, double start_time_s)
     : run_id_(std::bit_cast<uint64_t>(start_time_s)),
       planned_start_time_(clock_.get_time() + from_seconds(start_time_s) -
                           std::chrono::floor<Duration>(clock_.get_wall_time().time_since_epoch())),
-      server_(resolve_address(server_host, port)),
-      socket_(is_server ? resolve_address(get_listen_host(server_host), port)
-                        : get_wildcard_address(server_)) {
+      server_(hosts.resolve_address(server_host, RunnerPort::clock)),
+      socket_(hosts.local_index == 0
+                  ? hosts.resolve_address(get_listen_host(server_host), RunnerPort::clock)
+                  : get_wildcard_address(server_)) {
   if (const Duration delay = planned_start_time_ - clock_.get_time(); delay < decision_lead_time) {
     throw_error("--start-time {} is {:.1f} s from now; allow time for every machine to start",
                 start_time_s, to_seconds(delay));
   }
+  const bool is_server = hosts.local_index == 0;
   if (is_server) {
     estimator_.add_sample(planned_start_time_, 0s, planned_start_time_);
   }

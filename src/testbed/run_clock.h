@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "net/udp_socket.h"
+#include "testbed/cluster_layout.h"
 
 /// Gives the machines of a run one time base. The first machine answers time queries over UDP.
 /// Nothing but times and a busy flag passes between runners.
@@ -43,7 +44,7 @@ class RunClockEstimator {
 class RunClock {
  public:
   /// `start_time_s` is in Unix time. It also identifies the run: queries of other runs are ignored.
-  RunClock(const std::string& server_host, uint16_t port, bool is_server, double start_time_s);
+  RunClock(const std::string& server_host, const HostOptions& hosts, double start_time_s);
 
   /// By the local wall clock, which may be wrong.
   [[nodiscard]] TimePoint get_planned_start_time() const { return planned_start_time_; }

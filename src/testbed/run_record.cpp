@@ -10,7 +10,9 @@ namespace zephyr {
 namespace {
 
 /// The magic and the format version. The file ends with the SHA-256 digest of all that precedes it.
-constexpr std::string_view file_header = "zephyr-history 5\n";
+constexpr std::string_view file_header = "zephyr-history 6\n";
+/// Version 5 lacks the hosts and the stalled clients at the end.
+constexpr std::string_view version_5_header = "zephyr-history 5\n";
 /// Version 4 lacks the captures and last miles that follow the `LinkTraffic`.
 constexpr std::string_view version_4_header = "zephyr-history 4\n";
 /// Version 3 lacks the `LinkTraffic` that follows the record. The viewer logs of version 2 also
@@ -76,6 +78,14 @@ void visit_fields(auto& visit, LinkTraffic& value) {
 void visit_fields(auto& visit, NodeTraffic& value) {
   visit(value.node, value.in_site_bytes, value.link_bytes, value.ingested_bytes,
         value.client_bytes);
+}
+void visit_fields(auto& visit, HostRecord& value) {
+  visit(value.index, value.client_host_count, value.address, value.nodes, value.processor_stalls,
+        value.network_stalls, value.sent_echo_count, value.timely_echo_count, value.busy_percent,
+        value.steal_percent, value.sent_mbps, value.received_mbps);
+}
+void visit_fields(auto& visit, StalledClients& value) {
+  visit(value.stalls, value.viewer_ids, value.streams);
 }
 void visit_fields(auto& visit, RunMeasurements& value) {
   visit(value.emulator, value.link_bytes_by_second, value.stream_count_by_path_changes,
@@ -208,6 +218,7 @@ void merge_measurements(RunMeasurements& merged, RunMeasurements& other) {
   append_elements(merged.relay_crashes, other.relay_crashes);
   append_elements(merged.warnings, other.warnings);
   append_elements(merged.clock_error_bounds_ms, other.clock_error_bounds_ms);
+  append_elements(merged.hosts, other.hosts);
 }
 
 }  // namespace
@@ -216,17 +227,20 @@ void write_run_record(const std::filesystem::path& path, RunRecord& record) {
   Bytes bytes = to_bytes(to_byte_span(file_header));
   RecordWriter writer(bytes);
   writer(record, record.measurements.link_traffic, record.history.captures,
-         record.history.last_miles, record.measurements.node_traffic);
+         record.history.last_miles, record.measurements.node_traffic, record.measurements.hosts,
+         record.history.stalled_clients);
   ByteWriter(bytes).write_bytes(compute_sha256(bytes));
   write_file_atomically(path, to_string_view(bytes));
 }
 
 RunRecord read_run_record(const std::filesystem::path& path) {
   const std::string text = read_file(path);
-  if (!(text.starts_with(version_2_header) || text.starts_with(version_3_header) ||
-        text.starts_with(version_4_header) || text.starts_with(file_header)) ||
-      text.size() < file_header.size() + sizeof(Digest)) {
-    throw_error("{} is not a history file of version 2 to 5; write one with `zephyr run --history`",
+  constexpr std::array headers{version_2_header, version_3_header, version_4_header,
+                               version_5_header, file_header};
+  const auto* const header = std::ranges::find(headers, text.substr(0, file_header.size()));
+  const ptrdiff_t version = 2 + (header - headers.begin());
+  if (header == headers.end() || text.size() < file_header.size() + sizeof(Digest)) {
+    throw_error("{} is not a history file of version 2 to 6; write one with `zephyr run --history`",
                 path.string());
   }
   const ByteSpan content = to_byte_span(text).first(text.size() - sizeof(Digest));
@@ -236,11 +250,14 @@ RunRecord read_run_record(const std::filesystem::path& path) {
   RunRecord record;
   RecordReader reader(content.subspan(file_header.size()));
   reader(record);
-  if (text.starts_with(version_4_header) || text.starts_with(file_header)) {
+  if (version >= 4) {
     reader(record.measurements.link_traffic);
   }
-  if (text.starts_with(file_header)) {
+  if (version >= 5) {
     reader(record.history.captures, record.history.last_miles, record.measurements.node_traffic);
+  }
+  if (version >= 6) {
+    reader(record.measurements.hosts, record.history.stalled_clients);
   }
   if (!reader.is_complete()) {
     throw_error("{} is malformed", path.string());
@@ -256,6 +273,11 @@ Result<void> merge_run_record(RunRecord& merged, RunRecord other) {
   if (std::ranges::find_first_of(merged.nodes, other.nodes) != merged.nodes.end()) {
     return make_error("an earlier file covers the same nodes");
   }
+  for (const HostRecord& host : other.measurements.hosts) {
+    if (std::ranges::count(merged.measurements.hosts, host.index, &HostRecord::index) != 0) {
+      return make_error("an earlier file is from the same machine, {}", host.address);
+    }
+  }
   append_elements(merged.nodes, other.nodes);
   History& history = merged.history;
   append_elements(history.sessions, other.history.sessions);
@@ -263,6 +285,7 @@ Result<void> merge_run_record(RunRecord& merged, RunRecord other) {
   append_elements(history.replays, other.history.replays);
   append_elements(history.captures, other.history.captures);
   append_elements(history.last_miles, other.history.last_miles);
+  append_elements(history.stalled_clients, other.history.stalled_clients);
   append_elements(history.saturation_reasons, other.history.saturation_reasons);
   history.connection_count += other.history.connection_count;
   history.max_subscriptions_per_connection = std::max(

@@ -6,6 +6,7 @@
 #include "testbed/checker/link_cost.h"
 #include "testbed/emulator/link_emulator.h"
 #include "testbed/history.h"
+#include "testbed/hosts/host_record.h"
 #include "testbed/node_traffic.h"
 
 namespace zephyr {
@@ -30,6 +31,8 @@ struct RunMeasurements {
   std::vector<std::string> warnings;
   /// For each machine: how far its run clock can be from the first machine's.
   std::vector<double> clock_error_bounds_ms;
+  /// Empty in a run on one machine.
+  std::vector<HostRecord> hosts;
 };
 
 /// Everything that one machine recorded of a run.
@@ -51,7 +54,7 @@ void write_run_record(const std::filesystem::path& path, RunRecord& record);
 RunRecord read_run_record(const std::filesystem::path& path);
 
 /// Adds another machine's record of the same run to `merged`. Fails if the runs differ or the
-/// records share a node.
+/// records share a node or a machine.
 Result<void> merge_run_record(RunRecord& merged, RunRecord other);
 
 }  // namespace zephyr

@@ -64,6 +64,7 @@ struct PublisherGroup {
   /// Into `Scenario::profiles`; empty: the publishers have no last mile.
   std::optional<size_t> profile_index;
   TransportChoice transport{};
+  bool has_connection_per_client = false;
 };
 
 struct ViewerGroup {
@@ -82,6 +83,7 @@ struct ViewerGroup {
   /// Into `Scenario::profiles`; empty: the viewers have no last mile.
   std::optional<size_t> profile_index;
   TransportChoice transport{};
+  bool has_connection_per_client = false;
 };
 
 struct Battle {

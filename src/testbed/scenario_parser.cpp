@@ -178,6 +178,7 @@ PublisherGroup read_publisher_group(TomlTable& table, const Scenario& scenario,
   group.record = table.find_bool("record").value_or(true);
   group.profile_index = read_group_profile(table, group.count, scenario);
   group.transport = read_transport(table, group.profile_index.has_value());
+  group.has_connection_per_client = table.find_bool("connection_per_client").value_or(false);
   table.reject_unknown_keys();
   validate_publisher_group(table, group, scenario);
   return group;
@@ -202,6 +203,7 @@ ViewerGroup read_viewer_group(TomlTable& table, const Scenario& scenario,
   group.uses_fast_start = table.find_bool("fast_start").value_or(group.uses_fast_start);
   group.profile_index = read_group_profile(table, group.count, scenario);
   group.transport = read_transport(table, group.profile_index.has_value());
+  group.has_connection_per_client = table.find_bool("connection_per_client").value_or(false);
   table.reject_unknown_keys();
   return group;
 }

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "auth/publish_token.h"
+#include "testbed/hosts/host_probe.h"
 #include "testbed/load/load_generator.h"
 #include "testbed/relay_statistics.h"
 #include "testbed/run_clock.h"
@@ -190,15 +191,35 @@ RunRecord run_on_one_host(const Scenario& scenario, const RunOptions& options) {
                       clock.get_time() + warm_up_time + client_count * last_mile_setup_time);
 }
 
+void add_host_record(HostRecord host, RunRecord& record) {
+  History& history = record.history;
+  StalledClients clients{.stalls = host.processor_stalls};
+  std::ranges::copy(host.network_stalls, std::back_inserter(clients.stalls));
+  std::ranges::transform(history.viewers, std::back_inserter(clients.viewer_ids),
+                         &ViewerHistory::viewer_id);
+  std::ranges::transform(history.sessions, std::back_inserter(clients.streams),
+                         &SessionHistory::stream);
+  if (!clients.stalls.empty() && !(clients.viewer_ids.empty() && clients.streams.empty())) {
+    history.stalled_clients.push_back(std::move(clients));
+  }
+  for (std::string& reason : history.saturation_reasons) {
+    reason = fmt::format("{}: {}", host.address, reason);
+  }
+  record.measurements.hosts.push_back(std::move(host));
+}
+
 RunRecord run_host_share(const Scenario& scenario, const RunOptions& options) {
   const HostOptions& hosts = options.cluster.hosts;
-  RunClock run_clock(parse_host_list(hosts.entries, scenario).front().address, hosts.base_port,
-                     hosts.local_index == 0, options.start_time_s);
+  const std::vector<HostSpec> host_list =
+      parse_host_list(hosts.entries, scenario, hosts.client_host_count);
+  RunClock run_clock(host_list.front().address, hosts, options.start_time_s);
   Cluster cluster(scenario, options.cluster);
   cluster.wait_until_ready(run_clock.get_planned_start_time() - warm_up_time);
   const TimePoint start_time = run_clock.wait_for_start_time();
 
+  const HostProbe probe(host_list, hosts, start_time);
   RunRecord record = run_workload(scenario, cluster, options, start_time);
+  add_host_record(probe.get_record(scenario.duration + viewer_drain_time), record);
   record.start_time_s = options.start_time_s;
   record.measurements.clock_error_bounds_ms = {
       to_milliseconds(run_clock.compute_error_bound(start_time))};

@@ -29,7 +29,11 @@ TEST_F(ClusterLayoutTest, AssignsNamedNodes) {
 
 TEST_F(ClusterLayoutTest, SeparatesNodesOfHubSites) {
   const Scenario large = load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/scale-1000.toml");
-  const auto is_hub_node = [&](NodeId node) { return large.get_site(node.site).node_count > 30; };
+  const auto is_hub_node = [&](NodeId node) {
+    return std::ranges::count_if(large.links, [&](const ScenarioLink& link) {
+             return link.first == node.site || link.second == node.site;
+           }) > 10;
+  };
   for (const HostSpec& host : parse_host_list(std::vector<std::string>(250, "host"), large)) {
     EXPECT_EQ(host.nodes.size(), 4);
     EXPECT_LE(std::ranges::count_if(host.nodes, is_hub_node), 1);
@@ -46,6 +50,24 @@ TEST_F(ClusterLayoutTest, GivesEveryMachineTheSameAddresses) {
   EXPECT_EQ(first.nodes.at({hub, 0}).get_admin_url(), "http://127.0.0.1:8012");
 }
 
+TEST_F(ClusterLayoutTest, GivesEachClientToOneClientHostInEqualParts) {
+  constexpr uint32_t client_count = 3000;
+  std::vector<int> host_counts(client_count);
+  for (size_t index = 0; index < 4; ++index) {
+    const ClusterLayout layout =
+        make_multi_host_layout(scenario, {{"a", "b", "c", "d"}, index, 8000, 3});
+    EXPECT_EQ(layout.local_nodes.size(), index < 3 ? 0 : 4);
+    int local_count = 0;
+    for (uint32_t id = 0; id < client_count; ++id) {
+      const bool is_local = layout.has_client({id % 2 == 0 ? hub : spoke}, id, false, {hub, spoke});
+      local_count += is_local ? 1 : 0;
+      host_counts[id] += is_local ? 1 : 0;
+    }
+    EXPECT_NEAR(local_count, index < 3 ? 1000 : 0, index < 3 ? 80 : 0);
+  }
+  EXPECT_THAT(host_counts, testing::Each(1));
+}
+
 TEST_F(ClusterLayoutTest, RejectsInvalidHostOptions) {
   const std::pair<HostOptions, std::string> cases[] = {
       {{{"a=hub"}}, R"(site "spoke" to no host)"},
@@ -55,6 +77,8 @@ TEST_F(ClusterLayoutTest, RejectsInvalidHostOptions) {
       {{{"a:80"}}, "without a port"},
       {{{"a=hub", "b", "c"}}, "only 1 nodes remain"},
       {{{"a", "b"}, 2}, "--host-index is 2"},
+      {{{"a", "b"}, 0, 8000, 2}, "--client-hosts is 2"},
+      {{{"a=hub", "b"}, 0, 8000, 1}, "one of the 1 --client-hosts"},
       {{{"a"}, 0, 65'520}, "too few ports"},
   };
   for (const auto& test_case : cases) {

@@ -107,6 +107,43 @@ TEST_F(ReportTest, CountsLostFramesInPairLatency) {
   EXPECT_EQ(row["keyframe_p99_ms"], nullptr);
 }
 
+TEST_F(ReportTest, SecondVerdictExemptsOnlyTheStallOfTheClientsOwnMachine) {
+  deliver_frames_with_gap(100, 135);
+  EXPECT_EQ(make_report(make_record())["without_client_stalls"], nullptr);
+  const std::pair<StalledClients, bool> cases[] = {
+      {{.stalls = {{4s, 5400ms}}, .viewer_ids = {0}}, true},
+      {{.stalls = {{4s, 5400ms}}, .streams = {0}}, true},
+      {{.stalls = {{4s, 5400ms}}, .viewer_ids = {1}, .streams = {1}}, false},
+      {{.stalls = {{8s, 9400ms}}, .viewer_ids = {0}}, false}};
+  for (const auto& [clients, is_exempt] : cases) {
+    history.stalled_clients = {clients};
+    const Report report = make_report(make_record());
+    EXPECT_EQ(get_verdict(report), Verdict::failed);
+    EXPECT_EQ(report["without_client_stalls"]["promises"]["stall"], is_exempt);
+    EXPECT_EQ(report["without_client_stalls"]["promises"]["deadline"], is_exempt);
+  }
+}
+
+TEST_F(ReportTest, SecondVerdictExemptsLateFramesButNoDuplicate) {
+  deliver_frames(0, 100);
+  deliver_frame(100, 600ms);
+  deliver_frame(100, 600ms);
+  history.stalled_clients = {{.stalls = {{4100ms, 4600ms}}, .viewer_ids = {0}}};
+  const Report report = make_report(make_record());
+  EXPECT_EQ(report["frames"]["late"], 2);
+  EXPECT_EQ(report["without_client_stalls"]["frames"]["late"], 0);
+  EXPECT_EQ(report["without_client_stalls"]["promises"]["order"], false);
+}
+
+TEST_F(ReportTest, DividesRelayCpuTimeByDeliveredPayload) {
+  deliver_frames(0);
+  RunRecord record = make_record();
+  record.measurements.relay_cpu_s_by_second = {0.01, 0.01};
+  const Report report = make_report(record);
+  EXPECT_NEAR(report["relay_cpu_s_per_gbit"].get<double>(), 10, 1e-9);
+  EXPECT_EQ(report["frames_by_group"]["live"]["decodable"], frame_count);
+}
+
 TEST_F(ReportTest, MergesMachinesOfOneRunOnly) {
   deliver_frames(0);
   RunRecord first = make_record();
@@ -139,6 +176,8 @@ TEST_F(ReportTest, HistoryFilePreservesReportAndDetectsTruncation) {
   RunRecord record = make_record();
   record.measurements.emulator.directions = {{.ip_bytes = 1'000'000}};
   record.measurements.link_traffic = {100, 50, 20, 10, 5, 2};
+  record.measurements.hosts = {{.address = "a", .network_stalls = {{1s, 2s}}, .sent_mbps = {7}}};
+  record.history.stalled_clients = {{.stalls = {{4s, 5s}}, .viewer_ids = {0}}};
   write_run_record(path, record);
   RunRecord copy = read_run_record(path);
   copy.history.streams = history.streams;

@@ -39,6 +39,10 @@ inline CLI::Option* add_cluster_options(CLI::App& command, ClusterOptions& optio
   command.add_option("--base-port", options.hosts.base_port, "First port of a cluster on --hosts")
       ->capture_default_str()
       ->needs(hosts);
+  command
+      .add_option("--client-hosts", options.hosts.client_host_count,
+                  "The first so many of --hosts run the clients, and the others the relays")
+      ->needs(hosts);
   return hosts->needs(host_index, secret_file);
 }
 

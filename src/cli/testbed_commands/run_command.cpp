@@ -5,6 +5,7 @@
 #include "cli/command_registry.h"
 #include "cli/testbed_commands/cluster_options.h"
 #include "cli/testbed_commands/descriptions.h"
+#include "testbed/hosts/history_transfer.h"
 #include "testbed/last_mile/network_namespace.h"
 #include "testbed/report.h"
 #include "testbed/scenario_runner.h"
@@ -42,6 +43,48 @@ RunRecord record_run(const Scenario& scenario, RunOptions options) {
   return run_scenario(scenario, std::move(options));
 }
 
+/// Runs this machine's share. With a report path, returns the whole run's report on the first host.
+std::optional<Report> run_on_hosts(const Scenario& scenario, const RunCommandOptions& options) {
+  // The machines end within seconds of each other, and then encode their histories.
+  constexpr Duration history_timeout = 60s;
+  const HostOptions& hosts = options.run.cluster.hosts;
+  const std::string first_host =
+      parse_host_list(hosts.entries, scenario, hosts.client_host_count).front().address;
+  std::optional<HistoryReceiver> receiver;
+  if (!options.report_path.empty() && hosts.local_index == 0) {
+    receiver.emplace(hosts.resolve_address(get_listen_host(first_host), RunnerPort::histories),
+                     options.run.start_time_s);
+  }
+  {
+    RunRecord record = record_run(scenario, options.run);
+    write_run_record(options.history_path, record);
+  }
+  if (receiver) {
+    std::vector<std::filesystem::path> paths =
+        receiver->receive_histories(options.history_path, hosts.entries.size(), history_timeout);
+    paths.push_back(options.history_path);
+    return check_history_files(paths, false);
+  }
+  if (options.report_path.empty()) {
+    fmt::print("wrote {}; pass every machine's history to `zephyr check`\n",
+               options.history_path.string());
+  } else {
+    send_history(options.history_path, hosts.resolve_address(first_host, RunnerPort::histories),
+                 options.run.start_time_s, hosts.local_index);
+    fmt::print("sent {} to {}, which writes the report\n", options.history_path.string(),
+               first_host);
+  }
+  return std::nullopt;
+}
+
+Report run_on_this_machine(const Scenario& scenario, const RunCommandOptions& options) {
+  RunRecord record = record_run(scenario, options.run);
+  if (!options.history_path.empty()) {
+    write_run_record(options.history_path, record);
+  }
+  return create_report(scenario, record);
+}
+
 void execute_run_command(const RunCommandOptions& options) {
   Scenario scenario = load_scenario(options.scenario_path);
   scenario.seed = options.seed.value_or(scenario.seed);
@@ -53,16 +96,10 @@ void execute_run_command(const RunCommandOptions& options) {
   install_shutdown_handlers();
   raise_descriptor_limit();
 
-  RunRecord record = record_run(scenario, options.run);
-  if (!options.history_path.empty()) {
-    write_run_record(options.history_path, record);
-  }
-  if (!options.run.cluster.hosts.entries.empty()) {
-    fmt::print("wrote {}; pass every machine's history to `zephyr check`\n",
-               options.history_path.string());
-    return;
-  }
-  const Verdict verdict = publish_report(create_report(scenario, record), options.report_path);
+  const std::optional<Report> report = options.run.cluster.hosts.entries.empty()
+                                           ? run_on_this_machine(scenario, options)
+                                           : run_on_hosts(scenario, options);
+  const Verdict verdict = report ? publish_report(*report, options.report_path) : Verdict::passed;
   if (verdict != Verdict::passed) {
     throw CLI::RuntimeError(std::to_underlying(verdict));
   }
@@ -72,8 +109,9 @@ void define_run_command(CLI::App& command) {
   command.description(testbed_command_descriptions.at("run"));
   const auto options = std::make_shared<RunCommandOptions>();
   command.add_option("scenario", options->scenario_path, "Scenario file")->required();
-  CLI::Option* report =
-      command.add_option("--report", options->report_path, "JSON report to write");
+  command.add_option(
+      "--report", options->report_path,
+      "JSON report to write; with --hosts, the first host collects the histories for it");
   CLI::Option* history = command.add_option("--history", options->history_path,
                                             "History file to write, for `zephyr check`");
   command.add_option("--seed", options->seed, "Replaces the scenario's seed");
@@ -91,7 +129,7 @@ void define_run_command(CLI::App& command) {
   CLI::Option* hosts = add_cluster_options(command, options->run.cluster);
   CLI::Option* start_time = command.add_option("--start-time", options->run.start_time_s,
                                                "Unix time at which the workload starts");
-  hosts->needs(history, start_time)->excludes(report);
+  hosts->needs(history, start_time);
   start_time->needs(hosts);
   command.callback([options] { execute_run_command(*options); });
 }

@@ -32,13 +32,28 @@ void validate_history(const Scenario& scenario, const History& history) {
   }
 }
 
+ClientStalls index_client_stalls(const History& history) {
+  ClientStalls stalls;
+  for (const StalledClients& clients : history.stalled_clients) {
+    for (const uint32_t viewer_id : clients.viewer_ids) {
+      stalls.by_viewer_id[viewer_id] = &clients.stalls;
+    }
+    for (const StreamIndex stream : clients.streams) {
+      stalls.by_stream[stream] = &clients.stalls;
+    }
+  }
+  return stalls;
+}
+
 std::vector<StreamEvidence> group_by_stream(const Scenario& scenario, const History& history,
-                                            const CellMap& cells) {
+                                            const CellMap& cells,
+                                            const ClientStalls& exempt_stalls) {
   std::vector<StreamEvidence> streams;
   for (const StreamHistory& plan : history.streams) {
     const auto index = static_cast<StreamIndex>(streams.size());
     streams.push_back({index, &plan, &scenario.get_stream_group(index),
-                       &cells.get_home_cell(get_value_or_throw(StreamName::parse(plan.name)))});
+                       &cells.get_home_cell(get_value_or_throw(StreamName::parse(plan.name))),
+                       &exempt_stalls});
   }
   for (const SessionHistory& session : history.sessions) {
     streams[session.stream].sessions.push_back(&session);
@@ -136,11 +151,14 @@ void measure_battle_skew(const std::vector<const ViewerHistory*>& subscriptions,
 }  // namespace
 
 Findings check_history(const Scenario& scenario, const History& history,
-                       const SiteSet& missing_sites) {
+                       const SiteSet& missing_sites, ClientStallPolicy stall_policy) {
   validate_history(scenario, history);
   const FaultTimeline timeline(scenario);
   const CellMap cells(scenario.make_topology());
-  const std::vector<StreamEvidence> streams = group_by_stream(scenario, history, cells);
+  const ClientStalls exempt_stalls =
+      stall_policy == ClientStallPolicy::exempt ? index_client_stalls(history) : ClientStalls();
+  const std::vector<StreamEvidence> streams =
+      group_by_stream(scenario, history, cells, exempt_stalls);
 
   std::atomic<size_t> next_index = 0;
   const auto check_streams = [&] {

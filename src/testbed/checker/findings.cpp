@@ -59,6 +59,7 @@ void Findings::merge_findings(const Findings& other) {
   }
   frames += other.frames;
   add_elements(frames_by_site, other.frames_by_site);
+  add_elements(frames_by_group, other.frames_by_group);
   add_elements(frames_by_time, other.frames_by_time);
   add_elements(latency_by_pair, other.latency_by_pair);
   required_bytes += other.required_bytes;

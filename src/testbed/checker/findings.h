@@ -78,6 +78,8 @@ struct Findings {
   FrameCounts frames;
   /// By the viewer's site.
   std::map<SiteId, FrameCounts> frames_by_site;
+  /// By the name of the stream's publisher group.
+  std::map<std::string, FrameCounts> frames_by_group;
   /// By send time, in steps of `timeline_step`.
   std::vector<FrameCounts> frames_by_time;
   uint64_t excused_frame_count = 0;

@@ -14,6 +14,17 @@ const Epoch& get_epoch(const AcceptedSession& session) {
 
 }  // namespace
 
+std::vector<TimeRange> ClientStalls::list_stalls(const ViewerHistory& viewer) const {
+  std::vector<TimeRange> stalls;
+  if (const auto entry = by_viewer_id.find(viewer.viewer_id); entry != by_viewer_id.end()) {
+    stalls = *entry->second;
+  }
+  if (const auto entry = by_stream.find(viewer.stream); entry != by_stream.end()) {
+    stalls.insert(stalls.end(), entry->second->begin(), entry->second->end());
+  }
+  return stalls;
+}
+
 void StreamEvidence::index_sessions() {
   std::ranges::stable_sort(sessions, {}, &SessionHistory::connect_time);
   std::optional<Duration> first_send_time;

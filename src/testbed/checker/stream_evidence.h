@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <vector>
 
 #include "testbed/checker/fault_timeline.h"
@@ -24,12 +26,23 @@ struct AcceptedSession {
   Duration successor_connect_time = Duration::max();
 };
 
+/// The stalls of each client's own machine.
+struct ClientStalls {
+  absl::flat_hash_map<uint32_t, const std::vector<TimeRange>*> by_viewer_id;
+  absl::flat_hash_map<StreamIndex, const std::vector<TimeRange>*> by_stream;
+
+  /// Those of the machines of `viewer` and of its publisher.
+  [[nodiscard]] std::vector<TimeRange> list_stalls(const ViewerHistory& viewer) const;
+};
+
 /// The histories that concern one stream, and the facts that several checks derive from them.
 struct StreamEvidence {
   StreamIndex index = 0;
   const StreamHistory* plan = nullptr;
   const PublisherGroup* group = nullptr;
   const CellSpec* home_cell = nullptr;
+  /// The promises do not apply during these.
+  const ClientStalls* exempt_stalls = nullptr;
   /// Every attempt, by connect time.
   std::vector<const SessionHistory*> sessions;
   /// By epoch.

@@ -74,7 +74,7 @@ class ViewerChecker {
     arrivals_.latest_start = std::max(viewer.subscribe_time, stream_.live_time) +
                              stream_.group->keyframe_interval + join_allowance;
     expected_begin_ = arrivals_.latest_start;
-    read_events();
+    read_events(exceptions);
     const ViewerReports reports(stream_, events_);
 
     FrameCounts counts;
@@ -116,7 +116,7 @@ class ViewerChecker {
   }
 
   /// Fills `outcomes_` and `arrivals_.frames`.
-  void read_events() {
+  void read_events(const ViewerExceptions& exceptions) {
     for (std::vector<FrameOutcome>& outcomes : outcomes_) {
       std::ranges::fill(outcomes, FrameOutcome{});
     }
@@ -158,7 +158,7 @@ class ViewerChecker {
                        fmt::format("arrived after frame {} of session {}",
                                    newest_frame->first.value, format_epoch(newest_frame->epoch)));
         }
-        mark_frame(event, *session);
+        mark_frame(event, *session, exceptions);
         receiving_sites_[*session][event.first.value].insert(edge_site);
       }
     }
@@ -214,7 +214,8 @@ class ViewerChecker {
     }
   }
 
-  void mark_frame(const ViewerEvent& event, size_t session_index) {
+  void mark_frame(const ViewerEvent& event, size_t session_index,
+                  const ViewerExceptions& exceptions) {
     const AcceptedSession& session = stream_.accepted_sessions[session_index];
     const SentFrame& sent = session.history->frames[event.first.value];
     const Duration latency = event.time - sent.get_send_time();
@@ -234,7 +235,8 @@ class ViewerChecker {
     if (!event.is_intact) {
       report_frame(Promise::order, event, "differs from the frame that was sent");
     }
-    if (latency > frame_deadline) {
+    if (latency > frame_deadline &&
+        !exceptions.overlaps_host_stall({sent.get_send_time(), event.time})) {
       ++findings_.late_frame_count;
       report_frame(
           Promise::deadline, event,
@@ -403,6 +405,7 @@ void check_viewers(const Scenario& scenario, const FaultTimeline& timeline,
   }
   checker.count_media_bytes();
   findings.frames += stream_counts;
+  findings.frames_by_group[stream.group->name] += stream_counts;
   if (stream_counts.expected >= min_judged_stream_frames) {
     check_on_time_ratio(stream_counts, "of the stream", {scenario.duration, stream.index},
                         findings);

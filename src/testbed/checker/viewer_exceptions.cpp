@@ -7,14 +7,23 @@ namespace zephyr {
 ViewerExceptions::ViewerExceptions(const Scenario& scenario, const FaultTimeline& timeline,
                                    const StreamEvidence& stream, const ViewerHistory& viewer,
                                    const std::vector<ViewerEvent>& events)
-    : scenario_(scenario), timeline_(timeline), stream_(stream), viewer_(viewer) {
+    : scenario_(scenario),
+      timeline_(timeline),
+      stream_(stream),
+      viewer_(viewer),
+      host_stalls_(stream.exempt_stalls->list_stalls(viewer)) {
   for (const ViewerEvent& event : events) {
     if (event.type == ViewerEvent::Type::edge) {
       edges_.emplace_back(event.time, event.edge);
       change_times_.push_back(event.time);
     }
   }
-  for (const TimeRange& pause : viewer.read_pauses) {
+  std::vector<TimeRange> pauses = viewer.read_pauses;
+  for (const TimeRange& stall : host_stalls_) {
+    // The stall also delays the reports of the frames that were lost just before it.
+    pauses.push_back({stall.begin - (max_report_delay - frame_deadline), stall.end});
+  }
+  for (const TimeRange& pause : pauses) {
     read_pauses_.push_back(
         {pause.begin, pause.end + stream.group->keyframe_interval + join_allowance});
     change_times_.insert(change_times_.end(), {pause.begin, read_pauses_.back().end});
@@ -86,6 +95,12 @@ std::vector<TimeRange> ViewerExceptions::list_excused_send_times(
 bool ViewerExceptions::is_report_excused(const AcceptedSession& session, Duration send_time) const {
   return send_time >= session.successor_connect_time - frame_deadline ||
          is_reading_paused(send_time) || is_reading_paused(send_time + frame_deadline);
+}
+
+bool ViewerExceptions::overlaps_host_stall(TimeRange range) const {
+  return std::ranges::any_of(host_stalls_, [&](const TimeRange& stall) {
+    return stall.begin <= range.end && range.begin <= stall.end;
+  });
 }
 
 WaitMeasurement ViewerExceptions::measure_wait(TimeRange wait) const {

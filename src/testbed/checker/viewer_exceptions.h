@@ -33,6 +33,9 @@ class ViewerExceptions {
   /// the viewer did not read.
   [[nodiscard]] bool is_report_excused(const AcceptedSession& session, Duration send_time) const;
 
+  /// Whether `range` overlaps one of `StreamEvidence::exempt_stalls`.
+  [[nodiscard]] bool overlaps_host_stall(TimeRange range) const;
+
   [[nodiscard]] WaitMeasurement measure_wait(TimeRange wait) const;
 
   /// False if no wait can have `WaitMeasurement::has_edge_failure`.
@@ -52,8 +55,9 @@ class ViewerExceptions {
   const FaultTimeline& timeline_;
   const StreamEvidence& stream_;
   const ViewerHistory& viewer_;
+  std::vector<TimeRange> host_stalls_;
   std::vector<std::pair<Duration, NodeId>> edges_;
-  /// Each read pause, extended by the time to join again.
+  /// Each read pause and each of `host_stalls_`, extended by the time to join again.
   std::vector<TimeRange> read_pauses_;
   /// Sorted.
   std::vector<Duration> change_times_;

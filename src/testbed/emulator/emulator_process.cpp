@@ -16,9 +16,12 @@ namespace zephyr {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkConditions, delay_ms, jitter_ms, reorder_percent,
                                    loss_percent, loss_burst_packets, loss_burst_ms, capacity_mbps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EmulatorRoute, direction, target)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharedDirection, direction, aggregator)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkSharing, listen_address, directions)
 
 EmulatorProcess::EmulatorProcess(const Scenario& scenario, const std::vector<EmulatorRoute>& routes,
-                                 Duration tick_interval, const std::filesystem::path& log_path) {
+                                 const LinkSharing& sharing, Duration tick_interval,
+                                 const std::filesystem::path& log_path) {
   boost::asio::local::stream_protocol::socket child_socket(context_);
   boost::asio::local::connect_pair(socket_, child_socket);
   process_ = std::make_unique<ChildProcess>(
@@ -33,6 +36,7 @@ EmulatorProcess::EmulatorProcess(const Scenario& scenario, const std::vector<Emu
   }
   send_request({{"directions", directions},
                 {"routes", routes},
+                {"sharing", sharing},
                 {"seed", scenario.seed},
                 {"tick_interval_us", tick_interval.count()}})
       .get_to(addresses_);
@@ -85,6 +89,12 @@ void serve_emulator_requests(std::istream& input, std::ostream& output) {
     addresses.push_back(emulator.add_route(route.direction, target).to_string());
   }
   emulator.start_forwarding();
+  std::optional<LinkRateExchange> rate_exchange;
+  if (const LinkSharing sharing = setup.at("sharing"); !sharing.directions.empty()) {
+    rate_exchange.emplace(emulator,
+                          get_value_or_throw(SocketAddress::resolve(sharing.listen_address)),
+                          sharing.directions);
+  }
   output << nlohmann::json(addresses) << '\n' << std::flush;
 
   // Each further request is an array of changes, and its reply is the statistics.

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "testbed/child_process.h"
-#include "testbed/emulator/link_emulator.h"
+#include "testbed/emulator/link_rate_exchange.h"
 
 /// Runs a `LinkEmulator` in a child process, which reads one JSON request per line of its standard
 /// input and writes one reply per line.
@@ -23,11 +23,18 @@ struct EmulatorRoute {
   std::string target;
 };
 
+/// The arguments of a `LinkRateExchange`; without `directions` none runs.
+struct LinkSharing {
+  std::string listen_address;
+  std::vector<SharedDirection> directions;
+};
+
 /// The parent's side. Its functions throw if the emulator has ended.
 class EmulatorProcess {
  public:
   EmulatorProcess(const Scenario& scenario, const std::vector<EmulatorRoute>& routes,
-                  Duration tick_interval, const std::filesystem::path& log_path);
+                  const LinkSharing& sharing, Duration tick_interval,
+                  const std::filesystem::path& log_path);
 
   /// Parallel to `routes`: the address to which a sender addresses each route's datagrams.
   [[nodiscard]] const std::vector<std::string>& get_route_addresses() const { return addresses_; }

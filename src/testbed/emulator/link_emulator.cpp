@@ -236,6 +236,11 @@ void LinkEmulator::set_direction(DirectionIndex direction, const LinkConditions&
   models_[direction].set_failed(is_failed);
 }
 
+void LinkEmulator::set_site_rate(DirectionIndex direction, double rate_mbps) {
+  const std::lock_guard lock(owners_.at(direction)->get_mutex());
+  models_[direction].set_site_rate(rate_mbps, Clock().get_time());
+}
+
 EmulatorStatistics LinkEmulator::get_statistics() const {
   EmulatorStatistics statistics{.directions = std::vector<LinkCounters>(models_.size())};
   for (const auto& worker : workers_) {

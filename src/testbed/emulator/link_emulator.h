@@ -43,6 +43,8 @@ class LinkEmulator {
 
   /// These are thread-safe.
   void set_direction(DirectionIndex direction, const LinkConditions& conditions, bool is_failed);
+  /// See `LinkModel::set_site_rate`.
+  void set_site_rate(DirectionIndex direction, double rate_mbps);
   [[nodiscard]] EmulatorStatistics get_statistics() const;
 
  private:

@@ -24,6 +24,31 @@ void LinkModel::set_conditions(const LinkConditions& conditions) {
   burst_sample_time_us_.reset();
 }
 
+void LinkModel::set_site_rate(double rate_mbps, TimePoint now) {
+  if (!shared_queue_) {
+    shared_queue_ = {.rate_expiry = now, .update_time = now};
+  }
+  advance_shared_queue(now);
+  shared_queue_->rate_mbps = rate_mbps;
+  shared_queue_->rate_expiry = now + site_rate_lifetime;
+}
+
+double LinkModel::advance_shared_queue(TimePoint now) {
+  SharedQueue& queue = *shared_queue_;
+  const auto advance = [&](TimePoint end, double rate_mbps) {
+    if (end > queue.update_time) {
+      const auto elapsed_us = static_cast<double>((end - queue.update_time).count());
+      queue.delay_us =
+          std::clamp(queue.delay_us + elapsed_us * (rate_mbps / conditions_.capacity_mbps - 1), 0.0,
+                     static_cast<double>(max_queue_delay.count()));
+      queue.update_time = end;
+    }
+  };
+  advance(std::min(now, queue.rate_expiry), queue.rate_mbps);
+  advance(now, 0);
+  return now < queue.rate_expiry ? queue.rate_mbps : 0;
+}
+
 std::optional<TimePoint> LinkModel::transmit_packet(size_t payload_bytes, TimePoint now) {
   const size_t ip_bytes = payload_bytes + ip_udp_header_bytes;
   ++counters_.packet_count;
@@ -39,8 +64,18 @@ std::optional<TimePoint> LinkModel::transmit_packet(size_t payload_bytes, TimePo
     ++counters_.queue_drop_count;
     return std::nullopt;
   }
-  const double end_us = start_us + static_cast<double>(ip_bytes * 8) / conditions_.capacity_mbps;
-  queue_end_us_ = end_us;
+  double shared_delay_us = 0;
+  if (shared_queue_) {
+    const double rate_mbps = advance_shared_queue(now);
+    shared_delay_us = shared_queue_->delay_us;
+    if (shared_delay_us >= static_cast<double>(max_queue_delay.count()) &&
+        draw_uniform() * rate_mbps > conditions_.capacity_mbps) {
+      ++counters_.queue_drop_count;
+      return std::nullopt;
+    }
+  }
+  queue_end_us_ = start_us + static_cast<double>(ip_bytes * 8) / conditions_.capacity_mbps;
+  const double end_us = std::max(*queue_end_us_, now_us + shared_delay_us);
   if (draw_loss(end_us)) {
     ++counters_.loss_drop_count;
     return std::nullopt;

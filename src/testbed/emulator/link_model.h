@@ -41,6 +41,8 @@ struct LinkCounters {
 class LinkModel {
  public:
   static constexpr Duration max_queue_delay = 50ms;
+  /// A rate from `set_site_rate` counts as 0 after this time.
+  static constexpr Duration site_rate_lifetime = 200ms;
 
   LinkModel(const LinkConditions& conditions, uint64_t seed);
 
@@ -52,6 +54,11 @@ class LinkModel {
   void set_conditions(const LinkConditions& conditions);
   void set_failed(bool is_failed) { is_failed_ = is_failed; }
 
+  /// For a link that the models of several machines share: `rate_mbps` is offered to all of them
+  /// together. Its excess over the capacity fills a fluid queue, which delays this model's packets
+  /// and, once it is full, drops their share of the excess.
+  void set_site_rate(double rate_mbps, TimePoint now);
+
   [[nodiscard]] const LinkConditions& get_conditions() const { return conditions_; }
   [[nodiscard]] bool is_failed() const { return is_failed_; }
   [[nodiscard]] const LinkCounters& get_counters() const { return counters_; }
@@ -60,6 +67,8 @@ class LinkModel {
   /// Uniform in `[0, 1)`.
   double draw_uniform();
   bool draw_loss(double time_us);
+  /// Returns the rate that enters the shared queue at `now`.
+  double advance_shared_queue(TimePoint now);
 
   LinkConditions conditions_;
   SplitMix64 random_;
@@ -71,6 +80,14 @@ class LinkModel {
   std::optional<double> queue_end_us_;
   TimePoint last_arrival_ = TimePoint::min();
   LinkCounters counters_;
+
+  struct SharedQueue {
+    double rate_mbps = 0;
+    TimePoint rate_expiry;
+    double delay_us = 0;
+    TimePoint update_time;
+  };
+  std::optional<SharedQueue> shared_queue_;
 };
 
 }  // namespace zephyr

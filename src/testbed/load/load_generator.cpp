@@ -40,30 +40,36 @@ class MediaThread {
       : thread(context, index, is_batching) {}
 
   void add_publisher(const PublisherPlan& plan) {
-    const TransportChoice transport =
-        thread.get_context().scenario.get_stream_group(plan.stream).transport;
+    const PublisherGroup& group = thread.get_context().scenario.get_stream_group(plan.stream);
     thread.add_client(std::make_unique<LoadPublisher>(
-        thread, acquire_pool(ClientRole::publisher, transport, {}), plan));
+        thread,
+        acquire_pool(ClientRole::publisher, group.transport, group.has_connection_per_client, {}),
+        plan));
   }
 
   void add_viewer(ViewerPlan plan) {
-    const TransportChoice transport =
-        plan.viewer_group_index
-            ? thread.get_context().scenario.viewers[*plan.viewer_group_index].transport
-            : TransportChoice::tcp;
-    Client& pool = acquire_pool(ClientRole::viewer, transport, plan.read_pauses);
+    const ViewerGroup battle_group{.transport = TransportChoice::tcp};
+    const ViewerGroup& group = plan.viewer_group_index
+                                   ? thread.get_context().scenario.viewers[*plan.viewer_group_index]
+                                   : battle_group;
+    Client& pool = acquire_pool(ClientRole::viewer, group.transport,
+                                group.has_connection_per_client, plan.read_pauses);
     thread.add_client(std::make_unique<LoadViewer>(thread, pool, std::move(plan)));
   }
 
   LoadThread thread;
 
  private:
-  /// Clients with equal arguments share a pool. With `pauses`, each has its own socket.
-  Client& acquire_pool(ClientRole role, TransportChoice transport,
+  /// Clients with equal arguments share a pool, unless `has_connection_per_client`: a phone knows
+  /// nothing that another one has learned of the edges. With `pauses`, each has its own socket.
+  Client& acquire_pool(ClientRole role, TransportChoice transport, bool has_connection_per_client,
                        const std::vector<TimeRange>& pauses) {
-    Client*& pool = pools_[{role, transport, pauses}];
+    has_connection_per_client |= thread.get_context().options.uses_connection_per_client;
+    Client* own_pool = nullptr;
+    Client*& pool = has_connection_per_client ? own_pool : pools_[{role, transport, pauses}];
     if (pool == nullptr) {
-      pool = &thread.add_connection_pool(pauses.empty() ? max_media_channels_per_connection : 1,
+      const bool is_multiplexed = pauses.empty() && !has_connection_per_client;
+      pool = &thread.add_connection_pool(is_multiplexed ? max_media_channels_per_connection : 1,
                                          transport);
       for (const TimeRange& pause : pauses) {
         thread.schedule_task(pause.begin, std::bind_front(&Client::set_reading_paused, pool, true));
@@ -85,7 +91,7 @@ struct LoadGenerator::State {
   void add_media_clients(const ClusterLayout& layout);
   /// Returns a thread for one client, since a network namespace belongs to a thread.
   MediaThread& add_last_mile_thread(const LastMileHistory& link);
-  void add_replays(const std::function<bool(NodeId)>& is_local);
+  void add_replays(const ClusterLayout& layout);
 
   LoadContext context;
   std::list<MediaThread> media_threads;
@@ -108,17 +114,22 @@ void LoadGenerator::State::add_media_clients(const ClusterLayout& layout) {
                : std::nullopt;
   };
   std::vector<ViewerPlan> viewers = context.workload.plan_viewers([&](NodeId node) {
-    return layout.local_last_mile_index || layout.local_nodes.contains(node);
+    return layout.local_last_mile_index || layout.local_client_host_index ||
+           layout.local_nodes.contains(node);
   });
   std::erase_if(viewers, [&](const ViewerPlan& plan) {
-    return !layout.has_client(plan.edge, plan.viewer_id, find_viewer_profile(plan).has_value());
+    if (!plan.viewer_group_index) {
+      return !layout.has_client(plan.edge, plan.viewer_id, false, {plan.edge.site});
+    }
+    const ViewerGroup& group = context.scenario.viewers[*plan.viewer_group_index];
+    return !layout.has_client(plan.edge, plan.viewer_id, group.profile_index.has_value(),
+                              group.sites);
   });
   std::vector<const PublisherPlan*> publishers;
   std::vector<StreamIndex> client_streams;
   for (const PublisherPlan& plan : context.workload.get_publishers()) {
-    const bool has_profile =
-        context.scenario.get_stream_group(plan.stream).profile_index.has_value();
-    if (layout.has_client(plan.edge, plan.stream, has_profile) &&
+    const PublisherGroup& group = context.scenario.get_stream_group(plan.stream);
+    if (layout.has_client(plan.edge, plan.stream, group.profile_index.has_value(), group.sites) &&
         plan.start_time < plan.stop_time) {
       publishers.push_back(&plan);
       client_streams.push_back(plan.stream);
@@ -153,11 +164,12 @@ void LoadGenerator::State::add_media_clients(const ClusterLayout& layout) {
   }
 }
 
-void LoadGenerator::State::add_replays(const std::function<bool(NodeId)>& is_local) {
+void LoadGenerator::State::add_replays(const ClusterLayout& layout) {
   Client& pool = replay_thread.add_connection_pool(max_replays_per_connection);
   for (const ScenarioEvent& event : context.scenario.events) {
     for (const SiteId site : event.sites) {
-      if (event.type == EventType::replay && is_local({site})) {
+      if (event.type == EventType::replay &&
+          layout.has_client({site}, event.group_index, false, event.sites)) {
         replay_thread.add_client(
             std::make_unique<LoadReplay>(replay_thread, pool, event, NodeId{site}));
       }
@@ -168,9 +180,8 @@ void LoadGenerator::State::add_replays(const std::function<bool(NodeId)>& is_loc
 LoadGenerator::LoadGenerator(const Scenario& scenario, const ClusterLayout& layout,
                              LoadOptions options)
     : state_(std::make_unique<State>(scenario, layout, std::move(options))) {
-  const auto is_local = [&](NodeId node) { return layout.local_nodes.contains(node); };
   state_->add_media_clients(layout);
-  state_->add_replays(is_local);
+  state_->add_replays(layout);
   for (LoadThread* thread : state_->all_threads) {
     thread->start_thread();
   }

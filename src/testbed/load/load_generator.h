@@ -35,9 +35,9 @@ struct LoadProgress {
   uint64_t acknowledged_segment_count = 0;
 };
 
-/// Runs the publishers, viewers and workload events of `layout.local_nodes` with the client
-/// library, on threads of its own. The workload is a function of the scenario and its seed, so the
-/// machines of a run agree on it without communication.
+/// Runs the publishers, viewers and workload events that `layout` gives this machine with the
+/// client library, on threads of its own. The workload is a function of the scenario and its seed,
+/// so the machines of a run agree on it without communication.
 class LoadGenerator {
  public:
   /// Starts the threads. `scenario` must outlive the generator.

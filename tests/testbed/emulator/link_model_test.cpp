@@ -51,6 +51,32 @@ TEST(LinkModelTest, TimedBurstsDoNotDependOnPacketRate) {
   }
 }
 
+TEST(LinkModelTest, ModelsThatKnowTheSiteRateShareTheCapacityInProportion) {
+  // 80 and 8 Mbit/s on a link of 44 Mbit/s.
+  for (const Duration interval : {100us, 1000us}) {
+    LinkModel model({.capacity_mbps = 44}, 1);
+    for (TimePoint now; now < TimePoint(10s); now += interval) {
+      if (now.time_since_epoch() % 50ms == 0s) {
+        model.set_site_rate(88, now);
+      }
+      const std::optional<TimePoint> arrival = model.transmit_packet(payload_bytes, now);
+      if (arrival && now > TimePoint(100ms)) {
+        ASSERT_NEAR(to_milliseconds(*arrival - now), 50, 1);
+      }
+    }
+    const LinkCounters& counters = model.get_counters();
+    EXPECT_NEAR(static_cast<double>(counters.queue_drop_count) / counters.packet_count, 0.5, 0.02);
+  }
+}
+
+TEST(LinkModelTest, SharedQueueDrainsOnceTheSiteRateExpires) {
+  LinkModel model({.capacity_mbps = 8}, 1);
+  model.set_site_rate(80, TimePoint(0s));
+  const TimePoint expiry(LinkModel::site_rate_lifetime);
+  EXPECT_EQ(model.transmit_packet(payload_bytes, expiry + 20ms), expiry + 50ms);
+  EXPECT_EQ(model.transmit_packet(payload_bytes, expiry + 60ms), expiry + 61ms);
+}
+
 TEST(LinkModelTest, ReordersOnlyIfConfigured) {
   LinkConditions conditions{.delay_ms = 10, .jitter_ms = 5};
   EXPECT_TRUE(std::ranges::is_sorted(transmit_packets(conditions, 100us, 1000).arrivals));

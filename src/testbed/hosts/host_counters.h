@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "testbed/hosts/host_record.h"
+
+namespace zephyr {
+
+/// The kernel's totals for the machine and for the network namespace of this process.
+struct HostCounters {
+  struct DeviceBytes {
+    uint64_t received = 0;
+    uint64_t sent = 0;
+  };
+
+  uint64_t total_ticks = 0;
+  uint64_t idle_ticks = 0;
+  uint64_t steal_ticks = 0;
+  /// By name, without the loopback device.
+  std::map<std::string, DeviceBytes> devices;
+};
+
+HostCounters read_host_counters();
+
+/// Appends the second between `previous` and `current` to the series of `record`.
+void append_host_load(const HostCounters& previous, const HostCounters& current,
+                      HostRecord& record);
+
+}  // namespace zephyr

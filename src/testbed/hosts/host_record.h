@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "testbed/history.h"
+
+namespace zephyr {
+
+/// What the `HostProbe` of one machine measured, in run time.
+struct HostRecord {
+  /// Into `--hosts`.
+  uint32_t index = 0;
+  /// The first so many entries run the clients.
+  uint32_t client_host_count = 0;
+  std::string address;
+  std::vector<NodeId> nodes;
+  /// A core ran no probe thread. Sorted and disjoint.
+  std::vector<TimeRange> processor_stalls;
+  /// No peer's echo arrived in time. Sorted and disjoint.
+  std::vector<TimeRange> network_stalls;
+  uint64_t sent_echo_count = 0;
+  uint64_t timely_echo_count = 0;
+  /// By second of the run. The percentages are of all cores; the rates are of the busiest device.
+  std::vector<uint32_t> busy_percent;
+  std::vector<uint32_t> steal_percent;
+  std::vector<uint32_t> sent_mbps;
+  std::vector<uint32_t> received_mbps;
+};
+
+}  // namespace zephyr
