@@ -13,7 +13,8 @@ void AccessMonitor::set_alternate_edges(const std::string& address, EdgeList edg
 
 void AccessMonitor::probe_alternate_edges(const std::string& silent_address, bool probes_all_ranks,
                                           TimePoint now) {
-  const EdgeList edges = alternates_[silent_address];
+  const auto entry = alternates_.find(silent_address);
+  const EdgeList edges = entry == alternates_.end() ? nullptr : entry->second;
   const std::vector<size_t> indexes =
       edges ? select_probe_targets(client_, edges, {silent_address}, now) : std::vector<size_t>();
   const std::string& best_address = indexes.empty() ? silent_address : (*edges)[indexes.front()];

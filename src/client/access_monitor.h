@@ -30,6 +30,11 @@ class AccessMonitor {
   void probe_alternate_edges(const std::string& silent_address, bool probes_all_ranks,
                              TimePoint now);
 
+  /// The lists of all attempts, by the address of the attempt.
+  [[nodiscard]] const std::map<std::string, EdgeList>& get_edge_lists() const {
+    return alternates_;
+  }
+
   /// A handshake or a ping that started at `start_time` has completed, on any connection.
   void record_round_trip(TimePoint start_time) {
     latest_start_time_ = std::max(latest_start_time_, start_time);

@@ -1,6 +1,7 @@
 #include "client/client.h"
 
 #include <cassert>
+#include <ranges>
 
 namespace zephyr {
 
@@ -65,14 +66,34 @@ EdgeConnection& Client::acquire_connection(const std::string& address, TimePoint
   });
   if (entry == edge.connections.end()) {
     entry = edge.connections.insert(
-        entry, std::make_unique<EdgeConnection>(transport_, address, config_.connection,
-                                                edge.health, access_monitor_, now, use));
+        entry,
+        std::make_unique<EdgeConnection>(transport_, address, config_.connection, edge.health,
+                                         access_monitor_, now, use, find_resumption(address)));
     (*entry)->set_reading_paused(is_reading_paused_, now);
     ++statistics_.opened_connection_count;
   }
   statistics_.max_channels_per_connection =
       std::max(statistics_.max_channels_per_connection, (*entry)->get_channel_count() + 1);
   return **entry;
+}
+
+const ResumptionState* Client::find_resumption(const std::string& address) const {
+  const EdgeConnection::Health* latest = nullptr;
+  for (const EdgeList& list : std::views::values(access_monitor_.get_edge_lists())) {
+    if (std::ranges::count(*list, address) == 0) {
+      continue;
+    }
+    for (const std::string& issuer : *list) {
+      const auto entry = edges_.find(issuer);
+      if (entry != edges_.end() && entry->second.health.resumption &&
+          (issuer.starts_with(tls_address_prefix) || !address.starts_with(tls_address_prefix)) &&
+          (latest == nullptr ||
+           entry->second.health.last_connect_time > latest->last_connect_time)) {
+        latest = &entry->second.health;
+      }
+    }
+  }
+  return latest == nullptr ? nullptr : &*latest->resumption;
 }
 
 void ClientTimer::set_expiry(TimePoint time) {

@@ -73,6 +73,11 @@ class Client {
   EdgeConnection& acquire_connection(const std::string& address, TimePoint now,
                                      ConnectionUse use = ConnectionUse::live);
 
+  /// Returns the state of the most recently connected edge that shares a list with `address`, or
+  /// null. The edges of other lists may belong to other deployments, and must not vouch for it; nor
+  /// may a plain edge for a TLS one.
+  [[nodiscard]] const ResumptionState* find_resumption(const std::string& address) const;
+
   Transport& transport_;
   ClientConfig config_;
   ClientStatistics statistics_;

@@ -20,18 +20,28 @@ constexpr Duration probe_interval = 80ms;
 /// After another edge's reply, a live edge gets the round trip plus this time for its own.
 constexpr Duration reply_margin = 20ms;
 
+std::unique_ptr<ByteStream> open_edge_stream(Transport& transport, const std::string& address,
+                                             ByteStreamListener& listener, ConnectionUse use,
+                                             const ResumptionState* resumption) {
+  if (use == ConnectionUse::replay) {
+    return transport.open_tcp_stream(address, listener);
+  }
+  return resumption != nullptr ? transport.resume_stream(address, listener, *resumption)
+                               : transport.open_stream(address, listener);
+}
+
 }  // namespace
 
 EdgeConnection::EdgeConnection(Transport& transport, const std::string& address,
                                const ConnectionConfig& config, Health& health,
-                               AccessMonitor& access_monitor, TimePoint now, ConnectionUse use)
+                               AccessMonitor& access_monitor, TimePoint now, ConnectionUse use,
+                               const ResumptionState* resumption)
     : address_(address),
       config_(config),
       health_(health),
       access_monitor_(access_monitor),
       use_(use),
-      stream_(use == ConnectionUse::replay ? transport.open_tcp_stream(address, *this)
-                                           : transport.open_stream(address, *this)),
+      stream_(open_edge_stream(transport, address, *this, use, resumption)),
       reader_(max_control_bytes),
       open_time_(now),
       last_use_time_(now),
@@ -265,6 +275,7 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
     health_.consecutive_failure_count = 0;
   } else if (message.has_edge_status()) {
     edge_status_ = message.edge_status();
+    store_ticket(edge_status_.resumption_ticket());
   }
   if (edge_status_.is_unavailable()) {
     health_.failure_time = now;
@@ -275,6 +286,16 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
     health_.failure_time.reset();
   }
   return {};
+}
+
+void EdgeConnection::store_ticket(const proto::native::ResumptionTicket& ticket) {
+  ResumptionState state{.round_trip = handshake_duration_.value_or(Duration::zero())};
+  if (ticket.id().size() == state.ticket.id.size() &&
+      ticket.secret().size() == state.ticket.secret.size()) {
+    std::ranges::copy(ticket.id(), state.ticket.id.begin());
+    std::ranges::copy(ticket.secret(), state.ticket.secret.begin());
+    health_.resumption = state;
+  }
 }
 
 void EdgeConnection::send_ping(TimePoint now) {

@@ -60,11 +60,14 @@ class EdgeConnection final : private ByteStreamListener {
     TimePoint last_connect_time = TimePoint::min();
     /// If the last failure was silence: when the probes of other edges started.
     std::optional<TimePoint> probe_start_time;
+    /// From the latest session that got a ticket.
+    std::optional<ResumptionState> resumption;
   };
 
   EdgeConnection(Transport& transport, const std::string& address, const ConnectionConfig& config,
                  Health& health, AccessMonitor& access_monitor, TimePoint now,
-                 ConnectionUse use = ConnectionUse::live);
+                 ConnectionUse use = ConnectionUse::live,
+                 const ResumptionState* resumption = nullptr);
 
   ChannelId add_channel(ChannelListener& listener);
   void remove_channel(ChannelId channel);
@@ -118,6 +121,7 @@ class EdgeConnection final : private ByteStreamListener {
   bool check_silence(Duration ping_delay, TimePoint now);
   Result<void> dispatch_message(const NativeMessage& message, TimePoint now);
   Result<void> handle_connection_control(const proto::native::EdgeMessage& message, TimePoint now);
+  void store_ticket(const proto::native::ResumptionTicket& ticket);
   void send_ping(TimePoint now);
   /// Calls `callback` for each channel in id order; it may remove channels.
   void visit_channels(const auto& callback);

@@ -24,13 +24,14 @@ UdpSocket open_socket(const SocketAddress& edge) {
 }  // namespace
 
 QuicSocket::QuicSocket(boost::asio::io_context& context, const Clock& clock,
-                       const SocketAddress& edge, DatagramHandler handle_datagram)
+                       const SocketAddress& edge, const ConnectionFactory& create_connection,
+                       DatagramHandler handle_datagram)
     : clock_(clock),
       handle_datagram_(std::move(handle_datagram)),
       socket_(open_socket(edge)),
       waiter_(context, socket_.get_descriptor()),
       path_{socket_.get_local_address(), edge},
-      connection_(*this, path_, last_mile::native_quic_protocol, clock.get_time()) {}
+      connection_(create_connection(*this, path_)) {}
 
 void QuicSocket::read_datagrams() {
   const auto handle_train = [this](const DatagramTrain& train) {
@@ -54,9 +55,9 @@ void QuicSocket::receive_datagram(ByteSpan bytes) {
     }
     return;
   }
-  connection_.receive_udp_datagram(path_, bytes, arrival_time_);
-  if (!direct_ && connection_.is_established()) {
-    direct_.emplace(connection_.export_secret(), connection_.get_first_server_id(),
+  connection_->receive_udp_datagram(path_, bytes, arrival_time_);
+  if (!direct_ && connection_->is_established()) {
+    direct_.emplace(connection_->export_secret(), connection_->get_first_server_id(),
                     /*is_server=*/false);
   }
 }
@@ -94,7 +95,7 @@ bool QuicSocket::has_pending_input() const {
 }
 
 TimePoint QuicSocket::flush_output(TimePoint now) {
-  const TimePoint wakeup_time = connection_.advance_time(now);
+  const TimePoint wakeup_time = connection_->advance_time(now);
   if (std::exchange(has_queued_output_, false)) {
     socket_.flush_datagrams();
   }

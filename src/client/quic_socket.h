@@ -9,15 +9,17 @@
 
 namespace zephyr {
 
-/// A client's QUIC connection on its own UDP socket. The socket is not connected, so the kernel
+/// A client's connection on its own UDP socket. The socket is not connected, so the kernel
 /// chooses a new source address when the device changes networks.
 class QuicSocket final : private last_mile::QuicListener {
  public:
   using DatagramHandler = std::function<void(ByteSpan payload, TimePoint arrival_time)>;
+  using ConnectionFactory = std::function<std::unique_ptr<last_mile::SecureConnection>(
+      last_mile::QuicListener& listener, const last_mile::QuicPath& path)>;
 
   /// Throws if no socket can be opened. `clock` outlives the socket.
   QuicSocket(boost::asio::io_context& context, const Clock& clock, const SocketAddress& edge,
-             DatagramHandler handle_datagram);
+             const ConnectionFactory& create_connection, DatagramHandler handle_datagram);
   ~QuicSocket() override { waiter_.release(); }
 
   /// Calls `callback` once, with an error code, when `read_datagrams` has work.
@@ -33,7 +35,7 @@ class QuicSocket final : private last_mile::QuicListener {
   /// Sends what the connection has produced, and returns when to call again.
   TimePoint flush_output(TimePoint now);
 
-  [[nodiscard]] last_mile::QuicConnection& get_connection() { return connection_; }
+  [[nodiscard]] last_mile::SecureConnection& get_connection() { return *connection_; }
   /// True once after each ICMP message that says that nothing listens on the edge's port.
   [[nodiscard]] bool take_refusal() { return std::exchange(is_refused_, false); }
   [[nodiscard]] bool has_received_input() const { return arrival_time_ != never; }
@@ -50,7 +52,7 @@ class QuicSocket final : private last_mile::QuicListener {
   /// Does not own the socket's descriptor.
   boost::asio::posix::stream_descriptor waiter_;
   last_mile::QuicPath path_;
-  last_mile::QuicConnection connection_;
+  std::unique_ptr<last_mile::SecureConnection> connection_;
   std::optional<last_mile::DirectChannel> direct_;
   /// Of the latest datagram.
   TimePoint arrival_time_ = never;

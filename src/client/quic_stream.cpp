@@ -3,7 +3,6 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
-#include "client/quic_socket.h"
 #include "client/tunnel_client.h"
 #include "last_mile/media_session.h"
 #include "wire/common_codec.h"
@@ -29,14 +28,16 @@ constexpr Duration max_probe_interval = 1s;
 /// The state of a stream, which pending handlers keep alive after its destruction.
 struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   QuicStreamState(boost::asio::io_context& context, const Clock& time_source,
-                  const SocketAddress& edge, Transport& transport, std::string tcp_address,
+                  const SocketAddress& edge, const QuicSocket::ConnectionFactory& create_connection,
+                  Transport& transport, std::string tcp_address,
                   ByteStreamListener& stream_listener)
       : clock(time_source),
         tcp_transport(transport),
         address(std::move(tcp_address)),
         listener(&stream_listener),
         timer(context),
-        socket(context, clock, edge, std::bind_front(&QuicStreamState::handle_datagram, this)) {}
+        socket(context, clock, edge, create_connection,
+               std::bind_front(&QuicStreamState::handle_datagram, this)) {}
 
   void wait_for_input() {
     if (is_reading_paused || listener == nullptr || std::exchange(is_waiting_for_input, true)) {
@@ -76,7 +77,7 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   }
 
   void run_iteration() {
-    last_mile::QuicConnection& connection = socket.get_connection();
+    last_mile::SecureConnection& connection = socket.get_connection();
     if (socket.take_refusal()) {
       is_refused = true;
     }
@@ -373,8 +374,8 @@ class SessionStream final : public QuicStream {
 
   void set_reading_paused(bool is_paused) override { state_->set_reading_paused(is_paused); }
 
-  [[nodiscard]] Digest get_certificate_hash() const override {
-    return state_->socket.get_connection().get_peer_certificate_hash();
+  [[nodiscard]] const last_mile::SecureConnection& get_connection() const override {
+    return state_->socket.get_connection();
   }
 
   [[nodiscard]] bool has_received_input() const override {
@@ -388,11 +389,12 @@ class SessionStream final : public QuicStream {
 }  // namespace
 
 std::unique_ptr<QuicStream> open_quic_stream(boost::asio::io_context& context, const Clock& clock,
-                                             const SocketAddress& edge, Transport& tcp_transport,
-                                             const std::string& address,
+                                             const SocketAddress& edge,
+                                             const QuicSocket::ConnectionFactory& create_connection,
+                                             Transport& tcp_transport, const std::string& address,
                                              ByteStreamListener& listener) {
-  return std::make_unique<SessionStream>(
-      std::make_shared<QuicStreamState>(context, clock, edge, tcp_transport, address, listener));
+  return std::make_unique<SessionStream>(std::make_shared<QuicStreamState>(
+      context, clock, edge, create_connection, tcp_transport, address, listener));
 }
 
 }  // namespace zephyr

@@ -25,9 +25,9 @@ constexpr int max_unsent_kernel_bytes = 128 << 10;
 
 /// The socket state, which pending handlers keep alive after the stream's destruction.
 struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
-  TcpSocket(asio::io_context& context, const Clock& time_source, Bytes& buffer,
+  TcpSocket(asio::io_context& context, const Clock& time_source,
             ByteStreamListener& stream_listener)
-      : socket(context), clock(time_source), read_buffer(buffer), listener(&stream_listener) {}
+      : socket(context), clock(time_source), listener(&stream_listener) {}
 
   /// Returns a completion handler that does nothing once the stream is closed or has failed.
   auto make_handler(auto callback) {
@@ -128,6 +128,8 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
   }
 
   void read_input() {
+    // The streams of a thread share one buffer, which therefore stays in the cache.
+    thread_local Bytes read_buffer(read_buffer_bytes);
     is_read_scheduled = false;
     size_t size = read_buffer.size();
     for (int count = 0;
@@ -179,7 +181,6 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
   std::shared_ptr<TcpConnector> connector;
   tcp::socket socket;
   const Clock& clock;
-  Bytes& read_buffer;
   ByteStreamListener* listener;
   /// `writing` is being written from `write_offset`; `pending` collects the bytes that follow it.
   Bytes writing;
@@ -273,8 +274,7 @@ TcpTransport::TcpTransport(asio::io_context& context, const Clock& clock, TlsCon
     : context_(context),
       clock_(clock),
       tls_context_(std::move(tls_context)),
-      resolver_(context, clock),
-      read_buffer_(read_buffer_bytes) {}
+      resolver_(context, clock) {}
 
 std::unique_ptr<ByteStream> TcpTransport::open_stream(const std::string& address,
                                                       ByteStreamListener& listener) {
@@ -284,14 +284,11 @@ std::unique_ptr<ByteStream> TcpTransport::open_stream(const std::string& address
 std::unique_ptr<ByteStream> TcpTransport::open_stream(const std::string& address,
                                                       ByteStreamListener& listener,
                                                       PeerHandler handle_peers) {
-  auto state = std::make_shared<TcpSocket>(context_, clock_, read_buffer_, listener);
-  const std::string host_port(remove_tls_prefix(address));
-  HostResolver::Request lookup = resolver_.resolve_host(
-      host_port, [this, state, host_port, tls_context = select_tls_context(address),
-                  handle_peers = std::move(handle_peers)](HostResolver::Addresses peers) {
-        if (peers) {
-          ranking_.sort_addresses(*peers);
-        }
+  auto state = std::make_shared<TcpSocket>(context_, clock_, listener);
+  HostResolver::Request lookup = resolve_peers(
+      address, [state, host_port = std::string(remove_tls_prefix(address)),
+                tls_context = select_tls_context(address),
+                handle_peers = std::move(handle_peers)](const HostResolver::Addresses& peers) {
         state->start_connecting(host_port, peers, tls_context);
         if (peers) {
           handle_peers(*peers);
@@ -300,10 +297,22 @@ std::unique_ptr<ByteStream> TcpTransport::open_stream(const std::string& address
   return std::make_unique<TcpStream>(std::move(state), ranking_, std::move(lookup));
 }
 
+HostResolver::Request TcpTransport::resolve_peers(const std::string& address,
+                                                  HostResolver::ResultHandler handle_peers) {
+  return resolver_.resolve_host(
+      std::string(remove_tls_prefix(address)),
+      [this, handle_peers = std::move(handle_peers)](HostResolver::Addresses peers) {
+        if (peers) {
+          ranking_.sort_addresses(*peers);
+        }
+        handle_peers(peers);
+      });
+}
+
 std::unique_ptr<ByteStream> TcpTransport::open_stream(const std::string& address,
                                                       ByteStreamListener& listener,
                                                       const SocketAddress& first_peer) {
-  auto state = std::make_shared<TcpSocket>(context_, clock_, read_buffer_, listener);
+  auto state = std::make_shared<TcpSocket>(context_, clock_, listener);
   const std::string host_port(remove_tls_prefix(address));
   std::vector<SocketAddress> peers = resolver_.get_last_addresses(host_port);
   ranking_.sort_addresses(peers);

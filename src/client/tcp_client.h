@@ -29,6 +29,10 @@ class TcpTransport final : public Transport {
   std::unique_ptr<ByteStream> open_stream(const std::string& address, ByteStreamListener& listener,
                                           const SocketAddress& first_peer);
 
+  /// Calls `handle_peers` with the addresses of the host, best first; see `HostResolver`.
+  [[nodiscard]] HostResolver::Request resolve_peers(const std::string& address,
+                                                    HostResolver::ResultHandler handle_peers);
+
   [[nodiscard]] AddressRanking& get_ranking() { return ranking_; }
 
  private:
@@ -40,8 +44,6 @@ class TcpTransport final : public Transport {
   TlsContext tls_context_;
   HostResolver resolver_;
   AddressRanking ranking_;
-  /// Shared by all streams, so it stays in the processor's cache.
-  Bytes read_buffer_;
 };
 
 /// A `Client` with real TCP and QUIC sockets and its periodic timer. Callbacks run on the thread

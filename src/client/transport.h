@@ -9,6 +9,7 @@
 #include "base/path_estimate.h"
 #include "base/time.h"
 #include "last_mile/outgoing_message.h"
+#include "last_mile/resumption_ticket.h"
 
 namespace zephyr {
 
@@ -93,6 +94,13 @@ class ByteStream {
   [[nodiscard]] virtual TimePoint refresh_time(TimePoint event_time) const { return event_time; }
 };
 
+/// What an earlier session has learned that shortens the next connection to the same deployment.
+struct ResumptionState {
+  last_mile::ResumptionTicket ticket;
+  /// To the edge that has issued the ticket.
+  Duration round_trip{};
+};
+
 /// The client library's only access to the network.
 class Transport {
  public:
@@ -102,6 +110,12 @@ class Transport {
   /// completes.
   virtual std::unique_ptr<ByteStream> open_stream(const std::string& address,
                                                   ByteStreamListener& listener) = 0;
+  /// The same, with a state that may replace the handshake.
+  virtual std::unique_ptr<ByteStream> resume_stream(const std::string& address,
+                                                    ByteStreamListener& listener,
+                                                    const ResumptionState& /*state*/) {
+    return open_stream(address, listener);
+  }
   /// The same without QUIC, for replay.
   virtual std::unique_ptr<ByteStream> open_tcp_stream(const std::string& address,
                                                       ByteStreamListener& listener) {

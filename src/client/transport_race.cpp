@@ -1,12 +1,16 @@
 #include "client/transport_race.h"
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <list>
 
 #include "client/quic_stream.h"
 #include "client/tcp_client.h"
+#include "last_mile/quic_connection.h"
+#include "last_mile/resumed_connection.h"
 #include "wire/common_codec.h"
 #include "wire/native_codec.h"
+#include "wire/native_early_data.h"
 
 namespace zephyr {
 namespace {
@@ -17,6 +21,9 @@ constexpr Duration silent_grace_period = 50ms;
 constexpr Duration responsive_grace_period = 500ms;
 /// Covers a failover through all edges. A connection that starts in this time stays TCP.
 constexpr Duration quic_hold_down = 10s;
+/// A resumption runs alone for two round trips and this time. An edge that takes the clients of a
+/// failed one answers late, and their handshakes would then multiply its work.
+constexpr Duration resumption_head_start = 200ms;
 constexpr size_t max_status_bytes = size_t{16} << 10;
 
 }  // namespace
@@ -24,18 +31,26 @@ constexpr size_t max_status_bytes = size_t{16} << 10;
 /// Holds the output until one attempt has won, and then forwards everything to it.
 class RacingTransport::Stream final : public ByteStream {
  public:
-  Stream(RacingTransport& transport, const std::string& address, ByteStreamListener& listener)
+  /// `state` may be null.
+  Stream(RacingTransport& transport, std::string address, ByteStreamListener& listener,
+         const ResumptionState* state)
       : transport_(transport),
+        address_(std::move(address)),
         listener_(listener),
-        requires_offer_(address.starts_with(tls_address_prefix)),
         timer_(transport.context_) {
-    Attempt& tcp = attempts_.emplace_back(*this);
-    tcp.stream = transport.tcp_transport_.open_stream(
-        address, tcp, std::bind_front(&Stream::start_quic_attempts, this, address));
-    proto::native::ClientMessage message;
-    message.mutable_hello()->set_version(native_protocol_version);
-    message.mutable_hello()->set_requests_quic_offer(true);
-    append_control_message(tcp.stream->prepare_output(), connection_channel, message);
+    if (state != nullptr) {
+      // The first requests are appended before the handler runs.
+      boost::asio::post(transport.context_,
+                        [this, token = std::weak_ptr(race_token_), state = *state] {
+                          if (!token.expired()) {
+                            lookup_ = transport_.tcp_transport_.resolve_peers(
+                                address_, std::bind_front(&Stream::start_resumption, this, state));
+                          }
+                        });
+    }
+    if (state == nullptr || transport.has_tcp_won_) {
+      start_handshakes();
+    }
   }
 
   Bytes& prepare_output() override { return winner_ ? winner_->prepare_output() : pending_; }
@@ -80,7 +95,9 @@ class RacingTransport::Stream final : public ByteStream {
     if (quic_peer_) {
       transport_.tcp_transport_.get_ranking().record_silence(*quic_peer_);
       hold_down_unusable_quic();
-    } else if (ByteStream* tcp = winner_ ? winner_.get() : attempts_.front().stream.get()) {
+    } else if (ByteStream* tcp = winner_                   ? winner_.get()
+                                 : tcp_attempt_ != nullptr ? tcp_attempt_->stream.get()
+                                                           : nullptr) {
       tcp->report_silence();
     }
   }
@@ -164,6 +181,8 @@ class RacingTransport::Stream final : public ByteStream {
     QuicStream* quic = nullptr;
     /// Empty for TCP.
     std::optional<SocketAddress> peer;
+    /// For a resumption: how much of `pending_` its first datagram has carried.
+    std::optional<size_t> early_data_size;
     bool is_connected = false;
   };
 
@@ -174,8 +193,44 @@ class RacingTransport::Stream final : public ByteStream {
     }
   }
 
+  void start_resumption(const ResumptionState& state, const HostResolver::Addresses& peers) {
+    const TimePoint now = transport_.clock_.get_time();
+    ByteSpan early_data = pending_;
+    early_data = take_front(early_data, last_mile::ResumedConnection::max_early_data_bytes);
+    early_data = early_data.first(measure_replay_safe_prefix(early_data));
+    start_udp_attempts(peers.value_or(std::vector<SocketAddress>()), early_data.size(),
+                       [&](last_mile::QuicListener& listener, const last_mile::QuicPath& path) {
+                         return std::make_unique<last_mile::ResumedConnection>(
+                             listener, path, state.ticket, early_data, state.round_trip, now);
+                       });
+    if (tcp_attempt_ == nullptr) {
+      handshake_start_time_ = now + 2 * state.round_trip + resumption_head_start;
+      evaluate_attempts(now);
+    }
+  }
+
+  void start_handshakes() {
+    const auto create_connection = [this](last_mile::QuicListener& listener,
+                                          const last_mile::QuicPath& path) {
+      return std::make_unique<last_mile::QuicConnection>(
+          listener, path, last_mile::native_quic_protocol, transport_.clock_.get_time());
+    };
+    tcp_attempt_ = &attempts_.emplace_back(*this);
+    tcp_attempt_->stream = transport_.tcp_transport_.open_stream(
+        address_, *tcp_attempt_,
+        [this, create_connection](const std::vector<SocketAddress>& peers) {
+          start_udp_attempts(peers, std::nullopt, create_connection);
+        });
+    proto::native::ClientMessage message;
+    message.mutable_hello()->set_version(native_protocol_version);
+    message.mutable_hello()->set_requests_quic_offer(true);
+    append_control_message(tcp_attempt_->stream->prepare_output(), connection_channel, message);
+  }
+
   /// Starts one for the first address of each family.
-  void start_quic_attempts(const std::string& address, const std::vector<SocketAddress>& peers) {
+  void start_udp_attempts(const std::vector<SocketAddress>& peers,
+                          std::optional<size_t> early_data_size,
+                          const QuicSocket::ConnectionFactory& create_connection) {
     std::vector<int> families;
     for (const SocketAddress& edge : peers) {
       if (std::ranges::count(families, edge.get_family()) > 0) {
@@ -184,9 +239,10 @@ class RacingTransport::Stream final : public ByteStream {
       families.push_back(edge.get_family());
       Attempt& attempt = attempts_.emplace_back(*this);
       attempt.peer = edge;
+      attempt.early_data_size = early_data_size;
       try {
-        auto stream = open_quic_stream(transport_.context_, transport_.clock_, edge, attempt,
-                                       address, attempt);
+        auto stream = open_quic_stream(transport_.context_, transport_.clock_, edge,
+                                       create_connection, attempt, address_, attempt);
         attempt.quic = stream.get();
         attempt.stream = std::move(stream);
       } catch (const std::runtime_error&) {
@@ -212,6 +268,15 @@ class RacingTransport::Stream final : public ByteStream {
     evaluate_attempts(now);
   }
 
+  /// A TLS client uses QUIC only with the certificate that the edge names over TLS. A ticket for
+  /// such an address comes from a session that has passed this check.
+  [[nodiscard]] bool is_authenticated(const Attempt& attempt) const {
+    const auto* quic =
+        dynamic_cast<const last_mile::QuicConnection*>(&attempt.quic->get_connection());
+    return quic == nullptr || !address_.starts_with(tls_address_prefix) ||
+           to_string_view(quic->get_peer_certificate_hash()) == offered_hash_;
+  }
+
   void evaluate_attempts(TimePoint now) {
     const bool has_offer = offer_time_ != never;
     TimePoint end_time = TimePoint::min();
@@ -219,9 +284,7 @@ class RacingTransport::Stream final : public ByteStream {
       if (attempt.quic == nullptr || !attempt.stream) {
         continue;
       }
-      if (attempt.is_connected &&
-          (!requires_offer_ ||
-           to_string_view(attempt.quic->get_certificate_hash()) == offered_hash_)) {
+      if (attempt.is_connected && is_authenticated(attempt)) {
         select_winner(attempt, now);
         return;
       }
@@ -235,12 +298,16 @@ class RacingTransport::Stream final : public ByteStream {
                                                                    : silent_grace_period));
       }
     }
-    if (now < end_time) {
+    if (tcp_attempt_ == nullptr && end_time == never && now < handshake_start_time_) {
+      set_timer(handshake_start_time_, now);
+    } else if (tcp_attempt_ == nullptr) {
+      start_handshakes();
+    } else if (now < end_time) {
       set_timer(end_time, now);
     } else if (transport_.choice_ == TransportChoice::quic) {
       report_failure({"QUIC is required, and its handshake failed"}, now);
-    } else if (attempts_.front().is_connected) {
-      select_winner(attempts_.front(), now);
+    } else if (tcp_attempt_->is_connected) {
+      select_winner(*tcp_attempt_, now);
     }
   }
 
@@ -259,11 +326,17 @@ class RacingTransport::Stream final : public ByteStream {
   void select_winner(Attempt& attempt, TimePoint now) {
     winner_ = std::move(attempt.stream);
     quic_peer_ = attempt.peer;
+    transport_.has_tcp_won_ = !quic_peer_;
     end_race();
     Bytes& output = winner_->prepare_output();
-    output.insert(output.end(), pending_.begin(), pending_.end());
+    const ByteSpan unsent = ByteSpan(pending_).subspan(attempt.early_data_size.value_or(0));
+    output.insert(output.end(), unsent.begin(), unsent.end());
     winner_->set_reading_paused(is_reading_paused_);
     listener_.handle_connect(now);
+    // Unlike a TCP handshake, an acceptance shows that the edge's process runs.
+    if (attempt.early_data_size) {
+      listener_.handle_activity(now);
+    }
     if (attempt.quic == nullptr && !tcp_input_.empty()) {
       listener_.handle_bytes(tcp_input_, now);
     }
@@ -276,20 +349,24 @@ class RacingTransport::Stream final : public ByteStream {
 
   void end_race() {
     race_token_.reset();
+    lookup_.reset();
     for (Attempt& attempt : attempts_) {
       attempt.stream.reset();
     }
   }
 
   RacingTransport& transport_;
+  std::string address_;
   ByteStreamListener& listener_;
-  /// A TLS client uses QUIC only with the certificate that the edge names over TLS.
-  bool requires_offer_;
   boost::asio::steady_timer timer_;
   /// Expires with the race, for a timer handler that is already queued.
   std::shared_ptr<bool> race_token_ = std::make_shared<bool>();
-  /// TCP first.
+  HostResolver::Request lookup_;
   std::list<Attempt> attempts_;
+  /// Null while only a resumption runs.
+  Attempt* tcp_attempt_ = nullptr;
+  /// When the handshakes start if no resumption has ended.
+  TimePoint handshake_start_time_ = never;
   std::unique_ptr<ByteStream> winner_;
   /// Set if `winner_` is QUIC.
   std::optional<SocketAddress> quic_peer_;
@@ -304,10 +381,19 @@ class RacingTransport::Stream final : public ByteStream {
 
 std::unique_ptr<ByteStream> RacingTransport::open_stream(const std::string& address,
                                                          ByteStreamListener& listener) {
-  if (choice_ == TransportChoice::tcp || clock_.get_time() < quic_hold_down_end_) {
-    return open_tcp_stream(address, listener);
-  }
-  return std::make_unique<Stream>(*this, address, listener);
+  return permits_quic() ? std::make_unique<Stream>(*this, address, listener, nullptr)
+                        : open_tcp_stream(address, listener);
+}
+
+std::unique_ptr<ByteStream> RacingTransport::resume_stream(const std::string& address,
+                                                           ByteStreamListener& listener,
+                                                           const ResumptionState& state) {
+  return permits_quic() ? std::make_unique<Stream>(*this, address, listener, &state)
+                        : open_tcp_stream(address, listener);
+}
+
+bool RacingTransport::permits_quic() const {
+  return choice_ != TransportChoice::tcp && clock_.get_time() >= quic_hold_down_end_;
 }
 
 std::unique_ptr<ByteStream> RacingTransport::open_tcp_stream(const std::string& address,

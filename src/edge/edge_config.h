@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "auth/publish_token.h"
+#include "base/digest.h"
 #include "base/error.h"
 #include "base/stream_name.h"
 #include "base/time.h"
@@ -42,6 +43,9 @@ struct EdgeConfig {
 
   /// The certificate of the TLS listeners, until `EdgeServer::set_tls_context`.
   TlsContext tls_context;
+
+  /// The first issues resumption tickets, and those of all are accepted. If empty, none is issued.
+  std::vector<Digest> resumption_keys;
 
   /// If unset, every publisher is refused.
   Authorizer authorize_publisher;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <memory>
+
 #include "base/sequence_window.h"
-#include "last_mile/quic_connection.h"
+#include "last_mile/secure_connection.h"
 
 namespace zephyr::last_mile {
 
@@ -25,7 +27,7 @@ using CipherFactory = std::unique_ptr<PacketCipher> (*)(const Digest& key);
 
 std::unique_ptr<PacketCipher> create_gnutls_cipher(const Digest& key);
 
-/// Encrypts a session's packets with keys from its QUIC handshake, as SRTP does with keys from
+/// Encrypts a session's packets with keys from its handshake, as SRTP does with keys from
 /// DTLS. They share the connection's UDP ports, but skip QUIC's framing and acknowledgements, which
 /// the session does not need and which double an edge's cost. See journal/last-mile-transport.md.
 class DirectChannel {

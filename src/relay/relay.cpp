@@ -7,6 +7,7 @@
 #include "base/digest.h"
 #include "base/thread_priority.h"
 #include "edge/exception_guard.h"
+#include "last_mile/resumption_ticket.h"
 #include "relay/backbone_address.h"
 #include "relay/recovery_declaration.h"
 #include "relay/stored_configuration.h"
@@ -110,6 +111,10 @@ EdgeConfig Relay::create_edge_config() {
     return token_verifier_.verify_token(token, TokenScope::play, name, clock_.get_wall_time());
   };
   edge.token_verifier = &token_verifier_;
+  edge.resumption_keys = {last_mile::derive_resumption_key(config_.cluster_secret)};
+  if (const std::optional<Bytes>& secret = config_.core.session.secondary_secret) {
+    edge.resumption_keys.push_back(last_mile::derive_resumption_key(*secret));
+  }
   edge.find_stream_edge = std::bind_front(&EdgeSelection::find_stream_edge, &edge_selection_);
   edge.find_alternate_edge = [this] { return edge_selection_.find_alternate_edge(); };
   return edge;

@@ -26,9 +26,9 @@ std::span<const std::string_view> get_quic_protocols() {
   return protocols;
 }
 
-std::unique_ptr<QuicApplication> create_quic_application(last_mile::QuicConnection& connection) {
+std::unique_ptr<QuicApplication> create_quic_application(last_mile::SecureConnection& connection) {
   if (connection.get_protocol() == http3_protocol) {
-    return create_web_transport_application(connection);
+    return create_web_transport_application(dynamic_cast<last_mile::QuicConnection&>(connection));
   }
   return std::make_unique<NativeApplication>();
 }

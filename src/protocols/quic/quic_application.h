@@ -21,6 +21,6 @@ class QuicApplication {
 std::span<const std::string_view> get_quic_protocols();
 
 /// `connection` is established, and outlives the result.
-std::unique_ptr<QuicApplication> create_quic_application(last_mile::QuicConnection& connection);
+std::unique_ptr<QuicApplication> create_quic_application(last_mile::SecureConnection& connection);
 
 }  // namespace zephyr

@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "last_mile/resumed_connection.h"
 #include "net/address_scope.h"
 #include "protocols/quic/quic_service.h"
 #include "protocols/quic/quic_session.h"
@@ -21,6 +22,10 @@ constexpr size_t max_handshake_count = 4096;
 /// A handshake takes about 0.5 ms, so 400 per second are a fifth of a worker's time.
 constexpr Duration handshake_cost = 2500us;
 constexpr Duration max_handshake_debt = 100 * handshake_cost;
+/// A resumption takes under 0.1 ms. The burst admits all clients of a failed worker at once.
+constexpr Duration resumption_cost = 250us;
+constexpr size_t max_resuming_session_count = 4096;
+constexpr Duration max_resumption_debt = max_resuming_session_count * resumption_cost;
 constexpr size_t session_secret_bytes = 16;
 /// Timers that are this close share a wake-up.
 constexpr Duration timer_resolution = 1ms;
@@ -101,8 +106,14 @@ QuicSession* QuicEndpoint::route_datagram(QuicPort& port, const QuicPath& path, 
     return nullptr;
   }
   const auto entry = sessions_by_id_.find(*id);
-  QuicSession* session =
-      entry != sessions_by_id_.end() ? entry->second : accept_connection(port, path, bytes, *id);
+  QuicSession* session = nullptr;
+  if (entry != sessions_by_id_.end()) {
+    session = entry->second;
+  } else if (last_mile::is_resume_request(bytes)) {
+    session = resume_connection(port, path, bytes, *id, arrival_time);
+  } else {
+    session = accept_connection(port, path, bytes, *id);
+  }
   if (session != nullptr) {
     session->receive_datagram(path, bytes, arrival_time);
   }
@@ -112,7 +123,8 @@ QuicSession* QuicEndpoint::route_datagram(QuicPort& port, const QuicPath& path, 
 QuicSession* QuicEndpoint::accept_connection(QuicPort& port, const QuicPath& path, ByteSpan bytes,
                                              QuicConnectionId id) {
   const TimePoint now = worker_.get_time();
-  const size_t handshake_count = sessions_.size() - sessions_by_token_.size();
+  const size_t handshake_count =
+      sessions_.size() - sessions_by_token_.size() - resuming_sessions_.size();
   Bytes reply;
   const std::optional<last_mile::QuicInitial> initial = acceptor_.accept_datagram(
       bytes, path.remote, handshake_count >= max_unvalidated_handshake_count,
@@ -124,8 +136,7 @@ QuicSession* QuicEndpoint::accept_connection(QuicPort& port, const QuicPath& pat
   // A client that gets no answer uses TCP, where a session or a refusal costs far less.
   if (handshake_count >= max_handshake_count ||
       handshake_budget_.get_debt(now) > max_handshake_debt ||
-      worker_.get_statistics().is_full.get() != 0 ||
-      (is_at_connection_limit() && idle_sessions_.get_item_count() == 0)) {
+      worker_.get_statistics().is_full.get() != 0 || !has_room_for_session()) {
     statistics_.declined_handshakes.add();
     return nullptr;
   }
@@ -136,14 +147,47 @@ QuicSession* QuicEndpoint::accept_connection(QuicPort& port, const QuicPath& pat
     return nullptr;
   }
   handshake_budget_.consume_tokens(handshake_cost, now);
-  auto owner =
-      std::make_unique<QuicSession>(*this, port, path, *initial, id,
-                                    service_.get_certificate(worker_.get_clock().get_wall_time()));
-  QuicSession* session = owner.get();
-  sessions_by_id_.emplace(id, session);
-  sessions_.emplace(session, std::move(owner));
-  statistics_.sessions.set(std::ssize(sessions_));
+  const auto create_connection = [&](last_mile::QuicListener& listener) {
+    return std::make_unique<last_mile::QuicConnection>(
+        listener, path, *initial, service_.get_certificate(worker_.get_clock().get_wall_time()),
+        get_quic_protocols(), now);
+  };
+  return add_session(std::make_unique<QuicSession>(*this, port, id, create_connection), id);
+}
+
+QuicSession* QuicEndpoint::resume_connection(QuicPort& port, const QuicPath& path, ByteSpan bytes,
+                                             QuicConnectionId id, TimePoint arrival_time) {
+  const TimePoint now = worker_.get_time();
+  // A worker that is full still resumes, since that is the cheapest way to redirect the client.
+  const bool has_room = resuming_sessions_.size() < max_resuming_session_count &&
+                        resumption_budget_.get_debt(now) <= max_resumption_debt &&
+                        has_room_for_session();
+  const std::optional<last_mile::ResumeRequest> request =
+      has_room ? last_mile::open_resume_request(bytes, worker_.get_config().resumption_keys)
+               : std::nullopt;
+  if (!request) {
+    statistics_.rejected_resumptions.add();
+    port.queue_datagram(path, last_mile::create_resume_rejection(id));
+    port.socket.flush_datagrams();
+    return nullptr;
+  }
+  resumption_budget_.consume_tokens(resumption_cost, now);
+  const auto create_connection = [&](last_mile::QuicListener& listener) {
+    return std::make_unique<last_mile::ResumedConnection>(listener, path, *request, now);
+  };
+  QuicSession* session =
+      add_session(std::make_unique<QuicSession>(*this, port, id, create_connection), id);
+  resuming_sessions_.insert(session);
+  session->receive_early_data(request->early_data, arrival_time);
   return session;
+}
+
+QuicSession* QuicEndpoint::add_session(std::unique_ptr<QuicSession> session, QuicConnectionId id) {
+  QuicSession* const key = session.get();
+  sessions_by_id_.emplace(id, key);
+  sessions_.emplace(key, std::move(session));
+  statistics_.sessions.set(std::ssize(sessions_));
+  return key;
 }
 
 QuicConnectionId QuicEndpoint::generate_connection_id() const {
@@ -171,22 +215,32 @@ bool QuicEndpoint::is_at_connection_limit() const {
   return count * config.worker_count >= config.max_connection_count;
 }
 
-std::optional<std::string> QuicEndpoint::admit_session(QuicSession& session) {
-  if (is_at_connection_limit()) {
-    QuicSession* victim = idle_sessions_.find_largest_holder_item();
-    if (victim == nullptr) {
-      worker_.get_statistics().refused_connections.add();
-      return std::nullopt;
-    }
-    worker_.get_statistics().evicted_connections.add();
-    victim->close_target("this edge is at its connection limit");
-  }
+bool QuicEndpoint::has_room_for_session() {
+  return !is_at_connection_limit() || idle_sessions_.get_item_count() > 0;
+}
+
+std::string QuicEndpoint::generate_session_token() const {
   Bytes bytes;
   ByteWriter writer(bytes);
   writer.write_uint<2>(worker_.get_index());
   writer.write_bytes(generate_random_bytes(session_secret_bytes));
+  return std::string(to_string_view(bytes));
+}
+
+bool QuicEndpoint::try_admit_session(QuicSession& session) {
+  if (is_at_connection_limit()) {
+    QuicSession* victim = idle_sessions_.find_largest_holder_item();
+    if (victim == nullptr) {
+      worker_.get_statistics().refused_connections.add();
+      return false;
+    }
+    worker_.get_statistics().evicted_connections.add();
+    victim->close_target("this edge is at its connection limit");
+  }
+  statistics_.resumptions.add(static_cast<int64_t>(resuming_sessions_.erase(&session)));
   worker_.get_statistics().quic_connections.add();
-  return sessions_by_token_.emplace(to_string_view(bytes), &session).first->first;
+  sessions_by_token_.emplace(session.get_token(), &session);
+  return true;
 }
 
 QuicSession* QuicEndpoint::find_session(const std::string& token) const {
@@ -196,6 +250,7 @@ QuicSession* QuicEndpoint::find_session(const std::string& token) const {
 
 void QuicEndpoint::remove_session(QuicSession& session) {
   sessions_by_token_.erase(session.get_token());
+  resuming_sessions_.erase(&session);
   worker_.get_statistics().quic_connections.set(std::ssize(sessions_by_token_));
   if (closed_sessions_.empty()) {
     boost::asio::post(worker_.get_io_context(), [this] { closed_sessions_.clear(); });

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <list>
 
 #include "base/timer_queue.h"
@@ -26,6 +28,8 @@ struct QuicStatistics {
   Statistic retries;
   Statistic declined_handshakes;
   Statistic invalid_datagrams;
+  Statistic resumptions;
+  Statistic rejected_resumptions;
 };
 
 /// One worker's socket on a QUIC port.
@@ -76,9 +80,11 @@ class QuicEndpoint {
     return sessions_by_id_.emplace(id, &session).second;
   }
   void remove_connection_id(last_mile::QuicConnectionId id) { sessions_by_id_.erase(id); }
-  /// Call it once the handshake of `session` is complete. Returns its token, or nothing if the
-  /// worker is at its connection limit.
-  std::optional<std::string> admit_session(QuicSession& session);
+  /// The token names this worker.
+  [[nodiscard]] std::string generate_session_token() const;
+  /// Call it once the handshake of `session` is complete. Returns false if the worker is at its
+  /// connection limit.
+  bool try_admit_session(QuicSession& session);
   [[nodiscard]] QuicSession* find_session(const std::string& token) const;
   /// Destroys `session`, which is closed, in a later event loop iteration.
   void remove_session(QuicSession& session);
@@ -99,7 +105,11 @@ class QuicEndpoint {
                               TimePoint arrival_time);
   QuicSession* accept_connection(QuicPort& port, const last_mile::QuicPath& path, ByteSpan bytes,
                                  last_mile::QuicConnectionId id);
+  QuicSession* resume_connection(QuicPort& port, const last_mile::QuicPath& path, ByteSpan bytes,
+                                 last_mile::QuicConnectionId id, TimePoint arrival_time);
+  QuicSession* add_session(std::unique_ptr<QuicSession> session, last_mile::QuicConnectionId id);
   [[nodiscard]] last_mile::QuicConnectionId generate_connection_id() const;
+  [[nodiscard]] bool has_room_for_session();
   [[nodiscard]] bool is_at_connection_limit() const;
   void handle_timers();
   void arm_timer();
@@ -109,13 +119,17 @@ class QuicEndpoint {
   QuicStatistics statistics_;
   last_mile::QuicAcceptor acceptor_;
   TokenBucket handshake_budget_;
+  TokenBucket resumption_budget_;
   std::list<QuicPort> ports_;
   TimerQueue<QuicSession*> timers_;
   boost::asio::steady_timer timer_;
   /// When `timer_` expires.
   TimePoint armed_time_ = never;
   absl::flat_hash_map<last_mile::QuicConnectionId, QuicSession*> sessions_by_id_;
+  /// The admitted sessions.
   absl::flat_hash_map<std::string, QuicSession*> sessions_by_token_;
+  /// The resumed sessions that are not yet admitted.
+  absl::flat_hash_set<QuicSession*> resuming_sessions_;
   FairShareIndex<QuicSession, IdleSessionHook> idle_sessions_;
   absl::flat_hash_map<QuicSession*, std::unique_ptr<QuicSession>> sessions_;
   std::vector<std::unique_ptr<QuicSession>> closed_sessions_;

@@ -34,6 +34,10 @@ constexpr QuicCounterDescription quic_counter_descriptions[] = {
      "Initial packets that got no answer because of load or limits."},
     {&QuicStatistics::invalid_datagrams, "quic_invalid_datagrams_total",
      "Datagrams of no connection."},
+    {&QuicStatistics::resumptions, "quic_resumptions_total",
+     "Sessions that a ticket opened without a handshake."},
+    {&QuicStatistics::rejected_resumptions, "quic_rejected_resumptions_total",
+     "Resume requests refused because of an unknown ticket or a limit."},
 };
 
 /// The first 2 bytes of the destination connection id, modulo `socket_count`, select the socket.

@@ -4,7 +4,9 @@
 
 #include "edge/client_log.h"
 #include "edge/exception_guard.h"
+#include "last_mile/resumption_ticket.h"
 #include "wire/aead.h"
+#include "wire/native_early_data.h"
 
 namespace zephyr {
 namespace {
@@ -57,30 +59,45 @@ std::unique_ptr<last_mile::PacketCipher> create_server_cipher(const Digest& key)
 
 }  // namespace
 
-QuicSession::QuicSession(QuicEndpoint& endpoint, QuicPort& port, const QuicPath& path,
-                         const last_mile::QuicInitial& initial, QuicConnectionId initial_id,
-                         const last_mile::QuicCertificate& certificate)
+QuicSession::QuicSession(QuicEndpoint& endpoint, QuicPort& port, QuicConnectionId initial_id,
+                         ConnectionFactory create_connection)
     : WriteTarget(endpoint.get_worker().get_write_scheduler()),
       endpoint_(endpoint),
       port_(port),
       worker_(endpoint.get_worker()),
       connection_ids_{initial_id},
-      connection_(*this, path, initial, certificate, get_quic_protocols(), worker_.get_time()),
+      connection_(create_connection(*this)),
       open_time_(worker_.get_time()),
       receive_time_(open_time_),
       progress_time_(open_time_),
-      client_key_(compute_client_key(path.remote)),
-      carrier_([this](last_mile::OutgoingMessage message) {
-        if (!accepts_media_) {
-          reply_indexes_.push_back(media_->get_sender().get_queue().get_added_count());
-        }
-        media_->get_sender().add_message(std::move(message), receive_time_);
-        schedule_output();
-      }),
+      token_(endpoint.generate_session_token()),
+      client_key_(compute_client_key(connection_->get_path().remote)),
+      carrier_(std::bind_front(&QuicSession::queue_reply, this)),
       native_(worker_, *this, carrier_, nullptr, this) {}
 
 void QuicSession::run_task(const auto& task) {
   record_failure(run_client_task(task));
+}
+
+void QuicSession::receive_early_data(ByteSpan messages, TimePoint arrival_time) {
+  if (measure_replay_safe_prefix(messages) != messages.size()) {
+    record_failure(make_error("early data may hold only a hello, pings and {} subscriptions",
+                              max_early_subscription_count));
+    return;
+  }
+  run_task([&] { record_failure(native_.handle_bytes(messages, arrival_time)); });
+}
+
+void QuicSession::queue_reply(last_mile::OutgoingMessage message) {
+  if (!media_) {
+    early_replies_.push_back(std::move(message));
+    return;
+  }
+  if (!accepts_media_) {
+    reply_indexes_.push_back(media_->get_sender().get_queue().get_added_count());
+  }
+  media_->get_sender().add_message(std::move(message), receive_time_);
+  schedule_output();
 }
 
 void QuicSession::receive_datagram(const QuicPath& path, ByteSpan bytes, TimePoint arrival_time) {
@@ -92,29 +109,33 @@ void QuicSession::receive_datagram(const QuicPath& path, ByteSpan bytes, TimePoi
     return;
   }
   arrival_time_ = arrival_time;
-  connection_.receive_udp_datagram(path, bytes, arrival_time);
+  connection_->receive_udp_datagram(path, bytes, arrival_time);
   run_task([&] { try_start_session(); });
 }
 
 bool QuicSession::try_start_session() {
-  if (!media_ && !failure_ && connection_.is_established()) {
-    const std::optional<std::string> token = endpoint_.admit_session(*this);
-    if (!token) {
+  if (!media_ && !failure_ && connection_->is_established()) {
+    if (!endpoint_.try_admit_session(*this)) {
       failure_ = Error{"this edge is at its connection limit"};
       return false;
     }
-    token_ = *token;
-    media_.emplace(connection_.get_round_trip(), viewer_limits, [this](const auto& frame) {
+    media_.emplace(connection_->get_round_trip(), viewer_limits, [this](const auto& frame) {
       endpoint_.get_statistics().dropped_frames.add();
       return create_gap_notice(frame);
     });
-    application_ = create_quic_application(connection_);
-    if (connection_.get_protocol() == last_mile::native_quic_protocol) {
-      direct_.emplace(connection_.export_secret(), connection_.get_first_server_id(),
+    application_ = create_quic_application(*connection_);
+    if (connection_->get_protocol() == last_mile::native_quic_protocol) {
+      direct_.emplace(connection_->export_secret(), connection_->get_first_server_id(),
                       /*is_server=*/true, create_server_cipher);
       if (endpoint_.try_add_connection_id(direct_->get_local_id(), *this)) {
         connection_ids_.push_back(direct_->get_local_id());
       }
+    }
+    for (last_mile::OutgoingMessage& reply : std::exchange(early_replies_, {})) {
+      queue_reply(std::move(reply));
+    }
+    if (has_ready_subscriptions()) {
+      schedule_flush(worker_.get_time());
     }
     update_idle_index();
   }
@@ -155,7 +176,7 @@ void QuicSession::receive_tunneled_packet(ByteSpan packet, TimePoint arrival_tim
 void QuicSession::handle_udp_packet(ByteSpan packet, TimePoint arrival_time) {
   // A client sends on one path at a time, and its close of a failed tunnel never arrives.
   if (is_tunneled_ &&
-      arrival_time > tunnel_use_time_ + connection_.get_round_trip() + echo_allowance) {
+      arrival_time > tunnel_use_time_ + connection_->get_round_trip() + echo_allowance) {
     is_tunneled_ = false;
     media_->get_sender().reset_path(/*is_reliable=*/false);
   }
@@ -197,13 +218,19 @@ void QuicSession::record_failure(const Result<void>& result) {
     failure_ = result.error();
     worker_.get_statistics().protocol_errors.add();
     spdlog::log(select_client_log_level(native_.has_published()), "closing QUIC client {}: {}",
-                connection_.get_path().remote.to_string(), result.error().message);
+                connection_->get_path().remote.to_string(), result.error().message);
   }
 }
 
 Result<void> QuicSession::handle_hello(const proto::native::Hello& /*hello*/,
                                        proto::native::EdgeStatus& reply) {
   reply.set_session_token(token_);
+  if (const std::vector<Digest>& keys = worker_.get_config().resumption_keys;
+      !keys.empty() && connection_->get_protocol() == last_mile::native_quic_protocol) {
+    const last_mile::ResumptionTicket ticket = last_mile::issue_resumption_ticket(keys.front());
+    reply.mutable_resumption_ticket()->set_id(std::string(to_string_view(ticket.id)));
+    reply.mutable_resumption_ticket()->set_secret(std::string(to_string_view(ticket.secret)));
+  }
   return {};
 }
 
@@ -241,7 +268,9 @@ void QuicSession::flush_output(TimePoint now) {
   if (is_closed_) {
     return;
   }
-  run_task([&] { write_frames(now); });
+  if (media_) {
+    run_task([&] { write_frames(now); });
+  }
   send_output(now);
 }
 
@@ -282,8 +311,8 @@ void QuicSession::send_output(TimePoint now) {
   if (media_) {
     run_task([&] { wakeup_time = send_media_packets(now); });
   }
-  wakeup_time =
-      std::min({wakeup_time, connection_.advance_time(now), get_expiry_time(), tunnel_start_time_});
+  wakeup_time = std::min(
+      {wakeup_time, connection_->advance_time(now), get_expiry_time(), tunnel_start_time_});
   if (const std::optional<Error> failure = find_failure(now)) {
     close_target(failure->message);
     return;
@@ -297,7 +326,7 @@ void QuicSession::send_output(TimePoint now) {
 TimePoint QuicSession::send_media_packets(TimePoint now) {
   native_.report_status_change();
   if (std::exchange(has_unanswered_probe_, false)) {
-    connection_.send_datagram(application_->get_datagram_prefix(), probe_packet, now);
+    connection_->send_datagram(application_->get_datagram_prefix(), probe_packet, now);
   }
   // The probes of a client that can still use QUIC may be unread.
   const bool is_behind = port_.backlog_time < now - echo_allowance / 2;
@@ -313,7 +342,7 @@ TimePoint QuicSession::send_media_packets(TimePoint now) {
     media_->get_sender().add_padding(1);
   }
   // No media goes to a new address before the client has proved it.
-  if (std::exchange(is_migrating_, !connection_.is_path_validated()) && !is_migrating_) {
+  if (std::exchange(is_migrating_, !connection_->is_path_validated()) && !is_migrating_) {
     endpoint_.get_statistics().migrations.add();
     media_->get_sender().reset_path(/*is_reliable=*/is_tunneled_);
   }
@@ -346,13 +375,13 @@ TimePoint QuicSession::send_media_packets(TimePoint now) {
 
 void QuicSession::send_packet(ByteSpan packet, TimePoint now) {
   if (!direct_) {
-    connection_.send_datagram(application_->get_datagram_prefix(), packet, now);
+    connection_->send_datagram(application_->get_datagram_prefix(), packet, now);
     return;
   }
   const size_t size = packet.size() + last_mile::DirectChannel::overhead_bytes;
   has_queued_datagrams_ = true;
   worker_.get_statistics().sent_bytes.add(static_cast<int64_t>(size));
-  direct_->seal_packet(packet, port_.allocate_datagram(connection_.get_path(), size));
+  direct_->seal_packet(packet, port_.allocate_datagram(connection_->get_path(), size));
 }
 
 TimePoint QuicSession::get_expiry_time() const {
@@ -370,14 +399,14 @@ std::optional<Error> QuicSession::find_failure(TimePoint now) const {
   if (media_ && media_->get_sender().get_queue().get_message_count() > max_queued_message_count) {
     return Error{fmt::format("the client has not read {} messages", max_queued_message_count)};
   }
-  return tunnel_ ? std::nullopt : connection_.get_error();
+  return tunnel_ ? std::nullopt : connection_->get_error();
 }
 
 void QuicSession::close_target(const std::string& reason) {
   if (std::exchange(is_closed_, true)) {
     return;
   }
-  connection_.close_connection(reason, worker_.get_time());
+  connection_->close_connection(reason, worker_.get_time());
   port_.socket.flush_datagrams();
   if (tunnel_) {
     tunnel_->close_tunnel();
@@ -425,7 +454,7 @@ void QuicSession::remove_admission() {
 }
 
 void QuicSession::update_idle_index() {
-  const bool is_idle = !is_closed_ && admission_count_ == 0 && !accepts_media_;
+  const bool is_idle = media_ && !is_closed_ && admission_count_ == 0 && !accepts_media_;
   if (is_idle && !IdleSessionHook::is_linked()) {
     endpoint_.get_idle_sessions().add_item(*this, {client_key_, this});
   } else if (!is_idle && IdleSessionHook::is_linked()) {

@@ -10,16 +10,22 @@
 
 namespace zephyr {
 
-/// A native session on a QUIC connection, or on the tunnel that stands in for it.
+/// A native session on a QUIC or a resumed connection, or on the tunnel that stands in for it.
 class QuicSession final : public WriteTarget,
                           public IdleSessionHook,
                           private last_mile::QuicListener,
                           private NativeTransport {
  public:
+  using ConnectionFactory = absl::FunctionRef<std::unique_ptr<last_mile::SecureConnection>(
+      last_mile::QuicListener& listener)>;
+
   /// `initial_id` is the destination id of the client's first packets.
-  QuicSession(QuicEndpoint& endpoint, QuicPort& port, const last_mile::QuicPath& path,
-              const last_mile::QuicInitial& initial, last_mile::QuicConnectionId initial_id,
-              const last_mile::QuicCertificate& certificate);
+  QuicSession(QuicEndpoint& endpoint, QuicPort& port, last_mile::QuicConnectionId initial_id,
+              ConnectionFactory create_connection);
+
+  /// Handles the requests in the first datagram of a resumed connection. Their replies and frames
+  /// wait until the connection is established.
+  void receive_early_data(ByteSpan messages, TimePoint arrival_time);
 
   /// The caller then calls `send_output`.
   void receive_datagram(const last_mile::QuicPath& path, ByteSpan bytes, TimePoint arrival_time);
@@ -39,7 +45,6 @@ class QuicSession final : public WriteTarget,
   void remove_admission() override;
   [[nodiscard]] ClientKey get_client_key() override { return client_key_; }
 
-  /// Empty until the handshake is complete.
   [[nodiscard]] const std::string& get_token() const { return token_; }
   [[nodiscard]] bool is_tls() const override { return port_.is_tls; }
 
@@ -58,6 +63,7 @@ class QuicSession final : public WriteTarget,
   bool try_start_session();
   void handle_udp_packet(ByteSpan packet, TimePoint arrival_time);
   void handle_packet(ByteSpan packet, TimePoint arrival_time);
+  void queue_reply(last_mile::OutgoingMessage message);
   void write_frames(TimePoint now);
   void record_failure(const Result<void>& result);
   [[nodiscard]] bool has_too_many_unread_replies();
@@ -74,11 +80,13 @@ class QuicSession final : public WriteTarget,
   Worker& worker_;
   /// Precedes `connection_`, whose constructor allocates the first.
   std::vector<last_mile::QuicConnectionId> connection_ids_;
-  last_mile::QuicConnection connection_;
+  std::unique_ptr<last_mile::SecureConnection> connection_;
   std::unique_ptr<QuicApplication> application_;
   /// Only for native clients; a browser has no access to the connection's secret.
   std::optional<last_mile::DirectChannel> direct_;
   std::optional<last_mile::MediaSession> media_;
+  /// The replies to early data, until `media_` exists.
+  std::vector<last_mile::OutgoingMessage> early_replies_;
   std::optional<QuicTunnel::Handle> tunnel_;
   /// When the packets change to `tunnel_`.
   TimePoint tunnel_start_time_ = never;
