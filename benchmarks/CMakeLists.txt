@@ -24,6 +24,7 @@ zephyr_add_benchmark(overlay_simulation
                      DEPENDS zephyr_simulator)
 zephyr_add_benchmark(recording_benchmark SOURCES storage/recording_benchmark.cpp
                      DEPENDS zephyr_storage)
+zephyr_add_benchmark(session_cost SOURCES session_cost.cpp DEPENDS zephyr_client)
 
 file(GLOB load_sources CONFIGURE_DEPENDS edge/*.cpp)
 zephyr_add_benchmark(rtmp_load SOURCES ${load_sources} ../tests/protocols/rtmp/rtmp_client.cpp

@@ -23,6 +23,8 @@ struct ScriptedEdge {
   ChannelId channel{};
   size_t connection_count = 0;
   size_t ping_count = 0;
+  /// The state with which a connection was last resumed.
+  std::optional<ResumptionState> resumption;
   /// The edge neither reads nor writes.
   bool is_paused = false;
   /// Each connection fails at once.
@@ -141,6 +143,13 @@ class ScriptedEdgeTest : public testing::Test, private Transport {
     edge.open_time = now;
     ++edge.connection_count;
     return std::make_unique<Stream>(edge, listener, now);
+  }
+
+  std::unique_ptr<ByteStream> resume_stream(const std::string& address,
+                                            ByteStreamListener& listener,
+                                            const ResumptionState& state) override {
+    edges[address].resumption = state;
+    return open_stream(address, listener);
   }
 
   void serve_edges() {

@@ -16,6 +16,8 @@ pytest_plugins = ["network_fixtures"]
 
 DROP_UPLINK = "udp dport 7401 drop"
 DROP_DOWNLINK = "udp sport 7401 drop"
+DROP_FIRST_EDGE = "ip daddr 127.0.0.2 drop; ip saddr 127.0.0.2 drop"
+SECOND_ADMIN_URL = "http://127.0.0.1:7502"
 
 
 @pytest.fixture
@@ -42,6 +44,15 @@ def wait_for_delivery(read_metric, wait_until):
 def start_viewer(host, binary, *prefix):
     command = [*prefix, binary, "watch", STREAM, "--transport=quic", "--duration-s=12"]
     return host.start_process(command, stderr=subprocess.PIPE, text=True)
+
+
+def start_second_deployment(binary, host, directory, wait_until):
+    """Start a lone relay with its own secrets, whose native port is 7501."""
+    subprocess.check_call([binary, "init", directory])
+    ports = {"native": 7501, "admin": 7502, "backbone": 7500, "rtmp": 7504, "http": 7505}
+    settings = [f"{name}.listen=127.0.0.1:{port}" for name, port in ports.items()]
+    relay = host.start_relay(binary, directory, *settings, "srt.listen=", "webrtc.listen=")
+    wait_until(lambda: "listens on" in relay.read_log())
 
 
 def assert_uninterrupted(viewer):
@@ -162,13 +173,7 @@ def test_tls_client_uses_only_the_quic_certificate_that_its_edge_names(
     publish_clip(host, noise_clip)
     if has_impostor:
         # Another relay, which lacks the stream, gets the datagrams for the first one's TLS port.
-        directory = tmp_path / "impostor"
-        subprocess.check_call([zephyr_binary, "init", directory])
-        ports = {"native": 7501, "admin": 7502, "backbone": 7500, "rtmp": 7504, "http": 7505}
-        settings = [f"{name}.listen=127.0.0.1:{port}" for name, port in ports.items()]
-        settings += ["srt.listen=", "webrtc.listen="]
-        impostor = host.start_relay(zephyr_binary, directory, *settings)
-        wait_until(lambda: "listens on" in impostor.read_log())
+        start_second_deployment(zephyr_binary, host, tmp_path / "impostor", wait_until)
         rule = "type nat hook output priority -100; udp dport 7403 redirect to 7501"
         host.run_command(["nft", f"table ip test {{ chain on_output {{ {rule}; }}; }}"])
     options = ["--edge=tls://127.0.0.1:7403", f"--ca-file={certificate}"]
@@ -176,8 +181,8 @@ def test_tls_client_uses_only_the_quic_certificate_that_its_edge_names(
     watch_until_first_picture(host, zephyr_binary, *options)
     assert read_metric("edge_quic_connections") == (0 if has_impostor else 1)
     if has_impostor:
-        assert host.read_metric("http://127.0.0.1:7502", "edge_received_bytes_total") > [0]
-        assert host.read_metric("http://127.0.0.1:7502", "edge_viewers") == [0]
+        assert host.read_metric(SECOND_ADMIN_URL, "edge_received_bytes_total") > [0]
+        assert host.read_metric(SECOND_ADMIN_URL, "edge_viewers") == [0]
 
 
 def test_clients_and_edges_of_the_release_interoperate(
@@ -200,3 +205,55 @@ def test_viewer_limit_counts_quic_viewers(zephyr_binary, host, start_lone_relay,
     command = [zephyr_binary, "watch", STREAM]
     log = host.start_process(command, stderr=subprocess.PIPE, text=True).stderr
     assert any("at its limit of 1" in line for line in log)
+
+
+@pytest.fixture
+def start_viewer_of_two_edges(zephyr_binary, host, start_lone_relay, noise_clip, wait_for_delivery):
+    """start(second_edge) returns once a viewer has frames from the relay's address 127.0.0.2."""
+
+    def start(second_edge):
+        start_lone_relay(host, "edge.workers=3")
+        publish_clip(host, noise_clip)
+        edges = ["--edge=127.0.0.2:7401", f"--edge={second_edge}"]
+        host.start_process([zephyr_binary, "watch", STREAM, "--duration-s=60", *edges])
+        wait_for_delivery()
+
+    return start
+
+
+def test_resumed_session_needs_no_tcp_and_survives_address_change_and_blocked_udp(
+    dedicated_cores, host, start_viewer_of_two_edges, read_metric, wait_for_delivery, wait_until
+):
+    start_viewer_of_two_edges("127.0.0.3:7401")
+    host.filter_packets("input", DROP_FIRST_EDGE, "ip daddr 127.0.0.3 tcp dport 7401 drop")
+    wait_until(lambda: read_metric("quic_resumptions_total") == 1)
+    wait_until(lambda: read_metric("edge_viewers") == 2)
+    host.configure("route replace local 127.0.0.3 dev lo src 127.0.0.9 table local")
+    host.filter_packets("input", "ip daddr 127.0.0.1 udp sport 7401 drop")
+    wait_until(lambda: read_metric("quic_migrations_total") == 1)
+    host.run_command(["nft", "flush", "ruleset"])
+    host.filter_packets("input", DROP_FIRST_EDGE, DROP_UPLINK, DROP_DOWNLINK)
+    wait_until(lambda: read_metric("quic_tunnels_total") >= 1)
+    wait_for_delivery()
+    assert read_metric("quic_resumptions_total") == 1
+
+
+def test_viewer_with_a_ticket_uses_tcp_where_the_next_edge_gets_no_udp(
+    dedicated_cores, host, start_viewer_of_two_edges, read_metric, wait_until
+):
+    start_viewer_of_two_edges("127.0.0.3:7401")
+    host.filter_packets("input", DROP_FIRST_EDGE, DROP_UPLINK)
+    wait_until(lambda: read_metric("edge_viewers") == 2)
+    assert read_metric("edge_quic_connections") == 1
+
+
+def test_edge_with_another_cluster_secret_rejects_the_ticket_and_shakes_hands(
+    dedicated_cores, zephyr_binary, host, start_viewer_of_two_edges, tmp_path, wait_until
+):
+    start_viewer_of_two_edges("127.0.0.1:7501")
+    start_second_deployment(zephyr_binary, host, tmp_path / "second", wait_until)
+    host.filter_packets("input", DROP_FIRST_EDGE)
+    wait_until(lambda: host.read_metric(SECOND_ADMIN_URL, "edge_viewers") == [1])
+    assert host.read_metric(SECOND_ADMIN_URL, "quic_rejected_resumptions_total") > [0]
+    assert host.read_metric(SECOND_ADMIN_URL, "quic_resumptions_total") == [0]
+    assert host.read_metric(SECOND_ADMIN_URL, "edge_quic_connections") == [1]

@@ -2,8 +2,19 @@
 #include "last_mile/direct_channel.h"
 #include "last_mile/media_session.h"
 #include "last_mile/quic_acceptor.h"
+#include "last_mile/resumed_connection.h"
+#include "wire/native_early_data.h"
 
 namespace zephyr {
+namespace {
+
+struct ForgeryListener final : last_mile::QuicListener {
+  void send_udp_datagram(const last_mile::QuicPath& /*path*/, ByteSpan /*bytes*/) override {}
+  void handle_datagram(ByteSpan /*payload*/) override {}
+  last_mile::QuicConnectionId allocate_connection_id() override { return {}; }
+};
+
+}  // namespace
 
 /// The packets of a session that is sending frames, and the same bytes as UDP datagrams.
 void run_fuzz_input(ByteSpan input) {
@@ -14,7 +25,17 @@ void run_fuzz_input(ByteSpan input) {
   DirectChannel channel(Digest{}, QuicConnectionId{}, /*is_server=*/true);
   MediaSession session(30ms, limits, [](const OutgoingMessage&) { return Bytes(40); });
   TimePoint now(1s);
+  ForgeryListener listener;
+  ResumedConnection resumed_client(listener, {}, {}, {}, 30ms, now);
+  ResumedConnection resumed_server(listener, {}, {}, now);
+  require_property(measure_replay_safe_prefix(input) <= input.size(), "early data is a prefix");
   for (const Bytes& packet : split_into_chunks(input)) {
+    require_property(!open_resume_request(packet, std::vector<Digest>(1)),
+                     "a forged request fails");
+    for (ResumedConnection* connection : {&resumed_client, &resumed_server}) {
+      connection->receive_udp_datagram({}, packet, now);
+      require_property(!connection->is_established(), "a forgery establishes no connection");
+    }
     Bytes buffer(max_packet_bytes);
     require_property(!channel.open_packet(packet, buffer), "a forged datagram is rejected");
     if (parse_destination_id(packet)) {
