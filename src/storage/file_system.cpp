@@ -32,6 +32,20 @@ std::unexpected<Error> make_file_error(std::string_view operation,
   return make_error("cannot {} {}: {}", operation, path.string(), reason);
 }
 
+Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
+                             ByteSpan bytes, uint64_t offset) {
+  while (!bytes.empty()) {
+    const ssize_t count =
+        pwrite(file.get_value(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count <= 0) {
+      return make_file_error("write", path);
+    }
+    bytes = bytes.subspan(count);
+    offset += count;
+  }
+  return {};
+}
+
 Result<void> sync_directory(const std::filesystem::path& directory) {
   const FileDescriptor file(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!file.is_open() || fsync(file.get_value()) != 0) {

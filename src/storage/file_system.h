@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/bytes.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 
@@ -10,6 +11,10 @@ namespace zephyr {
 /// Describes the current `errno` as `cannot OPERATION PATH: REASON`.
 std::unexpected<Error> make_file_error(std::string_view operation,
                                        const std::filesystem::path& path);
+
+/// Writes all of `bytes`. `path` is for the error message.
+Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
+                             ByteSpan bytes, uint64_t offset);
 
 /// Makes the directory's entries durable.
 Result<void> sync_directory(const std::filesystem::path& directory);

@@ -16,18 +16,30 @@ Recorder::Recorder(StorageContext& context, Replicator& replicator, BroadcastWri
 
 void Recorder::restore_spooled_files(TimePoint now) {
   std::map<std::pair<StreamId, Epoch>, Session> sessions;
-  for (const SpoolFile& file : spool_.get_restored_files()) {
-    if (file.epoch.generation == 0) {
-      continue;
-    }
+  const auto get_session = [&](const SpoolFile& file) -> const Session& {
     // No edge worker has the index `UINT16_MAX`, which the low bits of an id hold.
     const PublisherId publisher{sessions.size() << 16 | UINT16_MAX};
     const auto placement = std::make_shared<SessionPlacement>();
     placement->first_unused_index = UINT64_MAX;
-    const Session& session = sessions
-                                 .try_emplace({file.key.id.stream, file.epoch},
-                                              Session{publisher, file.name, file.epoch, placement})
-                                 .first->second;
+    return sessions
+        .try_emplace({file.key.id.stream, file.epoch},
+                     Session{publisher, file.name, file.epoch, placement})
+        .first->second;
+  };
+  JournaledSegments journaled_segments = spool_.get_journal().take_restored_segments();
+  for (const SpoolFile& file : spool_.get_restored_files()) {
+    // A proven file has the whole segment. A held one precedes the proof that the journal follows.
+    if (!file.key.is_context && journaled_segments.contains(file.key.id)) {
+      if (file.state != SpoolState::proven) {
+        continue;
+      }
+      journaled_segments.erase(file.key.id);
+      spool_.get_journal().release_segment(file.key.id);
+    }
+    if (file.epoch.generation == 0) {
+      continue;
+    }
+    const Session& session = get_session(file);
     if (file.state == SpoolState::proven) {
       submissions_.submit_spooled_segment(file.key.id, std::nullopt, create_submission(session),
                                           now);
@@ -39,6 +51,11 @@ void Recorder::restore_spooled_files(TimePoint now) {
       schedule_close(session.publisher, now);
     }
     recordings_.at(session.publisher).spooling_segmenter->restore_segment(file.key, now);
+  }
+  for (const auto& [id, segment] : journaled_segments) {
+    Session session = get_session(segment.file);
+    session.epoch.start_nonce = id.start_nonce;
+    schedule_encoding(session, id.index, segment.builder, now);
   }
 }
 

@@ -13,7 +13,7 @@ namespace zephyr::storage {
 /// documents the functions.
 class Recorder {
  public:
-  /// Submits the proven segments that earlier boots have left in `spool`.
+  /// Submits the proven segments that earlier boots have left in `spool` and its journal.
   Recorder(StorageContext& context, Replicator& replicator, BroadcastWriter& broadcasts,
            Spool& spool, StorageListener& listener, TimePoint now);
 

@@ -1,5 +1,6 @@
 """Media that waits for a lease or a store: the spool, recovered recordings and lost segments."""
 
+import contextlib
 import signal
 import subprocess
 import time
@@ -231,3 +232,24 @@ def test_full_disks_state_their_loss(
     result = run_replay(deployment, "other", tmp_path / "replay.flv")
     assert result.returncode == 1 and "3 of 4 segments" in result.stderr
     assert decode_video(tmp_path / "replay.flv") == clip.checksums[:50]
+
+
+def test_killed_edge_replays_its_open_segment(deployment, wait_until, clip):  # noqa: F811
+    deployment.write_topology({"home": ["cell"], "away": ["edge"]}, {"home": ["cell"]})
+    deployment.start_relays()
+    publisher = connect_publisher(deployment, "edge")
+    publisher.send_packets(clip.packets)
+    journal_directory = deployment.get_data_directory("edge") / "spool/journal"
+
+    def is_last_frame_journaled():
+        with contextlib.suppress(FileNotFoundError):
+            payload = clip.packets[-1].payload
+            return any(payload in path.read_bytes() for path in journal_directory.iterdir())
+
+    wait_until(is_last_frame_journaled)
+    deployment.kill_relays(["edge"])
+    publisher.socket.close()
+    deployment.start_relays(["edge"])
+    wait_for_whole_replay(deployment, wait_until, clip, "cell")
+    wait_until(lambda: not any(journal_directory.iterdir()))
+    assert run_recovered(deployment, "list").stdout == ""

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "known_issue.h"
+#include "storage/spool/frame_journal.h"
 #include "storage/spool/ledger_format.h"
 #include "storage/storage_cluster.h"
 
@@ -256,6 +257,15 @@ class HeldFrameTest : public SpoolTest, public testing::WithParamInterface<uint6
     }
   }
 
+  std::vector<size_t> list_replayed_indexes() {
+    std::vector<size_t> indexes;
+    const std::vector<SegmentInfo> segments = cluster.list_segments(4, name).value();
+    for (const SegmentInfo& segment : segments) {
+      append_frame_indexes(cluster.fetch_segment(4, name, segment.id).value(), indexes);
+    }
+    return indexes;
+  }
+
   std::vector<TimePoint> arrival_times;
 };
 
@@ -275,12 +285,7 @@ TEST_P(HeldFrameTest, ReplaysExactlyTheProvenFramesAndRecoversTheRest) {
   get_storage().stop_recording({}, cluster.now);
   cluster.run_for(10s);
 
-  std::vector<size_t> replayed;
-  const std::vector<SegmentInfo> segments = cluster.list_segments(4, name).value();
-  for (const SegmentInfo& segment : segments) {
-    append_frame_indexes(cluster.fetch_segment(4, name, segment.id).value(), replayed);
-  }
-  EXPECT_EQ(replayed, list_indexes(0, proven_count));
+  EXPECT_EQ(list_replayed_indexes(), list_indexes(0, proven_count));
 
   std::vector<size_t> recovered;
   for (const auto& [id, bytes] : get_spool().recovered_segments) {
@@ -291,6 +296,72 @@ TEST_P(HeldFrameTest, ReplaysExactlyTheProvenFramesAndRecoversTheRest) {
   EXPECT_EQ(recovered.front() % 10, 0) << "the recording must start with a keyframe";
   EXPECT_EQ(recovered, list_indexes(recovered.front(), arrival_times.size()));
   EXPECT_THAT(get_spool().files, IsEmpty());
+}
+
+TEST_P(HeldFrameTest, CrashLosesOnlyTheFramesSinceTheLastSync) {
+  std::mt19937_64 random(GetParam());
+  get_storage().start_recording({}, name, {1, 7}, {});
+  send_frames(1 + random() % 30, /*is_held=*/false);
+  send_frames(random() % 2 * (random() % 30), /*is_held=*/true);
+  get_storage().resolve_held_frames({}, never, cluster.now);
+  // Complete segments then wait in memory, or reach the spool after 5 s.
+  for (size_t site = 0; site < cluster.get_site_count() && GetParam() % 3 == 0; ++site) {
+    cluster.get_node(site).disk.set_full(true);
+  }
+  if (GetParam() % 3 == 1) {
+    cluster.get_node(0).disk.set_full(true);
+    cluster.filter = [](size_t, size_t) { return std::nullopt; };
+  }
+  cluster.announce_change();
+  send_frames(3 + random() % 80, /*is_held=*/false);
+  cluster.kill_node(0);
+  cluster.filter = nullptr;
+  set_stores_full(false);
+  // A listing seals the broadcast, so the restored segments are late.
+  if (random() % 2 == 0) {
+    ASSERT_TRUE(cluster.request_listing(4, {.name = name}).is_finished);
+  }
+  cluster.start_node(0);
+  cluster.run_for(10s);
+
+  const std::vector<size_t> replayed = list_replayed_indexes();
+  const size_t unsynced_count = storage::FrameJournal::sync_interval / frame_interval;
+  EXPECT_GE(replayed.size(), arrival_times.size() - unsynced_count);
+  EXPECT_EQ(replayed, list_indexes(0, replayed.size()));
+  EXPECT_TRUE(cluster.request_listing(4, {.name = name}).is_finished);
+  EXPECT_THAT(get_spool().journal, IsEmpty());
+  EXPECT_THAT(get_spool().files, IsEmpty());
+  EXPECT_THAT(get_spool().recovered_segments, IsEmpty());
+}
+
+TEST_F(HeldFrameTest, JournaledPrefixReplacesNoStoredSegment) {
+  get_storage().start_recording({}, name, {1, 7}, {});
+  send_frames(10, /*is_held=*/false);
+  const MemorySpoolDisk::Snapshot backup = get_spool();
+  ASSERT_THAT(backup.journal, SizeIs(1));
+  send_frames(5, /*is_held=*/false);
+  get_storage().stop_recording({}, cluster.now);
+  cluster.run_for(1s);
+  EXPECT_THAT(get_spool().journal, IsEmpty());
+  cluster.kill_node(0);
+  cluster.get_node(0).disk.restore_snapshot({});
+  cluster.get_node(0).spool.restore_snapshot(backup);
+  cluster.start_node(0);
+  cluster.run_for(10s);
+  EXPECT_EQ(list_replayed_indexes(), list_indexes(0, 15));
+  EXPECT_THAT(get_spool().journal, IsEmpty());
+  EXPECT_THAT(get_spool().recovered_segments, IsEmpty());
+}
+
+TEST_F(HeldFrameTest, JournaledPrefixFillsNoGapOfALongerSegment) {
+  get_storage().start_recording({}, name, {1, 7}, {});
+  send_frames(10, /*is_held=*/false);
+  set_stores_full(true, /*is_spool_full=*/true);
+  send_frames(15, /*is_held=*/false);
+  restart_edge();
+  set_stores_full(false);
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.request_listing(4, {.name = name}).missing_segments, SizeIs(1));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, HeldFrameTest, testing::Range<uint64_t>(0, 20));

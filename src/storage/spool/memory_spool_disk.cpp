@@ -63,6 +63,24 @@ void MemorySpoolDisk::delete_recovered(const StreamName& name, uint64_t last_gen
   });
 }
 
+void MemorySpoolDisk::append_journal(std::vector<JournalRecord> records, WriteCallback callback) {
+  pending_.emplace_back(
+      [this, records = std::move(records), callback = std::move(callback)](TimePoint now) {
+        if (is_full_) {
+          callback(make_error("the simulated disk is full"), now);
+          return;
+        }
+        for (const JournalRecord& record : records) {
+          apply_journal_record(record, state_.journal);
+        }
+        callback({}, now);
+      });
+}
+
+void MemorySpoolDisk::release_journaled_segment(const SpoolFile& file) {
+  pending_.emplace_back([this, id = file.key.id](TimePoint /*now*/) { state_.journal.erase(id); });
+}
+
 void MemorySpoolDisk::write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) {
   pending_.emplace_back(
       [this, slot_index, bytes = std::move(bytes), callback = std::move(callback)](TimePoint now) {

@@ -17,16 +17,20 @@ class MemorySpoolDisk final : public SpoolDisk {
     std::map<SpoolKey, Entry> files;
     std::map<SegmentId, SharedBytes> recovered_segments;
     LedgerSlots ledger;
+    JournaledSegments journal;
   };
 
   [[nodiscard]] std::vector<SpoolFile> list_files() override;
   [[nodiscard]] LedgerSlots read_ledger() override { return state_.ledger; }
+  [[nodiscard]] JournaledSegments read_journal() override { return state_.journal; }
   void write_file(const SpoolFile& file, SharedBytes bytes, WriteCallback callback) override;
   void read_file(const SpoolKey& key, ReadCallback callback) override;
   void change_state(const SpoolFile& file) override;
   void remove_file(const SpoolKey& key) override;
   void delete_recovered(const StreamName& name, uint64_t last_generation,
                         WriteCallback callback) override;
+  void append_journal(std::vector<JournalRecord> records, WriteCallback callback) override;
+  void release_journaled_segment(const SpoolFile& file) override;
   void write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) override;
 
   [[nodiscard]] bool has_pending_operations() const { return !pending_.empty(); }
@@ -34,7 +38,7 @@ class MemorySpoolDisk final : public SpoolDisk {
   void complete_operations(TimePoint now);
   /// Drops the pending operations and their callbacks. Call it when the simulated process ends.
   void simulate_crash() { pending_.clear(); }
-  /// While full, `write_file` fails.
+  /// While full, `write_file` and `append_journal` fail.
   void set_full(bool is_full) { is_full_ = is_full; }
 
   [[nodiscard]] const Snapshot& get_snapshot() const { return state_; }

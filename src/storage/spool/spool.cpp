@@ -89,6 +89,10 @@ void Spool::write_entry(const EntryPtr& entry, SaveCallback callback) {
   auto handle_result = [this, entry, callback = std::move(callback)](const Result<void>& result,
                                                                      TimePoint now) {
     --write_count_;
+    // The file or the ledger has taken over. A prefix from the journal must not fill a stated gap.
+    if (entry->file.state == SpoolState::proven) {
+      journal_.release_segment(entry->file.key.id);
+    }
     if (entry->location == Location::writing && result) {
       release_bytes(*entry, Location::disk);
       if (!entry->file.key.is_context) {
@@ -200,6 +204,7 @@ void Spool::remove_segment(const SpoolKey& key, TimePoint now) {
 }
 
 void Spool::abandon_segment(const SpoolKey& key, TimePoint now) {
+  journal_.release_segment(key.id);
   if (const EntryPtr entry = find_entry(key)) {
     release_bytes(*entry, Location::removed);
     ledger_.record_loss(entry->summary, /*is_proven=*/true, now);
@@ -214,6 +219,7 @@ void Spool::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("storage_spool_memory_bytes", "Bytes that the spool's disk has not synced.",
                  memory_bytes_);
   ledger_.collect_metrics(sink);
+  journal_.collect_metrics(sink);
 }
 
 }  // namespace zephyr::storage

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "storage/spool/frame_journal.h"
 #include "storage/spool/loss_ledger.h"
 #include "storage/storage_config.h"
 
@@ -43,6 +44,7 @@ class Spool {
   /// A write of a segment or of the ledger is in progress.
   [[nodiscard]] bool is_writing() const { return write_count_ != 0 || ledger_.is_writing(); }
   [[nodiscard]] const LossLedger& get_ledger() const { return ledger_; }
+  [[nodiscard]] FrameJournal& get_journal() { return journal_; }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -76,6 +78,7 @@ class Spool {
   BroadcastWriter& broadcasts_;
   const std::vector<SpoolFile> restored_files_;
   LossLedger ledger_;
+  FrameJournal journal_{disk_, timers_};
   std::map<SpoolKey, EntryPtr> entries_;
   /// Those whose `location` has been `memory`.
   std::deque<EntryPtr> failed_entries_;

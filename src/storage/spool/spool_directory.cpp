@@ -15,20 +15,15 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view ledger_file_name = "loss-ledger";
+constexpr std::string_view journal_directory_name = "journal";
 /// A segment is written under this name and then renamed.
 constexpr std::string_view incoming_file_name = "incoming";
 constexpr Duration spool_status_interval = 1s;
 
 Result<void> write_and_sync(const FileDescriptor& file, const fs::path& path, ByteSpan bytes,
                             size_t offset) {
-  while (!bytes.empty()) {
-    const ssize_t count =
-        pwrite(file.get_value(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-    if (count <= 0) {
-      return make_file_error("write", path);
-    }
-    bytes = bytes.subspan(count);
-    offset += count;
+  if (const Result<void> result = write_at_offset(file, path, bytes, offset); !result) {
+    return result;
   }
   return fdatasync(file.get_value()) == 0 ? Result<void>() : make_file_error("sync", path);
 }
@@ -61,6 +56,7 @@ SpoolDirectory::SpoolDirectory(const fs::path& data_directory, const SpoolDirect
     : directory_(data_directory / "spool"),
       min_free_bytes_(config.min_free_bytes),
       post_(std::move(post)),
+      journal_(directory_ / journal_directory_name),
       recovered_(data_directory / recovered_directory_name, config.recovered_limits) {
   try {
     create_private_directory(directory_);
@@ -71,6 +67,7 @@ SpoolDirectory::SpoolDirectory(const fs::path& data_directory, const SpoolDirect
             ledger->get_span().subspan(std::min(index * ledger_slot_bytes, ledger->size())));
       }
     }
+    restored_journal_ = journal_.restore_segments();
   } catch (const std::runtime_error& error) {
     spdlog::error("the spool is unusable: {}", error.what());
   }
@@ -92,7 +89,8 @@ void SpoolDirectory::restore_files() {
         unlink((directory_ / format_spool_file_name(known->second)).c_str());
         known->second.state = SpoolState::proven;
       }
-    } else if (name != ledger_file_name && name != incoming_file_name) {
+    } else if (name != ledger_file_name && name != incoming_file_name &&
+               name != journal_directory_name) {
       spdlog::warn("ignoring a file in {}: {}", directory_.string(), file.error().message);
     }
   }
@@ -163,12 +161,19 @@ Result<fs::path> SpoolDirectory::prepare_path(const SpoolFile& file) {
                                              : directory_ / format_spool_file_name(file);
 }
 
-Result<void> SpoolDirectory::store_file(const SpoolFile& file, ByteSpan bytes) {
+Result<void> SpoolDirectory::check_free_space(size_t size_bytes) const {
   std::error_code error;
   const fs::space_info space = fs::space(directory_, error);
-  if (!error && space.available < min_free_bytes_ + bytes.size()) {
+  if (!error && space.available < min_free_bytes_ + size_bytes) {
     return make_error("{} has {} free bytes, and the spool leaves {}", directory_.string(),
                       space.available, min_free_bytes_);
+  }
+  return {};
+}
+
+Result<void> SpoolDirectory::store_file(const SpoolFile& file, ByteSpan bytes) {
+  if (const Result<void> result = check_free_space(bytes.size()); !result) {
+    return result;
   }
   const fs::path temporary_path = directory_ / incoming_file_name;
   const FileDescriptor descriptor(
@@ -260,6 +265,17 @@ void SpoolDirectory::delete_recovered(const StreamName& name, uint64_t last_gene
     post_(
         std::bind_front(std::move(callback), recovered_.delete_recordings(name, last_generation)));
   });
+}
+
+void SpoolDirectory::append_journal(std::vector<JournalRecord> records, WriteCallback callback) {
+  queue_operation([this, records = std::move(records), callback = std::move(callback)]() mutable {
+    const Result<void> space = check_free_space(0);
+    post_(std::bind_front(std::move(callback), space ? journal_.append_records(records) : space));
+  });
+}
+
+void SpoolDirectory::release_journaled_segment(const SpoolFile& file) {
+  queue_operation([this, file] { journal_.release_segment(file); });
 }
 
 void SpoolDirectory::write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) {

@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "storage/post_completion.h"
+#include "storage/spool/journal_directory.h"
 #include "storage/spool/recovered_directory.h"
 #include "storage/spool/spool_disk.h"
 
@@ -27,12 +28,15 @@ class SpoolDirectory final : public SpoolDisk {
 
   [[nodiscard]] std::vector<SpoolFile> list_files() override { return std::move(restored_files_); }
   [[nodiscard]] LedgerSlots read_ledger() override { return std::move(restored_ledger_); }
+  [[nodiscard]] JournaledSegments read_journal() override { return std::move(restored_journal_); }
   void write_file(const SpoolFile& file, SharedBytes bytes, WriteCallback callback) override;
   void read_file(const SpoolKey& key, ReadCallback callback) override;
   void change_state(const SpoolFile& file) override;
   void remove_file(const SpoolKey& key) override;
   void delete_recovered(const StreamName& name, uint64_t last_generation,
                         WriteCallback callback) override;
+  void append_journal(std::vector<JournalRecord> records, WriteCallback callback) override;
+  void release_journaled_segment(const SpoolFile& file) override;
   void write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) override;
 
   /// From any thread.
@@ -46,6 +50,7 @@ class SpoolDirectory final : public SpoolDisk {
   /// Applies the limits of the recovered recordings, and measures the free space.
   void update_status(Duration elapsed);
   [[nodiscard]] Result<std::filesystem::path> prepare_path(const SpoolFile& file);
+  [[nodiscard]] Result<void> check_free_space(size_t size_bytes) const;
   Result<void> store_file(const SpoolFile& file, ByteSpan bytes);
   Result<void> move_file(const SpoolFile& file);
   Result<void> store_ledger(size_t slot_index, ByteSpan bytes);
@@ -55,8 +60,10 @@ class SpoolDirectory final : public SpoolDisk {
   const PostCompletion post_;
   std::vector<SpoolFile> restored_files_;
   LedgerSlots restored_ledger_;
+  JournaledSegments restored_journal_;
 
-  /// After the constructor, only `thread_` uses these two.
+  /// After the constructor, only `thread_` uses these three.
+  JournalDirectory journal_;
   RecoveredDirectory recovered_;
   std::map<SpoolKey, std::filesystem::path> paths_;
 

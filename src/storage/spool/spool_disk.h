@@ -6,12 +6,12 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
-#include "storage/spool/spool_file.h"
+#include "storage/spool/journal_format.h"
 
 namespace zephyr {
 
-/// A node's spooled segments, recovered recordings and loss ledger. Operations take effect in call
-/// order. Callbacks run on the caller's thread, after the call returns.
+/// A node's spooled segments, frame journal, recovered recordings and loss ledger. Operations take
+/// effect in call order. Callbacks run on the caller's thread, after the call returns.
 class SpoolDisk {
  public:
   using WriteCallback = std::function<void(const Result<void>& result, TimePoint now)>;
@@ -23,10 +23,11 @@ class SpoolDisk {
 
   virtual ~SpoolDisk() = default;
 
-  /// The held and proven files, in key order. Call both functions once, at start-up.
+  /// The held and proven files, in key order. Call these three once, at start-up.
   [[nodiscard]] virtual std::vector<SpoolFile> list_files() = 0;
   /// A slot can have trailing bytes.
   [[nodiscard]] virtual LedgerSlots read_ledger() = 0;
+  [[nodiscard]] virtual JournaledSegments read_journal() = 0;
 
   /// Succeeds after the sync. A held or proven file atomically replaces the one with its key.
   virtual void write_file(const SpoolFile& file, SharedBytes bytes, WriteCallback callback) = 0;
@@ -38,6 +39,11 @@ class SpoolDisk {
   /// Deletes the recovered recordings of `name` up to `last_generation`. Succeeds after the sync.
   virtual void delete_recovered(const StreamName& name, uint64_t last_generation,
                                 WriteCallback callback) = 0;
+
+  /// Succeeds after the sync.
+  virtual void append_journal(std::vector<JournalRecord> records, WriteCallback callback) = 0;
+  /// A power failure may undo it.
+  virtual void release_journaled_segment(const SpoolFile& file) = 0;
 
   /// Overwrites preallocated space, so it succeeds on a full disk.
   virtual void write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) = 0;

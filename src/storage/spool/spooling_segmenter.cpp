@@ -22,6 +22,15 @@ SpoolKey SpoolingSegmenter::get_key(uint32_t index, bool is_context) const {
 
 void SpoolingSegmenter::add_frame(const PublishFrame& frame, TimePoint now) {
   segmenter_.add_frame(frame, now);
+  journal_open_segment(now);
+}
+
+void SpoolingSegmenter::journal_open_segment(TimePoint now) {
+  if (const SegmentBuilder& segment = segmenter_.get_open_segment();
+      !segment.get_frames().empty()) {
+    spool_.get_journal().append_frames(first_file_, get_key(segmenter_.get_open_index()).id,
+                                       segment, now);
+  }
 }
 
 void SpoolingSegmenter::finish_session(TimePoint now) {
@@ -108,8 +117,9 @@ void SpoolingSegmenter::resolve_held_frames(TimePoint end_time, TimePoint now) {
   // The file of the open segment stays until a store has the complete one.
   is_spooling_ = false;
   open_arrival_times_ = {};
+  journal_open_segment(now);
   for (const auto& [frame, arrival_time] : std::exchange(delayed_frames_, {})) {
-    segmenter_.add_frame(frame, now);
+    add_frame(frame, now);
   }
   if (const std::optional<SpoolKey> key = std::exchange(context_key_, std::nullopt)) {
     if (!held_segments_.empty() && held_segments_.front().arrival_times.back() >= end_time) {

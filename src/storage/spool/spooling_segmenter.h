@@ -5,9 +5,10 @@
 
 namespace zephyr::storage {
 
-/// A `KeyframeSegmenter` that also takes held frames, which lack the proof that their session was
-/// the accepted one. After `spool_delay` it ends the segment of the admitted frames, and writes
-/// the segments of the held ones to the spool. The open one is rewritten at that interval.
+/// A `KeyframeSegmenter` that journals the admitted frames. It also takes held frames, which lack
+/// the proof that their session was the accepted one. After `spool_delay` it ends the segment of
+/// the admitted frames, and writes the segments of the held ones to the spool. The open one is
+/// rewritten at that interval.
 class SpoolingSegmenter final : public Segmenter {
  public:
   /// A shorter lapse writes nothing, and changes no boundary.
@@ -48,6 +49,7 @@ class SpoolingSegmenter final : public Segmenter {
   /// Passes `delayed_frames_` to `segmenter_`, after ending the segment of the admitted frames.
   void start_spooling(TimePoint now);
   void add_held_frame(const PublishFrame& frame, TimePoint arrival_time, TimePoint now);
+  void journal_open_segment(TimePoint now);
   void save_open_segment(TimePoint now);
   void save_segment(const SpoolKey& key, const SegmentBuilder& segment, TimePoint now);
   [[nodiscard]] SpoolKey get_key(uint32_t index, bool is_context = false) const;

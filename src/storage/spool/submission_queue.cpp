@@ -69,10 +69,13 @@ void SubmissionQueue::handle_outcome(Attempt& attempt, SegmentOutcome outcome, T
   }
   if (outcome == SegmentOutcome::lost) {
     requeue_segment(attempt, now);
-  } else if (outcome != SegmentOutcome::conflict) {
-    spool_.remove_segment({attempt.id}, now);
   } else {
-    spool_.recover_segment({attempt.id}, now);
+    spool_.get_journal().release_segment(attempt.id);
+    if (outcome == SegmentOutcome::conflict) {
+      spool_.recover_segment({attempt.id}, now);
+    } else {
+      spool_.remove_segment({attempt.id}, now);
+    }
   }
   attempt.bytes = {};
   if (loaded_ids_.erase(attempt.id) != 0) {
