@@ -1,0 +1,8 @@
+# Clients on their own machines, and 100 nodes on 50 others
+
+## The question that one machine left open
+
+Twelve nodes of the scale scenario with their clients fill four cores, so 100 need over 32, and on one machine all relays share one scheduler and
+a network without queues. Does this version keep the promises through the four events when relays and clients are on separate machines, whose
+networks and processors stall on their own? And does a delivered Gbit cost the same at 100 nodes as at 12? The second question needs a run of
+12 nodes on the same kind of machine, which also checks the set-up before the larger cluster starts.
