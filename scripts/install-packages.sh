@@ -15,8 +15,8 @@ declare -A groups=(
   [bench]="ethtool iperf3 iproute2"
   # The earlier releases, which the upgrade tests build, link libsrt.
   [test]="libsrt-gnutls-dev ffmpeg git openssl python3-pytest python3-pytest-xdist python3-selenium chromium
-    curl e2fsprogs mount iproute2 nftables python3-aiortc python3-cryptography
-    chromium-driver firefox-esr npm dpkg-dev file"
+    curl e2fsprogs mount iproute2 nftables python3-aiortc python3-cryptography python3-jsonschema
+    python3-jwt chromium-driver firefox-esr npm dpkg-dev file"
   [thread]="clang-19 libclang-rt-19-dev llvm-19"
   [fuzz]="clang-19 libclang-rt-19-dev ffmpeg"
   [soak]="ffmpeg openssl python3-aiortc"

@@ -4,7 +4,7 @@ file(GLOB script_sources CONFIGURE_DEPENDS *.ts client/*.ts client/last_mile/*.t
      player/*.ts player/h264/*.ts
      pages/*.ts dashboard/*.ts)
 file(GLOB static_assets CONFIGURE_DEPENDS pages/*.html pages/*.css pages/*.svg dashboard/*.html
-     dashboard/*.css dashboard/*.svg)
+     dashboard/*.css dashboard/*.svg ${PROJECT_SOURCE_DIR}/docs/openapi.json)
 
 set(entry_points zephyr.ts transport_worker.ts pages/index.ts pages/watch.ts pages/publish.ts
     dashboard/dashboard.ts)

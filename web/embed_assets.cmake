@@ -3,6 +3,7 @@
 set(content_type.css "text/css")
 set(content_type.html "text/html")
 set(content_type.js "text/javascript")
+set(content_type.json "application/json")
 set(content_type.svg "image/svg+xml")
 
 set(entries "")

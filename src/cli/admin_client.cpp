@@ -10,7 +10,7 @@ void AdminClient::add_options(CLI::App& command) {
   command.add_option("--admin-url", admin_url_, "A node's admin URL")
       ->envname("ZEPHYR_ADMIN_URL")
       ->capture_default_str();
-  command.add_option("--token-file", token_file_, "The node's admin.token_file");
+  command.add_option("--token-file", token_file_, "A file with one of the node's admin tokens");
   command.add_option("--ca-file", ca_file_, "PEM certificates to trust for an https URL");
 }
 

@@ -10,8 +10,9 @@ namespace {
 
 /// A whole table is listed only if a reload applies everything that its reader returns.
 constexpr std::array<std::string_view, 3> reloadable_tables{"auth.", "tls.", "webhook."};
-constexpr std::array<std::string_view, 4> reloadable_keys{
-    "admin.token_file", "node.drain_timeout_s", "node.secret_file", "node.topology_file"};
+constexpr std::array<std::string_view, 6> reloadable_keys{
+    "admin.token_file",     "admin.moderate_token_file", "admin.read_token_file",
+    "node.drain_timeout_s", "node.secret_file",          "node.topology_file"};
 
 bool is_reloadable(std::string_view key) {
   return std::ranges::count(reloadable_keys, key) > 0 ||
@@ -64,7 +65,7 @@ ConfigReloader::ConfigReloader(RelayArguments arguments, const RelayConfig& conf
     : arguments_(std::move(arguments)),
       initial_(config),
       previous_(config),
-      admin_credentials_{config.admin_token, config.edge.tls_context},
+      admin_credentials_{config.admin_tokens, config.edge.tls_context},
       relay_(relay),
       control_context_(control_context) {}
 
@@ -92,7 +93,7 @@ void ConfigReloader::validate_config(const RelayConfig& next) const {
     throw_error("a change of node.name needs a restart");
   }
   for (const auto& address : {std::optional(initial_.admin_address), initial_.admin_tls_address}) {
-    if (address && !address->is_loopback() && next.admin_token.empty()) {
+    if (address && !address->is_loopback() && next.admin_tokens.empty()) {
       throw_error("the admin API listens on {} until a restart, so admin.token_file is required",
                   address->to_string());
     }
@@ -105,7 +106,7 @@ void ConfigReloader::complete_reload(const RelayConfig& next,
     log_refusal(topology_note.error().message);
     return;
   }
-  admin_credentials_.token = next.admin_token;
+  admin_credentials_.tokens = next.admin_tokens;
   if (next.edge.tls_context) {
     admin_credentials_.tls_context = next.edge.tls_context;
   }

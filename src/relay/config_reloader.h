@@ -2,6 +2,7 @@
 
 #include <boost/asio/io_context.hpp>
 
+#include "relay/admin/admin_server.h"
 #include "relay/relay.h"
 
 namespace zephyr {

@@ -83,14 +83,14 @@ std::optional<LocalConfiguration> run_relay(const RelayArguments& arguments,
   });
   Dashboard dashboard(config.admin_fault_directory);
   const TopologyApi topology_api(relay, config.is_standalone);
+  AdminRouter router(get_openapi_document());
+  dashboard.set_handlers(router);
+  topology_api.set_handlers(router);
+  relay.set_admin_handlers(router);
+  router.check_handlers();
   const auto serve_admin_api = [&](const SocketAddress& address, bool uses_tls) {
     return start_admin_server(control_context, address, uses_tls, reloader.get_admin_credentials(),
-                              [&](const AdminRequest& request, AdminResponder respond) {
-                                if (!topology_api.try_handle_request(request, respond) &&
-                                    !dashboard.try_handle_request(request, respond)) {
-                                  relay.post_admin_request(request, std::move(respond));
-                                }
-                              });
+                              router);
   };
   const SocketAddress admin_address = serve_admin_api(config.admin_address, /*uses_tls=*/false);
   const uint16_t admin_tls_port =

@@ -6,8 +6,8 @@
 
 #include "base/digest.h"
 #include "base/thread_priority.h"
-#include "edge/exception_guard.h"
 #include "last_mile/resumption_ticket.h"
+#include "relay/admin/prometheus_sink.h"
 #include "relay/backbone_address.h"
 #include "relay/recovery_declaration.h"
 #include "relay/stored_configuration.h"
@@ -53,8 +53,7 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       core_(create_core_config(data_directory), load_configuration(),
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
             {shards_, *this, metadata_, *segments_, spool_, *this}, clock_.get_time()),
-      admin_api_(core_, peer_resolver_, damage_report_, spool_,
-                 std::bind_front(&Relay::collect_metrics, this)),
+      admin_api_(core_, tasks_, peer_resolver_, damage_report_, spool_),
       webhooks_(config_.webhook, config_.topology.format_node(config_.node), clock_),
       next_status_time_(clock_.get_time()) {
   shards_.set_peer_addresses(peer_resolver_.get_addresses());
@@ -68,8 +67,7 @@ Relay::~Relay() {
   edge_.stop_workers();
 }
 
-void Relay::collect_metrics(MetricsSink& sink) const {
-  MetricsBuffer core_metrics = shard_metrics_;
+void Relay::collect_metrics(MetricsBuffer core_metrics, MetricsSink& sink) const {
   core_.collect_metrics(core_metrics);
   core_metrics.collect_metrics(sink);
   edge_.collect_metrics(sink);
@@ -285,24 +283,20 @@ void Relay::update_edge_candidates(TimePoint now) {
   }
 }
 
-void Relay::post_admin_request(const AdminRequest& request, AdminResponder respond) {
-  const auto post_request = [this, request, respond = std::move(respond)](MetricsBuffer metrics) {
-    tasks_.post_task([this, request, respond, metrics = std::move(metrics)](TimePoint now) {
-      shard_metrics_ = metrics;
-      if (const Result<void> result =
-              run_client_task([&] { admin_api_.handle_request(request, respond, now); });
-          !result) {
-        respond(make_error_response(500, result.error().message));
-      }
+void Relay::set_admin_handlers(AdminRouter& router) {
+  admin_api_.set_handlers(router);
+  router.set_handler("getMetrics", [this](const AdminRequest& request, const auto& respond) {
+    MetricsBuffer shard_metrics;
+    shards_.collect_metrics(shard_metrics);
+    storage_thread_.collect_metrics(std::move(shard_metrics), [=, this](MetricsBuffer metrics) {
+      admin_api_.create_core_handler(
+          [this, metrics = std::move(metrics)](const auto&, const auto& send_response, TimePoint) {
+            PrometheusSink sink;
+            collect_metrics(metrics, sink);
+            send_response({200, sink.format_text(), "text/plain; version=0.0.4; charset=utf-8"});
+          })(request, respond);
     });
-  };
-  if (request.path != "/metrics") {
-    post_request({});
-    return;
-  }
-  MetricsBuffer metrics;
-  shards_.collect_metrics(metrics);
-  storage_thread_.collect_metrics(std::move(metrics), post_request);
+  });
 }
 
 void Relay::post_core_task(std::function<void(NodeCore&, TimePoint)> task) {

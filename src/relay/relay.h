@@ -39,7 +39,8 @@ class Relay final : CoreEventSink, ConfigurationHost {
   /// Runs `task` on the control thread.
   void post_core_task(std::function<void(NodeCore&, TimePoint)> task);
 
-  void post_admin_request(const AdminRequest& request, AdminResponder respond);
+  /// Call it before `run_until_stopped`. The handlers may be called on any thread.
+  void set_admin_handlers(AdminRouter& router);
   /// Applies the topology file, the token policy, the certificate, the webhook and the drain
   /// timeout of `config`, or none of them. Then calls `report_result` on the control thread, with a
   /// note on the topology once its outcome is known.
@@ -61,7 +62,8 @@ class Relay final : CoreEventSink, ConfigurationHost {
   void update_status(TimePoint now);
   void advance_stop_sequence(TimePoint now);
   void update_edge_candidates(TimePoint now);
-  void collect_metrics(MetricsSink& sink) const;
+  /// `core_metrics` has those of the shards and the storage actor.
+  void collect_metrics(MetricsBuffer core_metrics, MetricsSink& sink) const;
   [[nodiscard]] NodeCoreConfig create_core_config(const std::filesystem::path& data_directory);
   [[nodiscard]] EdgeConfig create_edge_config();
   [[nodiscard]] static PostCompletion create_completion_poster(CoreTaskQueue& tasks);
@@ -116,8 +118,6 @@ class Relay final : CoreEventSink, ConfigurationHost {
   std::pair<uint64_t, bool> candidates_version_;
   Duration drain_timeout_ = config_.drain_timeout;
   StopSequence stop_sequence_;
-  /// What has been collected from the shards and the storage actor for the current scrape.
-  MetricsBuffer shard_metrics_;
 };
 
 }  // namespace zephyr

@@ -224,13 +224,22 @@ void read_admin(TomlTable table, RelayConfig& config) {
   if (!read_tls_listener(table, config.edge.tls_context).empty()) {
     config.admin_tls_address = read_listen_address(table, "", "tls_listen");
   }
-  assign_if_present(config.admin_token, find_path(table, "token_file").transform(read_secret_file));
+  for (const auto& [scope, key] : {std::pair{AdminScope::operate, "token_file"},
+                                   {AdminScope::moderate, "moderate_token_file"},
+                                   {AdminScope::read, "read_token_file"}}) {
+    if (const std::optional<Bytes> token = find_path(table, key).transform(read_secret_file)) {
+      if (std::ranges::count(config.admin_tokens, *token, &AdminTokens::value_type::second) > 0) {
+        table.throw_key_error(key, "has the token of another scope; each scope needs its own");
+      }
+      config.admin_tokens[scope] = *token;
+    }
+  }
   config.admin_fault_directory = find_path(table, "fault_directory");
   assign_if_present(config.core.logs_home_arrivals, table.find_bool("home_directory_ages"));
   table.reject_unknown_keys();
   for (const auto& [key, address] : {std::pair{"listen", std::optional(config.admin_address)},
                                      {"tls_listen", config.admin_tls_address}}) {
-    if (address && !address->is_loopback() && config.admin_token.empty()) {
+    if (address && !address->is_loopback() && config.admin_tokens.empty()) {
       table.throw_key_error(key, "is not a loopback address, so admin.token_file is required");
     }
   }

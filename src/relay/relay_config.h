@@ -9,6 +9,7 @@
 #include "edge/edge_config.h"
 #include "net/socket_address.h"
 #include "protocols/client_listeners.h"
+#include "relay/admin/admin_tokens.h"
 #include "relay/admin/webhook_sender.h"
 #include "relay/core/node_core.h"
 #include "relay/deployment_join.h"
@@ -61,8 +62,7 @@ struct RelayConfig {
   ClientListenerConfig listeners;
   SocketAddress admin_address;
   std::optional<SocketAddress> admin_tls_address;
-  /// If not empty, admin requests other than `/healthz` must present it.
-  Bytes admin_token;
+  AdminTokens admin_tokens;
   /// The state directory of a `zephyr up` whose emulated links the dashboard may fail. Unset by
   /// default, since every admin client could then do so; see journal/dashboard.md.
   std::optional<std::filesystem::path> admin_fault_directory;

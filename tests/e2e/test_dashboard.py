@@ -50,8 +50,8 @@ def test_demo_video_continues_when_link_is_cut(start_cluster, browser, wait_unti
 
     assert fetch_status(admin_url + FAULT_PATH, "POST", Origin="http://other.invalid") == 403
     assert fetch_status(admin_url + FAULT_PATH, "POST", Origin="null") == 403
-    assert fetch_status(admin_url + FAULT_PATH) == 404
-    assert fetch_status(admin_url + "/v1/faults/kill_site/sin/fra", "POST") == 405
+    assert fetch_status(admin_url + FAULT_PATH) == 405
+    assert fetch_status(admin_url + "/v1/faults/kill_site/sin/fra", "POST") == 400
     assert fetch_status(admin_url + "/v1/faults/fail_link/sin/absent", "POST") == 400
 
 

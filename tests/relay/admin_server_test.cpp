@@ -19,12 +19,16 @@ class AdminServerTest : public testing::Test {
  protected:
   ~AdminServerTest() override { context_.stop(); }
 
-  static void handle_request(const AdminRequest& request, const AdminResponder& respond) {
-    if (request.path == "/throw") {
+  static AdminRouter create_router() {
+    AdminRouter router(get_openapi_document());
+    router.set_handler("getDashboard", [](const auto&, const auto& respond) { respond({}); });
+    router.set_handler("getHealth", [](const auto&, const auto& respond) {
+      respond({.status = 503, .body = "starting"});
+    });
+    router.set_handler("getMetrics", [](const auto&, const auto&) {
       throw std::length_error("thrown by the handler");
-    }
-    respond(request.path == "/healthz" ? AdminResponse{.status = 503, .body = "starting"}
-                                       : AdminResponse{});
+    });
+    return router;
   }
 
   /// Returns everything up to the end of the connection.
@@ -40,10 +44,11 @@ class AdminServerTest : public testing::Test {
   }
 
   AdminCredentials credentials_;
+  AdminRouter router_ = create_router();
   boost::asio::io_context context_;
   SocketAddress address_ =
       start_admin_server(context_, SocketAddress::resolve("127.0.0.1:0").value(),
-                         /*uses_tls=*/false, credentials_, handle_request);
+                         /*uses_tls=*/false, credentials_, router_);
   std::jthread thread_{[this] { context_.run(); }};
 };
 
@@ -64,8 +69,8 @@ TEST_F(AdminServerTest, HeadGetsTheHeaderOfGet) {
   EXPECT_EQ(header + "starting", fetch_response("GET /healthz HTTP/1.1\r\n\r\n"));
 }
 
-TEST_F(AdminServerTest, ExceptionClosesOnlyItsConnection) {
-  EXPECT_EQ(fetch_response("GET /throw HTTP/1.1\r\n\r\n"), "");
+TEST_F(AdminServerTest, ExceptionFailsOnlyItsRequest) {
+  EXPECT_THAT(fetch_response("GET /metrics HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 500"));
   EXPECT_THAT(fetch_response("GET / HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
 }
 

@@ -8,7 +8,6 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 
-#include "base/digest.h"
 #include "base/time.h"
 #include "edge/exception_guard.h"
 #include "protocols/http/http_request_parser.h"
@@ -54,7 +53,7 @@ struct AdminListener {
   asio::steady_timer retry_timer;
   bool uses_tls;
   const AdminCredentials& credentials;
-  AdminHandler handler;
+  const AdminRouter& router;
 };
 
 /// One request per connection.
@@ -103,30 +102,19 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
   }
 
   void handle_request() {
-    const AdminRequest request{request_.method() == http::verb::post,
-                               request_.target().substr(0, request_.target().find('?')),
-                               request_.target(), std::move(request_.body())};
-    const bool is_public = !request.is_post && (request.path == "/healthz" || request.path == "/" ||
-                                                request.path.starts_with(admin_asset_prefix));
-    const Bytes& token = listener_->credentials.token;
-    const std::string expected = "Bearer " + std::string(to_string_view(token));
-    const std::string presented = request_[http::field::authorization];
+    const AdminTokens& tokens = listener_->credentials.tokens;
+    const AdminHttpRequest request{
+        request_.method() == http::verb::head ? "GET" : request_.method_string(), request_.target(),
+        std::move(request_.body()), find_admin_scope(tokens, request_[http::field::authorization])};
     const std::string host = request_[http::field::host];
-    if (!is_public && !token.empty() &&
-        !is_equal_secret(to_byte_span(presented), to_byte_span(expected))) {
-      response_.set(http::field::www_authenticate, "Bearer");
-      write_response(make_error_response(401, "expected the admin token as a bearer token"));
-    } else if (!is_public && token.empty() && is_rebindable_host(host)) {
+    if (tokens.empty() && is_rebindable_host(host) && !listener_->router.is_public(request)) {
       write_response(make_error_response(
           403, "without admin.token_file the Host header must be localhost or an IP address"));
     } else if (is_cross_origin(request_[http::field::origin], host)) {
       write_response(make_error_response(403, "the Origin header names another site"));
-    } else if (request_.method() != http::verb::get && request_.method() != http::verb::head &&
-               !request.is_post) {
-      response_.set(http::field::allow, "GET, HEAD, POST");
-      write_response(make_error_response(405, "expected the method GET, HEAD or POST"));
     } else {
-      listener_->handler(request, [self = shared_from_this()](AdminResponse response) {
+      listener_->router.handle_request(request, [self =
+                                                     shared_from_this()](AdminResponse response) {
         asio::post(self->stream_.get_executor(), [self, response = std::move(response)]() mutable {
           self->write_response(std::move(response));
         });
@@ -137,6 +125,11 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
   void write_response(AdminResponse response) {
     response_.result(response.status);
     response_.set(http::field::content_type, response.content_type);
+    if (response.status == 401) {
+      response_.set(http::field::www_authenticate, "Bearer");
+    } else if (!response.allowed_methods.empty()) {
+      response_.set(http::field::allow, response.allowed_methods);
+    }
     response_.set("Content-Security-Policy", content_security_policy);
     response_.set("X-Content-Type-Options", "nosniff");
     response_.keep_alive(false);
@@ -179,21 +172,13 @@ void accept_connections(const std::shared_ptr<AdminListener>& listener) {
 
 }  // namespace
 
-AdminResponse make_json_response(const nlohmann::json& body, unsigned status) {
-  return {status, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"};
-}
-
-AdminResponse make_error_response(unsigned status, const std::string& message) {
-  return make_json_response({{"error", message}}, status);
-}
-
 SocketAddress start_admin_server(asio::io_context& context, const SocketAddress& address,
                                  bool uses_tls, const AdminCredentials& credentials,
-                                 AdminHandler handler) {
+                                 const AdminRouter& router) {
   try {
     const auto listener = std::make_shared<AdminListener>(
         AdminListener{tcp::acceptor(context, address.to_endpoint<tcp::endpoint>()),
-                      asio::steady_timer(context), uses_tls, credentials, std::move(handler)});
+                      asio::steady_timer(context), uses_tls, credentials, router});
     accept_connections(listener);
     return SocketAddress::from_socket(listener->acceptor.native_handle());
   } catch (const boost::system::system_error& error) {

@@ -1,7 +1,5 @@
 #include "relay/admin/dashboard.h"
 
-#include <absl/strings/str_split.h>
-
 #include <boost/asio/post.hpp>
 
 #include "net/fault_socket.h"
@@ -20,30 +18,23 @@ AdminResponse make_asset_response(std::string_view name) {
 
 }  // namespace
 
-bool Dashboard::try_handle_request(const AdminRequest& request, const AdminResponder& respond) {
-  if (request.is_post) {
-    apply_link_fault(request.path, respond);
-  } else if (request.path == "/") {
+void Dashboard::set_handlers(AdminRouter& router) {
+  router.set_handler("getDashboard", [](const AdminRequest&, const AdminResponder& respond) {
     respond(make_asset_response("dashboard.html"));
-  } else if (request.path.starts_with(admin_asset_prefix)) {
-    respond(make_asset_response(request.path.substr(admin_asset_prefix.size())));
-  } else if (request.path == "/v1/faults") {
+  });
+  router.set_handler("getOpenApi", [](const AdminRequest&, const AdminResponder& respond) {
+    respond({.body = std::string(get_openapi_document())});
+  });
+  router.set_handler("getAsset", [](const AdminRequest& request, const AdminResponder& respond) {
+    respond(make_asset_response(request.get_field<std::string>("name")));
+  });
+  router.set_handler("getFaults", [this](const AdminRequest&, const AdminResponder& respond) {
     respond(make_json_response({{"enabled", fault_directory_.has_value()}}));
-  } else {
-    return false;
-  }
-  return true;
+  });
+  router.set_handler("applyFault", std::bind_front(&Dashboard::apply_link_fault, this));
 }
 
-void Dashboard::apply_link_fault(std::string_view path, const AdminResponder& respond) {
-  const std::vector<std::string> segments = absl::StrSplit(std::string(path), '/');
-  if (!path.starts_with("/v1/faults/") || segments.size() != 6 ||
-      (segments[3] != "fail_link" && segments[3] != "restore_link")) {
-    respond(make_error_response(405,
-                                "POST is only for /v1/faults/fail_link/SITE/SITE and restore_link, "
-                                "and for /v1/topology/check and apply; use GET"));
-    return;
-  }
+void Dashboard::apply_link_fault(const AdminRequest& request, const AdminResponder& respond) {
   if (!fault_directory_) {
     respond(make_error_response(403, "link faults need admin.fault_directory; see `make demo`"));
     return;
@@ -56,8 +47,10 @@ void Dashboard::apply_link_fault(std::string_view path, const AdminResponder& re
   if (!fault_thread_) {
     fault_thread_.emplace(1);
   }
-  const nlohmann::json event{{"type", segments[3]},
-                             {"sites", nlohmann::json::array({segments[4], segments[5]})}};
+  const nlohmann::json& fields = request.fields;
+  const nlohmann::json event{
+      {"type", fields.at("fault")},
+      {"sites", nlohmann::json::array({fields.at("first_site"), fields.at("second_site")})}};
   ++pending_fault_count_;
   boost::asio::post(*fault_thread_, [this, event, respond] {
     try {

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "relay/admin/admin_server.h"
+#include "relay/admin/admin_router.h"
 
 namespace zephyr {
 
@@ -17,11 +17,11 @@ class Dashboard {
   explicit Dashboard(std::optional<std::filesystem::path> fault_directory)
       : fault_directory_(std::move(fault_directory)) {}
 
-  /// Returns false, and does not respond, if `request` is a GET for the admin API.
-  bool try_handle_request(const AdminRequest& request, const AdminResponder& respond);
+  /// This object outlives the requests of `router`.
+  void set_handlers(AdminRouter& router);
 
  private:
-  void apply_link_fault(std::string_view path, const AdminResponder& respond);
+  void apply_link_fault(const AdminRequest& request, const AdminResponder& respond);
 
   std::optional<std::filesystem::path> fault_directory_;
   std::atomic<int> pending_fault_count_ = 0;

@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "base/edge_messages.h"
-#include "relay/admin/admin_server.h"
+#include "relay/admin/admin_request.h"
 
 namespace zephyr {
 

@@ -52,20 +52,17 @@ json describe_configuration(const NodeCore& core) {
           {"file_uncommitted", local.get_requested_target().has_value()}};
 }
 
-bool TopologyApi::try_handle_request(const AdminRequest& request,
-                                     const AdminResponder& respond) const {
-  const bool is_applied = request.path == "/v1/topology/apply";
-  if (request.is_post && (is_applied || request.path == "/v1/topology/check")) {
-    handle_file(request.body, is_applied, respond);
-  } else if (!request.is_post && request.path == "/v1/topology") {
+void TopologyApi::set_handlers(AdminRouter& router) const {
+  router.set_handler("getTopology", [this](const AdminRequest&, const AdminResponder& respond) {
     respond(make_file_response(relay_.copy_configuration()));
-  } else {
-    return false;
-  }
-  return true;
+  });
+  router.set_handler("checkTopology",
+                     std::bind_front(&TopologyApi::handle_file, this, /*is_applied=*/false));
+  router.set_handler("applyTopology",
+                     std::bind_front(&TopologyApi::handle_file, this, /*is_applied=*/true));
 }
 
-void TopologyApi::handle_file(const std::string& body, bool is_applied,
+void TopologyApi::handle_file(bool is_applied, const AdminRequest& request,
                               const AdminResponder& respond) const {
   if (is_standalone_) {
     respond(make_error_response(
@@ -73,16 +70,15 @@ void TopologyApi::handle_file(const std::string& body, bool is_applied,
     return;
   }
   TopologyFile file;
-  bool is_forced = false;
+  const bool is_forced = request.get_field<bool>("force");
   try {
-    const json input = json::parse(body);
     const LocalConfiguration local = relay_.copy_configuration();
     const Configuration* configuration = local.find_configuration();
-    file = parse_topology_file(input.at("text").get<std::string>(), input.value("name", "request"),
+    file = parse_topology_file(request.get_field<std::string>("text"),
+                               request.get_field<std::string>("name"),
                                configuration ? configuration->site_ids : SiteIds());
-    is_forced = input.value("force", false);
   } catch (const std::exception& error) {
-    respond(make_error_response(400, error.what()));
+    respond(make_json_response({{"error", error.what()}, {"field", "text"}}, 400));
     return;
   }
   relay_.post_core_task([=](NodeCore& core, TimePoint now) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "relay/admin/admin_server.h"
+#include "relay/admin/admin_router.h"
 
 namespace zephyr {
 
@@ -17,12 +17,12 @@ class TopologyApi {
   /// `relay` outlives the object.
   TopologyApi(Relay& relay, bool is_standalone) : relay_(relay), is_standalone_(is_standalone) {}
 
-  /// Returns false if `request` has another path.
-  [[nodiscard]] bool try_handle_request(const AdminRequest& request,
-                                        const AdminResponder& respond) const;
+  /// This object outlives the requests of `router`.
+  void set_handlers(AdminRouter& router) const;
 
  private:
-  void handle_file(const std::string& body, bool is_applied, const AdminResponder& respond) const;
+  void handle_file(bool is_applied, const AdminRequest& request,
+                   const AdminResponder& respond) const;
 
   Relay& relay_;
   bool is_standalone_;
