@@ -35,25 +35,37 @@ use late answers, because a peer's counter of a later boot cannot be told from o
 
 A lone relay with a damaged database has no witness of its incarnation, so a second file beside the database holds the floor.
 
-**Cost.** A lost quorum ends the cell's running broadcasts, where 0.3.1 resumed them. With one or two sites, one disk is a quorum.
-Each node commits its records once per second while a registrar is busy.
+**Cost.** Each node commits its records once per second while a registrar is busy.
 
-## Continuing the newest broadcast (open)
+## Continuing the newest broadcast
 
-`test_newest_broadcast_continues_after_a_lost_quorum` is the expected failure: a native publisher ends as `rejected`, with its unacknowledged segments. None of these options was built.
+The first version voided every ticket at a reset. That ended the cell's running broadcasts with their unacknowledged segments, where 0.3.1 had resumed them. With one or two sites, one disk is a quorum.
 
-Take a sole member that stops answering P1's edge. In history A it has crashed. In history B it is partitioned, waits out the lease, accepts P2 at its own edge, and then crashes.
-With its disk gone, P1 and its edge have seen the same in both. Whatever lets P1 continue in A therefore lets a superseded P1 continue in B.
+**What is impossible.** Take a sole member that stops answering P1's edge. In history A it has crashed. In history B it is cut off from all other nodes, waits out the lease, accepts P2 at its own edge, and then crashes.
+It must accept P2, because B looks to it like the death of the others. With its disk gone, every other node and P1 have seen the same in both. Whatever lets P1 continue in A therefore lets a superseded P1 continue in B.
+So the aim is that B needs the loss of every node that could have known of P2.
 
-| Option | Why not |
+| Option | Verdict |
 | --- | --- |
-| Keep a session whose lease outlasted the last witnessed counter | No node has witnessed P2's commit in B. It also fails in a busy cell, where other names raise the counter. |
+| Keep a session whose lease outlasted the last witnessed counter | It fails in a busy cell, where other names raise the counter. |
 | The client requests an ordinary ticket | The last publisher to reconnect wins, which may be P1. |
 | The same, only if the name has had no ticket since the reset | The first one wins, and P1 then blocks P2. |
-| A replacement ticket that keeps the order: one generation above the void ones and below all new ones, with the old generation as its start nonce | P2 and every new start supersede P1, without any stored state. But P1 is live until P2 has reconnected. If P2 has ended, P1's backlog becomes the name's latest recording, which 0.3.1 refused. |
+| A replacement ticket between the void generations and the new ones | Keeps the order without stored state. But one broadcast becomes two recordings, and clients of 0.3.1 still end. |
+| Search the recordings, as 0.3.1 did | Misses every P2 that was not recorded, or whose store is down. |
+| Edges keep every name for good | Unbounded, and a bound by generation fails: generations are per name, so one name with many starts would void all others. |
+| **Edges log what they have accepted for a bounded time, and a reset reads all logs** | Chosen. Only it was built. |
 
-The last option is the one to build on. It needs each node's latest recorded broadcast per name in the reset's survey, so that P1 can follow only a P2 that left no recording,
-and a wait in which P2 can reconnect first. Rule 1 of `docs/sessions.md` would then have to name that exception.
+The edge that accepts a session is the one node outside the cell that always knows of it. Two durations make the bound safe without a clock. P1 counts as running for 15 minutes after its last lease, in memory only.
+P2 was accepted after that lease, and its record stays for 30 minutes of uptime, on disk. So P2's record outlasts P1's running state.
+
+- A member's own edge fails with the cell, which is half of all publishers with two sites. It copies its log to two other nodes. Without the copies, `ResumesTheBroadcastOfALostMembersOwnEdge` is refused,
+  and `RefusesALapsedSessionThatWasSupersededAtALostMember` is history B without any partition of the member.
+- A session stops counting as running only when a quorum has answered its release. Taking a release under a valid lease for that was a wrong guess: a client can leave an isolated edge before the lease ends.
+- A member that keeps running through a reset learns of a surviving ticket from the claim, which repeats another member's answer. Sending it all survivors would be a burst of about 25 MB for 250,000 streams.
+- Such a member used to revoke its votes for void tickets, which closed the survivors. Only a sole member does now; any other quorum has a member that has recovered since.
+- The log is written after the acceptance, within 100 ms and one sync, so a claim takes no longer.
+
+A lone relay that loses its disk still refuses every ticket. There, A and B differ only in what that disk held, without any partition, and we refuse.
 
 ## Names of an added region
 
@@ -83,6 +95,6 @@ a backup from the last seconds before that.
 
 ## Tests
 
-`ColdStartTest`, `LostQuorumTest` (stale, empty and damaged disks on two and on three members), `SoleMemberTest`,
+`ColdStartTest`, `SurvivorTest`, `LostQuorumTest` (stale, empty and damaged disks on two and on three members), `SoleMemberTest`,
 `RandomFaultTest.KeepsOneLeaseHolderAfterLostQuorums`, the simulator's `ReplacedRegistrarDiskTest`, and `tests/e2e/test_lost_quorum.py`.
-`check_mutations.py` removes six parts of this design and the import's wait for leases, and a test fails for each.
+`check_mutations.py` removes eight parts of this design and the import's wait for leases, and a test fails for each.

@@ -96,10 +96,12 @@ bool ColdStart::try_reset_cell(const Recovery& recovery) {
   return true;
 }
 
-void ColdStart::check_sole_member() {
-  if (!has_reset_cell_ && has_lost_local_disk()) {
-    reset_cell();
+bool ColdStart::try_reset_sole_member() {
+  if (has_reset_cell_ || !has_lost_local_disk()) {
+    return false;
   }
+  reset_cell();
+  return true;
 }
 
 void ColdStart::reset_cell() {
@@ -107,8 +109,7 @@ void ColdStart::reset_cell() {
       std::max(declared_incarnation_, get_next_incarnation(survey_.get_highest_generation()));
   floor_.raise_void_generation(cell_.region, get_incarnation_floor(declared_incarnation_));
   spdlog::warn(
-      "the registrars of region \"{}\" have lost their quorum and continue in incarnation {}; the "
-      "region's earlier broadcasts have to start anew",
+      "the registrars of region \"{}\" have lost their quorum and continue in incarnation {}",
       cell_.region, declared_incarnation_);
   is_blocked_ = false;
   has_reset_cell_ = true;

@@ -8,8 +8,9 @@ namespace zephyr {
 /// Decides how a recovery ends if too few members have kept voting; see docs/sessions.md.
 ///
 /// If the intact disks intersect every quorum, they have every entry, and the tickets stay valid.
-/// Otherwise the quorum is lost, and the cell is reset: its tickets become void. Both cases open a
-/// new incarnation. A reset needs the answer of every node, or else a declared incarnation.
+/// Otherwise the quorum is lost, and the cell is reset: its tickets become void, except those that
+/// a `SurvivorSurvey` finds. Both cases open a new incarnation. A reset needs the answer of every
+/// node, or else a declared incarnation.
 class ColdStart {
  public:
   /// What the local disk was at the start of the recovery.
@@ -35,7 +36,8 @@ class ColdStart {
   /// Raises the floor, unless the cell has been reset or is the first of its deployment.
   void open_incarnation(const Recovery& recovery);
   /// Resets the cell of a sole member that votes already, if a late answer shows its disk as lost.
-  void check_sole_member();
+  /// Returns true if it does.
+  bool try_reset_sole_member();
 
  private:
   [[nodiscard]] bool has_lost_local_disk() const;

@@ -11,12 +11,22 @@
 
 namespace zephyr {
 
-/// What a registrar remembers of one stream name. Both numbers only rise.
+/// While `void_generation` is that of the cell, a name's tickets from `first_generation` on are
+/// valid nevertheless; see `SurvivorSurvey`.
+struct TicketExemption {
+  uint64_t void_generation = 0;
+  uint64_t first_generation = 0;
+
+  auto operator<=>(const TicketExemption&) const = default;
+};
+
+/// What a registrar remembers of one stream name. The stored values only rise.
 struct RegistrarEntry {
   StreamName name;
   StreamRecord record;
   /// The highest generation promised to a ticket request.
   uint64_t reserved_generation = 0;
+  TicketExemption exemption;
   /// The start nonce of the last ticket request; detects its retransmission. Not stored.
   uint64_t last_start_nonce = 0;
   /// Not stored.

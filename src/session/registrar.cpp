@@ -31,6 +31,7 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   // Every quorum before an addition intersects every quorum after it.
   silence_end_ = is_addition ? previous_lease_end : former_lease_end_;
   import_.reset();
+  survivors_.reset();
   if (is_member_ && !keeps_voting) {
     recovery_.emplace(context_, cell_, silence_end_);
     // `CellPhase::rebuilding` is a declaration without a number.
@@ -52,7 +53,7 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
 }
 
 bool Registrar::can_finish_recovery() const {
-  if (!recovery_ || !cold_start_ || !table_.is_fully_synced()) {
+  if (!recovery_ || !cold_start_ || survivors_ || !table_.is_fully_synced()) {
     return false;
   }
   return recovery_->has_recovered_quorum()
@@ -61,9 +62,11 @@ bool Registrar::can_finish_recovery() const {
                    cold_start_->is_complete(*recovery_);
 }
 
-void Registrar::handle_survey_reply() {
+void Registrar::handle_survey_reply(TimePoint now) {
   if (is_voting() && cold_start_) {
-    cold_start_->check_sole_member();
+    if (cold_start_->try_reset_sole_member()) {
+      revoke_void_tickets(now);
+    }
     announcer_.handle_network_change();
   }
 }
@@ -93,6 +96,8 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
         }
       }
     }
+  } else if (message.has_acceptance_page() && survivors_) {
+    survivors_->handle_page(source, message.acceptance_page(), now);
   } else if (is_outdated) {
     session_proto::Message announcement;
     context_.send_message(source, cell_, announcement, now);
@@ -220,6 +225,10 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
     leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_SUPERSEDED);
     return;
   }
+  // Another member has learned that the broadcast survives, and has voted for it.
+  if (claim.survived_void_generation() > entry.exemption.void_generation) {
+    merge_exemption(entry, {claim.survived_void_generation(), epoch.generation});
+  }
   const bool knows_broadcast = epoch.generation == entry.record.epoch.generation &&
                                epoch.start_nonce == entry.record.epoch.start_nonce;
   if (may_be_forgotten(entry, epoch)) {
@@ -232,7 +241,8 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
     return;
   }
   // A quorum has reserved the generation, unless the ticket is from disks that no node remembers.
-  if (claim.requires_reservation() && epoch.generation > entry.get_generation()) {
+  if (claim.requires_reservation() && epoch.generation > entry.get_generation() &&
+      !is_exempt(entry, epoch)) {
     leases_.add_refusal(requester.edge, requester.request_id,
                         session_proto::REFUSAL_UNRESERVED_TICKET);
     return;
@@ -275,7 +285,10 @@ void Registrar::answer_requests(EntryKey key) {
   if (found != holders_.end() && !leases_.is_blocked(key)) {
     SessionHolder& holder = found->second;
     holder.has_vote = true;
-    leases_.add_answer(holder.requester.edge, holder.requester.request_id, holder.phase);
+    const RegistrarEntry& entry = *table_.find_entry(key);
+    leases_.add_answer(holder.requester.edge, holder.requester.request_id, holder.phase)
+        .set_survived_void_generation(
+            is_exempt(entry, entry.record.epoch) ? entry.exemption.void_generation : 0);
   }
 }
 
@@ -315,6 +328,13 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   context_.listener.handle_record_change(entry.name, record, now);
 }
 
+void Registrar::merge_exemption(RegistrarEntry& entry, TicketExemption exemption) {
+  if (exemption > entry.exemption) {
+    entry.exemption = exemption;
+    table_.mark_changed(entry);
+  }
+}
+
 RegistrarEntry* Registrar::merge_entry(const session_proto::Entry& input, TimePoint now) {
   const Result<RegistrarEntry> remote = parse_entry(input);
   if (!remote) {
@@ -326,6 +346,7 @@ RegistrarEntry* Registrar::merge_entry(const session_proto::Entry& input, TimePo
     entry->reserved_generation = remote->reserved_generation;
     table_.mark_changed(*entry);
   }
+  merge_exemption(*entry, remote->exemption);
   merge_record(*entry, remote->record, now);
   return entry;
 }
@@ -389,9 +410,8 @@ void Registrar::revoke_holder(EntryKey key, session_proto::RefusalReason reason)
 }
 
 void Registrar::revoke_void_tickets(TimePoint now) {
-  revoked_generation_ = context_.get_void_generation(cell_.region);
   for (const auto& [key, entry] : table_.get_entries()) {
-    if (entry.record.epoch.generation <= revoked_generation_ && holders_.contains(key)) {
+    if (holders_.contains(key) && may_be_forgotten(entry, entry.record.epoch)) {
       revoke_holder(key, session_proto::REFUSAL_VOID_TICKET);
       orphans_.add_orphan(key, now);
     }
@@ -494,6 +514,28 @@ void Registrar::send_moved_entries(NodeId destination, const session_proto::Stat
   }
 }
 
+void Registrar::advance_survivor_survey(TimePoint now) {
+  survivors_.value().advance_time(now);
+  if (!survivors_->is_complete()) {
+    return;
+  }
+  const uint64_t void_generation = context_.get_void_generation(cell_.region);
+  size_t survivor_count = 0;
+  for (const auto& [name, record] : survivors_->list_survivors()) {
+    // Another member may have finished its reset, and accepted a new ticket.
+    if (record.epoch.generation <= void_generation) {
+      RegistrarEntry& entry = table_.find_or_add_entry(name);
+      merge_record(entry, record, now);
+      merge_exemption(entry, {void_generation, record.epoch.generation});
+      entry.is_confirmed = true;
+      ++survivor_count;
+    }
+  }
+  survivors_.reset();
+  spdlog::warn("{} running broadcasts of region \"{}\" keep their tickets; the others start anew",
+               survivor_count, cell_.region);
+}
+
 void Registrar::finish_recovery(TimePoint now) {
   if (!recovery_.value().has_recovered_quorum()) {
     cold_start_.value().open_incarnation(recovery_.value());
@@ -528,8 +570,15 @@ bool Registrar::is_unused(const RegistrarEntry& entry, TimePoint now) const {
          table_.is_synced(entry.key) && !leases_.is_blocked(entry.key);
 }
 
+bool Registrar::is_exempt(const RegistrarEntry& entry, const Epoch& epoch) const {
+  return epoch.generation >= entry.exemption.first_generation &&
+         epoch.generation <= entry.exemption.void_generation &&
+         entry.exemption.void_generation >= context_.get_void_generation(cell_.region);
+}
+
 bool Registrar::may_be_forgotten(const RegistrarEntry& entry, const Epoch& epoch) const {
-  return epoch.generation <= context_.get_void_generation(cell_.region) ||
+  return (epoch.generation <= context_.get_void_generation(cell_.region) &&
+          !is_exempt(entry, epoch)) ||
          (epoch.generation <= context_.deleted_generation &&
           entry.record.state == StreamState::unknown &&
           epoch.generation != entry.reserved_generation);
@@ -639,13 +688,14 @@ void Registrar::advance_time(TimePoint now) {
     }
     if (is_cell_committed() && cold_start_.value().try_reset_cell(*recovery_)) {
       recovery_.emplace(context_, cell_, now);
+      survivors_.emplace(context_, cell_, survey_.list_silent_nodes(), now);
+    }
+    if (survivors_) {
+      advance_survivor_survey(now);
     }
     if (can_finish_recovery()) {
       finish_recovery(now);
     }
-  }
-  if (revoked_generation_ < context_.get_void_generation(cell_.region)) {
-    revoke_void_tickets(now);
   }
   if (next_readiness_check_ <= now) {
     next_readiness_check_ =
@@ -663,14 +713,12 @@ void Registrar::advance_time(TimePoint now) {
 }
 
 TimePoint Registrar::get_next_wakeup() const {
-  if (revoked_generation_ < context_.get_void_generation(cell_.region)) {
-    return immediately;
-  }
   TimePoint wakeup =
       std::min({table_.get_next_wakeup(), leases_.get_next_wakeup(), next_readiness_check_});
   if (recovery_) {
     wakeup = std::min({wakeup, can_finish_recovery() ? immediately : recovery_->get_next_wakeup(),
-                       import_ ? import_->get_next_wakeup() : never});
+                       import_ ? import_->get_next_wakeup() : never,
+                       survivors_ ? survivors_->get_next_wakeup() : never});
   } else if (is_member_) {
     wakeup = std::min({wakeup, orphans_.get_next_wakeup(), deleter_.get_next_wakeup(),
                        releases_.get_next_wakeup(), announcer_.get_next_wakeup()});

@@ -12,6 +12,7 @@
 #include "session/orphan_tracker.h"
 #include "session/recovery.h"
 #include "session/release_log.h"
+#include "session/survivor_survey.h"
 
 namespace zephyr {
 
@@ -43,7 +44,7 @@ class Registrar {
   /// Unless `is_single_step`, the registrar starts over as after a boot.
   void set_membership(const CellSpec& cell, bool is_single_step, TimePoint now);
 
-  void handle_survey_reply();
+  void handle_survey_reply(TimePoint now);
   /// Handles a state reply whose `importing_region` is that of this cell.
   void handle_import_reply(NodeId source, const session_proto::Message& message, TimePoint now);
   /// Handles every message of the cell but renewals.
@@ -95,6 +96,7 @@ class Registrar {
   void answer_requests(EntryKey key);
   /// Revokes the holder if `record` supersedes or ends its epoch.
   void merge_record(RegistrarEntry& entry, StreamRecord record, TimePoint now);
+  void merge_exemption(RegistrarEntry& entry, TicketExemption exemption);
   RegistrarEntry* merge_entry(const session_proto::Entry& input, TimePoint now);
   /// The same, without those parts of `input` that may be older than a deleted entry of its name.
   RegistrarEntry* merge_undeleted_entry(session_proto::Entry input, TimePoint now);
@@ -104,6 +106,7 @@ class Registrar {
                             TimePoint now);
   /// Takes the vote or the request of the holder of `key`, if there is one.
   void revoke_holder(EntryKey key, session_proto::RefusalReason reason);
+  /// Only a sole member has to: any other quorum has a member that refuses them.
   void revoke_void_tickets(TimePoint now);
   void remove_edge(const EdgeId& edge, TimePoint now);
 
@@ -119,9 +122,12 @@ class Registrar {
   bool try_release_name(const RegistrarEntry& entry, TimePoint now);
   void send_moved_entries(NodeId destination, const session_proto::StateRequest& request,
                           TimePoint now);
+  /// Exempts the tickets of the broadcasts that `survivors_` has found, once it is complete.
+  void advance_survivor_survey(TimePoint now);
   void finish_recovery(TimePoint now);
 
   [[nodiscard]] bool is_unused(const RegistrarEntry& entry, TimePoint now) const;
+  [[nodiscard]] bool is_exempt(const RegistrarEntry& entry, const Epoch& epoch) const;
   /// The ticket of `epoch` may be older than a deleted or lost entry of the name.
   [[nodiscard]] bool may_be_forgotten(const RegistrarEntry& entry, const Epoch& epoch) const;
   void confirm_deletion(NodeId source, const session_proto::DeletionRequest& request,
@@ -150,8 +156,8 @@ class Registrar {
   std::optional<EntryImport> import_;
   /// Set during a recovery, and after that of a sole member.
   std::optional<ColdStart> cold_start_;
-  /// No holder has a ticket up to this generation.
-  uint64_t revoked_generation_ = 0;
+  /// Set from a reset until its result is in `table_`.
+  std::optional<SurvivorSurvey> survivors_;
   TimePoint recovery_end_;
   TimePoint next_readiness_check_ = never;
   EntryTable table_;

@@ -26,7 +26,8 @@ Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster
       cell_map_(topology_),
       context_(std::make_unique<SessionContext>(
           SessionContext{config, boot_id, view, sender, listener, cell_map_})),
-      claimant_(std::make_unique<Claimant>(*context_, cluster_secret)),
+      acceptances_(std::make_unique<AcceptanceLog>(*context_, store, now)),
+      claimant_(std::make_unique<Claimant>(*context_, *acceptances_, cluster_secret)),
       floor_(std::make_unique<GenerationFloor>(*context_, store)),
       witness_(std::make_unique<DiskWitness>(*context_, store)),
       survey_(std::make_unique<NodeSurvey>(*context_, store, *floor_, *witness_)),
@@ -122,6 +123,7 @@ void Sessions::handle_cell_change(const CellSpec& cell, bool is_single_step, Tim
   if (!is_single_step || !registrar->is_recovered()) {
     survey_->start_survey();
   }
+  acceptances_->handle_network_change();
   has_cell_change_ = true;
 }
 
@@ -159,8 +161,13 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
   } else if (message->has_survey_request() || message->has_survey_reply()) {
     survey_->handle_message(source, registrar->get_cell(), *message, now);
     if (message->has_survey_reply()) {
-      std::ranges::for_each(registrars_, &Registrar::handle_survey_reply);
+      for (const auto& local_registrar : registrars_) {
+        local_registrar->handle_survey_reply(now);
+      }
     }
+  } else if (message->has_acceptance_request() || message->has_acceptance_copy() ||
+             message->has_acceptance_receipt()) {
+    acceptances_->handle_message(source, registrar->get_cell(), *message, now);
   } else if (Registrar* importer =
                  find_registrar(message->state_reply().request().importing_region())) {
     importer->handle_import_reply(source, *message, now);
@@ -179,6 +186,7 @@ void Sessions::handle_network_change(TimePoint now) {
   for (const auto& registrar : registrars_) {
     registrar->handle_network_change(now);
   }
+  acceptances_->handle_network_change();
   if (first_isolation_check_ == boot_recovery_end_ && can_reach_quorum()) {
     first_isolation_check_ = never;
   }
@@ -233,6 +241,7 @@ void Sessions::advance_time(TimePoint now) {
   finish_boot();
   floor_->advance_time(now);
   witness_->advance_time(now);
+  acceptances_->advance_time(now);
 }
 
 void Sessions::finish_boot() {
@@ -263,9 +272,10 @@ void Sessions::advance_survey(TimePoint now) {
 }
 
 TimePoint Sessions::get_next_wakeup() const {
-  TimePoint wakeup = std::min({first_isolation_check_, claimant_->get_next_wakeup(),
-                               floor_->get_next_wakeup(), witness_->get_next_wakeup(),
-                               survey_->get_next_wakeup(), older_release_->get_next_wakeup()});
+  TimePoint wakeup =
+      std::min({first_isolation_check_, claimant_->get_next_wakeup(), floor_->get_next_wakeup(),
+                witness_->get_next_wakeup(), survey_->get_next_wakeup(),
+                older_release_->get_next_wakeup(), acceptances_->get_next_wakeup()});
   for (const auto& registrar : registrars_) {
     wakeup = std::min(wakeup, registrar->get_next_wakeup());
   }
@@ -307,6 +317,8 @@ void Sessions::collect_metrics(MetricsSink& sink) const {
               counters.invalid_messages);
   sink.add_gauge("session_requests", "Ticket requests, claims and releases of this edge.",
                  static_cast<double>(claimant_->get_request_count()));
+  sink.add_gauge("session_logged_acceptances", "Names in the log of recently accepted sessions.",
+                 static_cast<double>(acceptances_->get_session_count()));
   sink.add_gauge("session_generation_floor", "Every new generation exceeds this value.",
                  static_cast<double>(context_->generation_floor));
   sink.add_gauge("session_incarnation", "Rises when a cell starts without a running quorum.",

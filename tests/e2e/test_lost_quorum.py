@@ -123,28 +123,23 @@ def test_superseded_ticket_is_refused_after_a_restore_of_only_the_metadata(
     assert deployment.publish_clip("a", [STREAM], clip, "--no-record")[STREAM] > later_generation
 
 
-class RejectedBroadcastError(Exception):
-    """The publisher has ended because the cell refused its ticket."""
-
-
-@pytest.mark.xfail(strict=True, raises=RejectedBroadcastError, reason="a reset voids every ticket")
+@pytest.mark.parametrize("edge", ["b", "a"], ids=["other_edge", "edge_of_the_registrar"])
 def test_newest_broadcast_continues_after_a_lost_quorum(
-    deployment, start_process, wait_until, tmp_path  # noqa: F811
+    deployment, start_process, wait_until, tmp_path, edge  # noqa: F811
 ):
-    long_clip = encode_short_clip(tmp_path / "long.flv", 30)
+    long_clip = encode_short_clip(tmp_path / "long.flv", 12)
     deployment.write_topology({"europe": ["a", "b"]}, cells={"europe": ["a"]})
     deployment.start_relays()
     publisher = start_process(
         [deployment.binary, "publish", STREAM, long_clip]
-        + ["--edge", deployment.get_address("b", NATIVE_PORT)]
+        + ["--edge", deployment.get_address(edge, NATIVE_PORT)]
         + ["--token", deployment.create_token(STREAM, "publish").decode()],
         stderr=subprocess.PIPE,
     )
-    wait_until(lambda: deployment.read_metrics("b")["session_accepted_claims_total"] > 0)
+    wait_until(lambda: deployment.read_metrics("b")["session_logged_acceptances"] > 0)
     deployment.kill_relays(["a"])
     shutil.rmtree(deployment.get_data_directory("a") / "metadata")
     deployment.start_relays(["a"])
     errors = publisher.communicate(timeout=90)[1]
-    if b"was rejected: the registrars no longer know the ticket" in errors:
-        raise RejectedBroadcastError(errors)
     assert publisher.returncode == 0, errors
+    assert '1 running broadcasts of region "europe" keep their tickets' in deployment.read_log("a")

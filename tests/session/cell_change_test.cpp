@@ -20,7 +20,8 @@ class CellChangeTest : public ConfiguredFixture {
   void supersede_ticket() {
     establish_session(first_edge, 1);
     const Bytes ticket = cluster_.obtain_ticket(first_edge, stream);
-    ASSERT_TRUE(cluster_.run_until_accepted(cluster_.claim_stream(first_edge, stream, ticket, 1)));
+    newest_publisher_ = cluster_.claim_stream(first_edge, stream, ticket, 1);
+    ASSERT_TRUE(cluster_.run_until_accepted(newest_publisher_));
   }
 
   std::optional<CloseReason> claim_with_old_ticket() {
@@ -28,6 +29,8 @@ class CellChangeTest : public ConfiguredFixture {
     EXPECT_FALSE(cluster_.run_until_accepted(publisher));
     return find_close_reason(publisher);
   }
+
+  PublisherId newest_publisher_{};
 };
 
 TEST_F(CellChangeTest, MovesEveryMemberWithoutALapse) {
@@ -324,7 +327,8 @@ TEST_P(RemovedQuorumTest, NeedsForceAndThenRefusesASupersededTicket) {
   EXPECT_THAT(apply_topology(first_edge, topology), HasSubstr("--force"));
   ASSERT_EQ(apply_topology(first_edge, topology, true), "");
   cluster_.run_for(6s);
-  EXPECT_EQ(claim_with_old_ticket(), CloseReason::rejected);
+  EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
+  EXPECT_TRUE(cluster_.has_lease(newest_publisher_));
   ticket_ = cluster_.obtain_ticket(first_edge, stream);
   establish_session(first_edge, 1);
   cluster_.stop_node(first_edge);

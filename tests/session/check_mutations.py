@@ -89,7 +89,13 @@ MUTATIONS = {
         ("entry_table.cpp", "next_counter_ = first_counter_;", "next_counter_.reset();"),
     ],
     "*.ResetsItsCellWhenALateWitnessShowsARollback": [
-        ("registrar.cpp", "cold_start_->check_sole_member();", ""),
+        ("registrar.cpp", "cold_start_->try_reset_sole_member()", "false"),
+    ],
+    "*.RefusesALapsedSessionThatWasSupersededAtAnEdgeThatRestarts/*": [
+        ("acceptance_log.cpp", "!changed_names_.empty() && next_commit_ <= now", "false"),
+    ],
+    "*.RefusesALapsedSessionThatWasSupersededAtALostMember/*": [
+        ("acceptance_log.cpp", "max_recipient_count = 2", "max_recipient_count = 0"),
     ],
     "*.WaitsForTheLeaseOfAHolderThatGetsNoRevocation/*": [
         ("registrar.cpp", "return !leases_.is_blocked(key);", "return true;"),
