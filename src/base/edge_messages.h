@@ -30,10 +30,12 @@ struct RequestKeyframe {
   StreamName name;
 };
 
-/// A viewer has lost the first keyframe of the stream's newest session. May be answered by
-/// `ReferenceFramesFetched`. The core coalesces requests.
+/// A viewer needs the stream's current group of pictures. Answered by `ReferenceFramesFetched`
+/// unless a keyframe comes first. The core coalesces requests.
 struct FetchReferenceFrames {
-  StreamId stream{};
+  StreamName name;
+  /// The viewer is not joining: a fault has cost it the first keyframe of a session.
+  bool is_urgent = false;
 };
 
 /// Starts a new generation. Answered by `TicketIssued` or `PublisherClosed`.

@@ -32,10 +32,12 @@ class GroupOfPictures {
       frames_.push_back(frame);
     } else {
       frames_.clear();
+      payload_bytes_ = 0;
     }
   }
 
   [[nodiscard]] const std::vector<FramePtr>& get_frames() const { return frames_; }
+  [[nodiscard]] size_t get_payload_bytes() const { return payload_bytes_; }
 
   /// Returns the frames from the keyframe through the given one; none if that is absent.
   [[nodiscard]] std::span<const FramePtr> find_frames_through(const Epoch& epoch,

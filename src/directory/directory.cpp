@@ -1,5 +1,7 @@
 #include "directory/directory.h"
 
+#include <cmath>
+
 #include "directory/watch_timing.h"
 #include "wire/common_codec.h"
 
@@ -30,8 +32,12 @@ void Directory::set_viewer_count(const StreamName& name, uint32_t viewer_count, 
   WatchEntry* entry = viewer_count > 0 ? ensure_entry(name, WatchLevel::node, now)
                                        : get_entries(WatchLevel::node).find_by_name(name);
   if (entry != nullptr) {
+    const Duration elapsed = now - std::exchange(entry->join_count_time, now);
+    entry->join_count *= std::exp(-to_seconds(elapsed) / to_seconds(join_count_time_constant));
+    entry->join_count += viewer_count - std::min(viewer_count, entry->viewer_count);
     entry->viewer_count = viewer_count;
-    entry->linger_end = now + viewer_linger;
+    entry->linger_end = now + (entry->join_count >= min_lingering_join_count ? max_viewer_linger
+                                                                             : min_viewer_linger);
     schedule_entry(*entry, now);
   }
 }
@@ -39,6 +45,14 @@ void Directory::set_viewer_count(const StreamName& name, uint32_t viewer_count, 
 void Directory::request_keyframe(const StreamName& name, TimePoint now) {
   WatchEntry* entry = get_entries(WatchLevel::node).find_by_name(name);
   if (entry != nullptr && !std::exchange(entry->needs_keyframe, true)) {
+    schedule_entry(*entry, now);
+  }
+}
+
+void Directory::request_reference_frames(const StreamName& name, TimePoint now) {
+  if (WatchEntry* entry = get_entries(WatchLevel::node).find_by_name(name)) {
+    entry->needs_keyframe = true;
+    entry->reference_requesters = {view_.get_local_node()};
     schedule_entry(*entry, now);
   }
 }
@@ -126,6 +140,10 @@ void Directory::handle_watch(NodeId source, BootId boot_id, const proto::directo
   watcher->expiry = sites.empty() ? now : now + watch_lifetime;
   entry->needs_keyframe |= watch.needs_keyframe();
   entry->is_keyframe_urgent |= watch.is_keyframe_urgent();
+  entry->unwatched_sites |= SiteSet::decode(to_byte_span(watch.unwatched_sites()));
+  for (const uint32_t requester : watch.reference_requesters()) {
+    handle_reference_request(*entry, unpack_node_id(requester), now);
+  }
   schedule_entry(*entry, now);
 
   if (!sites.empty() && entry->record.state != StreamState::unknown &&
@@ -151,6 +169,21 @@ void Directory::handle_watch(NodeId source, BootId boot_id, const proto::directo
         ++graft_count_;
       }
     }
+  }
+}
+
+void Directory::handle_reference_request(WatchEntry& entry, NodeId requester, TimePoint now) {
+  // Only the oldest receiver passes a request on, so no two receivers wait for each other.
+  const auto* const holder = std::ranges::find_if(entry.watchers, [&](const Watcher& watcher) {
+    return watcher.address.level == WatchLevel::node && watcher.expiry > now &&
+           view_.find_node_status(watcher.address.node);
+  });
+  if (holder != entry.watchers.end() && holder->address.node != requester) {
+    host_.delegate_reference_request(entry.name.get_id(), holder->address.node, requester, now);
+  } else if (entry.reference_requesters.size() == max_requester_count) {
+    ++refused_requester_count_;
+  } else if (std::ranges::count(entry.reference_requesters, requester) == 0) {
+    entry.reference_requesters.push_back(requester);
   }
 }
 
@@ -345,6 +378,9 @@ void Directory::collect_metrics(MetricsSink& sink) const {
   sink.add_counter("directory_invalid_messages_total", "Malformed directory messages.",
                    invalid_message_count_);
   sink.add_counter("directory_grafts_total", "Sites grafted onto a stream here.", graft_count_);
+  sink.add_counter("directory_refused_requesters_total",
+                   "Requests for reference frames beyond the limit of a report.",
+                   refused_requester_count_);
   outbox_.collect_metrics(sink);
 }
 

@@ -19,6 +19,9 @@ class Directory {
   /// Further streams are not watched until entries are released.
   static constexpr size_t max_entry_count = 2'000'000;
 
+  /// Of one report. Further nodes request their reference frames from the ingest node.
+  static constexpr size_t max_requester_count = 128;
+
   /// The references outlive this object. `HomeLoadMeter` explains `logs_home_arrivals`.
   Directory(BootId boot_id, const NetworkView& view, MessageSender& sender, DirectoryHost& host,
             bool logs_home_arrivals = false);
@@ -27,6 +30,9 @@ class Directory {
   void set_viewer_count(const StreamName& name, uint32_t viewer_count, TimePoint now);
   /// For a stream with viewers at this node.
   void request_keyframe(const StreamName& name, TimePoint now);
+  /// The same. The nearest node toward the ingest node that receives the stream sends its group of
+  /// pictures, and a keyframe is requested too.
+  void request_reference_frames(const StreamName& name, TimePoint now);
   /// For a viewer that has failed over to this node: its site's watch also goes directly to two
   /// registrars, past the watch tree's rate limits and failed parents.
   void expedite_watch(const StreamName& name, TimePoint now);
@@ -83,6 +89,7 @@ class Directory {
                     TimePoint now);
   /// Passes `record` toward the root, which ends its session if no registrar knows it.
   void handle_watcher_record(WatchEntry& entry, const StreamRecord& record, TimePoint now);
+  void handle_reference_request(WatchEntry& entry, NodeId requester, TimePoint now);
   void send_expedited_watch(WatchEntry& site_entry, TimePoint now);
   void handle_record(NodeId source, const proto::directory::Record& message, TimePoint now);
   void count_arrival(NodeId source, const WatchEntry& entry, TimePoint now);
@@ -130,6 +137,7 @@ class Directory {
   uint64_t refused_entry_count_ = 0;
   uint64_t invalid_message_count_ = 0;
   uint64_t graft_count_ = 0;
+  uint64_t refused_requester_count_ = 0;
 };
 
 }  // namespace zephyr

@@ -29,10 +29,16 @@ class DirectoryHost {
   virtual void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) = 0;
   virtual bool try_add_graft(StreamId stream, SiteId site, TimePoint now) = 0;
   virtual void remove_graft(StreamId stream, SiteId site) = 0;
+  /// Makes `holder`, a receiver in this site, send its group of pictures to `requester`.
+  virtual void delegate_reference_request(StreamId stream, NodeId holder, NodeId requester,
+                                          TimePoint now) = 0;
 
-  /// At the ingest node, possibly before the publisher is accepted.
+  /// At the ingest node, possibly before the publisher is accepted. `fetching_sites` have just been
+  /// sent the group of pictures.
   virtual void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
-                                TimePoint now) = 0;
+                                const SiteSet& fetching_sites, TimePoint now) = 0;
+  /// Returns false if `requester` is not sent the group of pictures.
+  virtual bool try_send_reference_frames(StreamId stream, NodeId requester, TimePoint now) = 0;
   /// Returns false if the request must wait for link capacity.
   virtual bool try_request_publisher_keyframe(StreamId stream, TimePoint now) = 0;
 };

@@ -53,13 +53,21 @@ void Directory::update_entry(WatchEntry& entry, TimePoint now) {
   const auto expired = std::ranges::remove_if(
       entry.watchers, [now](const Watcher& watcher) { return watcher.expiry <= now; });
   entry.watchers.erase(expired.begin(), expired.end());
-  const Interest interest = compute_interest(entry, view_.get_local_node().site, now);
+  const SiteId local_site = view_.get_local_node().site;
+  Interest interest = compute_interest(entry, local_site, now);
+  if (entry.level == WatchLevel::node) {
+    entry.unwatched_sites.insert(local_site);
+  }
+  entry.unwatched_sites -= interest.sites;
 
   TimePoint wakeup = find_earliest_expiry(entry.watchers);
   if (entry.level == WatchLevel::node && entry.viewer_count == 0) {
     wakeup = entry.linger_end;
   } else if (entry.level == WatchLevel::site) {
     wakeup = std::min(wakeup, update_site_media(entry, interest, now));
+    if (!entry.grafts.empty() && entry.reported.sites.contains(local_site)) {
+      interest.sites.insert(local_site);
+    }
   } else if (entry.level == WatchLevel::root) {
     if (entry.lost_session_end <= now) {
       entry.lost_session_end = never;
@@ -69,6 +77,9 @@ void Directory::update_entry(WatchEntry& entry, TimePoint now) {
     }
     wakeup = std::min(wakeup, entry.lost_session_end);
     update_parent(entry, now);
+    if (!entry.parent) {
+      entry.reference_requesters.clear();
+    }
   } else if (entry.level == WatchLevel::ingest) {
     wakeup = std::min(wakeup, update_ingest(entry, interest, now));
   }
@@ -76,7 +87,8 @@ void Directory::update_entry(WatchEntry& entry, TimePoint now) {
 
   if (interest.sites.empty() && entry.departed_sites.empty()) {
     if (entry.parent) {
-      add_watch(entry.name, entry.level, *entry.parent, next_generation_++, now);
+      add_watch(entry.name, entry.level, *entry.parent, next_generation_++, now)
+          .set_unwatched_sites(encode_sites(entry.unwatched_sites));
     }
     if (entry.level == WatchLevel::node) {
       host_.set_receiving(entry.name, false, now);
@@ -119,7 +131,14 @@ TimePoint Directory::update_site_media(WatchEntry& entry, const Interest& intere
 }
 
 TimePoint Directory::update_ingest(WatchEntry& entry, const Interest& interest, TimePoint now) {
-  SiteSet newly_departed = entry.reported.sites - interest.sites;
+  SiteSet fetching_sites;
+  for (const NodeId requester : std::exchange(entry.reference_requesters, {})) {
+    if (host_.try_send_reference_frames(entry.name.get_id(), requester, now)) {
+      fetching_sites.insert(requester.site);
+    }
+  }
+  SiteSet newly_departed =
+      entry.reported.sites - interest.sites - std::exchange(entry.unwatched_sites, {});
   for (const SiteExpiry& departed : entry.departed_sites) {
     newly_departed.erase(departed.site);
   }
@@ -141,7 +160,7 @@ TimePoint Directory::update_ingest(WatchEntry& entry, const Interest& interest, 
       destinations |= other->reported.sites;
       audience = std::max(audience, other->reported.audience);
     }
-    host_.set_destinations(entry.name.get_id(), destinations, audience, now);
+    host_.set_destinations(entry.name.get_id(), destinations, audience, fetching_sites, now);
   }
 
   if (entry.needs_keyframe && entry.report_budget.get_debt(now) == 0us) {
@@ -240,7 +259,9 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
   const Duration refresh_delay = watch_refresh_interval - refresh_phase;
   TimePoint due_time =
       get_next_multiple(entry.report_time + refresh_delay, lazy_report_granularity);
-  if (entry.needs_keyframe || !(interest.sites - entry.reported.sites).empty() ||
+  const SiteSet unwatched_sites = entry.unwatched_sites - interest.sites;
+  if (entry.needs_keyframe || !entry.reference_requesters.empty() ||
+      !(interest.sites - entry.reported.sites).empty() ||
       (interest.needs_location && !entry.reported.needs_location)) {
     due_time = now;
   } else if (interest.sites != entry.reported.sites ||
@@ -254,6 +275,10 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
   // A burst of two reports passes at once; later ones are `interval` apart, which may have fallen.
   TokenBucket budget = entry.report_budget;
   budget.limit_debt(2 * interval, entry.report_time);
+  // A departure leaves the second report of the burst to a join.
+  if (!(unwatched_sites & entry.reported.sites).empty()) {
+    due_time = std::min(due_time, budget.get_ready_time(0us));
+  }
   due_time = std::max(due_time, budget.get_ready_time(interval));
   const bool is_within_budget = due_time <= now;
   if (entry.is_keyframe_urgent) {
@@ -268,6 +293,11 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
   watch.set_sites(encode_sites(interest.sites));
   watch.set_audience(interest.audience);
   watch.set_grafted_sites(encode_sites(std::exchange(entry.unreported_grafts, {})));
+  watch.set_unwatched_sites(encode_sites(unwatched_sites));
+  entry.unwatched_sites -= unwatched_sites;
+  for (const NodeId requester : std::exchange(entry.reference_requesters, {})) {
+    watch.add_reference_requesters(pack_node_id(requester));
+  }
   if (std::exchange(entry.needs_keyframe, false)) {
     watch.set_needs_keyframe(true);
     entry.keyframe_retry_end = now + keyframe_retry_window;

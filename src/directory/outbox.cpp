@@ -7,7 +7,7 @@ namespace {
 
 /// Under load, waiting this long shares a message and its acknowledgement among many entries.
 constexpr Duration batch_delay = 1ms;
-/// An entry has under 300 bytes, so a batch stays below `max_message_bytes`.
+/// An entry has under 800 bytes, so a batch stays below `max_message_bytes`.
 constexpr int max_batch_entry_count = 256;
 /// Beyond this many unacknowledged batches, the oldest is given up.
 constexpr size_t max_sent_batch_count = 16384;

@@ -63,6 +63,10 @@ struct WatchEntry {
   TimePoint wakeup = never;
 
   absl::InlinedVector<Watcher, 1> watchers;
+  /// The nodes whose requests for the group of pictures have not been passed on.
+  std::vector<NodeId> reference_requesters;
+  /// Sites whose viewers have left, until a report or the ingest node has removed them.
+  SiteSet unwatched_sites;
   bool needs_keyframe = false;
   /// Until then, a new parent gets the last keyframe request again, unless a keyframe has passed.
   TimePoint keyframe_retry_end = TimePoint::min();
@@ -96,6 +100,9 @@ struct WatchEntry {
   /// Node level: the local viewers, and how long the watch outlives the last one.
   uint32_t viewer_count = 0;
   TimePoint linger_end;
+  /// See `join_count_time_constant`; as of `join_count_time`.
+  double join_count = 0;
+  TimePoint join_count_time;
   /// As last passed to `DirectoryHost::handle_home_quorum_change`.
   bool has_home_quorum = true;
 

@@ -16,15 +16,21 @@ inline constexpr Duration lazy_report_granularity = 200ms;
 /// A sole registrar that has lost a session's entry waits this long for the edge to claim it again.
 inline constexpr Duration lost_session_timeout = 10s;
 
-/// A viewer who returns within this time finds the stream still flowing.
-inline constexpr Duration viewer_linger = 2s;
+/// How long a watch outlives its last viewer: the first while a viewer changes its connection, the
+/// second at a node where another join is likely within the time that its fetch would cost.
+inline constexpr Duration min_viewer_linger = 200ms;
+inline constexpr Duration max_viewer_linger = 2s;
+/// A join is likely if the node's count of joins, which decays with this time constant, is at least
+/// the second value.
+inline constexpr Duration join_count_time_constant = 4s;
+inline constexpr double min_lingering_join_count = 3;
 /// A former parent keeps the watch this long, so that a change of parent interrupts nothing.
 inline constexpr Duration parent_linger = 2s;
-/// Ingest keeps an absent destination this long, because a new root's set starts out partial.
+/// Ingest keeps an absent destination this long, unless a watch says that its viewers have left,
+/// because a new root's set starts out partial.
 inline constexpr Duration destination_linger = 5s;
 
-/// Longer than a report takes to reach ingest, and shorter than the lingers above together, so
-/// the grafting site receives the stream for as long as its graft lasts.
+/// Longer than a report takes to reach ingest. The grafting site stays a destination meanwhile.
 inline constexpr Duration graft_lifetime = 4s;
 
 /// Longer than it takes to notice that the parent which got a keyframe request has failed.

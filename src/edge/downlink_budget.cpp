@@ -15,10 +15,21 @@ constexpr int rate_error_divisor = 6;
 /// share of the bitrate from which its rate may be sufficient.
 constexpr int max_rate_error_divisor = 3;
 constexpr double min_doubtful_rate_share = 0.85;
-/// Leaves half of a frame's deadline to the backbone and the path.
-constexpr Duration max_burst_delay = DownlinkBudget::max_arrival_age / 2;
+/// The usual keyframe interval.
+constexpr Duration max_catch_up_time = 2s;
 
 }  // namespace
+
+DownlinkBudget DownlinkBudget::assume_capacity() const {
+  DownlinkBudget budget = *this;
+  if (!has_capacity()) {
+    budget.estimate_.is_lower_bound = false;
+    budget.estimate_.bytes_per_second = std::max(
+        estimate_.bytes_per_second,
+        initial_window_bytes / to_seconds(std::max(estimate_.min_round_trip, Duration(1))));
+  }
+  return budget;
+}
 
 bool DownlinkBudget::is_congested() const {
   return estimate_.has_held_frames || estimate_.stall_duration > Duration::zero() ||
@@ -95,13 +106,28 @@ bool DownlinkBudget::can_sustain(const StreamRate& rate, double headroom) const 
          compute_keyframe_slack(rate.scale_by(headroom)) >= Duration::zero();
 }
 
-bool DownlinkBudget::admits_burst(size_t byte_count, bool is_shared) const {
-  const bool needs_proof = is_shared && estimate_.min_round_trip >= min_radio_round_trip;
-  if (estimate_.bytes_per_second <= 0 || !(has_capacity() || needs_proof)) {
+bool DownlinkBudget::can_catch_up(size_t byte_count, const StreamRate& rate) const {
+  if (!has_capacity()) {
     return true;
   }
-  return compute_queue_delay() + compute_transmission_time(static_cast<double>(byte_count)) <=
-         max_burst_delay;
+  const double spare_rate = estimate_.bytes_per_second - rate.bytes_per_second -
+                            competing_load_.fixed_bytes_per_second -
+                            competing_load_.reducible_bytes_per_second;
+  // An overdue keyframe may come only on request.
+  const Duration available_time =
+      rate.next_keyframe_time < now_ - rate.keyframe_age
+          ? max_catch_up_time
+          : std::min(rate.next_keyframe_time - now_, max_catch_up_time) + rate.keyframe_age;
+  return static_cast<double>(byte_count) <=
+         spare_rate * to_seconds(available_time) + rate.keyframe_bytes;
+}
+
+bool DownlinkBudget::can_end_burst_with(const Frame& frame) const {
+  if (now_ - frame.ingest_time > max_start_age) {
+    return false;
+  }
+  return compute_slack(frame) >= min_margin + 2 * estimate_.min_round_trip ||
+         (compute_queue_delay() == Duration::zero() && compute_slack(frame) >= min_margin);
 }
 
 bool DownlinkBudget::can_deliver_keyframe(const StreamRate& rate) const {

@@ -27,6 +27,8 @@ class DownlinkBudget {
  public:
   /// The client library discards an older frame.
   static constexpr Duration max_arrival_age = frame_deadline - 10ms;
+  /// A joining viewer needs the rest of the deadline to receive its first frame.
+  static constexpr Duration max_start_age = relay_frame_deadline - 25ms;
   /// A shorter path is no radio link.
   static constexpr Duration min_radio_round_trip = 10ms;
   /// Of TCP and QUIC.
@@ -36,6 +38,10 @@ class DownlinkBudget {
       : estimate_(estimate), now_(now), queued_bytes_(estimate.unacknowledged_bytes) {}
 
   void add_bytes(size_t byte_count) { queued_bytes_ += byte_count; }
+
+  /// Returns a copy that takes a lower bound of the rate for the capacity. Without any rate, that
+  /// is the initial window per round trip.
+  [[nodiscard]] DownlinkBudget assume_capacity() const;
 
   /// The load of the subscriptions other than the one that is being written.
   void set_competing_load(const DownlinkLoad& load) { competing_load_ = load; }
@@ -81,9 +87,12 @@ class DownlinkBudget {
   /// its keyframes in time. The stream gets what the competing load leaves, or an equal share with
   /// its reducible streams if that is more.
   [[nodiscard]] bool can_sustain(const StreamRate& rate, double headroom) const;
-  /// True if `byte_count` bytes without a deadline leave time for the frames behind them. On a
-  /// path that `is_shared` with other streams, a lower bound of the rate must prove that.
-  [[nodiscard]] bool admits_burst(size_t byte_count, bool is_shared) const;
+  /// False if the downlink is known to need until the next keyframe of `rate`, or longer, for
+  /// `byte_count` bytes beside that stream and the competing load.
+  [[nodiscard]] bool can_catch_up(size_t byte_count, const StreamRate& rate) const;
+  /// True if `frame` arrives in time although losses among the queued bytes precede it, or if a
+  /// later frame would have no better chance.
+  [[nodiscard]] bool can_end_burst_with(const Frame& frame) const;
   /// True if a keyframe of `rate` would be admitted on an idle path.
   [[nodiscard]] bool can_deliver_keyframe(const StreamRate& rate) const;
 

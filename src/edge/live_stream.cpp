@@ -21,9 +21,6 @@ constexpr int recovery_request_burst_count = 1000;
 /// Coalesces the viewers that wait for reference frames.
 constexpr Duration fetch_command_interval = 100ms;
 
-/// A joining viewer needs this much of a keyframe's deadline to receive it and the burst after it.
-constexpr Duration join_margin = 25ms;
-
 constexpr size_t initial_entry_capacity = 8;
 /// A new entry usually evicts the oldest one, and reads the ingest time of the second.
 constexpr size_t examined_entry_count = 2;
@@ -197,7 +194,7 @@ std::optional<uint64_t> LiveStream::find_start_index(TimePoint now) const {
   for (size_t index = entries_.size(); index-- > 0;) {
     const auto* entry = std::get_if<StreamFrame>(&entries_[index]);
     if (entry == nullptr || entry->frame->epoch != newest_position_->epoch ||
-        now - entry->frame->ingest_time > relay_frame_deadline - join_margin) {
+        now - entry->frame->ingest_time > DownlinkBudget::max_start_age) {
       break;
     }
     if (entry->frame->media.is_keyframe) {
@@ -207,37 +204,53 @@ std::optional<uint64_t> LiveStream::find_start_index(TimePoint now) const {
   return std::nullopt;
 }
 
-std::vector<FramePtr> LiveStream::request_fast_start(TimePoint now) {
+std::span<const FramePtr> LiveStream::request_fast_start(TimePoint now) {
   has_fast_start_request_ = true;
   if (!group_of_pictures_) {
     group_of_pictures_.emplace();
   }
-  const std::vector<FramePtr>& frames = group_of_pictures_->get_frames();
-  const auto* newest = entries_.empty() ? nullptr : std::get_if<StreamFrame>(&entries_.back());
-  if (frames.empty() || newest == nullptr ||
-      now - newest->frame->ingest_time > relay_frame_deadline - join_margin) {
-    get_statistics().fast_start_misses.add();
-    return {};
+  if (group_of_pictures_->get_frames().empty()) {
+    fetch_reference_frames(/*is_urgent=*/false, now);
   }
-  return frames;
+  return group_of_pictures_->get_frames();
 }
 
 std::span<const FramePtr> LiveStream::request_reference_frames(const Frame& frame, TimePoint now) {
   const auto frames = group_of_pictures_
                           ? group_of_pictures_->find_frames_through(frame.epoch, frame.sequence)
                           : std::span<const FramePtr>();
-  if (frames.empty() && now >= next_fetch_time_) {
-    next_fetch_time_ = now + fetch_command_interval;
-    table_.requests_.emplace_back(name_, FetchReferenceFrames{frame.stream});
+  if (frames.empty()) {
+    fetch_reference_frames(/*is_urgent=*/true, now);
   }
   return frames;
 }
 
-void LiveStream::set_group_of_pictures(std::span<const FramePtr> frames) {
+void LiveStream::fetch_reference_frames(bool is_urgent, TimePoint now) {
+  if (now >= next_fetch_time_) {
+    next_fetch_time_ = now + fetch_command_interval;
+    table_.requests_.emplace_back(name_, FetchReferenceFrames{name_, is_urgent});
+  }
+}
+
+void LiveStream::set_group_of_pictures(std::span<const FramePtr> frames, TimePoint now) {
+  // A stream that is new to this worker lacks the picture at which a fast start can end.
+  if (!newest_position_) {
+    size_t first = frames.size() - 1;
+    while (first > 0 && frames[first]->media.track != Track::video) {
+      --first;
+    }
+    for (const FramePtr& frame : frames.subspan(first)) {
+      if (now - frame->ingest_time <= DownlinkBudget::max_start_age) {
+        append_frame(frame, now);
+      }
+    }
+  }
   group_of_pictures_.emplace();
   for (const FramePtr& frame : frames) {
     group_of_pictures_->append_frame(frame);
   }
+  rate_meter_.record_group(frames, now);
+  wake_idle_subscriptions(now - relay_frame_deadline, now);
 }
 
 void LiveStream::add_viewer(bool is_resuming, TimePoint now) {

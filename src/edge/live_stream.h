@@ -48,14 +48,12 @@ class LiveStream {
   /// For a viewer whose decoding was interrupted; subject to the worker's budget.
   void request_recovery_keyframe(TimePoint now);
 
-  /// Returns the frames from the latest keyframe through the newest entry, if a viewer can start
-  /// with that entry; otherwise none.
-  std::vector<FramePtr> request_fast_start(TimePoint now);
-  /// Returns the frames from the latest keyframe through `frame`. If one is missing, returns none
-  /// and asks the core to fetch them.
+  /// These return the frames from the latest keyframe through the newest one, and through `frame`.
+  /// If one is missing, they return none and ask the core for them.
+  std::span<const FramePtr> request_fast_start(TimePoint now);
   std::span<const FramePtr> request_reference_frames(const Frame& frame, TimePoint now);
   /// See `ReferenceFramesFetched`.
-  void set_group_of_pictures(std::span<const FramePtr> frames);
+  void set_group_of_pictures(std::span<const FramePtr> frames, TimePoint now);
 
   /// Entries are indexed from the creation of this object.
   [[nodiscard]] uint64_t get_begin_index() const { return begin_index_; }
@@ -98,6 +96,7 @@ class LiveStream {
   void prefetch_oldest_frames() const;
   void append_entry(Entry entry, TimePoint ingest_time, TimePoint now);
   void evict_oldest_entry();
+  void fetch_reference_frames(bool is_urgent, TimePoint now);
   /// Updates `flow_`, wakes the viewers at a change, and schedules the next call.
   void update_flow(TimePoint now);
   void wake_idle_subscriptions(TimePoint ingest_time, TimePoint now);
@@ -128,8 +127,8 @@ class LiveStream {
   std::optional<FramePosition> newest_position_;
   StreamFrameBuilder frame_builder_;
   StreamRateMeter rate_meter_;
-  /// Kept from the first fast start request on, or from a fetch until the next keyframe, so other
-  /// streams pay nothing for it.
+  /// Refers to the frames of the node's `ReferenceFrameCache`, so that a join needs no reply of the
+  /// core. Kept from the first fast start on, or else from a fetch until the next keyframe.
   std::optional<GroupOfPictures> group_of_pictures_;
 };
 

@@ -29,6 +29,17 @@ void StreamRateMeter::record_frame(const Frame& frame, TimePoint now) {
   }
 }
 
+void StreamRateMeter::record_group(std::span<const FramePtr> frames, TimePoint now) {
+  if (keyframe_time_ != never) {
+    return;
+  }
+  *this = {};
+  const Duration age = now - frames.back()->ingest_time;
+  for (const FramePtr& frame : frames) {
+    record_frame(*frame, frame->ingest_time + age);
+  }
+}
+
 void StreamRateMeter::record_keyframe(const Frame& frame, TimePoint now) {
   const Duration age = now - frame.ingest_time;
   if (keyframe_time_ == never) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "base/frame.h"
 
 namespace zephyr {
@@ -25,6 +27,9 @@ class StreamRateMeter {
  public:
   /// Takes the stream's frames in delivery order.
   void record_frame(const Frame& frame, TimePoint now);
+  /// Takes the frames from a keyframe through the last recorded one. Without a recorded keyframe,
+  /// they replace the measurement.
+  void record_group(std::span<const FramePtr> frames, TimePoint now);
 
   [[nodiscard]] StreamRate compute_rate() const;
   /// True once the frames span enough time for an accurate rate.

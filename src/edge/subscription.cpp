@@ -46,10 +46,13 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
     if (stream_->get_end_index() == 0) {
       stream_->request_recovery_keyframe(now);
     }
-  } else if (options.uses_fast_start && try_fast_start(now)) {
-    awaited_frame_ = AwaitedFrame::none;
-    has_picture_ = true;
-    is_fast_start_pending_ = true;
+  } else if (options.uses_fast_start) {
+    fast_start_ = std::make_unique<FastStart>(now);
+    cursor_ = stream_->find_start_index(now).value_or(stream_->get_end_index());
+    // The request becomes part of the stream's first watch.
+    if (stream_->request_fast_start(now).empty()) {
+      stream_->get_statistics().fast_start_misses.add();
+    }
   } else {
     start_at_keyframe(now);
   }
@@ -65,31 +68,27 @@ void Subscription::start_at_keyframe(TimePoint now) {
   }
 }
 
-bool Subscription::try_fast_start(TimePoint now) {
-  decode_only_frames_ = stream_->request_fast_start(now);
-  if (decode_only_frames_.empty()) {
-    return false;
+FastStart::Status Subscription::advance_fast_start(OutputBatch& output, size_t max_byte_count,
+                                                   DownlinkBudget& budget) {
+  // A stream that arrives late is reported with a gap, which reference frames can follow.
+  if (next_ || (!has_stream_arrived_ && stream_->get_newest_position() &&
+                !is_within_join(stream_->get_rate_meter().get_last_frame_time()))) {
+    fast_start_.reset();
+    return FastStart::Status::unavailable;
   }
-  next_ = {decode_only_frames_.back()->epoch, decode_only_frames_.back()->sequence};
-  cursor_ = stream_->get_end_index() - 1;
-  decode_only_frames_.pop_back();
-  return true;
-}
-
-void Subscription::check_fast_start(const DownlinkBudget& budget) {
-  size_t byte_count = 0;
-  for (const FramePtr& frame : decode_only_frames_) {
-    byte_count += frame->media.payload.size();
+  const FastStart::Status status =
+      fast_start_->write_frames(*stream_, encoder_, output, max_byte_count, budget);
+  if (status == FastStart::Status::complete) {
+    cursor_ = fast_start_->get_start_index();
+    next_ = get_last_position(stream_->get_entry(cursor_));
+    awaited_frame_ = AwaitedFrame::none;
+    is_all_video_lost_ = false;
+    has_picture_ = true;
+  } else if (status != FastStart::Status::unavailable) {
+    cursor_ = stream_->get_end_index();
+    has_stream_arrived_ = true;
   }
-  if (budget.admits_burst(byte_count, target_.subscription_count > 1)) {
-    return;
-  }
-  stream_->get_statistics().fast_start_misses.add();
-  decode_only_frames_ = std::vector<FramePtr>();
-  next_.reset();
-  awaited_frame_ = AwaitedFrame::first_keyframe;
-  has_picture_ = false;
-  start_at_keyframe(budget.get_time());
+  return status;
 }
 
 void Subscription::update_load(DownlinkBudget& budget) {
@@ -139,7 +138,7 @@ void Subscription::request_keyframe(TimePoint now) {
 void Subscription::schedule_write(TimePoint ingest_time, TimePoint now) {
   prefetch_object(encoder_);
   is_idle_ = false;
-  target_.add_ready_subscription(*this, prefers_low_delay_
+  target_.add_ready_subscription(*this, prefers_low_delay_ || fast_start_
                                             ? now
                                             : target_.get_scheduler().compute_flush_time(
                                                   ingest_time, now, target_.get_downlink_delay()));
@@ -155,9 +154,6 @@ void Subscription::wake_if_idle(TimePoint ingest_time, TimePoint now) {
 bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
                                  DownlinkBudget& budget) {
   const TimePoint now = budget.get_time();
-  if (std::exchange(is_fast_start_pending_, false)) {
-    check_fast_start(budget);
-  }
   if (!decode_only_frames_.empty() && !write_decode_only_frames(output, max_byte_count, budget)) {
     return false;
   }
@@ -170,6 +166,17 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
     fall_back_to_main_stream(now);
     // The other subscriptions must not count on the rate that a new candidate will take.
     update_load(budget);
+  }
+  if (fast_start_) {
+    const FastStart::Status status = advance_fast_start(output, max_byte_count, budget);
+    if (status == FastStart::Status::blocked) {
+      return false;
+    }
+    if (status == FastStart::Status::waiting) {
+      write_states(output);
+      wait_for_stream();
+      return true;
+    }
   }
   if (cursor_ < stream_->get_begin_index()) {
     cursor_ = stream_->get_begin_index();
@@ -210,9 +217,13 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
   if (!next_ || is_video_withheld_ || stream_->get_rendition() > 0) {
     recover_video(output, budget);
   }
+  wait_for_stream();
+  return true;
+}
+
+void Subscription::wait_for_stream() {
   is_idle_ = true;
   stream_->add_idle_subscription(*this);
-  return true;
 }
 
 bool Subscription::try_switch_rendition(const DownlinkBudget& budget) {

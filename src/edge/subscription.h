@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "edge/bandwidth_prober.h"
+#include "edge/fast_start.h"
 #include "edge/flow_monitor.h"
 #include "edge/output_batch.h"
 #include "edge/stream_frame.h"
@@ -46,8 +47,7 @@ struct SubscriptionOptions {
   RenditionIndex resume_rendition = 0;
   /// Exempts the viewer from write coalescing, as for a co-host feed.
   bool prefers_low_delay = false;
-  /// If possible, delivery starts at the newest frame, preceded by the rest of its group of
-  /// pictures as decode-only frames.
+  /// See `FastStart`.
   bool uses_fast_start = false;
   /// If the viewer loses a later session's first keyframe, that session's first video frame is
   /// preceded by the video since the keyframe, as decode-only frames.
@@ -101,9 +101,11 @@ class Subscription : public boost::intrusive::list_base_hook<
 
   /// Returns false if `entry` is skipped. Otherwise updates `awaited_frame_`.
   bool try_resume_track(const StreamFrame& entry);
-  bool try_fast_start(TimePoint now);
-  /// Before its first frame: turns a fast start that `budget` cannot carry into an ordinary join.
-  void check_fast_start(const DownlinkBudget& budget);
+  /// Moves the cursor along with `fast_start_`. While that is unavailable, the join is an ordinary
+  /// one.
+  FastStart::Status advance_fast_start(OutputBatch& output, size_t max_byte_count,
+                                       DownlinkBudget& budget);
+  void wait_for_stream();
   /// Moves the cursor to a recent keyframe, or else requests one.
   void start_at_keyframe(TimePoint now);
   /// Updates this subscription's part of the target's load, and gives the rest to `budget`.
@@ -192,13 +194,14 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// The subscription is in its stream's list of idle ones.
   bool is_idle_ = false;
   bool has_picture_ = false;
-  bool is_fast_start_pending_ = false;
   /// Video waits for a keyframe because of the downlink.
   bool is_video_withheld_ = false;
   /// A frame that carried the codec configuration may have been withheld.
   bool lacks_configuration_ = false;
   /// Null until the stream has had several renditions.
   std::unique_ptr<RenditionSwitcher> switcher_;
+  /// Null once the viewer has started.
+  std::unique_ptr<FastStart> fast_start_;
   BandwidthProber prober_;
   /// Included in `WriteTarget::load`.
   DownlinkLoad load_;

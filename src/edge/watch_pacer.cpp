@@ -14,6 +14,13 @@ void WatchPacer::submit_command(EdgeCommand command) {
     submit_viewer_count(std::move(*count));
     return;
   }
+  if (auto* fetch = std::get_if<FetchReferenceFrames>(&command)) {
+    if (Watch* const watch = watches_.find_by_name(fetch->name)) {
+      watch->queued_fetch = std::move(*fetch);
+      enqueue_watch(*watch);
+    }
+    return;
+  }
   const auto* request = std::get_if<RequestKeyframe>(&command);
   Watch* const watch = request == nullptr ? nullptr : watches_.find_by_name(request->name);
   if (watch == nullptr) {
@@ -69,6 +76,9 @@ void WatchPacer::send_queued_commands(Watch& watch) {
   watch.is_started = true;
   if (watch.queued_count) {
     send_command_(*std::exchange(watch.queued_count, std::nullopt));
+  }
+  if (watch.queued_fetch) {
+    send_command_(*std::exchange(watch.queued_fetch, std::nullopt));
   }
   if (std::exchange(watch.has_queued_keyframe_request, false)) {
     send_command_(RequestKeyframe{watch.name});

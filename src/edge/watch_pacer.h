@@ -49,6 +49,7 @@ class WatchPacer {
 
     StreamName name;
     std::optional<SetViewerCount> queued_count;
+    std::optional<FetchReferenceFrames> queued_fetch;
     bool has_queued_keyframe_request = false;
     bool is_in_player_queue = false;
     /// The core knows the stream.

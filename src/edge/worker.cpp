@@ -313,7 +313,7 @@ void Worker::handle_event(CoreEvent& event, TimePoint now) {
         } else if constexpr (std::is_same_v<Event, ReferenceFramesFetched>) {
           const Frame& keyframe = *content.frames.front();
           if (LiveStream* stream = streams_.find_stream(keyframe.stream, keyframe.epoch)) {
-            stream->set_group_of_pictures(content.frames);
+            stream->set_group_of_pictures(content.frames, now);
           }
         } else if constexpr (std::is_same_v<Event, StreamStateChanged>) {
           if (LiveStream* stream = streams_.find_stream(content.stream, content.epoch)) {

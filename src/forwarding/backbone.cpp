@@ -242,8 +242,8 @@ void Backbone::finish_sending(StreamId stream, const SessionEnd& end, TimePoint 
 }
 
 void Backbone::set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
-                                TimePoint now) {
-  implementation_->ingest.set_destinations(stream, sites, audience, now);
+                                TimePoint now, const SiteSet& fetching_sites) {
+  implementation_->ingest.set_destinations(stream, sites, audience, now, fetching_sites);
 }
 
 bool Backbone::try_admit_keyframe(StreamId stream, TimePoint now) {

@@ -113,8 +113,10 @@ class Backbone final : public MessageSender {
 
   /// At the ingest node; may precede the first frame. `sites` includes the local site if another
   /// of its nodes has viewers. An added site gets the recent frames that can still meet their
-  /// deadline. An empty set releases the state.
-  void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience, TimePoint now);
+  /// deadline, unless it is one of `fetching_sites`, which get them as reference frames. An empty
+  /// set releases the state.
+  void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience, TimePoint now,
+                        const SiteSet& fetching_sites = {});
   /// At the ingest node; see `Router::try_admit_keyframe`.
   bool try_admit_keyframe(StreamId stream, TimePoint now);
 

@@ -224,9 +224,9 @@ TimePoint MediaIngest::get_next_wakeup() const {
 }
 
 void MediaIngest::set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
-                                   TimePoint now) {
+                                   TimePoint now, const SiteSet& fetching_sites) {
   Stream& state = find_or_add_stream(stream);
-  const SiteSet added_sites = sites - state.demand.destinations;
+  const SiteSet added_sites = sites - state.demand.destinations - fetching_sites;
   state.demand.destinations = sites;
   state.demand.audience = audience;
   if (!state.session && sites.empty()) {

@@ -28,7 +28,8 @@ class MediaIngest {
   void send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now);
   void prefetch_ingest_streams(std::span<const StreamId> streams) const;
   void finish_sending(StreamId stream, const SessionEnd& end, TimePoint now);
-  void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience, TimePoint now);
+  void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience, TimePoint now,
+                        const SiteSet& fetching_sites = {});
   bool try_admit_keyframe(StreamId stream, TimePoint now);
 
   /// Passes the stream's recent frames, if it is ingested here, to the local egress.

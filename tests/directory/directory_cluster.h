@@ -55,6 +55,8 @@ class DirectoryNode final : NetworkView, MessageSender, DirectoryHost {
   int destination_change_count = 0;
   bool admits_keyframes = true;
   int keyframe_request_count = 0;
+  /// The holder and the requester of each group of pictures that this node has had sent.
+  std::vector<std::pair<NodeId, NodeId>> reference_replies;
 
  private:
   NodeId get_local_node() const override { return node_; }
@@ -121,10 +123,19 @@ class DirectoryNode final : NetworkView, MessageSender, DirectoryHost {
   }
   void remove_graft(StreamId /*stream*/, SiteId site) override { grafts.erase(site); }
   void set_destinations(StreamId /*stream*/, const SiteSet& sites, uint32_t viewer_count,
-                        TimePoint /*now*/) override {
+                        const SiteSet& /*fetching_sites*/, TimePoint /*now*/) override {
     destination_change_count += sites != destinations ? 1 : 0;
     destinations = sites;
     audience = viewer_count;
+  }
+  void delegate_reference_request(StreamId /*stream*/, NodeId holder, NodeId requester,
+                                  TimePoint /*now*/) override {
+    reference_replies.emplace_back(holder, requester);
+  }
+  bool try_send_reference_frames(StreamId /*stream*/, NodeId requester,
+                                 TimePoint /*now*/) override {
+    reference_replies.emplace_back(node_, requester);
+    return true;
   }
   bool try_request_publisher_keyframe(StreamId /*stream*/, TimePoint /*now*/) override {
     keyframe_request_count += admits_keyframes ? 1 : 0;
@@ -178,6 +189,9 @@ class DirectoryCluster {
   }
   void request_keyframe(int site, int index) {
     get_node(site, index).directory.request_keyframe(name_, now_);
+  }
+  void request_reference_frames(int site, int index) {
+    get_node(site, index).directory.request_reference_frames(name_, now_);
   }
   void expedite_watch(int site, int index) {
     get_node(site, index).directory.expedite_watch(name_, now_);

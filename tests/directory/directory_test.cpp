@@ -66,14 +66,77 @@ TEST_F(DirectoryTest, ReleasesEverythingAfterTheLastViewer) {
   cluster.set_viewer_count(2, 1, 1);
   cluster.run_for(1s);
   cluster.set_viewer_count(2, 1, 0);
-  cluster.run_for(1s);
+  cluster.run_for(150ms);
   EXPECT_TRUE(cluster.get_node(2, 1).is_receiving);
-  cluster.run_for(7s);
+  cluster.run_for(150ms);
   EXPECT_FALSE(cluster.get_node(2, 1).is_receiving);
   EXPECT_TRUE(ingest.destinations.empty());
   for (int site = 0; site < 6; ++site) {
     EXPECT_EQ(cluster.count_entries(site), 0) << site;
   }
+}
+
+TEST_F(DirectoryTest, LingersWhereViewersJoinOften) {
+  cluster.publish_stream(5, 1);
+  for (int count = 0; count < 4; ++count) {
+    cluster.set_viewer_count(2, 1, 1);
+    cluster.run_for(300ms);
+    cluster.set_viewer_count(2, 1, 0);
+    cluster.run_for(100ms);
+  }
+  cluster.run_for(1800ms);
+  EXPECT_EQ(ingest.destinations, SiteSet{get_site(2)});
+  cluster.run_for(300ms);
+  EXPECT_TRUE(ingest.destinations.empty());
+}
+
+TEST_F(DirectoryTest, RemovesOneOfSeveralSitesAsSoonAsItsViewersHaveLeft) {
+  cluster.publish_stream(5, 1);
+  cluster.set_viewer_count(2, 0, 1);
+  cluster.set_viewer_count(3, 0, 1);
+  cluster.run_for(1s);
+  cluster.set_viewer_count(3, 0, 0);
+  cluster.run_for(300ms);
+  EXPECT_EQ(ingest.destinations, SiteSet{get_site(2)});
+}
+
+TEST_F(DirectoryTest, KeepsAGraftingSiteUntilItsGraftEnds) {
+  cluster.publish_stream(5, 1);
+  cluster.set_viewer_count(1, 0, 1);
+  cluster.run_for(5s);
+  cluster.set_viewer_count(3, 0, 1);
+  cluster.run_for(20ms);
+  cluster.set_viewer_count(1, 0, 0);
+  cluster.run_for(3s);
+  EXPECT_EQ(ingest.destinations, (SiteSet{get_site(1), get_site(3)}));
+  cluster.run_for(1200ms);
+  EXPECT_EQ(ingest.destinations, SiteSet{get_site(3)});
+}
+
+TEST_F(DirectoryTest, PassesReferenceRequestsToTheNearestReceiver) {
+  cluster.publish_stream(5, 1);
+  const auto join_stream = [&](int site, NodeIndex index) {
+    cluster.set_viewer_count(site, index, 1);
+    cluster.request_reference_frames(site, index);
+    cluster.run_for(50ms);
+    return NodeId{get_site(site), index};
+  };
+  const NodeId first = join_stream(1, 0);
+  const NodeId neighbor = join_stream(1, 1);
+  const NodeId child = join_stream(3, 0);
+  cluster.run_for(5s);
+  EXPECT_THAT(ingest.reference_replies, ElementsAre(std::pair(NodeId{get_site(5)}, first)));
+  EXPECT_THAT(cluster.get_owner(1).reference_replies,
+              ElementsAre(std::pair(first, neighbor), std::pair(first, child)));
+}
+
+TEST_F(DirectoryTest, DropsReferenceRequestsForAStreamWithoutASession) {
+  cluster.set_viewer_count(2, 0, 1);
+  cluster.request_reference_frames(2, 0);
+  cluster.run_for(1s);
+  cluster.publish_stream(5, 1);
+  cluster.run_for(1s);
+  EXPECT_THAT(ingest.reference_replies, testing::IsEmpty());
 }
 
 TEST_F(DirectoryTest, KeepsTheDestinationWhenAPathSiteFails) {

@@ -1,5 +1,4 @@
 #include "edge/simulated_downlink.h"
-#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -101,38 +100,6 @@ TEST_F(FrameSelectionTest, AudioCarriesConfigurationOfWithheldKeyframe) {
   EXPECT_TRUE(first_frame.is_audio_join_point);
   EXPECT_NE(first_frame.configuration, nullptr);
   EXPECT_EQ(viewer.count_on_time(Track::video, {}), 0);
-}
-
-TEST(FastStartTest, IsRefusedIfItWouldDelayAnotherStream) {
-  for (const auto delay : {1800ms, 80ms}) {
-    SCOPED_TRACE(delay.count());
-    SimulatedBroadcast broadcast;
-    ShapedViewer& viewer = broadcast.add_viewer(8, {.uses_fast_start = true});
-    broadcast.run_for(6s + delay);
-    const SecondChannel second(viewer, broadcast.worker, {.uses_fast_start = true});
-    broadcast.run_for(4s);
-    EXPECT_EQ(second.decode_only_count > 0, delay < 1s);
-    EXPECT_TRUE(second.rendition);
-    EXPECT_THAT(viewer.gaps, testing::IsEmpty());
-    EXPECT_EQ(viewer.count_late({}), 0);
-  }
-}
-
-TEST(FastStartTest, KnownIssueKeepsTheNextKeyframeOnAnUnmeasuredPath) {
-  const auto count_timely_keyframes = [](bool uses_fast_start) {
-    SimulatedBroadcast broadcast;
-    // This viewer makes the stream retain its group of pictures.
-    broadcast.add_viewer(100, {.uses_fast_start = true});
-    broadcast.run_for(3800ms);
-    const ShapedViewer& viewer = broadcast.add_viewer(8, {.uses_fast_start = uses_fast_start});
-    broadcast.run_for(1900ms);
-    return std::ranges::count_if(viewer.arrivals, [](const ShapedViewer::Arrival& arrival) {
-      return arrival.entry.frame->media.is_keyframe && arrival.age <= frame_deadline;
-    });
-  };
-  ASSERT_EQ(count_timely_keyframes(false), 1);
-  const auto keyframe_count = count_timely_keyframes(true);
-  expect_known_issue([&] { EXPECT_EQ(keyframe_count, 1); });
 }
 
 /// The stream's keyframe interval is 2 s of that time.

@@ -152,7 +152,8 @@ TEST(SubscriptionTest, PrecedesNewSessionWithFetchedReferenceFrames) {
     worker.get_stream().set_group_of_pictures(
         std::array{worker.make_frame(generation, 0, keyframe, 1s),
                    worker.make_frame(generation, 1, {.track = Track::audio}, 1s),
-                   worker.make_frame(generation, 2)});
+                   worker.make_frame(generation, 2)},
+        worker.now);
     worker.deliver_frame(generation, 3);
   }
   EXPECT_THAT(viewer.events,
@@ -170,7 +171,8 @@ TEST(SubscriptionTest, SendsReferenceFramesToResumedViewerOnlyIfItLacksFirstKeyf
   const RecordingViewer& other_viewer = worker.add_viewer(options);
   options.lacks_first_keyframe = true;
   const RecordingViewer& viewer = worker.add_viewer(options);
-  worker.get_stream().set_group_of_pictures(std::array{worker.make_frame(1, 0, keyframe, 1s)});
+  worker.get_stream().set_group_of_pictures(std::array{worker.make_frame(1, 0, keyframe, 1s)},
+                                            worker.now);
   worker.deliver_frame(1, 1);
   EXPECT_THAT(viewer.events, ElementsAre("decode 0", "1:1"));
   EXPECT_THAT(other_viewer.events, ElementsAre("1:1"));
@@ -185,7 +187,7 @@ TEST(SubscriptionTest, SendsReferenceFramesToViewerThatStartsWithGap) {
   worker.deliver_frame(1, 7);
   EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), 1);
   worker.get_stream().set_group_of_pictures(
-      std::array{worker.make_frame(1, 6, keyframe, 1s), worker.make_frame(1, 7)});
+      std::array{worker.make_frame(1, 6, keyframe, 1s), worker.make_frame(1, 7)}, worker.now);
   worker.deliver_frame(1, 8);
   EXPECT_THAT(viewer.events,
               ElementsAre("1:6-6 expired", "1:7-7 expired", "decode 6", "decode 7", "1:8"));
@@ -199,7 +201,8 @@ TEST(SubscriptionTest, ReportsUnknownGapBeforeReferenceFramesThatPrecedeTheFirst
   worker.deliver_gap(1, 6, 7, GapReason::expired);
   worker.get_stream().set_group_of_pictures(
       std::array{worker.make_frame(1, 4, keyframe, 2s), worker.make_frame(1, 5),
-                 worker.make_frame(1, 6), worker.make_frame(1, 7)});
+                 worker.make_frame(1, 6), worker.make_frame(1, 7)},
+      worker.now);
   worker.deliver_frame(1, 8);
   EXPECT_THAT(viewer.events, ElementsAre("1:unknown expired", "1:6-7 expired", "decode 4",
                                          "decode 5", "decode 6", "decode 7", "1:8"));
@@ -210,7 +213,8 @@ TEST(SubscriptionTest, SendsNoReferenceFramesToViewerThatHasJoinedAtAudio) {
   const RecordingViewer& viewer = worker.add_viewer({.accepts_decode_only_frames = true});
   MediaFrame join_point{.track = Track::audio, .is_audio_join_point = true};
   join_point.configuration = std::make_shared<const CodecConfiguration>();
-  worker.get_stream().set_group_of_pictures(std::array{worker.make_frame(1, 0, keyframe, 2s)});
+  worker.get_stream().set_group_of_pictures(std::array{worker.make_frame(1, 0, keyframe, 2s)},
+                                            worker.now);
   worker.deliver_frame(1, 1, join_point);
   worker.deliver_frame(1, 2);
   worker.deliver_frame(1, 3, keyframe);
@@ -220,7 +224,8 @@ TEST(SubscriptionTest, SendsNoReferenceFramesToViewerThatHasJoinedAtAudio) {
 TEST(SubscriptionTest, SendsReferenceFramesUpToNewestVideoFrame) {
   VirtualWorker worker;
   worker.add_viewer();
-  worker.get_stream().set_group_of_pictures(std::array{worker.make_frame(2, 0, keyframe, 1s)});
+  worker.get_stream().set_group_of_pictures(std::array{worker.make_frame(2, 0, keyframe, 1s)},
+                                            worker.now);
   worker.deliver_frame(2, 1, {}, 460ms);
   worker.deliver_frame(2, 2);
   const RecordingViewer& viewer = worker.add_viewer(
@@ -232,8 +237,8 @@ TEST(SubscriptionTest, SendsReferenceFramesUpToNewestVideoFrame) {
 TEST(SubscriptionTest, ReleasesReferenceFramesAtNextKeyframe) {
   VirtualWorker worker;
   worker.add_viewer();
-  const FramePtr frame = worker.make_frame(1, 0, keyframe);
-  worker.get_stream().set_group_of_pictures(std::array{frame});
+  const FramePtr frame = worker.make_frame(1, 0, keyframe, 1s);
+  worker.get_stream().set_group_of_pictures(std::array{frame}, worker.now);
   worker.deliver_frame(1, 1, keyframe);
   EXPECT_EQ(frame.use_count(), 1);
   EXPECT_THAT(worker.get_stream().request_reference_frames(*worker.make_frame(1, 1), worker.now),

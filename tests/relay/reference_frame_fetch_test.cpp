@@ -80,7 +80,7 @@ TEST_P(ReferenceFrameFetchTest, CompletesWithinReconnectBound) {
   const Duration subscribe_time = simulation.get_time();
   simulation.submit_command(viewer_node, SetViewerCount{name, 1, true});
   while (fetched_frames.empty()) {
-    simulation.submit_command(viewer_node, FetchReferenceFrames{name.get_id()});
+    simulation.submit_command(viewer_node, FetchReferenceFrames{name, true});
     simulation.run_for(10ms);
     ASSERT_LT(simulation.get_time() - subscribe_time, 1s);
   }
@@ -92,6 +92,23 @@ TEST_P(ReferenceFrameFetchTest, CompletesWithinReconnectBound) {
     EXPECT_NEAR(to_seconds(frame.ingest_time - fetched_frames[0]->ingest_time),
                 to_seconds(frame_interval) * index, 0.02);
   }
+}
+
+TEST_P(ReferenceFrameFetchTest, ArrivesWithTheFirstLiveFramesOfAColdJoin) {
+  const NodeId viewer_node{*scenario.find_site(GetParam().first), GetParam().second};
+  simulation.run_until(5s);
+  simulation.submit_command(ingest_node, RequestTicket{publisher, name});
+  simulation.run_for(2s);
+  simulation.submit_command(viewer_node, SetViewerCount{name, 1});
+  simulation.submit_command(viewer_node, FetchReferenceFrames{name});
+  while (!last_delivered_frame) {
+    simulation.run_for(1ms);
+    ASSERT_LT(simulation.get_time(), 8s);
+  }
+  // A request that the watch had not carried would follow after this interval.
+  simulation.run_for(ReferenceFrameCache::request_interval - 10ms);
+  ASSERT_FALSE(fetched_frames.empty());
+  EXPECT_EQ(fetched_frames.front()->sequence.value, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(ViewerNodes, ReferenceFrameFetchTest,

@@ -62,10 +62,12 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const RequestKeyframe& co
   directory_.request_keyframe(command.name, now);
 }
 
-void NodeCore::execute_command(WorkerIndex /*worker*/, const FetchReferenceFrames& command,
+void NodeCore::execute_command(WorkerIndex worker, const FetchReferenceFrames& command,
                                TimePoint now) {
-  if (const std::optional<NodeId> ingest_node = backbone_.find_ingest_node(command.stream)) {
-    reference_frame_repair_.start_fetch(command.stream, *ingest_node, now);
+  const std::span<const FramePtr> frames =
+      reference_frames_.request_frames(command.name, command.is_urgent, now);
+  if (!frames.empty()) {
+    events_.post_event(worker, ReferenceFramesFetched{{frames.begin(), frames.end()}});
   }
 }
 
@@ -218,7 +220,7 @@ void NodeCore::send_frame(const PublisherEntry& publisher, StreamId stream,
   }
   const FramePtr admitted_frame = make_slab_shared(
       Frame{stream, publisher.epoch, command.sequence, command.ingest_time, std::move(media)});
-  reference_frame_repair_.handle_ingested_frame(admitted_frame);
+  reference_frames_.handle_ingested_frame(admitted_frame);
   backbone_.send_frame(admitted_frame, publisher.options.prefers_low_delay, now);
 }
 
@@ -357,9 +359,6 @@ void NodeCore::start_stream(PublisherId id, StreamId stream, TimePoint now) {
   const PublisherEntry& publisher = publishers_.get_publisher(id);
   publishers_.set_stream_source(stream, id);
   backbone_.start_sending(stream, publisher.epoch, now);
-  if (!publisher.options.accepts_keyframe_requests) {
-    reference_frame_repair_.start_session(stream, now);
-  }
 }
 
 void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
@@ -393,6 +392,7 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
       cause == PublicationEventType::ended || cause == PublicationEventType::disconnected;
   for (const StreamId stream : publisher->list_streams()) {
     backbone_.finish_sending(stream, {publisher->epoch, publisher->end_sequence, is_final}, now);
+    reference_frames_.finish_session(stream, publisher->epoch);
   }
   if (keeps_frames) {
     unqueried_sessions_.push_back({id, publisher->name, publisher->epoch});
@@ -408,10 +408,15 @@ bool NodeCore::try_request_publisher_keyframe(StreamId stream, TimePoint now) {
       return false;
     }
     post_publisher_event(*source, KeyframeRequested{*source});
-  } else if (source) {
-    reference_frame_repair_.extend_session(stream, now);
   }
   return true;
+}
+
+bool NodeCore::try_send_reference_frames(StreamId stream, NodeId requester, TimePoint now) {
+  // The keyframe that the same watch requests is a fraction of the group.
+  const std::optional<PublisherId> source = publishers_.find_stream_source(stream);
+  return source && !publishers_.get_publisher(*source).options.accepts_keyframe_requests &&
+         reference_frames_.try_send_ingested_frames(stream, requester, now);
 }
 
 void NodeCore::handle_isolation_change(bool is_isolated, TimePoint /*now*/) {

@@ -42,7 +42,6 @@ void NodeCore::advance_time(TimePoint now) {
   }
   directory_.advance_time(now);
   storage_.advance_time(now);
-  reference_frame_repair_.advance_time(now);
 
   status_.shed_level = backbone_.get_overload().get_shed_level();
   status_.is_registrar_recovered = sessions_.is_recovered();
@@ -100,7 +99,7 @@ void NodeCore::set_edge_status(bool is_accepting_clients, uint8_t load_percent,
 
 void NodeCore::collect_metrics(MetricsSink& sink) const {
   backbone_.collect_metrics(sink);
-  reference_frame_repair_.collect_metrics(sink);
+  reference_frames_.collect_metrics(sink);
   directory_.collect_metrics(sink);
   sessions_.collect_metrics(sink);
   storage_.collect_metrics(sink);
@@ -119,10 +118,7 @@ void NodeCore::handle_message(NodeId source, Service service, ByteSpan payload, 
   } else if (service == Service::storage) {
     storage_.handle_message(source, payload);
   } else if (service == Service::reference_frames) {
-    if (auto frames = reference_frame_repair_.handle_message(source, payload, now);
-        !frames.empty()) {
-      fan_out_.deliver_reference_frames(std::move(frames));
-    }
+    reference_frames_.handle_message(source, payload, now);
   } else if (service == Service::configuration) {
     configuration_.handle_message(source, payload);
   } else if (service == Service::admin) {
@@ -134,8 +130,8 @@ void NodeCore::handle_frame(const FramePtr& frame, TimePoint now) {
   if (frame->media.is_keyframe) {
     directory_.handle_keyframe(frame->stream, frame->epoch, WatchLevel::node);
   }
-  reference_frame_repair_.handle_delivered_frame(frame, now);
   fan_out_.deliver_frame(frame, now);
+  reference_frames_.handle_delivered_frame(frame, now);
 }
 
 void NodeCore::handle_gap(const Gap& gap, TimePoint /*now*/) {
@@ -155,9 +151,11 @@ std::optional<StreamRecord> NodeCore::find_registrar_record(const StreamName& na
 void NodeCore::set_receiving(const StreamName& name, bool is_receiving, TimePoint now) {
   if (is_receiving) {
     backbone_.start_receiving(name.get_id(), now, name);
+    reference_frames_.start_receiving(name);
   } else {
     backbone_.stop_receiving(name.get_id(), name);
     fan_out_.release_stream(name);
+    reference_frames_.stop_receiving(name);
   }
 }
 
@@ -182,8 +180,8 @@ void NodeCore::remove_graft(StreamId stream, SiteId site) {
 }
 
 void NodeCore::set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
-                                TimePoint now) {
-  backbone_.set_destinations(stream, sites, audience, now);
+                                const SiteSet& fetching_sites, TimePoint now) {
+  backbone_.set_destinations(stream, sites, audience, now, fetching_sites);
 }
 
 void NodeCore::handle_record_change(const StreamName& name, const StreamRecord& record,

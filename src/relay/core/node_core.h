@@ -7,7 +7,7 @@
 #include "configuration/configuration_service.h"
 #include "directory/directory.h"
 #include "forwarding/backbone.h"
-#include "forwarding/reference_frame_repair.h"
+#include "forwarding/reference_frame_cache.h"
 #include "relay/core/core_event_sink.h"
 #include "relay/core/ingest_id_table.h"
 #include "relay/core/publisher_table.h"
@@ -47,7 +47,11 @@ struct NodeDevices {
 /// Sans-I/O; the daemon and the simulator drive it, the shards of its backbone and its storage
 /// actor. In each iteration the driver passes in every pending metadata completion and command, and
 /// then calls `advance_time`.
-class NodeCore final : BackboneListener, DirectoryHost, SessionListener, StorageClient::Listener {
+class NodeCore final : BackboneListener,
+                       ReferenceFrameHost,
+                       DirectoryHost,
+                       SessionListener,
+                       StorageClient::Listener {
  public:
   NodeCore(const NodeCoreConfig& config, LocalConfiguration local, const NodeIdentity& identity,
            const NodeDevices& devices, TimePoint now);
@@ -148,6 +152,17 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void prefetch_stream(StreamId stream) const override { fan_out_.prefetch_stream(stream); }
   void handle_network_change(TimePoint now) override;
 
+  // ReferenceFrameHost
+  void request_reference_frames(const StreamName& name, TimePoint now) override {
+    directory_.request_reference_frames(name, now);
+  }
+  [[nodiscard]] std::optional<NodeId> find_ingest_node(StreamId stream) const override {
+    return backbone_.find_ingest_node(stream);
+  }
+  void handle_reference_frames(std::vector<FramePtr> frames) override {
+    fan_out_.deliver_reference_frames(std::move(frames));
+  }
+
   // DirectoryHost
   [[nodiscard]] std::optional<StreamRecord> find_registrar_record(
       const StreamName& name) const override;
@@ -158,7 +173,12 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   bool try_add_graft(StreamId stream, SiteId site, TimePoint now) override;
   void remove_graft(StreamId stream, SiteId site) override;
   void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
-                        TimePoint now) override;
+                        const SiteSet& fetching_sites, TimePoint now) override;
+  void delegate_reference_request(StreamId stream, NodeId holder, NodeId requester,
+                                  TimePoint now) override {
+    reference_frames_.delegate_request(stream, holder, requester, now);
+  }
+  bool try_send_reference_frames(StreamId stream, NodeId requester, TimePoint now) override;
   bool try_request_publisher_keyframe(StreamId stream, TimePoint now) override;
 
   // SessionListener
@@ -207,7 +227,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   uint64_t unleased_frame_count_ = 0;
 
   Backbone backbone_;
-  ReferenceFrameRepair reference_frame_repair_{backbone_};
+  ReferenceFrameCache reference_frames_{backbone_.get_network_view().get_local_node(), backbone_,
+                                        *this};
   Directory directory_;
   Sessions sessions_;
   StorageClient storage_;

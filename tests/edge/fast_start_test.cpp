@@ -1,0 +1,129 @@
+#include "edge/simulated_downlink.h"
+
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// Runs until `offset` after a keyframe, with a viewer that makes the worker keep the group.
+void run_into_group(SimulatedBroadcast& broadcast, Duration offset) {
+  broadcast.add_viewer(100, {.uses_fast_start = true});
+  broadcast.run_for(2s + offset);
+}
+
+/// From `join_time` to the arrival of the viewer's first picture.
+Duration measure_join(const ShapedViewer& viewer, TimePoint join_time) {
+  const auto picture = std::ranges::find_if(viewer.arrivals, [](const auto& arrival) {
+    return arrival.entry.frame->media.track == Track::video;
+  });
+  return picture == viewer.arrivals.end()
+             ? Duration::max()
+             : picture->entry.frame->ingest_time + picture->age - join_time;
+}
+
+TEST(FastStartTest, DelaysNoOtherStreamOfItsConnection) {
+  for (const auto delay : {1800ms, 1000ms, 80ms}) {
+    SCOPED_TRACE(delay.count());
+    SimulatedBroadcast broadcast;
+    ShapedViewer& viewer = broadcast.add_viewer(8, {.uses_fast_start = true});
+    broadcast.run_for(6s + delay);
+    const SecondChannel second(viewer, broadcast.worker, {.uses_fast_start = true});
+    broadcast.run_for(4s);
+    EXPECT_TRUE(second.decode_only_count > 0 || delay >= 1s);
+    EXPECT_TRUE(second.rendition);
+    EXPECT_THAT(viewer.gaps, IsEmpty());
+    EXPECT_EQ(viewer.count_late({}), 0);
+  }
+}
+
+TEST(FastStartTest, KeepsTheNextKeyframeOnAnUnmeasuredPath) {
+  SimulatedBroadcast broadcast;
+  run_into_group(broadcast, 1800ms);
+  const ShapedViewer& viewer = broadcast.add_viewer(8, {.uses_fast_start = true});
+  broadcast.run_for(1900ms);
+  EXPECT_EQ(std::ranges::count_if(viewer.arrivals,
+                                  [](const ShapedViewer::Arrival& arrival) {
+                                    return arrival.entry.frame->media.is_keyframe &&
+                                           arrival.age <= frame_deadline;
+                                  }),
+            1);
+}
+
+TEST(FastStartTest, LosesNoFrameAndIsNeverMuchSlowerThanAnOrdinaryJoin) {
+  for (const double rate_mbps : {5, 8, 12, 50}) {
+    for (Duration offset = 50ms; offset < 2s; offset += 100ms) {
+      SCOPED_TRACE(fmt::format("{} Mbit/s, {} ms", rate_mbps, to_milliseconds(offset)));
+      SimulatedBroadcast broadcast;
+      run_into_group(broadcast, offset);
+      const TimePoint join_time = broadcast.worker.now;
+      const ShapedViewer& viewer = broadcast.add_viewer(rate_mbps, {.uses_fast_start = true});
+      broadcast.run_for(4s);
+      EXPECT_THAT(viewer.gaps, IsEmpty());
+      EXPECT_EQ(viewer.count_late({}), 0);
+      EXPECT_LE(measure_join(viewer, join_time),
+                std::min<Duration>(2s - offset + 300ms, rate_mbps >= 12 ? 1s : 2s));
+    }
+  }
+}
+
+TEST(FastStartTest, SendsNoGroupOnADownlinkBelowTheBitrate) {
+  SimulatedBroadcast broadcast;
+  ShapedViewer& viewer = broadcast.add_viewer(2, {.uses_fast_start = true});
+  broadcast.run_for(7s);
+  const SecondChannel second(viewer, broadcast.worker, {.uses_fast_start = true});
+  broadcast.run_for(1s);
+  EXPECT_EQ(second.decode_only_count, 0);
+}
+
+TEST(FastStartTest, StartsWithTheGroupThatTheCoreReturns) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer({.uses_fast_start = true});
+  EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), 1);
+  EXPECT_EQ(worker.count_keyframe_requests(), 0);
+  worker.get_stream().set_group_of_pictures(
+      std::array{worker.make_frame(1, 4, keyframe, 1s), worker.make_frame(1, 5, {}, 20ms),
+                 worker.make_frame(1, 6, {.track = Track::audio})},
+      worker.now);
+  worker.advance_time({});
+  EXPECT_THAT(viewer.events, ElementsAre("decode 4", "1:5", "1:6"));
+}
+
+TEST(FastStartTest, FetchesTheGroupAgainAfterAGap) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer({.uses_fast_start = true});
+  worker.advance_time(200ms);
+  worker.deliver_frame(1, 1);
+  worker.deliver_gap(1, 2, 2, GapReason::expired);
+  worker.deliver_frame(1, 3);
+  EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), 2);
+  worker.get_stream().set_group_of_pictures(
+      std::array{worker.make_frame(1, 0, keyframe, 1s), worker.make_frame(1, 1),
+                 worker.make_frame(1, 2), worker.make_frame(1, 3)},
+      worker.now);
+  worker.advance_time({});
+  EXPECT_THAT(viewer.events, ElementsAre("decode 0", "decode 1", "decode 2", "1:3"));
+}
+
+TEST(FastStartTest, StartsAtAudioWhileTheVideoIsPaused) {
+  VirtualWorker worker;
+  worker.add_viewer({.uses_fast_start = true});
+  worker.deliver_frame(1, 0, keyframe);
+  worker.advance_time(1s);
+  worker.deliver_frame(1, 1, {.track = Track::audio, .is_audio_join_point = true});
+  EXPECT_THAT(worker.add_viewer({.uses_fast_start = true}).events, ElementsAre("decode 0", "1:1"));
+}
+
+TEST(FastStartTest, ReportsTheFramesPublishedDuringALateJoin) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer =
+      worker.add_viewer({.uses_fast_start = true, .accepts_decode_only_frames = true});
+  worker.advance_time(1500ms);
+  worker.get_stream().set_group_of_pictures(
+      std::array{worker.make_frame(1, 4, keyframe, 1s), worker.make_frame(1, 5)}, worker.now);
+  worker.advance_time({});
+  EXPECT_THAT(viewer.events, ElementsAre("1:unknown expired", "decode 4", "1:5"));
+}
+
+}  // namespace
+}  // namespace zephyr
