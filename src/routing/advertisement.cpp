@@ -83,6 +83,14 @@ std::vector<WorkingLink> collect_working_links(const AdvertisementMap& advertise
   return links;
 }
 
+bool has_liveness_difference(const Advertisement& first, const Advertisement& second) {
+  return first.configured_node_count != second.configured_node_count ||
+         !is_equivalent_map(first.nodes, second.nodes,
+                            [](const NodeStatus& left, const NodeStatus& right) {
+                              return left.boot_id == right.boot_id;
+                            });
+}
+
 bool has_membership_difference(const Advertisement& first, const Advertisement& second) {
   return first.configured_node_count != second.configured_node_count ||
          !is_equivalent_map(first.nodes, second.nodes,

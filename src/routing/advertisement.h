@@ -84,7 +84,9 @@ bool has_link_within_delay(const AdvertisementMap& advertisements, SiteId site, 
 /// The links that both ends advertise as up, each once.
 std::vector<WorkingLink> collect_working_links(const AdvertisementMap& advertisements);
 
-/// True if the site's size, its live nodes or their status differ structurally.
+/// True if the site's size or the boots of its live nodes differ.
+bool has_liveness_difference(const Advertisement& first, const Advertisement& second);
+/// True if those or the status of a node differ structurally.
 bool has_membership_difference(const Advertisement& first, const Advertisement& second);
 
 /// True if the difference changes what a `NetworkView` reports under one version.

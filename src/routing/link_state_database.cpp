@@ -191,6 +191,7 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
       !has_working_link(advertisement) && has_working_link(stored)) {
     stored.stamp = {.sequence = advertisement.stamp.sequence, .boot_id = provisional_boot_id};
     replaced_advertisement_ = std::move(advertisement);
+    changed_sites_.insert(site);
     return DatabaseChange::measurements;
   }
   // A node of this site floods to all the others, but the copies of a slow one arrive far apart.
@@ -220,6 +221,7 @@ DatabaseChange LinkStateDatabase::store_advertisement(Advertisement advertisemen
   const bool is_structural = has_structural_difference(stored, advertisement);
   priority_histogram_.add_histogram(stored.priority_histogram, -1);
   priority_histogram_.add_histogram(advertisement.priority_histogram);
+  changed_sites_.insert(advertisement.site);
   stored = std::move(advertisement);
   return is_structural ? DatabaseChange::structure : DatabaseChange::measurements;
 }

@@ -42,6 +42,8 @@ class LinkStateDatabase {
 
   [[nodiscard]] const AdvertisementMap& get_advertisements() const { return advertisements_; }
   [[nodiscard]] const Advertisement* find_advertisement(SiteId site) const;
+  /// The sites whose advertisement has changed since the previous call.
+  SiteSet take_changed_sites() { return std::exchange(changed_sites_, {}); }
   /// The newest flooded advertisement of `site`, also while a provisional one replaces it.
   [[nodiscard]] const Advertisement* find_flooded_advertisement(SiteId site) const;
   /// The advertisement of the site of `node` names it as live, or there is none yet.
@@ -75,6 +77,7 @@ class LinkStateDatabase {
   NodeId local_node_;
   MessageSender& sender_;
   AdvertisementMap advertisements_;
+  SiteSet changed_sites_;
   /// The last flooded advertisement that a provisional one replaced.
   std::optional<Advertisement> replaced_advertisement_;
   PriorityHistogram priority_histogram_;

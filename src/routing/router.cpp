@@ -4,6 +4,7 @@
 #include <cassert>
 
 #include "routing/keyframe_pacer.h"
+#include "routing/link_state_view.h"
 #include "routing/site_advertiser.h"
 #include "routing/stream_placer.h"
 
@@ -17,23 +18,27 @@ struct Router::Components {
         database(config, node, sender,
                  now + from_seconds(to_unit_interval(seed) * to_seconds(config.digest_interval))),
         advertiser(config, node, boot_id, sender, database, now),
+        link_state(config, database),
         routes(config, node),
         placer(config, graph, view, seed),
         keyframe_pacer(graph),
         detours(graph) {}
 
-  void apply_change(DatabaseChange change, TimePoint now) {
-    if (std::exchange(is_excluded, advertiser.is_excluded()) != advertiser.is_excluded()) {
-      change = DatabaseChange::structure;
-    }
-    if (std::exchange(is_delayed, advertiser.is_delayed()) != advertiser.is_delayed()) {
-      change = DatabaseChange::structure;
-    }
-    if (change == DatabaseChange::none) {
+  /// A change of the local site's structure does not wait for the budget of `link_state`, because
+  /// the site's nodes must agree on the owners of streams.
+  void apply_change(DatabaseChange change, bool is_local, TimePoint now) {
+    link_state.record_change(change);
+    bool is_urgent = is_local && change == DatabaseChange::structure;
+    is_urgent |= std::exchange(is_excluded, advertiser.is_excluded()) != advertiser.is_excluded();
+    is_urgent |= std::exchange(is_delayed, advertiser.is_delayed()) != advertiser.is_delayed();
+    if (is_urgent) {
+      link_state.record_change(DatabaseChange::structure);
+    } else if (now < link_state.get_update_time()) {
       return;
     }
+    change = link_state.update_advertisements(now);
     if (!is_excluded) {
-      routes.apply_advertisements(database.get_advertisements(),
+      routes.apply_advertisements(link_state.get_advertisements(),
                                   change == DatabaseChange::structure, now);
       return;
     }
@@ -48,6 +53,7 @@ struct Router::Components {
   NodeId local_node;
   LinkStateDatabase database;
   SiteAdvertiser advertiser;
+  LinkStateView link_state;
   RouteSnapshot routes;
   const NetworkGraph& graph = routes.get_graph();
   StreamPlacer placer;
@@ -78,7 +84,8 @@ void Router::set_topology(Topology topology, TimePoint now) {
     }
   }
   self.advertiser.set_topology(get_topology(), now);
-  self.apply_change(DatabaseChange::structure, now);
+  self.link_state.set_topology(get_topology());
+  self.apply_change(DatabaseChange::structure, /*is_local=*/true, now);
 }
 
 void Router::set_local_status(const NodeStatus& status, TimePoint now) {
@@ -129,7 +136,7 @@ void Router::handle_message(NodeId source, Service service, ByteSpan payload, Ti
       (change == DatabaseChange::structure && self.advertiser.find_advertiser() == std::nullopt)) {
     self.advertiser.schedule_update(now);
   }
-  self.apply_change(change, now);
+  self.apply_change(change, /*is_local=*/get_local_stamp() != previous_stamp, now);
 }
 
 void Router::advance_time(TimePoint now) {
@@ -137,7 +144,7 @@ void Router::advance_time(TimePoint now) {
   if (now >= self.advertiser.get_next_wakeup()) {
     self.advertiser.set_local_histogram(self.placer.update_priority_histogram(now));
   }
-  self.apply_change(self.advertiser.advance_time(now), now);
+  self.apply_change(self.advertiser.advance_time(now), /*is_local=*/true, now);
   self.routes.set_advertiser(self.advertiser.find_advertiser());
   if (self.advertiser.get_gateways() != self.routes.get_gateways()) {
     self.routes.set_gateways(self.advertiser.get_gateways());
@@ -147,8 +154,9 @@ void Router::advance_time(TimePoint now) {
 }
 
 TimePoint Router::get_next_wakeup() const {
-  return std::min(components_->advertiser.get_next_wakeup(),
-                  components_->database.get_next_wakeup());
+  return std::min({components_->advertiser.get_next_wakeup(),
+                   components_->database.get_next_wakeup(),
+                   components_->link_state.get_update_time()});
 }
 
 bool Router::place_frame(Placement& placement, const StreamDemand& demand, size_t frame_bytes,
@@ -217,6 +225,7 @@ RoutingSnapshot Router::take_snapshot() const {
 void Router::collect_metrics(MetricsSink& sink) const {
   const Components& self = *components_;
   self.database.collect_metrics(sink);
+  self.link_state.collect_metrics(sink);
   self.advertiser.collect_metrics(sink);
   self.placer.collect_metrics(sink);
   sink.add_gauge("routing_reachable_sites", "Sites with a path from this one, itself included.",
@@ -255,14 +264,14 @@ std::optional<NodeStatus> Router::find_node_status(NodeId node) const {
   if (!std::ranges::binary_search(get_live_nodes(node.site), node.index)) {
     return std::nullopt;
   }
-  const Advertisement* advertisement = components_->database.find_advertisement(node.site);
+  const Advertisement* advertisement = components_->link_state.find_advertisement(node.site);
   return advertisement != nullptr && !components_->is_excluded
              ? advertisement->nodes.at(node.index)
              : components_->advertiser.get_local_status();
 }
 
 std::optional<NodeStatus> Router::find_advertised_status(NodeId node) const {
-  const Advertisement* advertisement = components_->database.find_advertisement(node.site);
+  const Advertisement* advertisement = components_->link_state.find_advertisement(node.site);
   if (get_topology().find_node(node) != nullptr || get_live_nodes(node.site).empty() ||
       advertisement == nullptr || !advertisement->nodes.contains(node.index)) {
     return find_node_status(node);
@@ -295,7 +304,7 @@ std::optional<Duration> Router::find_base_link_delay(SiteId first, SiteId second
 }
 
 std::vector<WorkingLink> Router::list_working_links() const {
-  return collect_working_links(components_->database.get_advertisements());
+  return collect_working_links(components_->link_state.get_advertisements());
 }
 
 }  // namespace zephyr

@@ -26,12 +26,15 @@ struct RouterConfig {
   /// The shortest interval between advertisements that announce no failure.
   Duration advertisement_interval = 100ms;
   /// Every advertisement crosses every link, so a site's sustained intervals are these times the
-  /// number of sites: for significant changes of loads, for those of the costs and states of links,
-  /// and for all others.
+  /// number of sites: for significant changes of loads, for those of the costs and states of links
+  /// or of the status of nodes, and for all others.
   Duration load_interval_per_site = 6ms;
   Duration cost_interval_per_site = 30ms;
   Duration routine_interval_per_site = 100ms;
   Duration advertisement_refresh_interval = 30s;
+  /// A node computes its routes at a sustained interval of this times the number of nodes, and of
+  /// `advertisement_interval` at most.
+  Duration view_interval_per_node = 250us;
   /// A node compares its database with one peer's at this interval.
   Duration digest_interval = 1s;
 

@@ -373,7 +373,7 @@ TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
   }
   const TimePoint urgent_time = *last_origination_ + min_urgent_interval;
   if (previous->stamp.boot_id != local_status_.boot_id ||
-      has_membership_difference(*previous, next)) {
+      has_liveness_difference(*previous, next)) {
     return urgent_time;
   }
   const bool is_changed = previous->links != next.links || previous->nodes != next.nodes ||
@@ -393,6 +393,9 @@ TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
     allow_change(significant_time,
                  cost_budget_.get_ready_time(burst_count / 2 * get_cost_interval()));
   }
+  if (has_membership_difference(*previous, next)) {
+    allow_change(urgent_time, status_budget_.get_ready_time(burst_count * get_cost_interval()));
+  }
   if (has_link_state_difference(*previous, next)) {
     // A flapping link leaves a quarter of the budget to the failures of others.
     const int token_count =
@@ -406,7 +409,11 @@ void SiteAdvertiser::record_origination(const Advertisement* previous, const Adv
                                         TimePoint now) {
   last_origination_ = now;
   charge_origination(load_budget_, get_load_interval(), now);
-  // A change of the load carries the current costs along, for which it does not pay.
+  if (previous != nullptr && has_membership_difference(*previous, next) &&
+      !has_liveness_difference(*previous, next)) {
+    charge_origination(status_budget_, get_cost_interval(), now);
+  }
+  // A load-triggered advertisement consumes no `cost_budget_` tokens.
   if (previous != nullptr && (has_link_state_difference(*previous, next) ||
                               (is_significant_cost_change(*previous, next) &&
                                !is_significant_load_change(*previous, next)))) {

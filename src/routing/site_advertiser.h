@@ -134,6 +134,8 @@ class SiteAdvertiser {
   TokenBucket load_budget_;
   /// For the costs and states of links. Queues change those, and flooding them adds to the queues.
   TokenBucket cost_budget_;
+  /// For the status of live nodes, which overload changes repeatedly.
+  TokenBucket status_budget_;
 };
 
 }  // namespace zephyr

@@ -64,6 +64,34 @@ class CongestionTest : public testing::Test {
   RouterNetwork network{std::vector(site_count, 1), links};
 };
 
+TEST_F(CongestionTest, BoundsAdvertisementsAndViewUpdatesWhileEveryStatusFlaps) {
+  const auto flap_statuses = [&](Duration duration) {
+    for (int index = 0; index < duration / step; ++index) {
+      for (int site = index % 5; site < site_count; site += 5) {
+        network.get_router(to_node(site))
+            .set_local_status({.is_accepting_clients = index / 5 % 2 == 0}, network.now);
+      }
+      network.run_for(step);
+    }
+  };
+  const Router& router = network.get_router(to_node(0));
+  const uint64_t initial_version = router.get_version();
+  flap_statuses(1s);
+  // One update per 10 ms, the burst, and those for the local site.
+  EXPECT_LE(router.get_version() - initial_version, 100 + 20 + 20);
+  flap_statuses(1s);
+  const double initial_count = read_metric("link_state_originated_total");
+  flap_statuses(3s);
+  EXPECT_LE(read_metric("link_state_originated_total") - initial_count, 4);
+
+  network.run_for(2s);
+  for (int site = 0; site < site_count; ++site) {
+    EXPECT_EQ(
+        router.find_node_status(to_node(site))->is_accepting_clients,
+        network.get_router(to_node(site)).find_node_status(to_node(site))->is_accepting_clients);
+  }
+}
+
 /// The parameter is the number of short outages of all links during the overload.
 class SharedQueueTest : public CongestionTest, public testing::WithParamInterface<int> {};
 
