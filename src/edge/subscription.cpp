@@ -271,8 +271,11 @@ void Subscription::recover_video(OutputBatch& output, DownlinkBudget& budget) {
     return;
   }
   const StreamRate rate = stream_->get_rate_meter().compute_rate();
+  // A downlink that carries the stream again has only stalled. A slower one would lose the frames
+  // after each requested keyframe, at a cost to all viewers of the stream.
+  const bool has_recovered = !budget.has_capacity() || budget.can_sustain(rate, 1);
   if (is_video_withheld_ && budget.can_deliver_keyframe(rate) && !budget.is_congested() &&
-      (rate.next_keyframe_time == never ||
+      (has_recovered || rate.next_keyframe_time == never ||
        budget.get_time() - scheduled_keyframe_allowance > rate.next_keyframe_time)) {
     stream_->request_recovery_keyframe(budget.get_time());
   }

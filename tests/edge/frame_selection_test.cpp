@@ -88,6 +88,21 @@ TEST_F(FrameSelectionTest, SlowViewerRequestsNoKeyframe) {
   EXPECT_EQ(broadcast_.worker.count_keyframe_requests(), 0);
 }
 
+TEST_F(FrameSelectionTest, ViewerRequestsKeyframeOnceItsPathCarriesTheStreamAgain) {
+  ShapedViewer& viewer = broadcast_.add_viewer(20);
+  broadcast_.run_for(4200ms);
+  broadcast_.worker.commands.clear();
+  viewer.rate_mbps = 1;
+  broadcast_.run_for(300ms);
+  viewer.rate_mbps = 20;
+  broadcast_.run_for(400ms);
+  EXPECT_THAT(viewer.gaps, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(broadcast_.worker.count_keyframe_requests(), 0);
+  // The next scheduled keyframe is at 6 s.
+  broadcast_.run_for(600ms);
+  EXPECT_EQ(broadcast_.worker.count_keyframe_requests(), 1);
+}
+
 TEST_F(FrameSelectionTest, AudioCarriesConfigurationOfWithheldKeyframe) {
   broadcast_.delays[0] = 470ms;
   broadcast_.run_for(460ms);
