@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -18,7 +19,8 @@ class SequenceWindow {
     const uint64_t byte_index = sequence / 8;
     if (sequence >= end_) {
       if (byte_index >= bytes_.size() && bytes_.size() <= byte_mask_) {
-        bytes_.resize(std::min(2 * byte_index, byte_mask_) + 1);
+        // A size that is no power of two could leave the vector with twice the final capacity.
+        bytes_.resize(std::bit_ceil(std::min(byte_index, byte_mask_) + 1));
       }
       const uint64_t first_new_index = (end_ + 7) / 8;
       for (uint64_t index = first_new_index;
