@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 """Print a scenario with a fixed load per node, on the sites and links of celebrity.toml.
 
-Each node adds 250 streams and 1,000 viewers at a low bitrate and 5 fps, on shared TCP connections.
-Of the viewers, 30% watch a celebrity, and most others Zipf-distributed streams worldwide. Each node
-also adds half a recorded stream of 2-4 Mbit/s with two viewers in its region, and one viewer of a
-worldwide stream of 4 Mbit/s; those clients use the default transport, with a connection each.
+Each node adds 250 streams and 1,000 viewers at low bit and frame rates, on shared TCP
+connections. Of the viewers, 30% watch a celebrity, and most others Zipf-distributed streams
+worldwide. Each node also adds half a recorded stream of 2-4 Mbit/s with two viewers in its region,
+and one viewer of a worldwide stream of 4 Mbit/s; those clients use the default transport, with a
+connection each.
 
 At peak the celebrity goes live, the busiest trunk degrades, publishers switch edges and a hub dies.
 """
@@ -50,6 +51,7 @@ DEGRADED_TRUNK = ["sin", "fra"]
 DEGRADED_LOSS_PERCENT = 15
 FAILED_HUB = "lon"
 CELEBRITY_SITE = "cgk"
+FRAME_HEADER_KBITS = 0.5
 # As in the relays' path cost.
 HOP_COST_MS = 2
 # A viewer costs its edge about as much as forwarding this much traffic.
@@ -62,6 +64,7 @@ class LoadModel:
     regions: dict[str, str]
     node_count: int
     tail_kbps: int
+    tail_fps: int
     herd_sources: list[str]
     herd_destinations: list[str]
 
@@ -121,7 +124,8 @@ def estimate_watched_tail_count(viewer_share: float, node_count: int) -> float:
 
 def add_source_loads(source: str, model: LoadModel, links: list[Table], loads: LinkLoads) -> None:
     """Add the traffic of the streams that are published at source to loads."""
-    regions, node_count, tail_mbps = model.regions, model.node_count, model.tail_kbps / 1000
+    regions, node_count = model.regions, model.node_count
+    tail_mbps = (model.tail_kbps + model.tail_fps * FRAME_HEADER_KBITS) / 1000
     herd_mbps = HERD_STREAMS_PER_NODE * node_count * tail_mbps / len(model.herd_sources)
     parents = compute_parents(links, source)
     neighbors = {name for name in regions if regions[name] == regions[source] and name != source}
@@ -196,7 +200,7 @@ def create_workload(model: LoadModel) -> dict[str, list[Table]]:
     herd_count = HERD_STREAMS_PER_NODE * node_count
     first_wave_count = FIRST_CELEBRITY_VIEWERS_PER_NODE * node_count
     celebrity_count = CELEBRITY_VIEWERS_PER_NODE * node_count
-    low_rate = dict(bitrate_kbps=model.tail_kbps, fps=5, record=False)
+    low_rate = dict(bitrate_kbps=model.tail_kbps, fps=model.tail_fps, record=False)
     ramps = dict(start_s=5, ramp_s=20, stop_ramp_s=8)
     publishers, viewers = create_cohort(regions, node_count)
     publishers += [
@@ -226,18 +230,20 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=1000)
     parser.add_argument("--sites", type=int, default=90, choices=range(12, 91), metavar="12..90")
-    parser.add_argument("--tail-kbps", type=int, default=16, help="the low bitrate; default: 16")
+    parser.add_argument("--tail-kbps", type=int, default=8, help="the low bitrate")
+    parser.add_argument("--tail-fps", type=int, default=10, help="the low frame rate")
     arguments = parser.parse_args()
     if not arguments.sites <= arguments.nodes <= MAX_NODES_PER_SITE * arguments.sites:
         parser.error(f"--nodes must be 1 to {MAX_NODES_PER_SITE} times --sites")
-    if arguments.tail_kbps < 1:
-        parser.error(f"--tail-kbps is {arguments.tail_kbps}; expected at least 1")
+    if min(arguments.tail_kbps, arguments.tail_fps) < 1:
+        parser.error("--tail-kbps and --tail-fps must be at least 1")
 
     topology = tomllib.loads(TOPOLOGY_PATH.read_text())
     names = select_sites(topology, arguments.sites)
     links = [link for link in topology["links"] if set(link["sites"]) <= set(names)]
     regions = {site["name"]: site["region"] for site in topology["sites"] if site["name"] in names}
-    model = LoadModel(regions, arguments.nodes, arguments.tail_kbps, *select_herd_sites(links))
+    tail_rates = arguments.tail_kbps, arguments.tail_fps
+    model = LoadModel(regions, arguments.nodes, *tail_rates, *select_herd_sites(links))
     loads = estimate_link_loads(model, links)
     for link in links:
         load_mbps = loads[frozenset(link["sites"])]
