@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/file_io.h"
 #include "testbed/checker/checker.h"
@@ -17,9 +18,6 @@ namespace {
 /// Above these shares of its packets, the emulator distorted the run.
 constexpr double max_emulator_lag_ratio = 1e-3;
 constexpr double max_emulator_overflow_ratio = 1e-4;
-
-/// In the order of `GapReason`.
-constexpr std::array gap_reason_names{"expired", "overload", "slow_viewer", "failover"};
 
 Report describe_counts(const FrameCounts& counts) {
   return {{"expected", counts.expected},
@@ -36,18 +34,30 @@ void add_promises(const Scenario& scenario, const Findings& findings, const Hist
     report["violation_counts"][name] = findings.violations[index].get_count();
   }
   report["violations"] = Report::array();
+  report["violations_by_second"] = Report::array();
   for (size_t index = 0; index < promise_names.size(); ++index) {
-    const std::vector<Violation> violations = findings.violations[index].get_earliest();
+    const ViolationList& list = findings.violations[index];
+    const std::vector<Violation> earliest = list.get_earliest();
+    std::vector<Violation> violations = earliest;
+    for (const auto& [second, sample] : list.get_samples()) {
+      std::ranges::copy(sample.examples | std::views::values, std::back_inserter(violations));
+    }
     const ViolationTimelines timelines(scenario, history, violations);
-    for (const Violation& violation : violations) {
-      report["violations"].push_back(
-          {{"promise", promise_names[index]},
-           {"time_s", to_seconds(violation.time)},
-           {"stream",
-            violation.stream ? Report(history.streams[*violation.stream].name) : Report()},
-           {"viewer", violation.viewer_id ? Report(*violation.viewer_id) : Report()},
-           {"detail", violation.detail},
-           {"timeline", timelines.list_events(violation)}});
+    const auto describe_violation = [&](const Violation& violation) -> Report {
+      return {
+          {"promise", promise_names[index]},
+          {"time_s", to_seconds(violation.time)},
+          {"stream", violation.stream ? Report(history.streams[*violation.stream].name) : Report()},
+          {"viewer", violation.viewer_id ? Report(*violation.viewer_id) : Report()},
+          {"detail", violation.detail},
+          {"timeline", timelines.list_events(violation)}};
+    };
+    std::ranges::transform(earliest, std::back_inserter(report["violations"]), describe_violation);
+    for (const auto& [second, sample] : list.get_samples()) {
+      Report entry{{"promise", promise_names[index]}, {"second", second}, {"count", sample.count}};
+      std::ranges::transform(sample.examples | std::views::values,
+                             std::back_inserter(entry["examples"]), describe_violation);
+      report["violations_by_second"].push_back(std::move(entry));
     }
   }
 }

@@ -14,8 +14,24 @@ double compute_frame_ratio(uint64_t count, uint64_t expected_count) {
 
 }  // namespace
 
+void ViolationSample::add_example(const Violation& violation) {
+  Violation& example =
+      examples.try_emplace(mix_bits(violation.stream.value_or(0)), violation).first->second;
+  example = std::min(example, violation);
+  if (examples.size() > max_example_count) {
+    examples.erase(std::prev(examples.end()));
+  }
+}
+
 void ViolationList::add_violation(Violation violation) {
   ++count_;
+  ViolationSample& sample = samples_[violation.time / 1s];
+  ++sample.count;
+  sample.add_example(violation);
+  keep_if_early(std::move(violation));
+}
+
+void ViolationList::keep_if_early(Violation violation) {
   earliest_.push_back(std::move(violation));
   std::ranges::push_heap(earliest_);
   if (earliest_.size() > max_listed_count) {
@@ -25,9 +41,15 @@ void ViolationList::add_violation(Violation violation) {
 }
 
 void ViolationList::merge_list(const ViolationList& other) {
-  count_ += other.count_ - other.earliest_.size();
+  count_ += other.count_;
   for (const Violation& violation : other.earliest_) {
-    add_violation(violation);
+    keep_if_early(violation);
+  }
+  for (const auto& [second, sample] : other.samples_) {
+    samples_[second].count += sample.count;
+    for (const auto& [hash, violation] : sample.examples) {
+      samples_[second].add_example(violation);
+    }
   }
 }
 

@@ -19,6 +19,9 @@ enum class Promise : uint8_t { order, deadline, single_publisher, durability, st
 inline constexpr std::array<std::string_view, 5> promise_names{
     "order", "deadline", "single_publisher", "durability", "stall"};
 
+/// In the order of `GapReason`.
+inline constexpr std::array gap_reason_names{"expired", "overload", "slow_viewer", "failover"};
+
 struct Violation {
   Duration time{};
   std::optional<StreamIndex> stream;
@@ -28,7 +31,19 @@ struct Violation {
   auto operator<=>(const Violation&) const = default;
 };
 
-/// Counts all violations of one promise, and keeps the earliest `max_listed_count`.
+/// The violations of one promise in one second of the run.
+struct ViolationSample {
+  static constexpr size_t max_example_count = 8;
+
+  uint64_t count = 0;
+  /// The earliest violation of each of the streams with the lowest hashes, by that hash.
+  std::map<uint64_t, Violation> examples;
+
+  void add_example(const Violation& violation);
+};
+
+/// Counts all violations of one promise, and keeps the earliest `max_listed_count` and a sample of
+/// each second.
 class ViolationList {
  public:
   static constexpr size_t max_listed_count = 1000;
@@ -38,11 +53,16 @@ class ViolationList {
 
   [[nodiscard]] uint64_t get_count() const { return count_; }
   [[nodiscard]] std::vector<Violation> get_earliest() const;
+  [[nodiscard]] const std::map<int64_t, ViolationSample>& get_samples() const { return samples_; }
 
  private:
+  void keep_if_early(Violation violation);
+
   uint64_t count_ = 0;
   /// A max-heap.
   std::vector<Violation> earliest_;
+  /// By second.
+  std::map<int64_t, ViolationSample> samples_;
 };
 
 struct FrameCounts {

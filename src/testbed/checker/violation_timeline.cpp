@@ -93,8 +93,10 @@ void ViolationTimelines::add_viewer_events(const Clients& clients, const ViewerH
     } else if (event.time < time + media_window.begin || event.time > time + media_window.end) {
       continue;
     } else if (event.type == ViewerEvent::Type::gap) {
-      output.emplace(event.time, fmt::format("gap {} to {} of attempt {}", event.first.value,
-                                             event.last.value, event.epoch.attempt));
+      output.emplace(event.time,
+                     fmt::format("gap {} to {} of attempt {}, {}", event.first.value,
+                                 event.last.value, event.epoch.attempt,
+                                 gap_reason_names.at(std::to_underlying(event.gap_reason))));
     } else if (event.type == ViewerEvent::Type::unknown_gap) {
       output.emplace(event.time,
                      fmt::format("gap of unknown length of attempt {}", event.epoch.attempt));
