@@ -32,7 +32,7 @@ endif()
 
 add_subdirectory(web)
 foreach(module auth topology media link routing site forwarding directory session configuration
-               storage edge protocols relay testbed simulator cli)
+               revocation storage edge protocols relay testbed simulator cli)
   add_subdirectory(src/${module})
 endforeach()
 

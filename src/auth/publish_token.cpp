@@ -1,8 +1,9 @@
 #include "auth/publish_token.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
-#include <jwt/jwt.hpp>
+#include <nlohmann/json.hpp>
 #include <optional>
 
 #include "auth/secret_file.h"
@@ -27,57 +28,147 @@ std::string get_grant_scope_name(TokenScope scope) {
   return get_scope_name(scope) + "-grant";
 }
 
+std::string encode_token_part(ByteSpan bytes) {
+  return absl::WebSafeBase64Escape(std::string(to_string_view(bytes)));
+}
+
+/// Empty unless `text` is Base64url.
+std::string decode_token_part(std::string_view text) {
+  std::string bytes;
+  return absl::WebSafeBase64Unescape(std::string(text), &bytes) ? bytes : "";
+}
+
+std::string encode_signed_part(std::string_view algorithm, const json& claims) {
+  const json header{{"alg", algorithm}, {"typ", "JWT"}};
+  return encode_token_part(to_byte_span(header.dump())) + "." +
+         encode_token_part(to_byte_span(claims.dump()));
+}
+
+std::string compute_hs256_signature(ByteSpan key, std::string_view signed_part) {
+  return encode_token_part(compute_hmac_sha256(key, to_byte_span(signed_part)));
+}
+
 std::string sign_claims(ByteSpan key, const json& claims) {
-  jwt::jwt_object token{jwt::params::algorithm("HS256"), jwt::params::secret(to_string_view(key))};
-  for (const auto& [claim_name, value] : claims.items()) {
-    token.add_claim(claim_name, json(value));
+  const std::string signed_part = encode_signed_part("HS256", claims);
+  return signed_part + "." + compute_hs256_signature(key, signed_part);
+}
+
+int64_t to_claim_time(WallTime time) {
+  return std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()).count();
+}
+
+json make_claims(const TokenClaims& input) {
+  json claims{{"sub", input.subject},
+              {"scope", get_scope_name(input.scope)},
+              {"exp", to_claim_time(input.expiry)}};
+  if (input.issue_time) {
+    claims["iat"] = to_claim_time(*input.issue_time);
   }
-  return token.signature();
+  if (input.user_id) {
+    claims["uid"] = *input.user_id;
+  }
+  if (input.token_id) {
+    claims["jti"] = *input.token_id;
+  }
+  return claims;
 }
 
-json make_claims(std::string scope_name, const StreamName& name, WallTime expiry) {
-  return {{"sub", name.get_text()},
-          {"scope", std::move(scope_name)},
-          {"exp", std::chrono::floor<std::chrono::seconds>(expiry.time_since_epoch()).count()}};
-}
+struct TokenSigner {
+  /// Signs the grants that follow from the credential.
+  const Bytes* grant_key = nullptr;
+  bool signs_only_grants = false;
+};
 
-/// Returns null if no key signed `token`. The signature is checked here, before any parsing,
-/// because cpp-jwt's decoder compares it in variable time and reads the system clock.
-const Bytes* find_signing_key(std::string_view token, const TokenPolicy& policy) {
+/// Checks the signature before any parsing. The header is ignored, since each key has one
+/// algorithm.
+std::optional<TokenSigner> find_signer(std::string_view token, const TokenPolicy& policy) {
   const size_t claims_end = token.rfind('.');
-  if (token.find('.') == claims_end) {
-    return nullptr;
+  if (token.size() > max_token_size || token.find('.') == claims_end) {
+    return std::nullopt;
   }
-  for (const Bytes& key : policy.keys) {
-    const Digest digest = compute_hmac_sha256(key, to_byte_span(token.substr(0, claims_end)));
-    std::string signature =
-        jwt::base64_encode(reinterpret_cast<const char*>(digest.data()), digest.size());
-    signature.resize(jwt::base64_uri_encode(signature.data(), signature.size()));
-    if (is_equal_secret(to_byte_span(signature), to_byte_span(token.substr(claims_end + 1)))) {
-      return &key;
+  const std::string_view signed_part = token.substr(0, claims_end);
+  const std::string_view signature = token.substr(claims_end + 1);
+  const auto is_signed_with = [&](const Bytes& key) {
+    return is_equal_secret(to_byte_span(compute_hs256_signature(key, signed_part)),
+                           to_byte_span(signature));
+  };
+  if (const auto key = std::ranges::find_if(policy.keys, is_signed_with);
+      key != policy.keys.end()) {
+    return TokenSigner{&*key};
+  }
+  for (const PublicTokenKey& key : policy.public_keys) {
+    if (std::ranges::any_of(key.grant_keys, is_signed_with)) {
+      return TokenSigner{&key.grant_keys.front(), /*signs_only_grants=*/true};
     }
   }
-  return nullptr;
+  for (const PublicTokenKey& key : policy.public_keys) {
+    if (key.key.verify_signature(to_byte_span(signed_part),
+                                 to_byte_span(decode_token_part(signature)))) {
+      return TokenSigner{&key.grant_keys.front()};
+    }
+  }
+  return std::nullopt;
 }
 
-/// Returns the claims if a key of `policy` signed `token`.
+/// Not an object if `token` is malformed.
+json read_unverified_claims(std::string_view token) {
+  const size_t claims_start = token.find('.') + 1;
+  if (token.size() > max_token_size || claims_start == 0) {
+    return nullptr;
+  }
+  return json::parse(decode_token_part(token.substr(claims_start, token.rfind('.') - claims_start)),
+                     nullptr, false);
+}
+
+/// An integer id is the same as its decimal text.
+Result<TokenIdentity> read_identity_claims(const json& claims) {
+  TokenIdentity identity;
+  for (const auto& [claim_name, compute_key] :
+       {std::pair{"uid", &compute_user_key}, {"jti", &compute_token_key}}) {
+    const auto id = claims.find(claim_name);
+    if (id == claims.end() || id->is_null()) {
+      continue;
+    }
+    if (!id->is_string() && !id->is_number_integer()) {
+      return make_error(R"(the token's "{}" claim must be a string or an integer)", claim_name);
+    }
+    identity.keys.push_back(compute_key(id->is_string() ? id->get<std::string>() : id->dump()));
+  }
+  // A time in milliseconds would escape every revocation of its user, so it counts as missing.
+  if (const auto time = claims.find("iat");
+      time != claims.end() && time->is_number() && *time > 0 && *time < max_claim_time_s) {
+    identity.issue_time_s = static_cast<uint64_t>(time->get<double>());
+  }
+  return identity;
+}
+
+/// Returns the claims if a key of the policy signed `token`, and it is not revoked.
 Result<json> read_signed_claims(std::string_view token, TokenScope scope, const StreamName& name,
-                                const TokenPolicy& policy) {
+                                const TokenPolicy& policy, const TokenVerifier& verifier) {
   if (token.empty()) {
     return make_error("stream {} needs a {} token", name.get_text(), get_scope_name(scope));
   }
   if (token.size() > max_token_size) {
     return make_error("the token has {} characters; the limit is {}", token.size(), max_token_size);
   }
-  if (find_signing_key(token, policy) == nullptr) {
+  const std::optional<TokenSigner> signer = find_signer(token, policy);
+  if (!signer) {
     return make_error("the token's signature is invalid");
   }
-  const size_t claims_start = token.find('.') + 1;
-  json claims = json::parse(
-      jwt::base64_uri_decode(token.data() + claims_start, token.rfind('.') - claims_start), nullptr,
-      false);
+  json claims = read_unverified_claims(token);
   if (!claims.is_object()) {
     return make_error("the token's claims are not a JSON object");
+  }
+  if (signer->signs_only_grants && claims["scope"] != get_grant_scope_name(TokenScope::play) &&
+      claims["scope"] != get_grant_scope_name(TokenScope::replay)) {
+    return make_error("the token's signature is valid only for a grant");
+  }
+  const Result<TokenIdentity> identity = read_identity_claims(claims);
+  if (!identity) {
+    return std::unexpected(identity.error());
+  }
+  if (verifier.is_revoked(*identity)) {
+    return make_error("{}", revoked_token_message);
   }
   return claims;
 }
@@ -123,9 +214,21 @@ bool contains_scope(const json& claim, std::string_view scope_name) {
   return std::ranges::count(names, scope_name) > 0;
 }
 
+/// One play token can cover the streams of a feed, by a prefix of their names.
+bool covers_stream(const json& subject, std::string_view scope_name, const StreamName& name) {
+  if (!subject.is_string()) {
+    return false;
+  }
+  const std::string_view text = subject.get_ref<const std::string&>();
+  return scope_name == get_scope_name(TokenScope::play) && text.ends_with('*')
+             ? name.get_text().starts_with(text.substr(0, text.size() - 1))
+             : name.get_text() == text;
+}
+
 Result<void> check_claims(json& claims, std::string_view scope_name, const StreamName& name,
                           const TokenPolicy& policy, WallTime now) {
-  if (!contains_scope(claims["scope"], scope_name) || claims["sub"] != name.get_text()) {
+  if (!contains_scope(claims["scope"], scope_name) ||
+      !covers_stream(claims["sub"], scope_name, name)) {
     return make_error("the token is not a {} token for stream {}", scope_name, name.get_text());
   }
   // Iterating a JSON string visits the string itself.
@@ -158,7 +261,30 @@ Bytes read_token_key(const std::filesystem::path& directory) {
 }
 
 std::string create_token(ByteSpan key, TokenScope scope, const StreamName& name, WallTime expiry) {
-  return sign_claims(key, make_claims(get_scope_name(scope), name, expiry));
+  return create_token(key, {scope, name.get_text(), expiry});
+}
+
+std::string create_token(ByteSpan key, const TokenClaims& claims) {
+  return sign_claims(key, make_claims(claims));
+}
+
+std::string create_token(const AsymmetricKey& private_key, const TokenClaims& claims) {
+  const std::string signed_part =
+      encode_signed_part(private_key.get_algorithm(), make_claims(claims));
+  return signed_part + "." +
+         encode_token_part(private_key.create_signature(to_byte_span(signed_part)));
+}
+
+PublicTokenKey::PublicTokenKey(AsymmetricKey public_key, std::span<const Bytes> cluster_secrets)
+    : key(std::move(public_key)) {
+  for (const Bytes& secret : cluster_secrets) {
+    grant_keys.push_back(
+        to_bytes(derive_key(secret, "zephyr grant key 1 " + key.compute_fingerprint())));
+  }
+}
+
+TokenIdentity read_token_identity(std::string_view credential) {
+  return read_identity_claims(read_unverified_claims(credential)).value_or(TokenIdentity{});
 }
 
 bool TokenPolicy::allows_anonymous(TokenScope scope) const {
@@ -180,13 +306,21 @@ std::shared_ptr<const TokenPolicy> TokenVerifier::get_policy() const {
   return policy_;
 }
 
+Result<void> TokenVerifier::check_anonymous_client(std::string_view credential,
+                                                   const TokenPolicy& policy) const {
+  if (is_revoked(read_token_identity(credential)) && find_signer(credential, policy)) {
+    return make_error("{}", revoked_token_message);
+  }
+  return {};
+}
+
 Result<void> TokenVerifier::verify_token(std::string_view token, TokenScope scope,
                                          const StreamName& name, WallTime now) const {
   const auto policy = get_policy();
   if (policy->allows_anonymous(scope)) {
-    return {};
+    return check_anonymous_client(token, *policy);
   }
-  Result<json> claims = read_signed_claims(token, scope, name, *policy);
+  Result<json> claims = read_signed_claims(token, scope, name, *policy, *this);
   return claims ? check_claims(*claims, get_scope_name(scope), name, *policy, now)
                 : std::unexpected(claims.error());
 }
@@ -194,7 +328,7 @@ Result<void> TokenVerifier::verify_token(std::string_view token, TokenScope scop
 bool TokenVerifier::has_only_expired(std::string_view token, TokenScope scope,
                                      const StreamName& name, WallTime now) const {
   const auto policy = get_policy();
-  Result<json> claims = read_signed_claims(token, scope, name, *policy);
+  Result<json> claims = read_signed_claims(token, scope, name, *policy, *this);
   if (!claims || read_time_claim(*claims, "exp", now).value_or(1) > 0) {
     return false;
   }
@@ -203,25 +337,35 @@ bool TokenVerifier::has_only_expired(std::string_view token, TokenScope scope,
 }
 
 std::string TokenVerifier::create_grant(std::string_view credential, const StreamName& name,
-                                        const Grant& grant) const {
+                                        const Grant& grant, WallTime now) const {
   const auto policy = get_policy();
-  const Bytes* key =
-      policy->allows_anonymous(grant.scope) ? nullptr : find_signing_key(credential, *policy);
-  if (key == nullptr) {
+  const std::optional<TokenSigner> signer =
+      policy->allows_anonymous(grant.scope) ? std::nullopt : find_signer(credential, *policy);
+  if (!signer) {
     return "";
   }
-  json claims = make_claims(get_grant_scope_name(grant.scope), name, grant.expiry);
+  json claims = make_claims({grant.scope, name.get_text(), grant.expiry});
+  claims["scope"] = get_grant_scope_name(grant.scope);
+  const json source = read_unverified_claims(credential);
+  if (source.contains("uid") || source.contains("jti")) {
+    claims["exp"] = to_claim_time(std::min(grant.expiry, now + max_revocable_grant_lifetime));
+    for (const char* claim_name : {"uid", "jti", "iat"}) {
+      if (source.contains(claim_name)) {
+        claims[claim_name] = source.at(claim_name);
+      }
+    }
+  }
   claims["gen"] = grant.generations.last;
   if (grant.generations.first > 0) {
     claims["first_gen"] = grant.generations.first;
   }
-  return sign_claims(*key, claims);
+  return sign_claims(*signer->grant_key, claims);
 }
 
 std::optional<GenerationRange> TokenVerifier::find_grant_generations(std::string_view credential,
                                                                      TokenScope scope) const {
   const auto policy = get_policy();
-  Result<json> claims = read_signed_claims(credential, scope, {}, *policy);
+  Result<json> claims = read_signed_claims(credential, scope, {}, *policy, *this);
   if (policy->allows_anonymous(scope) || !claims ||
       (*claims)["scope"] != get_grant_scope_name(scope)) {
     return std::nullopt;
@@ -234,9 +378,9 @@ Result<void> TokenVerifier::verify_token_or_grant(
     std::optional<GenerationRange> generations) const {
   const auto policy = get_policy();
   if (policy->allows_anonymous(scope)) {
-    return {};
+    return check_anonymous_client(credential, *policy);
   }
-  Result<json> claims = read_signed_claims(credential, scope, name, *policy);
+  Result<json> claims = read_signed_claims(credential, scope, name, *policy, *this);
   if (!claims) {
     return std::unexpected(claims.error());
   }

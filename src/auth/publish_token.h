@@ -6,14 +6,14 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
+#include "auth/asymmetric_key.h"
+#include "auth/revocation_list.h"
 #include "base/error.h"
 #include "base/stream_name.h"
 #include "base/time.h"
 
-/// Access tokens are HS256 JSON Web Tokens with the claims `sub` (the stream name), `scope` and
-/// `exp`, and optionally `nbf` and `aud`, so an application backend can issue them with any JWT
-/// library.
+/// Access tokens are JSON Web Tokens, so an application backend can issue them with any JWT
+/// library. docs/configuration.md lists their claims.
 namespace zephyr {
 
 enum class TokenScope : uint8_t { publish, play, replay };
@@ -29,9 +29,39 @@ Bytes read_token_key(const std::filesystem::path& directory);
 
 std::string create_token(ByteSpan key, TokenScope scope, const StreamName& name, WallTime expiry);
 
+struct TokenClaims {
+  TokenScope scope = TokenScope::publish;
+  /// A stream name; for `TokenScope::play` also a prefix of names that is followed by `*`.
+  std::string subject;
+  WallTime expiry;
+  std::optional<WallTime> issue_time;
+  std::optional<std::string> user_id;
+  std::optional<std::string> token_id;
+};
+
+std::string create_token(ByteSpan key, const TokenClaims& claims);
+std::string create_token(const AsymmetricKey& private_key, const TokenClaims& claims);
+
+/// Verifies tokens that no relay can issue.
+struct PublicTokenKey {
+  /// `cluster_secrets` is not empty.
+  PublicTokenKey(AsymmetricKey public_key, std::span<const Bytes> cluster_secrets);
+
+  AsymmetricKey key;
+  /// The first one signs the grants for the tokens of `key`. None is valid for a token.
+  std::vector<Bytes> grant_keys;
+};
+
+/// No grant that can be revoked outlives its token by more, unless an edge renews it.
+inline constexpr Duration max_revocable_grant_lifetime = 7 * 24h;
+
+/// Does not verify `credential`, a token or a grant. Without ids, the result has no keys.
+TokenIdentity read_token_identity(std::string_view credential);
+
 struct TokenPolicy {
   /// A token signed with any of these is valid, which allows rotation.
   std::vector<Bytes> keys;
+  std::vector<PublicTokenKey> public_keys;
   bool allows_anonymous_publish = false;
   bool allows_anonymous_play = true;
   bool allows_anonymous_replay = false;
@@ -59,12 +89,19 @@ struct Grant {
   GenerationRange generations;
 };
 
+inline constexpr std::string_view revoked_token_message = "the token has been revoked";
+
 /// Thread-safe.
 class TokenVerifier {
  public:
   explicit TokenVerifier(TokenPolicy policy);
 
   void set_policy(TokenPolicy policy);
+  /// Call it before other threads use this object. `revocations` outlives their use.
+  void set_revocations(const RevocationList& revocations) { revocations_ = &revocations; }
+  [[nodiscard]] bool is_revoked(const TokenIdentity& identity) const {
+    return revocations_ != nullptr && revocations_->is_revoked(identity);
+  }
 
   /// `token` is empty if the client gave none. The error never contains the token.
   [[nodiscard]] Result<void> verify_token(std::string_view token, TokenScope scope,
@@ -74,10 +111,11 @@ class TokenVerifier {
   [[nodiscard]] bool has_only_expired(std::string_view token, TokenScope scope,
                                       const StreamName& name, WallTime now) const;
 
-  /// `credential` is a token or a grant that the caller has verified. The grant is signed with the
-  /// same key, so removing that key revokes both. Returns an empty string if none is needed.
+  /// `credential` is a token or a grant that the caller has verified. The grant has the
+  /// same ids and depends on the same key, so whatever revokes one revokes both. Returns an empty
+  /// string if none is needed.
   [[nodiscard]] std::string create_grant(std::string_view credential, const StreamName& name,
-                                         const Grant& grant) const;
+                                         const Grant& grant, WallTime now) const;
 
   /// Accepts what `verify_token` accepts, and a grant that covers `generations`, if those are set.
   [[nodiscard]] Result<void> verify_token_or_grant(
@@ -90,9 +128,13 @@ class TokenVerifier {
 
  private:
   [[nodiscard]] std::shared_ptr<const TokenPolicy> get_policy() const;
+  /// A client may be anonymous, but one that presents a revoked credential is refused.
+  [[nodiscard]] Result<void> check_anonymous_client(std::string_view credential,
+                                                    const TokenPolicy& policy) const;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const TokenPolicy> policy_;
+  const RevocationList* revocations_ = nullptr;
 };
 
 }  // namespace zephyr

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/frame.h"
 #include "base/media_info.h"
+#include "base/revocation_key.h"
 #include "base/stream_name.h"
 #include "base/watermark.h"
 
@@ -199,6 +200,8 @@ enum class CloseReason : uint8_t {
   unavailable,
   /// The token, the ticket or the request is invalid.
   rejected,
+  /// The control API has stopped the broadcast or banned the stream. No edge accepts the ticket.
+  stopped,
 };
 
 /// The last event for a publisher.
@@ -305,10 +308,15 @@ struct ConnectivityChanged {
   bool is_isolated = false;
 };
 
+/// Sent to every worker, once the `RevocationList` has new revocations of `keys`.
+struct TokensRevoked {
+  std::vector<RevocationKey> keys;
+};
+
 using CoreEvent =
     std::variant<FrameDelivered, GapReported, WatermarkReached, ReferenceFramesFetched,
                  StreamStateChanged, TicketIssued, ClaimAccepted, PublisherClosed,
                  KeyframeRequested, SegmentAcknowledged, SegmentsListed, SegmentFetched,
-                 ConnectivityChanged>;
+                 ConnectivityChanged, TokensRevoked>;
 
 }  // namespace zephyr

@@ -16,7 +16,12 @@ enum class Service : uint8_t {
   admin,
   storage,
   reference_frames,
-  configuration
+  configuration,
+  revocation,
+  live_query,
+  live_page,
+
+  last = live_page,
 };
 
 /// In order of priority.

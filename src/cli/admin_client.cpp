@@ -18,11 +18,13 @@ json AdminClient::get_document(const std::string& path) const {
   return send_request(path, {});
 }
 
-json AdminClient::post_document(const std::string& path, const json& body) const {
+json AdminClient::post_document(const std::string& path, const json& body,
+                                const std::string& method) const {
   // The node reports an undecided change within this time.
   constexpr Duration timeout = 20s;
   json reply = send_request(path, {.headers = {"Content-Type: application/json", "Expect:"},
                                    .body = body.dump(),
+                                   .method = method,
                                    .timeout = timeout,
                                    .accepts_any_status = true});
   if (reply.contains("error")) {
@@ -38,7 +40,7 @@ json AdminClient::send_request(const std::string& path, HttpRequestOptions optio
         fmt::format("Authorization: Bearer {}", to_string_view(read_secret_file(token_file_))));
   }
   const std::string url = admin_url_.substr(0, admin_url_.find_last_not_of('/') + 1) + path;
-  const std::string_view method = options.body ? "POST" : "GET";
+  const std::string method = options.body ? options.method : "GET";
   const Result<std::string> body = send_http_request(url, options);
   if (!body) {
     throw_error("{} {} failed: {}", method, url, body.error().message);

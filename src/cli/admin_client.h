@@ -16,8 +16,8 @@ class AdminClient {
 
   /// These return the reply's JSON object, or throw an error with the node's reason.
   [[nodiscard]] nlohmann::json get_document(const std::string& path) const;
-  [[nodiscard]] nlohmann::json post_document(const std::string& path,
-                                             const nlohmann::json& body) const;
+  [[nodiscard]] nlohmann::json post_document(const std::string& path, const nlohmann::json& body,
+                                             const std::string& method = "POST") const;
 
  private:
   [[nodiscard]] nlohmann::json send_request(const std::string& path,

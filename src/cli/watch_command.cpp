@@ -2,6 +2,7 @@
 
 #include <boost/asio/signal_set.hpp>
 
+#include "base/stop_epoch.h"
 #include "cli/client_options.h"
 #include "cli/command_registry.h"
 #include "cli/flv_output.h"
@@ -123,6 +124,9 @@ class WatchCommand final : private ViewerListener {
 
   void handle_stream_state(const Epoch& epoch, StreamState state) override {
     if (state == StreamState::ended) {
+      if (is_stop_epoch(epoch) && ended_epoch_ != epoch) {
+        spdlog::warn("a moderator has stopped the stream");
+      }
       ended_epoch_ = epoch;
       update_end_timer();
     } else if (state == StreamState::live) {

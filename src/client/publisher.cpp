@@ -144,8 +144,12 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
       handle_session_failure(session, {detail}, now);
     } else {
       const bool is_superseded = reason == std::to_underlying(CloseReason::superseded);
+      const bool is_stopped = reason == std::to_underlying(CloseReason::stopped);
       finish_broadcast(make_error("publisher of {} was {}: {}", name_.get_text(),
-                                  is_superseded ? "superseded" : "rejected", detail));
+                                  is_superseded ? "superseded"
+                                  : is_stopped  ? "stopped"
+                                                : "rejected",
+                                  detail));
     }
   }
 }

@@ -56,6 +56,8 @@ constexpr Description summed_statistics[] = {
      "Viewers of the largest clients that were closed to admit others at a limit."},
     {&S::refused_publishers, "edge_refused_publishers_total",
      "Publishers refused because of their token, or because the edge was full or draining."},
+    {&S::revoked_clients, "edge_revoked_clients_total",
+     "Viewers and publishers that were closed because their token was revoked."},
     {&S::protocol_errors, "edge_protocol_errors_total",
      "Connections closed because of invalid input or a handshake timeout."},
     {&S::skipped_messages, "edge_skipped_messages_total",

@@ -54,6 +54,7 @@ struct EdgeStatistics {
   Statistic refused_viewers;
   Statistic evicted_viewers;
   Statistic refused_publishers;
+  Statistic revoked_clients;
   Statistic protocol_errors;
   Statistic skipped_messages;
   Statistic backlog_overflows;

@@ -4,13 +4,15 @@
 
 namespace zephyr {
 
-Publication::Publication(Worker& worker, PublisherId id, StreamName name,
+Publication::Publication(Worker& worker, PublisherId id, StreamName name, std::string_view token,
                          PublicationListener& listener, bool is_resume_only)
     : worker_(worker),
       id_(id),
       name_(std::move(name)),
       listener_(listener),
-      is_resume_only_(is_resume_only) {
+      is_resume_only_(is_resume_only),
+      revocation_watch_(worker.get_authorizer().get_revocations().watch_credential(
+          token, [this] { handle_revocation(); })) {
   worker_.publications_.emplace(id_, this);
   worker_.statistics_.publishers.add();
 }
@@ -67,6 +69,13 @@ void Publication::close_publisher(bool ends_stream, uint64_t lost_frame_count) {
     worker_.send_command(ClosePublisher{id_, ends_stream, lost_frame_count});
   }
   state_ = State::closed;
+}
+
+void Publication::handle_revocation() {
+  if (state_ != State::closed) {
+    close_publisher(/*ends_stream=*/is_accepted());
+    listener_.handle_closed({id_, CloseReason::rejected, std::string(revoked_token_message)});
+  }
 }
 
 void Publication::handle_event(const CoreEvent& event) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/edge_messages.h"
+#include "edge/revocation_monitor.h"
 
 namespace zephyr {
 
@@ -23,8 +24,8 @@ class PublicationListener {
 class Publication {
  public:
   /// Adapters call `Worker::open_publication`. For `is_resume_only`, see `ClaimStream`.
-  Publication(Worker& worker, PublisherId id, StreamName name, PublicationListener& listener,
-              bool is_resume_only);
+  Publication(Worker& worker, PublisherId id, StreamName name, std::string_view token,
+              PublicationListener& listener, bool is_resume_only);
   ~Publication();
   Publication(const Publication&) = delete;
   Publication& operator=(const Publication&) = delete;
@@ -53,12 +54,15 @@ class Publication {
  private:
   enum class State : uint8_t { idle, ticket_requested, claiming, accepted, closed };
 
+  void handle_revocation();
+
   Worker& worker_;
   PublisherId id_;
   StreamName name_;
   PublicationListener& listener_;
   bool is_resume_only_;
   State state_ = State::idle;
+  RevocationWatch revocation_watch_;
 };
 
 }  // namespace zephyr

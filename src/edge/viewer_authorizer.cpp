@@ -38,7 +38,8 @@ std::string ViewerAuthorizer::create_play_grant(const StreamName& name,
     return "";
   }
   return config_.token_verifier->create_grant(
-      credential, name, {TokenScope::play, clock_.get_wall_time() + play_grant_lifetime});
+      credential, name, {TokenScope::play, clock_.get_wall_time() + play_grant_lifetime},
+      clock_.get_wall_time());
 }
 
 Result<void> ViewerAuthorizer::authorize_replay(const StreamName& name, std::string_view credential,
@@ -73,7 +74,8 @@ std::string ViewerAuthorizer::create_replay_grant(const StreamName& name,
   }
   return config_.token_verifier->create_grant(
       credential, name,
-      {TokenScope::replay, clock_.get_wall_time() + max_replay_pause + duration, generations});
+      {TokenScope::replay, clock_.get_wall_time() + max_replay_pause + duration, generations},
+      clock_.get_wall_time());
 }
 
 std::optional<GenerationRange> ViewerAuthorizer::find_replay_grant_generations(

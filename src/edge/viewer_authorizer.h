@@ -4,6 +4,7 @@
 #include "base/edge_messages.h"
 #include "edge/edge_config.h"
 #include "edge/edge_statistics.h"
+#include "edge/revocation_monitor.h"
 
 namespace zephyr {
 
@@ -43,12 +44,16 @@ class ViewerAuthorizer {
   [[nodiscard]] std::optional<GenerationRange> find_replay_grant_generations(
       std::string_view credential) const;
 
+  /// Each viewer and publisher has its credential watched while it is open.
+  [[nodiscard]] RevocationMonitor& get_revocations() { return revocations_; }
+
  private:
   Result<void> count_viewer_refusal(Result<void> authorization);
 
   const EdgeConfig& config_;
   const Clock& clock_;
   EdgeStatistics& statistics_;
+  RevocationMonitor revocations_{config_.token_verifier};
 };
 
 }  // namespace zephyr

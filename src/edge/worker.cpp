@@ -324,6 +324,9 @@ void Worker::handle_event(CoreEvent& event, TimePoint now) {
         } else if constexpr (std::is_same_v<Event, ConnectivityChanged>) {
           status_.is_isolated = content.is_isolated;
           notify_status_change();
+        } else if constexpr (std::is_same_v<Event, TokensRevoked>) {
+          statistics_.revoked_clients.add(
+              static_cast<int64_t>(authorizer_.get_revocations().handle_revocations(content.keys)));
         } else if constexpr (requires { content.request; }) {
           complete_request(content.request, event);
         } else {
@@ -457,7 +460,7 @@ std::expected<std::unique_ptr<Publication>, PublisherClosed> Worker::open_public
       return refuse(CloseReason::unavailable, admission.error().message);
     }
   }
-  return std::make_unique<Publication>(*this, PublisherId{allocate_id()}, name, listener,
+  return std::make_unique<Publication>(*this, PublisherId{allocate_id()}, name, token, listener,
                                        is_resume_only);
 }
 

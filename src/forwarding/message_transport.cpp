@@ -135,7 +135,7 @@ void MessageTransport::evict_partial_messages(TimePoint now) {
 
 void MessageTransport::complete_message(const BodyPrefix& prefix, const SharedBytes& content) {
   if (content.empty() || content.size() > 1 + max_message_bytes ||
-      content.data()[0] > std::to_underlying(Service::configuration)) {
+      content.data()[0] > std::to_underlying(Service::last)) {
     ++malformed_count_;
     return;
   }

@@ -75,6 +75,9 @@ Result<std::string> send_http_request(const std::string& url, const HttpRequestO
   if (options.body) {
     curl_easy_setopt(handle.get(), CURLOPT_POSTFIELDS, options.body->c_str());
   }
+  if (!options.method.empty()) {
+    curl_easy_setopt(handle.get(), CURLOPT_CUSTOMREQUEST, options.method.c_str());
+  }
   if (const CURLcode code = curl_easy_perform(handle.get()); code != CURLE_OK) {
     return make_error("{}", curl_easy_strerror(code));
   }

@@ -32,6 +32,8 @@ struct HttpRequestOptions {
   std::vector<std::string> headers;
   /// If set, the method is POST.
   std::optional<std::string> body;
+  /// If not empty, replaces GET or POST.
+  std::string method;
   Duration timeout = 10s;
   /// PEM certificates to trust; empty for those of the system.
   std::string ca_file;

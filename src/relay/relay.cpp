@@ -7,6 +7,7 @@
 #include "base/digest.h"
 #include "base/thread_priority.h"
 #include "last_mile/resumption_ticket.h"
+#include "relay/admin/moderation_api.h"
 #include "relay/admin/prometheus_sink.h"
 #include "relay/backbone_address.h"
 #include "relay/recovery_declaration.h"
@@ -57,6 +58,7 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       webhooks_(config_.webhook, config_.topology.format_node(config_.node), clock_),
       next_status_time_(clock_.get_time()) {
   shards_.set_peer_addresses(peer_resolver_.get_addresses());
+  token_verifier_.set_revocations(core_.get_revocations().get_list());
   shards_.attach_backbone(core_.get_backbone());
   shards_.set_storage_waker(storage_thread_.get_waker());
 }
@@ -97,6 +99,7 @@ NodeCoreConfig Relay::create_core_config(const std::filesystem::path& data_direc
     });
   };
   core.storage.get_wall_time = [clock = clock_](TimePoint) { return clock.get_wall_time(); };
+  core.session.get_wall_time = core.storage.get_wall_time;
   return core;
 }
 
@@ -285,6 +288,8 @@ void Relay::update_edge_candidates(TimePoint now) {
 
 void Relay::set_admin_handlers(AdminRouter& router) {
   admin_api_.set_handlers(router);
+  live_list_api_.set_handlers(router);
+  set_moderation_handlers(router, admin_api_, core_, clock_);
   router.set_handler("getMetrics", [this](const AdminRequest& request, const auto& respond) {
     MetricsBuffer shard_metrics;
     shards_.collect_metrics(shard_metrics);

@@ -7,6 +7,7 @@
 #include "base/metrics_buffer.h"
 #include "edge/edge_server.h"
 #include "relay/admin/admin_api.h"
+#include "relay/admin/live_list_api.h"
 #include "relay/core_task_queue.h"
 #include "relay/edge_selection.h"
 #include "relay/heap_reserve.h"
@@ -72,6 +73,7 @@ class Relay final : CoreEventSink, ConfigurationHost {
   void broadcast_event(const CoreEvent& event) override;
   void handle_publication_event(const PublicationEvent& event) override;
   void handle_topology_change(const Topology& topology) override;
+  void handle_live_page(ByteSpan payload) override { live_list_api_.post_page(payload); }
   void handle_admin_message(NodeId source, ByteSpan payload, TimePoint now) override;
 
   void store_state(Bytes state, KeyValueStore::CommitCallback callback) override;
@@ -96,6 +98,7 @@ class Relay final : CoreEventSink, ConfigurationHost {
   ClientListenerPorts ports_;
   NodeCore core_;
   AdminApi admin_api_;
+  LiveListApi live_list_api_{core_, tasks_, clock_};
   WebhookSender webhooks_;
   LinkLogger link_logger_;
   HeapReserve heap_reserve_;

@@ -5,6 +5,7 @@
 
 #include "auth/secret_file.h"
 #include "base/core_count.h"
+#include "base/file_io.h"
 #include "relay/backbone_address.h"
 #include "relay/stored_configuration.h"
 #include "topology/site_id_file.h"
@@ -201,6 +202,21 @@ TokenPolicy read_auth(TomlTable table, const RelayConfig& config, TokenKeySource
   assign_if_present(policy.allows_anonymous_play, table.find_bool("anonymous_play"));
   assign_if_present(policy.allows_anonymous_replay, table.find_bool("anonymous_replay"));
   assign_if_present(policy.audience, table.find_string("token_audience"));
+  std::vector<Bytes> cluster_secrets{config.cluster_secret};
+  if (const std::optional<Bytes>& secret = config.core.session.secondary_secret) {
+    cluster_secrets.push_back(*secret);
+  }
+  constexpr std::string_view public_keys_key = "token_public_key_files";
+  for (const auto& file :
+       table.find_strings(public_keys_key).value_or(std::vector<std::string>())) {
+    const auto key =
+        AsymmetricKey::parse_public_key(read_file(resolve_path(table, public_keys_key, file)));
+    if (!key) {
+      table.throw_key_error(public_keys_key,
+                            fmt::format("names {}, which {}", file, key.error().message));
+    }
+    policy.public_keys.emplace_back(*key, cluster_secrets);
+  }
   if (const auto files = table.find_strings("token_key_files")) {
     for (const std::string& file : *files) {
       std::ranges::move(read_token_key_file(resolve_path(table, "token_key_files", file)),
@@ -209,11 +225,8 @@ TokenPolicy read_auth(TomlTable table, const RelayConfig& config, TokenKeySource
     if (!files->empty()) {
       key_source = {resolve_path(table, "token_key_files", files->front())};
     }
-  } else {
-    policy.keys = {derive_token_key(config.cluster_secret)};
-    if (const std::optional<Bytes>& secret = config.core.session.secondary_secret) {
-      policy.keys.push_back(derive_token_key(*secret));
-    }
+  } else if (policy.public_keys.empty()) {
+    std::ranges::transform(cluster_secrets, std::back_inserter(policy.keys), derive_token_key);
   }
   table.reject_unknown_keys();
   return policy;

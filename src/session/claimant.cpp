@@ -12,6 +12,8 @@ std::pair<CloseReason, const char*> describe_refusal(session_proto::RefusalReaso
   switch (reason) {
     case session_proto::REFUSAL_SUPERSEDED:
       return {CloseReason::superseded, "a newer session has claimed the stream"};
+    case session_proto::REFUSAL_STOPPED:
+      return {CloseReason::stopped, "a moderator has stopped the broadcast"};
     case session_proto::REFUSAL_ENDED:
       return {CloseReason::unavailable, "the registrars ended the session after its leases lapsed"};
     case session_proto::REFUSAL_NAME_COLLISION:
@@ -70,6 +72,7 @@ void Claimant::claim_stream(const ClaimStream& command, TimePoint now) {
   } else if (Request* request = try_add_request(command.publisher, command.name, now)) {
     request->stage = Stage::claiming;
     request->is_resume_only = command.is_resume_only;
+    request->start_time_s = context_.get_time_s(now);
     request->epoch = {ticket->generation, ticket->start_nonce, command.attempt,
                       create_connection_id(command.name, ticket->start_nonce, context_.random())};
     set_target_level(*request, session_proto::PHASE_CLAIMED);
@@ -129,16 +132,22 @@ Claimant::Request* Claimant::try_add_request(PublisherId publisher, const Stream
                    now);
     return nullptr;
   }
+  Request& request = add_request(publisher, name, now);
+  publishers_.emplace(publisher, &request);
+  return &request;
+}
+
+Claimant::Request& Claimant::add_request(PublisherId publisher, const StreamName& name,
+                                         TimePoint now) {
   Cell& cell = cells_.at(context_.cell_map.get_home_cell(name).region);
   const uint64_t id = next_request_id_++;
   Request& request =
       requests_[id] = {.id = id, .publisher = publisher, .name = name, .cell = &cell};
-  publishers_.emplace(publisher, &request);
   cell.request_ids.insert(id);
   cell.undecided_request_ids.insert(id);
   cell.next_heartbeat = std::min(cell.next_heartbeat, now + context_.config.heartbeat_interval);
   set_deadline(request, now + context_.config.quorum_timeout);
-  return &request;
+  return request;
 }
 
 void Claimant::erase_request(Request& request) {
@@ -171,7 +180,11 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
   request.was_sent = true;
   output.set_id(request_id);
   output.set_stream_name(request.name.get_text());
+  write_ban(request.ban, output);
   if (request.stage == Stage::reserving) {
+    output.mutable_reservation()->set_is_for_moderation(request.moderation != nullptr);
+    output.mutable_reservation()->set_is_read_only(request.moderation &&
+                                                   request.moderation->command.is_read_only());
     output.mutable_reservation()->set_start_nonce(request.epoch.start_nonce);
     output.mutable_reservation()->set_minimum_generation(request.target_level);
   } else {
@@ -183,6 +196,7 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
     output.mutable_claim()->set_has_other_vote(output.claim().is_resume_only() &&
                                                std::ranges::max(request.levels) > 0);
     output.mutable_claim()->set_requires_reservation(request.stage == Stage::claiming &&
+                                                     !request.moderation &&
                                                      std::ranges::max(request.levels) == 0);
     output.mutable_claim()->set_survived_void_generation(request.survived_void_generation);
     if (request.stage == Stage::querying) {
@@ -216,6 +230,7 @@ void Claimant::set_membership(const CellSpec& spec, bool is_single_step) {
   for (const uint64_t id : cell.request_ids) {
     Request& request = requests_.at(id);
     request.abstaining_members.reset();
+    request.banning_members.reset();
     request.members_without_ticket.reset();
     const auto old_levels = std::exchange(request.levels, {});
     for (size_t index = 0; index < old_indexes.size(); ++index) {
@@ -283,6 +298,14 @@ void Claimant::handle_answer(Cell& cell, size_t member_index, const session_prot
     return;
   }
   Request& request = found->second;
+  if (!merge_answer_ban(request, answer)) {
+    return;
+  }
+  request.banning_members.reset(member_index);
+  request.is_superseded_by_stop |= answer.is_superseded_by_stop();
+  if (answer.start_time_s() > 0) {
+    request.start_time_s = std::min(request.start_time_s, answer.start_time_s());
+  }
   request.levels[member_index] = std::max(request.levels[member_index], answer.level());
   request.members_without_ticket.reset(member_index);
   if (answer.survived_void_generation() > request.survived_void_generation) {
@@ -318,7 +341,11 @@ void Claimant::handle_answer(Cell& cell, size_t member_index, const session_prot
 }
 
 void Claimant::try_decide_request(Request& request, TimePoint now) {
-  if (compute_quorum_expiry(request, 1) <= now) {
+  if (try_close_banned_publisher(request, now) || compute_quorum_expiry(request, 1) <= now) {
+    return;
+  }
+  if (request.moderation) {
+    advance_moderation(request, now);
     return;
   }
   if (request.stage == Stage::querying) {
@@ -372,7 +399,13 @@ void Claimant::retry_abstaining_members(Request& request) {
 void Claimant::handle_refusal(Cell& cell, size_t member_index,
                               const session_proto::Refusal& refusal, TimePoint now) {
   const auto found = requests_.find(refusal.request_id());
-  if (found != requests_.end() && found->second.stage != Stage::releasing) {
+  if (found != requests_.end() && refusal.reason() == session_proto::REFUSAL_BANNED) {
+    handle_ban_refusal(found->second, member_index, from_proto(refusal.ban()), now);
+    return;
+  }
+  if (found != requests_.end() && found->second.moderation) {
+    retry_moderation(found->second, refusal, describe_refusal(refusal.reason()).second, now);
+  } else if (found != requests_.end() && found->second.stage != Stage::releasing) {
     if (refusal.reason() == session_proto::REFUSAL_UNKNOWN_BROADCAST ||
         refusal.reason() == session_proto::REFUSAL_UNRESERVED_TICKET) {
       found->second.abstaining_members.set(member_index);
@@ -399,7 +432,7 @@ void Claimant::handle_refusal(Cell& cell, size_t member_index,
     }
     const auto [reason, detail] = describe_refusal(refusal.reason());
     const PublisherId publisher = found->second.publisher;
-    if (reason == CloseReason::superseded) {
+    if (reason == CloseReason::superseded || reason == CloseReason::stopped) {
       acceptances_.record_closure(found->second.name, found->second.epoch, now);
     }
     release_request(found->second, false, now);
@@ -443,6 +476,10 @@ void Claimant::handle_deadline(Request& request, TimePoint now) {
       request.publisher, CloseReason::unavailable,
       fmt::format("no quorum of the registrars of region \"{}\" answered for {} s",
                   request.cell->spec.region, to_seconds(context_.config.quorum_timeout))};
+  if (request.moderation) {
+    finish_moderation(request, make_error("{}", event.detail), now);
+    return;
+  }
   release_request(request, false, now);
   report_closure(std::move(event), now);
 }
@@ -474,6 +511,7 @@ void Claimant::report_closure(PublisherClosed event, TimePoint now) {
   counters.superseded_publishers += event.reason == CloseReason::superseded ? 1 : 0;
   counters.unavailable_publishers += event.reason == CloseReason::unavailable ? 1 : 0;
   counters.rejected_publishers += event.reason == CloseReason::rejected ? 1 : 0;
+  counters.stopped_publishers += event.reason == CloseReason::stopped ? 1 : 0;
   context_.listener.handle_publisher_closed(std::move(event), now);
 }
 

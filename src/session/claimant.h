@@ -24,6 +24,10 @@ class Claimant {
   void close_publisher(const ClosePublisher& command, TimePoint now);
   void query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                    TimePoint now);
+  void moderate_stream(const ModerateStream& command, ModerationCallback callback, TimePoint now);
+  [[nodiscard]] uint64_t get_start_time_s(PublisherId publisher) const {
+    return publishers_.at(publisher)->start_time_s;
+  }
   [[nodiscard]] std::optional<Epoch> find_leased_epoch(PublisherId publisher, TimePoint now) const;
   void prefetch_publisher(PublisherId publisher) const;
 
@@ -49,6 +53,19 @@ class Claimant {
   };
 
   enum class Stage : uint8_t { reserving, claiming, accepted, querying, releasing };
+
+  /// A stop or a change of a ban. Each attempt reserves a generation with one request, as for a
+  /// ticket, and writes with a second one.
+  struct Moderation {
+    ModerateStream command;
+    ModerationCallback callback;
+    TimePoint deadline;
+    /// The highest that a member has refused a stop for.
+    uint64_t known_generation = 0;
+    size_t attempt_count = 0;
+    /// The newest that a member has reported.
+    Ban ban;
+  };
 
   struct Request {
     Stage stage = Stage::reserving;
@@ -85,12 +102,25 @@ class Claimant {
     /// can still be a quorum.
     std::bitset<max_cell_size> members_without_ticket;
 
+    /// What the registrars merge: the ban that a moderation sets, or for a ticket the newest one
+    /// that a member has reported.
+    Ban ban;
+    /// The members that have refused the ticket because of `ban`.
+    std::bitset<max_cell_size> banning_members;
+    /// The earliest of the local time of the claim and those that members have reported.
+    uint64_t start_time_s = 0;
+    /// While querying: see `session_proto::Answer`.
+    bool is_superseded_by_stop = false;
+    /// Set until the release, in place of `publisher`.
+    std::shared_ptr<Moderation> moderation;
+
     [[nodiscard]] bool is_confirmed_by(size_t member_index) const {
       return levels[member_index] >= std::max<uint64_t>(target_level, 1);
     }
   };
 
   Request* try_add_request(PublisherId publisher, const StreamName& name, TimePoint now);
+  Request& add_request(PublisherId publisher, const StreamName& name, TimePoint now);
   void erase_request(Request& request);
   void set_target_level(Request& request, uint64_t level);
   void set_deadline(Request& request, TimePoint deadline);
@@ -109,6 +139,21 @@ class Claimant {
   void try_decide_request(Request& request, TimePoint now);
   void release_request(Request& request, bool ends_stream, TimePoint now);
   void report_closure(PublisherClosed event, TimePoint now);
+
+  // These are in claimant_moderation.cpp.
+  /// Reserves if `generation` is 0, and otherwise writes with it.
+  void send_moderation(const std::shared_ptr<Moderation>& moderation, uint64_t generation,
+                       TimePoint now);
+  /// Returns false if `answer` does not count.
+  static bool merge_answer_ban(Request& request, const session_proto::Answer& answer);
+  /// Requires a quorum of answers.
+  void advance_moderation(Request& request, TimePoint now);
+  void retry_moderation(Request& request, const session_proto::Refusal& refusal,
+                        std::string_view detail, TimePoint now);
+  void finish_moderation(Request& request, const Result<ModerationResult>& result, TimePoint now);
+  void handle_ban_refusal(Request& request, size_t member_index, const Ban& ban, TimePoint now);
+  /// Closes the publisher if the newest ban of a quorum is in force.
+  bool try_close_banned_publisher(Request& request, TimePoint now);
 
   SessionContext& context_;
   AcceptanceLog& acceptances_;

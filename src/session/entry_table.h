@@ -27,15 +27,22 @@ struct RegistrarEntry {
   /// The highest generation promised to a ticket request.
   uint64_t reserved_generation = 0;
   TicketExemption exemption;
+  Ban ban;
+  /// Of the broadcast of `record`, in seconds since 1970; 0 if unknown.
+  uint64_t start_time_s = 0;
+  /// No ticket exceeds it with this registrar's answer. Not stored, so `reserved_generation` at
+  /// first.
+  uint64_t ticket_generation = reserved_generation;
   /// The start nonce of the last ticket request; detects its retransmission. Not stored.
   uint64_t last_start_nonce = 0;
   /// Not stored.
   TimePoint last_request_time = TimePoint::min();
   /// The `last_request_time` before the last start's ticket request. Not stored.
   TimePoint contention_time = TimePoint::min();
-  /// The epoch of `record` until `epoch_change_time`. Not stored.
+  /// The last epoch other than a stop that `record` had until `epoch_change_time`. Not stored.
   Epoch previous_epoch;
   TimePoint epoch_change_time = TimePoint::min();
+  bool is_previous_epoch_stopped = false;
   /// The last recovery has shown that no later entry of the name was deleted. Not stored.
   bool is_confirmed = false;
   /// Set by the `EntryTable`.

@@ -95,9 +95,9 @@ session_proto::Answer& LeaseTable::add_answer(const EdgeId& edge, uint64_t reque
   return answer;
 }
 
-void LeaseTable::add_refusal(const EdgeId& edge, uint64_t request_id,
-                             session_proto::RefusalReason reason) {
-  get_changed_lease(edge).refusals.push_back(make_refusal(request_id, reason));
+session_proto::Refusal& LeaseTable::add_refusal(const EdgeId& edge, uint64_t request_id,
+                                                session_proto::RefusalReason reason) {
+  return get_changed_lease(edge).refusals.emplace_back(make_refusal(request_id, reason));
 }
 
 void LeaseTable::revoke_vote(const EdgeId& edge, uint64_t request_id, EntryKey key,

@@ -49,7 +49,8 @@ class LeaseTable {
 
   /// In these three functions, `edge` is in the table.
   session_proto::Answer& add_answer(const EdgeId& edge, uint64_t request_id, uint64_t level);
-  void add_refusal(const EdgeId& edge, uint64_t request_id, session_proto::RefusalReason reason);
+  session_proto::Refusal& add_refusal(const EdgeId& edge, uint64_t request_id,
+                                      session_proto::RefusalReason reason);
   /// Blocks `key` until the edge acknowledges or the lease that it holds now expires.
   void revoke_vote(const EdgeId& edge, uint64_t request_id, EntryKey key,
                    session_proto::RefusalReason reason);

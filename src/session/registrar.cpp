@@ -2,7 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/stop_epoch.h"
+
 namespace zephyr {
+namespace {
+
+session_proto::RefusalReason get_supersession_reason(const Epoch& higher_epoch) {
+  return is_stop_epoch(higher_epoch) ? session_proto::REFUSAL_STOPPED
+                                     : session_proto::REFUSAL_SUPERSEDED;
+}
+
+bool is_same_broadcast(const Epoch& left, const Epoch& right) {
+  return left.generation == right.generation && left.start_nonce == right.start_nonce;
+}
+
+}  // namespace
 
 Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFloor& floor,
                      NodeSurvey& survey, const CellSpec& cell, TimePoint now)
@@ -83,6 +97,7 @@ void Registrar::handle_import_reply(NodeId source, const session_proto::Message&
 
 void Registrar::handle_message(NodeId source, const session_proto::Message& message,
                                TimePoint now) {
+  time_s_ = context_.get_time_s(now);
   const bool is_outdated = message.cell().version() < cell_.version;
   if (message.has_heartbeat() && is_voting() && !awaits_witness(source)) {
     const EdgeId edge{source, BootId{message.heartbeat().edge_boot_id()}};
@@ -147,8 +162,13 @@ void Registrar::handle_request(const EdgeId& edge, const session_proto::Request&
     entry.contention_time = entry.last_request_time;
   }
   entry.last_request_time = now;
+  merge_ban(entry, from_proto(request.ban()));
   if (request.has_reservation()) {
-    handle_reservation({edge, request.id()}, entry, request.reservation());
+    handle_reservation({edge, request.id(), request.reservation().is_for_moderation()}, entry,
+                       request.reservation());
+  } else if (const Epoch epoch = from_proto(request.claim().epoch());
+             is_stop_epoch(epoch) && request.claim().phase() < session_proto::PHASE_RELEASED) {
+    handle_stop({edge, request.id()}, entry, epoch, request.has_ban(), now);
   } else if (request.claim().has_query_time_us()) {
     handle_epoch_query({edge, request.id()}, entry, request.claim(), now);
   } else {
@@ -162,12 +182,19 @@ void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& e
     ++context_.counters.overflows;
     return;
   }
+  // A publisher that retries during its ban must neither cost commits nor hold back a stop.
+  if (is_banned(entry) && !requester.is_for_moderation) {
+    write_ban(entry.ban, leases_.add_refusal(requester.edge, requester.request_id,
+                                             session_proto::REFUSAL_BANNED));
+    return;
+  }
   uint64_t generation = reservation.minimum_generation();
   // A second round may have been delayed beyond the deletion of its entry.
   if (generation > 0 && generation <= context_.deleted_generation && entry.get_generation() == 0) {
     generation = context_.generation_floor + 1;
-  } else if (generation == 0 && entry.last_start_nonce != reservation.start_nonce()) {
-    generation = std::max(entry.get_generation(), context_.generation_floor) + 1;
+  } else if (generation == 0 && entry.last_start_nonce != reservation.start_nonce() &&
+             !reservation.is_read_only()) {
+    generation = get_highest_generation(entry) + 1;
     entry.last_start_nonce = reservation.start_nonce();
   }
   const EntryKey key = entry.key;
@@ -177,6 +204,26 @@ void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& e
   }
   reservations_.emplace(key, requester);
   answer_requests(key);
+}
+
+void Registrar::handle_stop(const Requester& requester, RegistrarEntry& entry, const Epoch& epoch,
+                            bool sets_ban, TimePoint now) {
+  // A ticket that was issued before the ban arrived would outlive a stop with a lower generation.
+  const uint64_t ticket_generation =
+      std::max(entry.ticket_generation,
+               is_stop_epoch(entry.record.epoch) ? 0 : entry.record.epoch.generation);
+  if (may_be_forgotten(entry, epoch) || (sets_ban && epoch.generation < ticket_generation)) {
+    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_SUPERSEDED)
+        .set_generation(get_highest_generation(entry));
+    return;
+  }
+  merge_record(entry, {epoch, StreamState::ended, requester.edge.node}, now);
+  if (stops_.size() >= context_.config.max_request_count) {
+    ++context_.counters.overflows;
+    return;
+  }
+  stops_.emplace(entry.key, requester);
+  answer_requests(entry.key);
 }
 
 void Registrar::handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
@@ -189,8 +236,10 @@ void Registrar::handle_epoch_query(const Requester& requester, RegistrarEntry& e
     // The time of a change during the recovery could be later than a vote of an earlier boot.
     const Duration age = std::chrono::ceil<Duration>((now - entry.epoch_change_time) *
                                                      context_.config.lease_wait_factor);
-    leases_.add_answer(requester.edge, requester.request_id, query.phase())
-        .set_superseded_time_us(query.query_time_us() - age.count());
+    session_proto::Answer& answer =
+        leases_.add_answer(requester.edge, requester.request_id, query.phase());
+    answer.set_superseded_time_us(query.query_time_us() - age.count());
+    answer.set_is_superseded_by_stop(entry.is_previous_epoch_stopped);
   } else {
     leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_SUPERSEDED);
   }
@@ -222,15 +271,15 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
     return;
   }
   if (epoch < entry.record.epoch) {
-    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_SUPERSEDED);
+    leases_.add_refusal(requester.edge, requester.request_id,
+                        get_supersession_reason(entry.record.epoch));
     return;
   }
   // Another member has learned that the broadcast survives, and has voted for it.
   if (claim.survived_void_generation() > entry.exemption.void_generation) {
     merge_exemption(entry, {claim.survived_void_generation(), epoch.generation});
   }
-  const bool knows_broadcast = epoch.generation == entry.record.epoch.generation &&
-                               epoch.start_nonce == entry.record.epoch.start_nonce;
+  const bool knows_broadcast = is_same_broadcast(epoch, entry.record.epoch);
   if (may_be_forgotten(entry, epoch)) {
     leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_DELETED_NAME);
     return;
@@ -258,6 +307,9 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   const bool is_live = claim.phase() == session_proto::PHASE_LIVE;
   merge_record(entry, {epoch, is_live ? StreamState::live : StreamState::claimed, ingest_node},
                now);
+  if (entry.start_time_s == 0) {
+    entry.start_time_s = time_s_;
+  }
   SessionHolder& holder = holders_.try_emplace(key, SessionHolder{requester}).first->second;
   holder.phase = std::max(holder.phase, claim.phase());
   orphans_.remove_orphan(key);
@@ -270,26 +322,54 @@ void Registrar::answer_requests(EntryKey key) {
   }
   auto reservation = reservations_.lower_bound(std::pair{key, Requester{}});
   while (reservation != reservations_.end() && reservation->first == key) {
-    const RegistrarEntry& entry = *table_.find_entry(key);
+    RegistrarEntry& entry = *table_.find_entry(key);
+    const Requester requester = reservation->second;
+    reservation = reservations_.erase(reservation);
+    // The edge repeats the request, and is then refused.
+    if (is_banned(entry) && !requester.is_for_moderation) {
+      continue;
+    }
+    if (!requester.is_for_moderation) {
+      entry.ticket_generation = entry.reserved_generation;
+    }
     // Earlier requests are forgotten at a boot, and with the entry of an unused name.
     const Duration uncontended_duration =
         std::min(entry.last_request_time - std::max(entry.contention_time, recovery_end_),
                  context_.config.unused_name_timeout);
-    leases_
-        .add_answer(reservation->second.edge, reservation->second.request_id,
-                    entry.reserved_generation)
-        .set_uncontended_us(uncontended_duration.count());
-    reservation = reservations_.erase(reservation);
+    session_proto::Answer& answer = leases_.add_answer(
+        requester.edge, requester.request_id, std::max<uint64_t>(entry.reserved_generation, 1));
+    answer.set_uncontended_us(uncontended_duration.count());
+    write_ban(entry.ban, answer);
+  }
+  for (auto stop = stops_.lower_bound(std::pair{key, Requester{}});
+       stop != stops_.end() && stop->first == key && !leases_.is_blocked(key);
+       stop = stops_.erase(stop)) {
+    write_ban(table_.find_entry(key)->ban,
+              leases_.add_answer(stop->second.edge, stop->second.request_id,
+                                 session_proto::PHASE_CLAIMED));
   }
   const auto found = holders_.find(key);
   if (found != holders_.end() && !leases_.is_blocked(key)) {
     SessionHolder& holder = found->second;
     holder.has_vote = true;
     const RegistrarEntry& entry = *table_.find_entry(key);
-    leases_.add_answer(holder.requester.edge, holder.requester.request_id, holder.phase)
-        .set_survived_void_generation(
-            is_exempt(entry, entry.record.epoch) ? entry.exemption.void_generation : 0);
+    session_proto::Answer& answer =
+        leases_.add_answer(holder.requester.edge, holder.requester.request_id, holder.phase);
+    answer.set_survived_void_generation(
+        is_exempt(entry, entry.record.epoch) ? entry.exemption.void_generation : 0);
+    answer.set_start_time_s(entry.start_time_s);
   }
+}
+
+void Registrar::merge_ban(RegistrarEntry& entry, const Ban& ban) {
+  if (ban > entry.ban) {
+    entry.ban = ban;
+    table_.mark_changed(entry);
+  }
+}
+
+bool Registrar::is_banned(const RegistrarEntry& entry) const {
+  return time_s_ < entry.ban.end_time_s;
 }
 
 void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoint now) {
@@ -303,23 +383,31 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   }
   const EntryKey key = entry.key;
   const bool is_new_epoch = record.epoch != entry.record.epoch;
-  if (is_new_epoch) {
+  const bool stops_broadcast = is_stop_epoch(record.epoch) && !is_stop_epoch(entry.record.epoch) &&
+                               entry.record.state != StreamState::unknown &&
+                               entry.record.state != StreamState::ended;
+  if (is_new_epoch && !is_stop_epoch(entry.record.epoch)) {
     entry.previous_epoch = entry.record.epoch;
     entry.epoch_change_time = now;
+    entry.is_previous_epoch_stopped = is_stop_epoch(record.epoch);
+  }
+  if (!is_same_broadcast(record.epoch, entry.record.epoch)) {
+    entry.start_time_s = 0;
   }
   entry.record = record;
   // The step from CLAIMED to LIVE is not stored: the holder repeats it after a reboot.
   if (is_new_epoch || record.state == StreamState::ended) {
     table_.mark_changed(entry);
-    revoke_holder(key,
-                  is_new_epoch ? session_proto::REFUSAL_SUPERSEDED : session_proto::REFUSAL_ENDED);
+    revoke_holder(
+        key, is_new_epoch ? get_supersession_reason(record.epoch) : session_proto::REFUSAL_ENDED);
     if (record.state != StreamState::ended) {
       orphans_.add_orphan(key, now);
-    } else if (orphans_.remove_orphan(key) && !is_new_epoch && is_voting() &&
+    } else if (((orphans_.remove_orphan(key) && !is_new_epoch) || stops_broadcast) && is_voting() &&
                context_.cell_map.get_home_cell(entry.name).region == cell_.region &&
                context_.cell_map.find_root(entry.name, context_.view) ==
                    context_.view.get_local_node()) {
-      context_.listener.handle_orphan_end(entry.name, record.epoch);
+      context_.listener.handle_orphan_end(entry.name,
+                                          stops_broadcast ? entry.previous_epoch : record.epoch);
     }
   }
   if (is_voting() && (record.state == StreamState::ended || record.end_sequence.value > 0)) {
@@ -347,7 +435,12 @@ RegistrarEntry* Registrar::merge_entry(const session_proto::Entry& input, TimePo
     table_.mark_changed(*entry);
   }
   merge_exemption(*entry, remote->exemption);
+  entry->ticket_generation = std::max(entry->ticket_generation, remote->ticket_generation);
+  merge_ban(*entry, remote->ban);
   merge_record(*entry, remote->record, now);
+  if (entry->start_time_s == 0 && is_same_broadcast(entry->record.epoch, remote->record.epoch)) {
+    entry->start_time_s = remote->start_time_s;
+  }
   return entry;
 }
 
@@ -400,7 +493,7 @@ void Registrar::merge_recovery_entry(NodeId source, bool is_source_recovered,
 
 void Registrar::revoke_holder(EntryKey key, session_proto::RefusalReason reason) {
   if (const auto holder = holders_.extract(key)) {
-    const auto& [edge, request_id] = holder.mapped().requester;
+    const auto& [edge, request_id, is_for_moderation] = holder.mapped().requester;
     if (holder.mapped().has_vote) {
       leases_.revoke_vote(edge, request_id, key, reason);
     } else {
@@ -420,6 +513,7 @@ void Registrar::revoke_void_tickets(TimePoint now) {
 
 void Registrar::remove_edge(const EdgeId& edge, TimePoint now) {
   absl::erase_if(reservations_, [&](const auto& item) { return item.second.edge == edge; });
+  absl::erase_if(stops_, [&](const auto& item) { return item.second.edge == edge; });
   for (auto holder = holders_.begin(); holder != holders_.end();) {
     if (holder->second.requester.edge == edge) {
       // The session has had no holder since the end of the edge's lease.
@@ -498,7 +592,7 @@ void Registrar::send_moved_entries(NodeId destination, const session_proto::Stat
       continue;
     }
     is_released &= try_release_name(entry->second, now);
-    if (entry->second.get_generation() > void_generation) {
+    if (entry->second.get_generation() > void_generation || is_banned(entry->second)) {
       session_proto::Entry* output = reply.add_entries();
       to_proto(entry->second, output);
       if (entry->second.record.epoch.generation <= void_generation) {
@@ -564,7 +658,7 @@ void Registrar::finish_recovery(TimePoint now) {
 }
 
 bool Registrar::is_unused(const RegistrarEntry& entry, TimePoint now) const {
-  return !holders_.contains(entry.key) &&
+  return !holders_.contains(entry.key) && !is_banned(entry) &&
          std::max(entry.last_request_time, recovery_end_) + context_.config.unused_name_timeout <=
              now &&
          table_.is_synced(entry.key) && !leases_.is_blocked(entry.key);
@@ -615,6 +709,7 @@ void Registrar::delete_unconfirmed_epochs() {
     RegistrarEntry& entry = *table_.find_entry(key);
     if (entry.reserved_generation <= context_.deleted_generation) {
       absl::erase_if(reservations_, [&](const auto& item) { return item.first == key; });
+      absl::erase_if(stops_, [&](const auto& item) { return item.first == key; });
       table_.delete_entry(key);
     } else {
       entry.record = {};
@@ -681,6 +776,9 @@ std::optional<StreamRecord> Registrar::find_record(const StreamName& name) const
 }
 
 void Registrar::advance_time(TimePoint now) {
+  if (is_member_) {
+    time_s_ = context_.get_time_s(now);
+  }
   if (recovery_) {
     recovery_->advance_time(now);
     if (import_) {

@@ -20,6 +20,8 @@ namespace zephyr {
 struct Requester {
   EdgeId edge;
   uint64_t request_id = 0;
+  /// See `session_proto::Reservation`.
+  bool is_for_moderation = false;
 
   auto operator<=>(const Requester&) const = default;
 };
@@ -90,10 +92,19 @@ class Registrar {
                           const session_proto::Reservation& reservation);
   void handle_claim(const Requester& requester, RegistrarEntry& entry,
                     const session_proto::Claim& claim, TimePoint now);
+  /// Votes once no lower session can hold a lease, also if there is a higher epoch by then. With
+  /// `sets_ban`, refuses if a higher ticket may exist.
+  void handle_stop(const Requester& requester, RegistrarEntry& entry, const Epoch& epoch,
+                   bool sets_ban, TimePoint now);
   void handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
                           const session_proto::Claim& query, TimePoint now);
   /// Sends the vote and the reservations of `key` that no longer wait for anything.
   void answer_requests(EntryKey key);
+  [[nodiscard]] uint64_t get_highest_generation(const RegistrarEntry& entry) const {
+    return std::max(entry.get_generation(), context_.generation_floor);
+  }
+  void merge_ban(RegistrarEntry& entry, const Ban& ban);
+  [[nodiscard]] bool is_banned(const RegistrarEntry& entry) const;
   /// Revokes the holder if `record` supersedes or ends its epoch.
   void merge_record(RegistrarEntry& entry, StreamRecord record, TimePoint now);
   void merge_exemption(RegistrarEntry& entry, TicketExemption exemption);
@@ -159,6 +170,8 @@ class Registrar {
   /// Set from a reset until its result is in `table_`.
   std::optional<SurvivorSurvey> survivors_;
   TimePoint recovery_end_;
+  /// As of the last message or `advance_time`; see `SessionContext::get_time_s`.
+  uint64_t time_s_ = 0;
   TimePoint next_readiness_check_ = never;
   EntryTable table_;
   LeaseTable leases_;
@@ -169,6 +182,8 @@ class Registrar {
   absl::flat_hash_map<EntryKey, SessionHolder> holders_;
   /// Ticket requests that wait for their entry to be synced.
   absl::btree_set<std::pair<EntryKey, Requester>> reservations_;
+  /// Stops that wait for that, and for the revocations of their entry.
+  absl::btree_set<std::pair<EntryKey, Requester>> stops_;
 };
 
 }  // namespace zephyr

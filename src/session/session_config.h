@@ -53,6 +53,11 @@ struct SessionConfig {
   /// A name without a session is unused this long after its last request; above `release_timeout`.
   Duration unused_name_timeout = 30s;
 
+  /// Dates broadcasts and ends bans. By default it equals the monotonic time `now`.
+  std::function<WallTime(TimePoint now)> get_wall_time = [](TimePoint now) {
+    return WallTime(now.time_since_epoch());
+  };
+
   /// Tickets of this cluster secret are valid too, while the secret is being rotated.
   std::optional<Bytes> secondary_secret;
 

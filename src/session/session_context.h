@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/message_sender.h"
+#include "session/moderation.h"
 #include "session/session_config.h"
 #include "session/session_listener.h"
 #include "topology/cell_map.h"
@@ -27,6 +28,7 @@ struct SessionCounters {
   uint64_t superseded_publishers = 0;
   uint64_t unavailable_publishers = 0;
   uint64_t rejected_publishers = 0;
+  uint64_t stopped_publishers = 0;
   uint64_t failed_lease_checks = 0;
   uint64_t retransmitted_requests = 0;
   uint64_t revocations = 0;
@@ -66,6 +68,10 @@ struct SessionContext {
   /// The version of `view` and the result of the last `has_older_release`.
   mutable std::optional<std::pair<uint64_t, bool>> older_release_cache;
 
+  /// Seconds since 1970.
+  [[nodiscard]] uint64_t get_time_s(TimePoint now) const {
+    return std::max<int64_t>(config.get_wall_time(now).time_since_epoch() / 1s, 0);
+  }
   [[nodiscard]] uint64_t get_void_generation(const std::string& region) const;
   /// A reachable node runs release 0.3.1.
   [[nodiscard]] bool has_older_release() const;
@@ -76,6 +82,18 @@ struct SessionContext {
   void send_message(NodeId destination, const CellSpec& cell, session_proto::Message& message,
                     TimePoint now) const;
 };
+
+inline Ban from_proto(const session_proto::Ban& ban) {
+  return {ban.generation(), ban.end_time_s()};
+}
+
+/// Sets the field `ban` of `message`, unless the name has never had one.
+void write_ban(const Ban& ban, auto& message) {
+  if (ban.generation != 0) {
+    message.mutable_ban()->set_generation(ban.generation);
+    message.mutable_ban()->set_end_time_s(ban.end_time_s);
+  }
+}
 
 inline bool is_same_grant(const session_proto::Grant& left, const session_proto::Grant& right) {
   return left.registrar_boot_id() == right.registrar_boot_id() && left.number() == right.number();

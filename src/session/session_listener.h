@@ -33,7 +33,8 @@ class SessionListener {
   virtual void handle_record_change(const StreamName& name, const StreamRecord& record,
                                     TimePoint now) = 0;
 
-  /// The cell has ended a broadcast that had no session. Called at the stream's root registrar.
+  /// The cell has ended a broadcast that had no session, or has stopped one.
+  /// Called at the stream's root registrar.
   virtual void handle_orphan_end(const StreamName& /*name*/, const Epoch& /*epoch*/) {}
 
   /// The node is isolated while it reaches a quorum of no cell. It starts as not isolated.

@@ -64,6 +64,15 @@ void Sessions::query_epoch(PublisherId publisher, const StreamName& name, const 
   claimant_->query_epoch(publisher, name, epoch, now);
 }
 
+void Sessions::moderate_stream(const ModerateStream& command, ModerationCallback callback,
+                               TimePoint now) {
+  claimant_->moderate_stream(command, std::move(callback), now);
+}
+
+uint64_t Sessions::get_start_time_s(PublisherId publisher) const {
+  return claimant_->get_start_time_s(publisher);
+}
+
 std::optional<Epoch> Sessions::find_leased_epoch(PublisherId publisher, TimePoint now) const {
   return claimant_->find_leased_epoch(publisher, now);
 }
@@ -292,7 +301,8 @@ void Sessions::collect_metrics(MetricsSink& sink) const {
   add_counter("session_accepted_claims_total", "Claims accepted.", counters.accepted_claims);
   for (const auto& [reason, count] : {std::pair{"superseded", counters.superseded_publishers},
                                       {"unavailable", counters.unavailable_publishers},
-                                      {"rejected", counters.rejected_publishers}}) {
+                                      {"rejected", counters.rejected_publishers},
+                                      {"stopped", counters.stopped_publishers}}) {
     add_counter("session_closed_publishers_total", "Publishers closed by the session protocol.",
                 count, {{"reason", reason}});
   }

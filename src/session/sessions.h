@@ -6,6 +6,7 @@
 #include "base/key_value_store.h"
 #include "base/message_sender.h"
 #include "base/metrics.h"
+#include "session/moderation.h"
 #include "session/session_config.h"
 #include "session/session_listener.h"
 #include "topology/cell_map.h"
@@ -44,6 +45,12 @@ class Sessions {
   /// Answered by `handle_epoch_confirmed` or `handle_publisher_closed`, without a timeout.
   void query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                    TimePoint now);
+
+  /// `callback` follows within the quorum timeout, under the rules of `SessionListener`. After a
+  /// successful stop, no earlier session has a lease.
+  void moderate_stream(const ModerateStream& command, ModerationCallback callback, TimePoint now);
+  /// When the broadcast of the accepted `publisher` started, in seconds since 1970.
+  [[nodiscard]] uint64_t get_start_time_s(PublisherId publisher) const;
 
   /// Returns the epoch to stamp on a frame or a backfill upload, or nothing if the publisher is
   /// not accepted or its leases have lapsed; they may resume. `now` must have been read after the

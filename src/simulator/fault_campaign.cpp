@@ -5,6 +5,7 @@
 #include "base/metrics_buffer.h"
 #include "simulator/fault_injector.h"
 #include "simulator/random_scenario.h"
+#include "simulator/simulated_moderator.h"
 #include "simulator/simulated_publisher.h"
 #include "simulator/simulated_viewers.h"
 #include "simulator/topology_changer.h"
@@ -48,8 +49,9 @@ SimulationConfig make_simulation_config(const NodeCoreConfig& node_config, Rando
 class FaultCampaign final : public SimulationListener {
  public:
   FaultCampaign(uint64_t seed, const NodeCoreConfig& node_config, Duration promised_retention_age,
-                bool changes_topology = false)
+                bool changes_topology = false, bool moderates_streams = false)
       : changes_topology_(changes_topology),
+        moderates_streams_(moderates_streams),
         random_(seed),
         scenario_(generate_random_scenario(random_)),
         nodes_(scenario_.list_nodes()),
@@ -88,6 +90,7 @@ class FaultCampaign final : public SimulationListener {
           checker_.get_listing_checker(publisher.get_name().get_id()).get_deleted_count();
     }
     result.counters.configuration_commit_count = changer_.get_commit_count();
+    result.counters.confirmed_moderation_count = moderator_.get_confirmed_count();
     result.counters.simulated_time = simulation_.get_time();
     result.trace_hash = simulation_.get_trace_hash();
     return result;
@@ -104,6 +107,7 @@ class FaultCampaign final : public SimulationListener {
       publisher.handle_core_event(event);
     }
     viewers_.handle_core_event(node, event);
+    moderator_.handle_core_event(event);
   }
 
   void handle_node_exit(NodeId node) override {
@@ -111,6 +115,7 @@ class FaultCampaign final : public SimulationListener {
       publisher.handle_node_exit(node);
     }
     viewers_.handle_node_exit(node);
+    moderator_.handle_node_exit(node);
   }
 
  private:
@@ -158,6 +163,9 @@ class FaultCampaign final : public SimulationListener {
       if (changes_topology_ && random_.draw_chance(10)) {
         changer_.change_topology();
       }
+      if (moderates_streams_ && random_.draw_chance(30)) {
+        moderator_.send_random_request(publisher.get_name());
+      }
       if (injector_.has_lost_data()) {
         viewers_.allow_incomplete_listings();
       }
@@ -180,6 +188,9 @@ class FaultCampaign final : public SimulationListener {
       }
     }
     if (auto problem = changer_.find_unfinished_change()) {
+      return problem;
+    }
+    if (auto problem = moderator_.settle_requests()) {
       return problem;
     }
     for (const SimulatedPublisher& publisher : publishers_) {
@@ -276,6 +287,7 @@ class FaultCampaign final : public SimulationListener {
   }
 
   bool changes_topology_;
+  bool moderates_streams_;
   RandomSource random_;
   const Scenario scenario_;
   const std::vector<NodeId> nodes_;
@@ -283,6 +295,7 @@ class FaultCampaign final : public SimulationListener {
   SafetyChecker checker_;
   FaultInjector injector_;
   TopologyChanger changer_{scenario_, simulation_, random_};
+  SimulatedModerator moderator_{nodes_, simulation_, checker_, random_};
   SimulatedViewers viewers_;
   std::deque<SimulatedPublisher> publishers_;
   CampaignCounters counters_;
@@ -302,6 +315,7 @@ CampaignCounters& CampaignCounters::operator+=(const CampaignCounters& other) {
   deleted_segment_count += other.deleted_segment_count;
   recovered_packet_count += other.recovered_packet_count;
   configuration_commit_count += other.configuration_commit_count;
+  confirmed_moderation_count += other.confirmed_moderation_count;
   simulated_time += other.simulated_time;
   return *this;
 }
@@ -309,6 +323,13 @@ CampaignCounters& CampaignCounters::operator+=(const CampaignCounters& other) {
 CampaignResult run_fault_campaign(uint64_t seed, const NodeCoreConfig& node_config,
                                   bool changes_topology) {
   return FaultCampaign(seed, node_config, StorageConfig().retention_age, changes_topology)
+      .run_rounds();
+}
+
+CampaignResult run_moderation_campaign(uint64_t seed, const NodeCoreConfig& node_config,
+                                       bool changes_topology) {
+  return FaultCampaign(seed, node_config, StorageConfig().retention_age, changes_topology,
+                       /*moderates_streams=*/true)
       .run_rounds();
 }
 

@@ -19,6 +19,8 @@ struct CampaignCounters {
   /// By a code across paths, since each node's last start.
   uint64_t recovered_packet_count = 0;
   uint64_t configuration_commit_count = 0;
+  /// Stops, requests for bans, and revocations.
+  uint64_t confirmed_moderation_count = 0;
   Duration simulated_time{};
 
   CampaignCounters& operator+=(const CampaignCounters& other);
@@ -36,6 +38,10 @@ struct CampaignResult {
 /// docs/simulator.md lists the faults and the checks. Runs on different threads are independent.
 CampaignResult run_fault_campaign(uint64_t seed, const NodeCoreConfig& node_config = {},
                                   bool changes_topology = false);
+
+/// The same with stops, bans and revocations among the faults.
+CampaignResult run_moderation_campaign(uint64_t seed, const NodeCoreConfig& node_config = {},
+                                       bool changes_topology = false);
 
 /// The same with a retention that is short enough to delete segments during the run.
 CampaignResult run_retention_campaign(uint64_t seed);

@@ -28,6 +28,11 @@ class SafetyChecker {
   /// Accepted epochs must rise.
   void check_acceptance(StreamId stream, const Epoch& epoch);
 
+  /// A confirmed stop counts as the acceptance of `epoch`.
+  void record_stop(StreamId stream, const Epoch& epoch) {
+    accepted_epochs_[stream] = std::max(accepted_epochs_[stream], epoch);
+  }
+
   /// The next frame or gap of this viewer may have any position.
   void reset_viewer(NodeId node, StreamId stream) { next_positions_.erase({node, stream}); }
   /// Frames and gaps must cover consecutive positions; a frame must be intact and on time.

@@ -171,7 +171,7 @@ void SimulatedPublisher::handle_session_event(const PublisherClosed& event, Sess
   if (event.reason == CloseReason::rejected) {
     throw_error("liveness: a valid publisher was rejected: {}", event.detail);
   }
-  if (event.publisher == current_id_ && event.reason == CloseReason::superseded) {
+  if (event.publisher == current_id_ && event.reason != CloseReason::unavailable) {
     start_.reset();
   }
   sessions_.erase(event.publisher);

@@ -138,6 +138,7 @@ class Simulation::Node final : public DatagramSink,
   Duration control_resume_time{};
   Duration storage_resume_time{};
   std::vector<EdgeCommand> commands;
+  std::vector<CoreTask> tasks;
   std::vector<Bytes> exchange_datagrams;
   std::vector<CoreEvent> events;
   Duration boot_time{};
@@ -219,6 +220,13 @@ void Simulation::submit_command(NodeId node_id, EdgeCommand command) {
   }
 }
 
+void Simulation::run_core_task(NodeId node_id, CoreTask task) {
+  if (Node& node = get_node(node_id); node.core) {
+    node.tasks.push_back(std::move(task));
+    request_step(node, time_);
+  }
+}
+
 TimePoint Simulation::get_node_time(NodeId node) const {
   return get_node(node).clock.get_reading(time_);
 }
@@ -237,6 +245,7 @@ void Simulation::kill_node(NodeId node_id) {
   node.spool.simulate_crash();
   node.core.reset();
   node.commands.clear();
+  node.tasks.clear();
   node.exchange_datagrams.clear();
   node.events.clear();
   node.metadata_completion_time.reset();
@@ -413,8 +422,10 @@ void Simulation::boot_node(Node& node, LocalConfiguration local) {
   node.control_resume_time = {};
   node.storage_resume_time = {};
   node.monitor.emplace(node.clock.get_reading(time_));
+  NodeCoreConfig node_config = config_.node;
+  node_config.session.get_wall_time = [this](TimePoint) { return WallTime(time_); };
   node.core = std::make_unique<NodeCore>(
-      config_.node, std::move(local),
+      node_config, std::move(local),
       NodeIdentity{node.id, BootId{random_()},
                    to_bytes(compute_sha256(to_byte_span("simulation")))},
       NodeDevices{node, node, node.metadata, node.segments, node.spool, node}, reading);
@@ -455,7 +466,9 @@ void Simulation::step_node(Node& node) {
   };
   Duration next_time = std::max(
       node.control_resume_time,
-      std::min({node.commands.empty() && node.exchange_datagrams.empty() ? Duration::max() : time_,
+      std::min({node.commands.empty() && node.tasks.empty() && node.exchange_datagrams.empty()
+                    ? Duration::max()
+                    : time_,
                 convert_wakeup(node.core->get_next_wakeup()),
                 node.metadata_completion_time.value_or(Duration::max())}));
   const Duration storage_time =
@@ -543,6 +556,9 @@ void Simulation::step_control(Node& node, TimePoint now) {
     node.core->handle_command(0, std::move(command), now);
   }
   node.commands.clear();
+  for (const CoreTask& task : std::exchange(node.tasks, {})) {
+    task(*node.core, now);
+  }
   if (node.monitor->is_sample_due(now)) {
     node.monitor->take_sample({}, now);
     node.core->record_load({.core = node.monitor->get_load()}, now);

@@ -67,6 +67,10 @@ class Simulation {
   /// The command waits while the node is paused, and is lost if the node is or gets killed.
   void submit_command(NodeId node, EdgeCommand command);
 
+  using CoreTask = std::function<void(NodeCore& core, TimePoint now)>;
+  /// The same for a request of the admin API.
+  void run_core_task(NodeId node, CoreTask task);
+
   /// Sets what the running node advertises of its edge, until its next boot.
   void set_accepting_clients(NodeId node, bool is_accepting);
 
@@ -99,7 +103,8 @@ class Simulation {
   void set_node_delay(NodeId node, Duration delay) { set_node_delay(node, delay, delay); }
   /// Drops this share of the datagrams from and to the node.
   void set_node_loss(NodeId node, double loss_ratio);
-  /// Applies a link, site or node event now. `skew_clock` does nothing: cores read no wall clock.
+  /// Applies a link, site or node event now. `skew_clock` does nothing: all cores have one wall
+  /// clock.
   void apply_event(const ScenarioEvent& event);
 
   /// Replaces the node's topology file, and reloads it if the node runs, as SIGHUP does.

@@ -101,7 +101,7 @@ TEST_F(TokenTest, ValidatesRegisteredClaims) {
 TEST_F(TokenTest, GrantOutlivesTokenWithinItsLimits) {
   constexpr TokenScope scope = TokenScope::replay;
   const std::string token = create_token(key, scope, name, now + 60s);
-  const std::string grant = verifier.create_grant(token, name, {scope, now + 1h, {7, 7}});
+  const std::string grant = verifier.create_grant(token, name, {scope, now + 1h, {7, 7}}, now);
   EXPECT_TRUE(verifier.verify_token_or_grant(token, scope, name, now, {{8, 8}}));
   EXPECT_TRUE(verifier.verify_token_or_grant(grant, scope, name, now + 59min, {{7, 7}}));
   EXPECT_FALSE(verifier.verify_token_or_grant(grant, scope, name, now + 1h, {{7, 7}}));
@@ -117,13 +117,14 @@ TEST_F(TokenTest, GrantOutlivesTokenWithinItsLimits) {
 TEST_F(TokenTest, GrantCoversNoEarlierBroadcast) {
   constexpr TokenScope scope = TokenScope::replay;
   const std::string token = create_token(key, scope, name, now + 60s);
-  const std::string grant = verifier.create_grant(token, name, {scope, now + 1h, {5, 7}});
+  const std::string grant = verifier.create_grant(token, name, {scope, now + 1h, {5, 7}}, now);
   EXPECT_TRUE(verifier.verify_token_or_grant(grant, scope, name, now, {{5, 7}}));
   EXPECT_EQ(verifier.verify_token_or_grant(grant, scope, name, now, {{4, 7}}).error().message,
             "the grant does not cover generation 4 of stream " + name.get_text());
   EXPECT_EQ(verifier.find_grant_generations(grant, scope).value().first, 5);
   // As releases without a lower bound issue it.
-  const std::string unbounded_grant = verifier.create_grant(token, name, {scope, now + 1h, {0, 7}});
+  const std::string unbounded_grant =
+      verifier.create_grant(token, name, {scope, now + 1h, {0, 7}}, now);
   EXPECT_TRUE(verifier.verify_token_or_grant(unbounded_grant, scope, name, now, {{1, 7}}));
 }
 

@@ -55,6 +55,18 @@ TEST_P(TopologyChangeCampaignTest, KeepsEveryPromiseAndCompletesEachChange) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TopologyChangeCampaignTest, testing::Range<uint64_t>(1, 7));
 
+class ModerationCampaignTest : public FaultCampaignTest {};
+
+TEST_P(ModerationCampaignTest, KeepsEveryConfirmedStopBanAndRevocation) {
+  const bool changes_topology = GetParam() % 2 == 0;
+  const CampaignResult result = run_moderation_campaign(GetParam(), {}, changes_topology);
+  EXPECT_EQ(result.violation, "") << "reproduce with: zephyr simulate --moderation --seed "
+                                  << GetParam() << (changes_topology ? " --topology-changes" : "");
+  EXPECT_GT(result.counters.confirmed_moderation_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ModerationCampaignTest, testing::Range<uint64_t>(1, 9));
+
 TEST_F(FaultCampaignTest, RepeatsExactlyForOneSeed) {
   const uint64_t trace_hash = run_fault_campaign(1).trace_hash;
   EXPECT_EQ(run_fault_campaign(1).trace_hash, trace_hash);

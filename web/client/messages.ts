@@ -27,6 +27,8 @@ const RENDITIONS_BY_CODE = [0, 0, 0, 1, 0, 1, 2];
 
 const CODECS = ["none", "opaque", "h264", "hevc", "av1", "aac", "opus", "mp3"] as const;
 const GAP_REASONS = ["expired", "overload", "slow_viewer", "failover"] as const;
+/** Of the epoch that ends when a moderator stops the stream. */
+const STOP_START_NONCE = 2n ** 64n - 1n;
 const STREAM_STATES = ["unknown", "claimed", "live", "ended"] as const;
 const CLOSE_REASON_REJECTED = 2n;
 const FLOW_STATE_IDLE = 1n;
@@ -116,7 +118,7 @@ export type EdgeMessage =
   | { type: "gap"; gap: Gap }
   | { type: "unknown_gap"; gap: UnknownGap }
   | { type: "flow_state"; state: FlowState }
-  | { type: "state"; state: StreamState }
+  | { type: "state"; state: StreamState; isStopped: boolean }
   | { type: "pong"; clientTimeMs: number; edgeTimeMs: number }
   | { type: "edge_status"; isUnavailable: boolean; quicOffer?: QuicOffer; sessionToken: Uint8Array }
   | { type: "packet"; packet: Uint8Array }
@@ -286,6 +288,7 @@ const CONTROL_DECODERS = new Map<number, (body: ProtobufMessage) => EdgeMessage>
     (status) => ({
       type: "state",
       state: STREAM_STATES[Number(status.getInteger(2))] ?? "unknown",
+      isStopped: status.getMessage(1).getInteger(2) === STOP_START_NONCE,
     }),
   ],
   [

@@ -64,7 +64,8 @@ export interface ViewerOptions {
    * prove to be lost follow in `onGap` or `onUnknownGap`.
    */
   onFlowState?: (state: FlowState) => void;
-  onStreamState?: (state: StreamState) => void;
+  /** With `isStopped`, a moderator has ended the broadcast. */
+  onStreamState?: (state: StreamState, isStopped: boolean) => void;
   /** The viewer has subscribed at `edgeUrl`, or has changed its transport to it. */
   onEdgeChange?: (edgeUrl: string, transport: Transport) => void;
   /** Unless `isFinal`, the viewer reconnects by itself. */
@@ -169,7 +170,7 @@ export class Viewer {
     } else if (message.type === "flow_state") {
       this.flow.recordEdgeState(message.state);
     } else if (message.type === "state") {
-      this.options.onStreamState?.(message.state);
+      this.options.onStreamState?.(message.state, message.isStopped);
     } else if (message.type === "play_grant") {
       this.grant = message.grant;
     } else if (message.type === "closed") {

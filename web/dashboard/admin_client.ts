@@ -41,7 +41,23 @@ export interface Trace {
   hops: Hop[];
 }
 
-const REQUEST_TIMEOUT_MS = 5000;
+export interface LiveStream {
+  name: string;
+  viewer_count: number;
+  ingest_site: string;
+  bitrate_bps: number;
+}
+
+export interface StreamList {
+  streams: LiveStream[];
+  stream_count: number;
+  is_complete: boolean;
+  unreachable_cells: string[];
+  unreachable_nodes: string[];
+}
+
+/** A stop waits 5 s for a quorum. */
+const REQUEST_TIMEOUT_MS = 6000;
 const TOKEN_KEY = "admin_token";
 
 export class UnauthorizedError extends Error {}
@@ -52,7 +68,11 @@ export function storeAdminToken(token: string): void {
 }
 
 /** Rejects with the relay's error message. */
-export async function requestJson<Reply>(path: string, method = "GET"): Promise<Reply> {
+export async function requestJson<Reply>(
+  path: string,
+  method = "GET",
+  body?: object,
+): Promise<Reply> {
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (token && !/^[ -~]+$/.test(token)) {
     throw new UnauthorizedError(
@@ -61,6 +81,7 @@ export async function requestJson<Reply>(path: string, method = "GET"): Promise<
   }
   const response = await fetch(`.${path}`, {
     method,
+    body: body ? JSON.stringify(body) : null,
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });

@@ -19,6 +19,7 @@ import {
 import { KeyedChildren } from "./keyed_children";
 import { LinkTable } from "./link_table";
 import { type LinkSummary, summarizeLinks } from "./link_summary";
+import { LiveList } from "./live_list";
 import { describeProblems } from "./problem_list";
 import { describeTree, removeBrokenBranches } from "./stream_tree";
 import { WorldMap } from "./world_map";
@@ -42,6 +43,10 @@ const siteOptions = new KeyedChildren(
 );
 const worldMap = new WorldMap(handleLinksClick);
 const linkTable = new LinkTable(toggleLink, drawPage);
+const liveList = new LiveList((name) => {
+  streamInput.value = name;
+  streamInput.dispatchEvent(new Event("change"));
+});
 const networkReplies = new ActivityTimer(NETWORK_LIFETIME_MS, drawPage);
 const traceReplies = new ActivityTimer(TRACE_LIFETIME_MS, drawPage);
 
@@ -215,3 +220,4 @@ playerFrame.addEventListener("load", () => {
 });
 void pollForever(refreshNetwork);
 void pollForever(refreshTrace);
+void pollForever(() => liveList.refreshStreams());

@@ -13,6 +13,7 @@ const HINT_DELAY_MS = 4000;
 
 export const WAITING_STATUS = "Waiting for the stream";
 export const ENDED_STATUS = "The broadcast has ended";
+export const STOPPED_STATUS = "A moderator has stopped the broadcast";
 export const AUDIO_ONLY_STATUS = "Audio only: no video is arriving";
 
 /** One stream on the watch page. It is marked as live only while new pictures are presented. */

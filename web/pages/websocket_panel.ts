@@ -7,6 +7,7 @@ import { getKnownEdges } from "./known_edges";
 import {
   AUDIO_ONLY_STATUS,
   ENDED_STATUS,
+  STOPPED_STATUS,
   WAITING_STATUS,
   type PanelOptions,
   StreamPanel,
@@ -33,6 +34,7 @@ export class WebSocketPanel extends StreamPanel {
   private hasReceivedFrame = false;
   /** The stream's end can be announced before its last frames arrive. */
   private hasEnded = false;
+  private isStopped = false;
   /** Empty while the player is subscribed at an edge. */
   private connectionStatus = "Connecting";
   private decodeErrors = { video: "", audio: "" };
@@ -85,7 +87,7 @@ export class WebSocketPanel extends StreamPanel {
       return this.connectionStatus;
     }
     if (this.hasEnded) {
-      return ENDED_STATUS;
+      return this.isStopped ? STOPPED_STATUS : ENDED_STATUS;
     }
     if (this.flowState === "overdue") {
       return "Frames are overdue";
@@ -128,7 +130,8 @@ export class WebSocketPanel extends StreamPanel {
       onFlowState: (state) => {
         this.flowState = state;
       },
-      onStreamState: (state) => {
+      onStreamState: (state, isStopped) => {
+        this.isStopped = isStopped;
         this.hasEnded = state === "ended";
         if (this.hasEnded) {
           this.hasReceivedFrame = false;

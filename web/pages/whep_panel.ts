@@ -6,6 +6,7 @@ import { getKnownEdges } from "./known_edges";
 import {
   AUDIO_ONLY_STATUS,
   ENDED_STATUS,
+  STOPPED_STATUS,
   WAITING_STATUS,
   type PanelOptions,
   StreamPanel,
@@ -15,6 +16,7 @@ import {
 const CHECK_INTERVAL_MS = 1000;
 /** The notice of src/protocols/webrtc/whep_session.cpp. */
 const ENDED_NOTICE = "the broadcast has ended\n";
+const STOPPED_NOTICE = "a moderator has stopped the broadcast\n";
 
 export class WhepPanel extends StreamPanel {
   private readonly video = getElement(".picture", HTMLVideoElement, this.root);
@@ -31,6 +33,7 @@ export class WhepPanel extends StreamPanel {
   private edgeUrl = "";
   private grant?: string;
   private hasEnded = false;
+  private isStopped = false;
 
   constructor(private readonly options: PanelOptions) {
     super("#whep-panel", options.stream);
@@ -81,7 +84,7 @@ export class WhepPanel extends StreamPanel {
       return "Connecting to the edge over UDP";
     }
     if (this.hasEnded) {
-      return ENDED_STATUS;
+      return this.isStopped ? STOPPED_STATUS : ENDED_STATUS;
     }
     if (this.videoArrival.isActive && this.previousReport.framesDecoded && this.video.paused) {
       return "Playback is paused";
@@ -146,7 +149,8 @@ export class WhepPanel extends StreamPanel {
   private async showNotice(session: WebRtcSession): Promise<void> {
     const notice = await session.fetchNotice();
     if (session === this.session) {
-      this.hasEnded = notice === ENDED_NOTICE;
+      this.isStopped = notice === STOPPED_NOTICE;
+      this.hasEnded = this.isStopped || notice === ENDED_NOTICE;
       setText(".warning", this.hasEnded ? "" : notice, this.root);
     }
   }

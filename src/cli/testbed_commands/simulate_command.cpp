@@ -18,6 +18,7 @@ struct SimulateOptions {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   bool changes_topology = false;
+  bool moderates_streams = false;
   unsigned job_count = count_usable_cores();
 };
 
@@ -51,7 +52,9 @@ void run_seeds(const SimulateOptions& options) {
   const auto run_job = [&] {
     for (uint64_t index = next_index++; index < options.seed_count; index = next_index++) {
       const uint64_t seed = options.first_seed + index;
-      const CampaignResult result = run_campaigns(seed, options.changes_topology);
+      const CampaignResult result =
+          options.moderates_streams ? run_moderation_campaign(seed, {}, options.changes_topology)
+                                    : run_campaigns(seed, options.changes_topology);
       const std::lock_guard lock(mutex);
       totals += result.counters;
       trace_hash ^= result.trace_hash;
@@ -91,6 +94,8 @@ void define_simulate_command(CLI::App& command) {
       ->capture_default_str();
   command.add_flag("--topology-changes", options->changes_topology,
                    "Also change the topology during the faults");
+  command.add_flag("--moderation", options->moderates_streams,
+                   "Run only the campaign of overlapping faults, with stops, bans and revocations");
   command.add_option("--jobs", options->job_count, "Threads; default: one per core")
       ->check(CLI::Range(1U, UINT32_MAX));
   command.callback([options] { run_seeds(*options); });

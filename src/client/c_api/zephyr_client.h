@@ -98,6 +98,9 @@ typedef struct {
   uint64_t connection_id;
 } ZephyrEpoch;
 
+/* The `start_nonce` of an epoch that ends because a moderator has stopped the stream. */
+#define ZEPHYR_STOP_START_NONCE UINT64_MAX
+
 /* ---- Client and edges ---- */
 
 typedef uint8_t ZephyrTransport;

@@ -1,5 +1,6 @@
 #include "protocols/flv/flv_viewer_encoder.h"
 
+#include "base/stop_epoch.h"
 #include "edge/connection.h"
 
 namespace zephyr {
@@ -128,7 +129,7 @@ void FlvViewerEncoder::write_padding(size_t byte_count, OutputBatch& output) {
   constexpr size_t max_tag_padding_bytes = 60'000;
   for (size_t size = 0; configuration_ && byte_count > 0; byte_count -= size) {
     size = std::min(byte_count, max_tag_padding_bytes);
-    write_cue_point("onPadding", size, output);
+    write_cue_point({{"name", "onPadding"}}, size, output);
   }
 }
 
@@ -152,7 +153,11 @@ void FlvViewerEncoder::write_stream_state(const Epoch& epoch, StreamState state,
     return;
   }
   ended_epoch_ = epoch;
-  write_cue_point("onBroadcastEnd", 0, output);
+  AmfObject properties{{"name", "onBroadcastEnd"}};
+  if (is_stop_epoch(epoch)) {
+    properties.push_back({"reason", "stopped"});
+  }
+  write_cue_point(std::move(properties), 0, output);
   connection_->set_timer(republish_timeout);
 }
 
@@ -161,13 +166,13 @@ void FlvViewerEncoder::write_event(const std::string& name, const AmfObject& pro
   if (player_.reads_custom_script_tags) {
     write_tag(FlvTagType::script, timestamp_ms_, serialize_amf_values({name, properties}), output);
   } else {
-    write_cue_point(name, 0, output);
+    write_cue_point({{"name", name}}, 0, output);
   }
 }
 
-void FlvViewerEncoder::write_cue_point(const std::string& name, size_t padding_bytes,
+void FlvViewerEncoder::write_cue_point(AmfObject properties, size_t padding_bytes,
                                        OutputBatch& output) {
-  std::vector<AmfValue> values{"onCuePoint", AmfObject{{"name", name}}};
+  std::vector<AmfValue> values{"onCuePoint", std::move(properties)};
   // Players read only two values, and ffmpeg logs an error for a long string among those.
   if (padding_bytes > 0) {
     values.emplace_back(std::string(padding_bytes, ' '));

@@ -59,7 +59,7 @@ class FlvViewerEncoder : public ViewerEncoder {
  private:
   void write_configuration(const StreamFrame& frame, OutputBatch& output);
   void write_event(const std::string& name, const AmfObject& properties, OutputBatch& output);
-  void write_cue_point(const std::string& name, size_t padding_bytes, OutputBatch& output);
+  void write_cue_point(AmfObject properties, size_t padding_bytes, OutputBatch& output);
 
   Connection* connection_;
   FlvPlayerCapabilities player_;

@@ -31,13 +31,15 @@ class HttpFlvViewer final : public FlvFileEncoder,
       : FlvFileEncoder(connection, player),
         silence_(is_browser ? std::make_unique<FlvSilenceGenerator>() : nullptr) {}
 
-  Result<void> subscribe_to_stream(const StreamName& name) {
+  Result<void> subscribe_to_stream(const StreamName& name, std::string_view token) {
     Connection& connection = get_connection();
     auto subscription = connection.get_worker().open_subscription(connection, name, *this);
     if (!subscription) {
       return std::unexpected(subscription.error());
     }
     subscription_ = std::move(*subscription);
+    revocation_watch_ = connection.get_worker().get_authorizer().get_revocations().watch_credential(
+        token, [&connection] { connection.close_socket(); });
     return {};
   }
 
@@ -194,6 +196,7 @@ class HttpFlvViewer final : public FlvFileEncoder,
   }
 
   std::unique_ptr<Subscription> subscription_;
+  RevocationWatch revocation_watch_;
   std::unique_ptr<HeldOutput> held_;
   /// Null unless the viewer is a browser.
   std::unique_ptr<FlvSilenceGenerator> silence_;
@@ -230,7 +233,9 @@ void start_playback(HttpExchange& exchange, const std::vector<std::string>& capt
   const auto viewer = std::make_shared<HttpFlvViewer>(&exchange.get_connection(),
                                                       parse_player_capabilities(user_agent),
                                                       is_browser_user_agent(user_agent));
-  if (const auto result = viewer->subscribe_to_stream(*name); !result) {
+  if (const auto result =
+          viewer->subscribe_to_stream(*name, get_request_token(exchange.get_request()));
+      !result) {
     exchange.send_response(make_unavailable_response(exchange, result.error().message));
     return;
   }

@@ -320,6 +320,10 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
     return make_refusal(CloseReason::unavailable, subscription.error().message);
   }
   viewer->subscription = std::move(*subscription);
+  viewer->revocation_watch =
+      worker_.get_authorizer().get_revocations().watch_credential(*credential, [this, channel] {
+        send_closed(channel, CloseReason::rejected, std::string(revoked_token_message));
+      });
   viewers_.emplace(channel, std::move(viewer));
   send_play_grant(channel, *name, *credential);
   return {};

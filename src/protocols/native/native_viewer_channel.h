@@ -1,5 +1,6 @@
 #pragma once
 
+#include "edge/revocation_monitor.h"
 #include "edge/subscription.h"
 #include "protocols/native/native_carrier.h"
 #include "wire/native_codec.h"
@@ -21,6 +22,7 @@ class NativeViewerChannel final : public ViewerEncoder {
   void write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) override;
 
   std::unique_ptr<Subscription> subscription;
+  RevocationWatch revocation_watch;
 
  private:
   void write_media(NativeMessageType type, const StreamFrame& entry, OutputBatch& output);

@@ -30,6 +30,8 @@ std::string get_close_code(CloseReason reason) {
       return "NetStream.Publish.Superseded";
     case CloseReason::unavailable:
       return "NetStream.Publish.Unavailable";
+    case CloseReason::stopped:
+      return "NetStream.Publish.Stopped";
     case CloseReason::rejected:
       break;
   }
@@ -277,6 +279,11 @@ class RtmpConnection final : public ConnectionHandler {
       return;
     }
     viewer_ = std::move(*viewer);
+    revocation_watch_ =
+        worker_.get_authorizer().get_revocations().watch_credential(address.token, [this] {
+          viewer_.reset();
+          close_with_error("NetStream.Play.Failed", std::string(revoked_token_message));
+        });
     connection_.cancel_timer();
   }
 
@@ -322,6 +329,7 @@ class RtmpConnection final : public ConnectionHandler {
     }
     ingest_.reset();
     viewer_.reset();
+    revocation_watch_.reset();
     last_media_time_ = worker_.get_time();
     connection_.set_timer(worker_.get_config().unresponsive_peer_timeout);
   }
@@ -358,6 +366,7 @@ class RtmpConnection final : public ConnectionHandler {
   bool supports_reconnect_ = false;
 
   std::unique_ptr<RtmpViewer> viewer_;
+  RevocationWatch revocation_watch_;
   std::shared_ptr<IngestSession> ingest_;
   std::unique_ptr<FlvDemuxer> demuxer_;
   TimePoint last_media_time_;

@@ -21,6 +21,7 @@ enum class SrtRejectCode : uint32_t {
   bad_request = 1400,
   unauthorized = 1401,
   unavailable = 1402,
+  forbidden = 1403,
   filter_too_large = 1406,
   superseded = 1409,
 };

@@ -17,6 +17,8 @@ SrtRejectCode to_reject_code(CloseReason reason) {
       return SrtRejectCode::superseded;
     case CloseReason::unavailable:
       return SrtRejectCode::unavailable;
+    case CloseReason::stopped:
+      return SrtRejectCode::forbidden;
     case CloseReason::rejected:
       break;
   }

@@ -1,11 +1,13 @@
 #include "protocols/webrtc/whep_session.h"
 
+#include "base/stop_epoch.h"
 #include "protocols/webrtc/h264_profile.h"
 #include "protocols/webrtc/rtp_sender.h"
 
 namespace zephyr {
 namespace {
 
+constexpr std::string_view stop_notice = "a moderator has stopped the broadcast";
 constexpr Duration probe_interval = 10ms;
 /// The offer is answered unchecked after this long without any frame, or without a keyframe.
 constexpr Duration offline_probe_timeout = 1s;
@@ -35,6 +37,9 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
       return std::unexpected(subscription.error());
     }
     subscription_ = std::move(*subscription);
+    revocation_watch_ = get_worker().get_authorizer().get_revocations().watch_credential(
+        get_request().viewer_credential,
+        [this] { close_session(std::string(revoked_token_message), HttpStatus::forbidden); });
     return {};
   }
 
@@ -53,6 +58,17 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
       sender_.set_write_time(now);
       collect_output(unused_output, SIZE_MAX, transmitter_.estimate_downlink(now), now);
       send_due_packets(now);
+      check_stop();
+    }
+  }
+
+  /// RTP cannot carry a reason, so the close tells the peer to ask for it.
+  void check_stop() {
+    const StreamStateChanged& state = subscription_->get_stream().get_state();
+    if (!is_stop_epoch(state.epoch)) {
+      has_seen_broadcast_ |= state.state == StreamState::live;
+    } else if (has_seen_broadcast_) {
+      close_session(std::string(stop_notice));
     }
   }
 
@@ -144,7 +160,9 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
 
   [[nodiscard]] std::string describe_media_problems() const override {
     if (subscription_ && subscription_->get_stream().get_state().state == StreamState::ended) {
-      return "the broadcast has ended\n";
+      return is_stop_epoch(subscription_->get_stream().get_state().epoch)
+                 ? fmt::format("{}\n", stop_notice)
+                 : "the broadcast has ended\n";
     }
     return describe_problems(sender_.get_checker().is_conclusive() ? sender_.get_checker()
                                                                    : probe_);
@@ -169,12 +187,14 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
   TimePoint start_time_;
   PlaybackChecker probe_;
   uint64_t probe_index_ = 0;
+  bool has_seen_broadcast_ = false;
   Duration probe_timeout_ = offline_probe_timeout;
   RtpTransmitter transmitter_;
   RtpSender sender_;
   boost::asio::steady_timer pacing_timer_;
   TimePoint pacing_time_ = never;
   std::unique_ptr<Subscription> subscription_;
+  RevocationWatch revocation_watch_;
 };
 
 }  // namespace

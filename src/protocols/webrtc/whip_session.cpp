@@ -15,7 +15,13 @@ class WhipSession final : public WebrtcSession {
     auto ingest = IngestSession::start_session(
         get_worker(), get_request().name, token,
         {.confirm_start = [this] { send_answer(); },
-         .close = [this](const PublisherClosed& event) { close_session(event.detail); },
+         .close =
+             [this](const PublisherClosed& event) {
+               close_session(event.detail, event.reason == CloseReason::stopped ||
+                                                   event.reason == CloseReason::rejected
+                                               ? HttpStatus::forbidden
+                                               : HttpStatus::service_unavailable);
+             },
          .request_keyframe = [this] { request_keyframe(); }});
     if (!ingest) {
       return std::unexpected(ingest.error());

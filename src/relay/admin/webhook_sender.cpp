@@ -20,7 +20,7 @@ constexpr Duration lookup_timeout = 15s;
 
 constexpr std::array event_names{"session.started",      "session.ended",  "session.disconnected",
                                  "session.superseded",   "session.closed", "segment.acknowledged",
-                                 "segment.store_failed", "segment.lost"};
+                                 "segment.store_failed", "segment.lost",   "session.stopped"};
 
 }  // namespace
 

@@ -18,6 +18,8 @@ enum class PublicationEventType : uint8_t {
   segment_acknowledged,
   segment_store_failed,
   segment_lost,
+  /// By the control API. The registrars report the end of the broadcast.
+  stopped,
 };
 
 struct PublicationEvent {
@@ -39,6 +41,7 @@ class CoreEventSink {
   /// For a driver that serves operators.
   virtual void handle_publication_event(const PublicationEvent& /*event*/) {}
   virtual void handle_topology_change(const Topology& /*topology*/) {}
+  virtual void handle_live_page(ByteSpan /*payload*/) {}
   virtual void handle_admin_message(NodeId /*source*/, ByteSpan /*payload*/, TimePoint /*now*/) {}
 };
 

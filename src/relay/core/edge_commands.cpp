@@ -192,6 +192,7 @@ void NodeCore::admit_frame(PublisherEntry& publisher, PublishFrame& frame, TimeP
   const StreamId stream = publisher.name.get_id();
   const auto lower_renditions = std::move(frame.media.lower_renditions);
   publisher.configuration_repeater.update_frame(frame.media, frame.ingest_time);
+  publisher.meter.record_frame(frame.media, now);
   frame.media.rendition = 0;
   frame.media.rendition_count = 1;
   if (lower_renditions && !publisher.splitter) {
@@ -339,6 +340,7 @@ void NodeCore::handle_ticket_issued(TicketIssued event, TimePoint /*now*/) {
 
 void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoint now) {
   PublisherEntry& publisher = publishers_.accept_publisher(id, epoch);
+  publisher.start_time_s = sessions_.get_start_time_s(id);
   if (publisher.has_unclaimed_frames) {
     storage_.finish_unclaimed_frames(id, /*is_accepted=*/true);
   }
@@ -367,9 +369,10 @@ void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
     handle_epoch_confirmed(publisher, /*end_time=*/TimePoint::min(), now);
     return;
   }
-  const PublicationEventType cause = event.reason == CloseReason::superseded
-                                         ? PublicationEventType::superseded
-                                         : PublicationEventType::closed;
+  const PublicationEventType cause =
+      event.reason == CloseReason::superseded ? PublicationEventType::superseded
+      : event.reason == CloseReason::stopped  ? PublicationEventType::stopped
+                                              : PublicationEventType::closed;
   post_publisher_event(publisher, std::move(event));
   release_publisher(publisher, cause, now);
 }
@@ -384,12 +387,13 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
     return;
   }
   const bool keeps_frames = publisher->spools_held_frames() && publisher->awaits_lease();
+  const bool ends_stream =
+      cause == PublicationEventType::ended || cause == PublicationEventType::stopped;
   events_.handle_publication_event({cause, publisher->name, publisher->epoch});
   if (publisher->options.record) {
-    storage_.stop_recording(id, cause == PublicationEventType::ended, keeps_frames);
+    storage_.stop_recording(id, ends_stream, keeps_frames);
   }
-  const bool is_final =
-      cause == PublicationEventType::ended || cause == PublicationEventType::disconnected;
+  const bool is_final = ends_stream || cause == PublicationEventType::disconnected;
   for (const StreamId stream : publisher->list_streams()) {
     backbone_.finish_sending(stream, {publisher->epoch, publisher->end_sequence, is_final}, now);
     reference_frames_.finish_session(stream, publisher->epoch);

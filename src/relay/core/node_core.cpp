@@ -22,7 +22,14 @@ NodeCore::NodeCore(const NodeCoreConfig& config, LocalConfiguration local,
       configuration_(
           {identity.boot_id, identity.cluster_secret, config.session.boot_silence,
            std::bind_front(&NodeCore::set_topology, this), config.session.secondary_secret},
-          std::move(local), {backbone_.get_network_view(), backbone_, devices.configuration}, now) {
+          std::move(local), {backbone_.get_network_view(), backbone_, devices.configuration}, now),
+      revocations_(
+          config.revocation, identity.boot_id,
+          {backbone_.get_network_view(), backbone_, devices.metadata, config.session.get_wall_time,
+           [this](std::vector<RevocationKey> keys) {
+             events_.broadcast_event(TokensRevoked{std::move(keys)});
+           }},
+          now) {
   unqueried_sessions_ = storage_.get_actor().get_restored_sessions();
 }
 
@@ -42,6 +49,8 @@ void NodeCore::advance_time(TimePoint now) {
   }
   directory_.advance_time(now);
   storage_.advance_time(now);
+  revocations_.advance_time(now);
+  ingest_reporter_.advance_time(now);
 
   status_.shed_level = backbone_.get_overload().get_shed_level();
   status_.is_registrar_recovered = sessions_.is_recovered();
@@ -60,7 +69,7 @@ void NodeCore::advance_time(TimePoint now) {
   status_.configuration_version = version;
   status_.founding_digest = configuration_.get_founding_digest();
   NodeStatus status = status_;
-  status.is_accepting_clients &= !is_site_drained_;
+  status.is_accepting_clients &= !is_site_drained_ && !revocations_.is_catching_up();
   if (status != advertised_status_) {
     advertised_status_ = status;
     backbone_.set_local_status(status, now);
@@ -73,7 +82,8 @@ void NodeCore::advance_time(TimePoint now) {
 TimePoint NodeCore::get_next_wakeup() const {
   return std::min({backbone_.get_next_wakeup(), sessions_.get_next_wakeup(),
                    directory_.get_next_wakeup(), storage_.get_next_wakeup(),
-                   configuration_.get_next_wakeup()});
+                   configuration_.get_next_wakeup(), revocations_.get_next_wakeup(),
+                   ingest_reporter_.get_next_wakeup()});
 }
 
 void NodeCore::set_topology(Topology topology, TimePoint now) {
@@ -104,6 +114,8 @@ void NodeCore::collect_metrics(MetricsSink& sink) const {
   sessions_.collect_metrics(sink);
   storage_.collect_metrics(sink);
   configuration_.collect_metrics(sink);
+  revocations_.collect_metrics(sink);
+  ingest_reporter_.collect_metrics(sink);
   sink.add_gauge("core_shed_level", "Above 0 while a saturated control thread sheds streams.",
                  status_.shed_level);
   sink.add_counter("unleased_frames_total", "Frames dropped because their session had no lease.",
@@ -121,6 +133,12 @@ void NodeCore::handle_message(NodeId source, Service service, ByteSpan payload, 
     reference_frames_.handle_message(source, payload, now);
   } else if (service == Service::configuration) {
     configuration_.handle_message(source, payload);
+  } else if (service == Service::revocation) {
+    revocations_.handle_message(source, payload, now);
+  } else if (service == Service::live_query) {
+    ingest_reporter_.handle_query(source, payload, now);
+  } else if (service == Service::live_page) {
+    events_.handle_live_page(payload);
   } else if (service == Service::admin) {
     events_.handle_admin_message(source, payload, now);
   }

@@ -10,9 +10,11 @@
 #include "forwarding/reference_frame_cache.h"
 #include "relay/core/core_event_sink.h"
 #include "relay/core/ingest_id_table.h"
+#include "relay/core/ingest_reporter.h"
 #include "relay/core/publisher_table.h"
 #include "relay/core/storage_client.h"
 #include "relay/core/worker_fan_out.h"
+#include "revocation/revocation_service.h"
 #include "session/sessions.h"
 
 namespace zephyr {
@@ -24,6 +26,7 @@ struct NodeCoreConfig {
   /// Lets the testbed merge the `home_directory_messages` of a site's nodes exactly. Off, because
   /// the log takes up to 256 KiB and has no other reader; see journal/directory.md.
   bool logs_home_arrivals = false;
+  RevocationConfig revocation;
 };
 
 struct NodeIdentity {
@@ -73,9 +76,16 @@ class NodeCore final : BackboneListener,
   [[nodiscard]] const ConfigurationService& get_configuration() const { return configuration_; }
   /// Runs with `topology`, which has this node, until the configuration changes.
   void set_topology(Topology topology, TimePoint now);
-  void send_admin_message(NodeId destination, Bytes payload, TimePoint now) {
-    backbone_.send_message(destination, Service::admin, std::move(payload), {}, now);
+  void send_admin_message(NodeId destination, Bytes payload, TimePoint now,
+                          Service service = Service::admin) {
+    backbone_.send_message(destination, service, std::move(payload), {}, now);
   }
+  /// See `Sessions::moderate_stream`.
+  void moderate_stream(const ModerateStream& command, ModerationCallback callback, TimePoint now) {
+    sessions_.moderate_stream(command, std::move(callback), now);
+  }
+  [[nodiscard]] RevocationService& get_revocations() { return revocations_; }
+  [[nodiscard]] const RevocationService& get_revocations() const { return revocations_; }
   void set_edge_status(bool is_accepting_clients, uint8_t load_percent,
                        bool is_at_publisher_limit = false, bool is_at_connection_limit = false);
   /// Hands the node's streams and transit to the other nodes of its site.
@@ -93,7 +103,8 @@ class NodeCore final : BackboneListener,
 
   /// The registrars have recovered and the node reaches a quorum.
   [[nodiscard]] bool is_healthy() const {
-    return sessions_.is_ready() && sessions_.can_reach_quorum() && storage_.is_recovered();
+    return sessions_.is_ready() && sessions_.can_reach_quorum() && storage_.is_recovered() &&
+           !revocations_.is_catching_up();
   }
 
   [[nodiscard]] const Backbone& get_backbone() const { return backbone_; }
@@ -233,6 +244,8 @@ class NodeCore final : BackboneListener,
   Sessions sessions_;
   StorageClient storage_;
   ConfigurationService configuration_;
+  RevocationService revocations_;
+  IngestReporter ingest_reporter_{publishers_, directory_, backbone_};
   bool is_site_drained_ = is_local_site_drained(backbone_.get_network_view());
 };
 

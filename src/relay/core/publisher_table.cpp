@@ -23,6 +23,7 @@ std::optional<PublisherEntry> PublisherTable::remove_publisher(PublisherId id) {
   if (!entry) {
     return std::nullopt;
   }
+  accepted_publishers_.erase({entry.mapped().name.get_id(), id});
   lapsed_ids_.erase(id);
   closing_ids_.erase(id);
   total_held_bytes_ -= entry.mapped().held_bytes;
@@ -56,6 +57,7 @@ PublisherEntry& PublisherTable::accept_publisher(PublisherId id, const Epoch& ep
   PublisherEntry& publisher = get_publisher(id);
   publisher.state = PublisherEntryState::accepted;
   publisher.epoch = epoch;
+  accepted_publishers_.emplace(publisher.name.get_id(), id);
   return publisher;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <ranges>
@@ -8,6 +9,7 @@
 #include "base/edge_messages.h"
 #include "base/publisher_timeline.h"
 #include "relay/core/configuration_repeater.h"
+#include "relay/core/ingest_meter.h"
 #include "relay/core/rendition_splitter.h"
 
 namespace zephyr {
@@ -52,6 +54,9 @@ struct PublisherEntry {
   /// Null with `PublishOptions::has_timeline`.
   std::unique_ptr<PublisherTimeline> timeline;
   ConfigurationRepeater configuration_repeater;
+  /// Of the broadcast, in seconds since 1970.
+  uint64_t start_time_s = 0;
+  IngestMeter meter;
   /// Null until a frame has had lower renditions.
   std::unique_ptr<RenditionSplitter> splitter;
 
@@ -100,6 +105,9 @@ class PublisherTable {
     return {closing_ids_.begin(), closing_ids_.end()};
   }
 
+  /// Those that have left the state `claiming`, by the id of their name.
+  [[nodiscard]] const auto& get_accepted_publishers() const { return accepted_publishers_; }
+
   PublisherEntry& accept_publisher(PublisherId id, const Epoch& epoch);
   /// Starts or continues a lapse. Returns false if a memory limit drops `frame`.
   bool try_hold_frame(PublishFrame&& frame);
@@ -117,6 +125,7 @@ class PublisherTable {
  private:
   absl::flat_hash_map<PublisherId, PublisherEntry> publishers_;
   absl::flat_hash_map<StreamId, PublisherId> stream_sources_;
+  absl::btree_set<std::pair<StreamId, PublisherId>> accepted_publishers_;
   std::set<PublisherId> lapsed_ids_;
   std::set<PublisherId> closing_ids_;
   /// The sum of `PublisherEntry::held_bytes`.

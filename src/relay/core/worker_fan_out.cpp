@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/prefetch.h"
+#include "base/stop_epoch.h"
 
 namespace zephyr {
 
@@ -50,8 +51,14 @@ void WorkerFanOut::prefetch_stream(StreamId id) const {
   }
 }
 
+// A stop can overtake the last frames, which viewers must not get once they have learned of it.
+WorkerFanOut::Stream* WorkerFanOut::find_session_stream(StreamId id, const Epoch& epoch) {
+  Stream* const stream = streams_.find_by_session(id, epoch);
+  return stream != nullptr && epoch < stream->stop_epoch ? nullptr : stream;
+}
+
 void WorkerFanOut::deliver_frame(const FramePtr& frame, TimePoint now) {
-  Stream* const stream = streams_.find_by_session(frame->stream, frame->epoch);
+  Stream* const stream = find_session_stream(frame->stream, frame->epoch);
   if (stream == nullptr) {
     return;
   }
@@ -63,7 +70,7 @@ void WorkerFanOut::deliver_frame(const FramePtr& frame, TimePoint now) {
 }
 
 void WorkerFanOut::deliver_gap(const Gap& gap) {
-  if (Stream* const stream = streams_.find_by_session(gap.stream, gap.epoch)) {
+  if (Stream* const stream = find_session_stream(gap.stream, gap.epoch)) {
     DeliveryStatistics& statistics = stream->statistics;
     (gap.reason == GapReason::overload ? statistics.shed_frame_count
                                        : statistics.expired_frame_count) +=
@@ -74,14 +81,13 @@ void WorkerFanOut::deliver_gap(const Gap& gap) {
 }
 
 void WorkerFanOut::deliver_watermark(const ReceivedWatermark& received) {
-  if (const Stream* stream = streams_.find_by_session(received.stream, received.watermark.epoch)) {
+  if (const Stream* stream = find_session_stream(received.stream, received.watermark.epoch)) {
     post_to_workers(*stream, WatermarkReached{received});
   }
 }
 
 void WorkerFanOut::deliver_reference_frames(std::vector<FramePtr> frames) {
-  if (const Stream* stream =
-          streams_.find_by_session(frames.front()->stream, frames.front()->epoch)) {
+  if (const Stream* stream = find_session_stream(frames.front()->stream, frames.front()->epoch)) {
     post_to_workers(*stream, ReferenceFramesFetched{std::move(frames)});
   }
 }
@@ -91,6 +97,11 @@ void WorkerFanOut::deliver_state(const StreamName& name, const StreamRecord& rec
     StreamStateChanged state{name.get_id(), record.epoch, record.state, record.end_sequence};
     state.is_current = stream->state.value_or(state).is_current;
     stream->state = state;
+    if (is_stop_epoch(state.epoch)) {
+      stream->stop_epoch = state.epoch;
+      std::erase_if(stream->recent_frames,
+                    [&](const FramePtr& frame) { return frame->epoch < state.epoch; });
+    }
     post_to_workers(*stream, state);
   }
 }

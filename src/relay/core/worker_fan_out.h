@@ -59,6 +59,8 @@ class WorkerFanOut {
     StreamName name;
     absl::InlinedVector<WorkerViewers, 2> workers;
     std::optional<StreamStateChanged> state;
+    /// Of the latest stop that `state` has had.
+    Epoch stop_epoch;
     DeliveryStatistics statistics;
     /// The newest frames since the last gap.
     std::deque<FramePtr> recent_frames;
@@ -66,6 +68,8 @@ class WorkerFanOut {
     void discard_expired_frames(TimePoint now);
   };
 
+  /// Null also if the session of `epoch` has been stopped.
+  Stream* find_session_stream(StreamId id, const Epoch& epoch);
   void post_to_workers(const Stream& stream, const CoreEvent& event);
 
   CoreEventSink& sink_;

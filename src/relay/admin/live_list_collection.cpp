@@ -1,0 +1,124 @@
+#include "relay/admin/live_list_collection.h"
+
+#include <set>
+
+#include "topology/cell_map.h"
+#include "wire/common_codec.h"
+
+namespace zephyr {
+namespace {
+
+/// Bounds the replies that converge on this node at one time.
+constexpr size_t max_open_live_queries = 1024;
+/// Bounds the time that the control thread spends on one `take_queries`.
+constexpr size_t max_live_query_batch_size = 128;
+constexpr uint64_t max_range_split_count = 256;
+/// In addition to the round trip; a node paces its replies.
+constexpr Duration live_query_retry_delay = 800ms;
+/// The nodes whose pages exceed it count as unreachable.
+constexpr size_t max_listed_stream_count = 2'000'000;
+
+}  // namespace
+
+LiveListCollection::LiveListCollection(const NetworkView& view, uint64_t first_query_id,
+                                       TimePoint now)
+    : coverage_{.start_time = now}, next_query_id_(first_query_id) {
+  const Topology& topology = view.get_topology();
+  const CellMap cells(topology);
+  for (const CellSpec& cell : cells.get_cells()) {
+    if (!cells.has_quorum(cell, view)) {
+      coverage_.unreachable_cells.push_back(cell.region);
+      coverage_.is_complete = false;
+    }
+  }
+  for (const NodeId node : topology.list_nodes()) {
+    const std::optional<ProtocolVersion> version = view.find_protocol_version(node);
+    if (version >= ProtocolVersion::release_0_4) {
+      unsent_queries_.push_back({static_cast<uint32_t>(nodes_.size())});
+      nodes_.push_back({node, 2 * view.find_path_delay(node.site).value_or(0ms)});
+      coverage_.node_names.push_back(topology.format_node(node));
+    } else {
+      coverage_.unreachable_nodes.push_back(topology.format_node(node));
+      coverage_.is_complete &= !version;
+    }
+  }
+  // The most distant nodes are asked first.
+  std::ranges::stable_sort(unsent_queries_, std::greater{}, [this](const Query& query) {
+    return nodes_[query.node_index].round_trip;
+  });
+}
+
+std::vector<LiveListCollection::OutgoingQuery> LiveListCollection::take_queries(TimePoint now) {
+  for (; !unsent_queries_.empty() && open_queries_.size() < max_open_live_queries;
+       unsent_queries_.pop_front()) {
+    open_queries_.emplace(next_query_id_++, unsent_queries_.front());
+  }
+  std::vector<OutgoingQuery> messages;
+  for (auto& [id, query] : open_queries_) {
+    if (query.retry_time <= now && messages.size() < max_live_query_batch_size) {
+      const Node& node = nodes_[query.node_index];
+      query.retry_time = now + node.round_trip + live_query_retry_delay;
+      proto::live_list::Query message;
+      message.set_id(id);
+      message.set_first_stream(query.first_stream);
+      message.set_last_stream(query.last_stream);
+      messages.push_back({node.id, serialize_message(message)});
+    }
+  }
+  return messages;
+}
+
+void LiveListCollection::handle_page(ByteSpan payload) {
+  auto page = parse_message<proto::live_list::Page>(payload);
+  const auto found = page ? open_queries_.find(page->query_id()) : open_queries_.end();
+  if (!page || found == open_queries_.end() || streams_.size() >= max_listed_stream_count) {
+    return;
+  }
+  const Query query = open_queries_.extract(found).mapped();
+  for (proto::live_list::Stream& stream : *page->mutable_streams()) {
+    if (StreamName::parse(stream.name())) {
+      streams_.push_back(
+          {std::move(*stream.mutable_name()), stream.generation(), stream.start_time_s(),
+           stream.bitrate_bps(), stream.attempt(), stream.viewer_count(), query.node_index,
+           static_cast<Codec>(stream.video_codec()), static_cast<Codec>(stream.audio_codec())});
+    }
+  }
+  if (page->next_stream() > query.first_stream && page->next_stream() <= query.last_stream) {
+    add_remaining_queries(query, page->next_stream());
+  }
+}
+
+// Stream ids are uniform, so the width of one page predicts that of the others.
+void LiveListCollection::add_remaining_queries(const Query& query, uint64_t next_stream) {
+  const uint64_t width = std::max((next_stream - query.first_stream) / 4 * 3,
+                                  (query.last_stream - next_stream) / max_range_split_count);
+  for (uint64_t first = next_stream;; first += width + 1) {
+    const uint64_t last = first + std::min(width, query.last_stream - first);
+    unsent_queries_.push_back({query.node_index, first, last});
+    if (last == query.last_stream) {
+      return;
+    }
+  }
+}
+
+bool LiveListCollection::is_finished(TimePoint now) const {
+  return (open_queries_.empty() && unsent_queries_.empty()) ||
+         now >= coverage_.start_time + timeout;
+}
+
+LiveList LiveListCollection::take_list() {
+  std::set<uint32_t> silent_indexes;
+  for (const Query& query : unsent_queries_) {
+    silent_indexes.insert(query.node_index);
+  }
+  for (const auto& [id, query] : open_queries_) {
+    silent_indexes.insert(query.node_index);
+  }
+  for (const uint32_t index : silent_indexes) {
+    coverage_.unreachable_nodes.push_back(coverage_.node_names[index]);
+    coverage_.is_complete = false;
+  }
+  return {std::move(coverage_), std::move(streams_)};
+}
+
+}  // namespace zephyr

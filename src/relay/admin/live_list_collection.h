@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "relay/admin/live_list.h"
+#include "topology/network_view.h"
+#include "wire/live_list.pb.h"
+
+namespace zephyr {
+
+/// Asks every node once for the streams that it ingests. Sans-I/O; see docs/control-api.md.
+class LiveListCollection {
+ public:
+  static constexpr Duration timeout = 3s;
+
+  struct OutgoingQuery {
+    NodeId destination;
+    Bytes payload;
+  };
+
+  /// Copies what it needs of `view`. Query ids count from `first_query_id`.
+  LiveListCollection(const NetworkView& view, uint64_t first_query_id, TimePoint now);
+
+  /// Handles a `Service::live_page` message.
+  void handle_page(ByteSpan payload);
+  /// Returns the `Service::live_query` messages that are due.
+  std::vector<OutgoingQuery> take_queries(TimePoint now);
+
+  /// Every node has answered, or `timeout` has passed.
+  [[nodiscard]] bool is_finished(TimePoint now) const;
+  /// Call it once.
+  LiveList take_list();
+
+ private:
+  struct Node {
+    NodeId id;
+    Duration round_trip{};
+  };
+
+  struct Query {
+    /// Of `nodes_`.
+    uint32_t node_index = 0;
+    uint64_t first_stream = 0;
+    uint64_t last_stream = UINT64_MAX;
+    TimePoint retry_time = TimePoint::min();
+  };
+
+  /// Splits the rest of `query`, from `next_stream` on, into ranges of less than a page each.
+  void add_remaining_queries(const Query& query, uint64_t next_stream);
+
+  LiveList::Coverage coverage_;
+  /// Parallel to `coverage_.node_names`.
+  std::vector<Node> nodes_;
+  std::deque<Query> unsent_queries_;
+  std::map<uint64_t, Query> open_queries_;
+  uint64_t next_query_id_;
+  std::vector<LiveStreamSummary> streams_;
+};
+
+}  // namespace zephyr

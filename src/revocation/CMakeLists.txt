@@ -1,0 +1,1 @@
+zephyr_add_module(revocation DEPENDS zephyr_auth zephyr_wire TEST_DEPENDS zephyr_simulator)

@@ -1,0 +1,332 @@
+#include "revocation/revocation_service.h"
+
+#include "wire/common_codec.h"
+
+namespace zephyr {
+namespace {
+
+constexpr Duration confirmation_timeout = 2s;
+/// Revocations that arrive within this time share an update.
+constexpr Duration min_update_interval = 20ms;
+/// In addition to the round trip.
+constexpr Duration update_retry_delay = 200ms;
+/// For the links to come up after a boot, and between the updates of a backlog.
+constexpr Duration first_backlog_timeout = 10s;
+constexpr Duration backlog_timeout = 2s;
+/// A larger update is not worth a second copy.
+constexpr size_t max_two_path_bytes = 1000;
+
+}  // namespace
+
+RevocationService::RevocationService(const RevocationConfig& config, BootId boot_id, Host host,
+                                     TimePoint now)
+    : config_(config),
+      host_(std::move(host)),
+      log_(host_.store),
+      local_origin_(std::to_underlying(boot_id)),
+      last_update_id_(mix_bits(local_origin_) >> 1),
+      last_advance_time_(now),
+      catch_up_end_(now + first_backlog_timeout) {}
+
+uint64_t RevocationService::get_time_s(TimePoint now) const {
+  return std::max<int64_t>(host_.get_wall_time(now).time_since_epoch() / 1s, 0);
+}
+
+Result<void> RevocationService::revoke_tokens(Revocation revocation, Callback callback,
+                                              TimePoint now) {
+  if (requests_.size() >= config_.max_request_count) {
+    ++overflow_count_;
+    return make_error("{} revocations are in progress; retry later", requests_.size());
+  }
+  if (const std::optional<Revocation> earlier = get_list().find_covering_revocation(revocation)) {
+    revocation = *earlier;
+  } else {
+    if (get_list().get_size() >= config_.max_revocation_count) {
+      log_.remove_expired_revocations(get_time_s(now), config_.max_batch_size);
+    }
+    if (get_list().get_size() >= config_.max_revocation_count) {
+      ++overflow_count_;
+      return make_error(
+          "the deployment has its limit of {} revocations; only those with tokens_expire_at expire",
+          config_.max_revocation_count);
+    }
+    revocation.origin = local_origin_;
+    revocation.sequence = ++local_sequence_;
+    log_.append_revocation(revocation);
+    announce_origin(local_origin_, local_sequence_ - 1, host_.view.get_local_node());
+    host_.handle_revocations({revocation.key});
+  }
+  requests_.push_back(
+      {revocation.origin, revocation.sequence, now + confirmation_timeout, std::move(callback)});
+  uint64_t& awaited_sequence = awaited_sequences_[revocation.origin];
+  awaited_sequence = std::max(awaited_sequence, revocation.sequence);
+  for (auto& [node, peer] : peers_) {
+    peer.pending_origins.try_emplace(revocation.origin);
+  }
+  next_send_time_ = now;
+  return {};
+}
+
+std::set<NodeId> RevocationService::select_peers() const {
+  const NetworkView& view = host_.view;
+  const NodeId local_node = view.get_local_node();
+  std::set<NodeId> leaders;
+  std::set<NodeId> site_nodes{local_node};
+  for (const SiteSpec& site : view.get_topology().sites) {
+    for (const NodeIndex index : view.get_live_nodes(site.id)) {
+      const NodeId node{site.id, index};
+      if (view.supports_protocol_version(node, ProtocolVersion::release_0_4)) {
+        (site.id == local_node.site ? site_nodes : leaders).insert(node);
+        if (site.id != local_node.site) {
+          break;
+        }
+      }
+    }
+  }
+  const NodeId leader = *site_nodes.begin();
+  leaders.insert(leader);
+  std::set<NodeId> peers{leader};
+  if (leader == local_node) {
+    peers = site_nodes;
+    peers.insert(*leaders.begin());
+  }
+  if (*leaders.begin() == local_node || !requests_.empty()) {
+    peers.merge(leaders);
+  }
+  peers.erase(local_node);
+  return peers;
+}
+
+void RevocationService::update_peers() {
+  const std::pair version{host_.view.get_version(), !requests_.empty()};
+  if (log_.get_origins().empty() || std::exchange(peers_version_, version) == version) {
+    return;
+  }
+  std::map<NodeId, Peer> previous_peers = std::exchange(peers_, {});
+  for (const NodeId node : select_peers()) {
+    const BootId boot_id = host_.view.find_node_status(node).value_or(NodeStatus{}).boot_id;
+    if (auto previous = previous_peers.extract(node);
+        previous && previous.mapped().boot_id == boot_id) {
+      peers_.insert(std::move(previous));
+      continue;
+    }
+    Peer& peer = peers_[node] = {boot_id, last_update_id_};
+    for (const auto& [origin, state] : log_.get_origins()) {
+      if (!state.revocations.empty()) {
+        peer.pending_origins.try_emplace(peer.pending_origins.end(), origin);
+      }
+    }
+    next_send_time_ = TimePoint::min();
+  }
+}
+
+void RevocationService::announce_origin(uint64_t origin, uint64_t previous_sequence,
+                                        NodeId source) {
+  for (auto& [node, peer] : peers_) {
+    if (node != source) {
+      peer.pending_origins.try_emplace(origin, previous_sequence);
+    }
+  }
+  next_send_time_ = TimePoint::min();
+}
+
+void RevocationService::send_update(NodeId destination, Peer& peer, TimePoint now) {
+  revocation_proto::Message message;
+  revocation_proto::Update& update = *message.mutable_update();
+  update.set_id(++last_update_id_);
+  update.set_time_s(get_time_s(now));
+  size_t item_count = 0;
+  for (const auto& [origin_id, peer_sequence] : peer.pending_origins) {
+    if (item_count++ >= config_.max_batch_size) {
+      break;
+    }
+    const RevocationLog::Origin& origin = log_.get_origin(origin_id);
+    revocation_proto::Range& range = *update.add_ranges();
+    range.set_origin(origin_id);
+    // The acknowledgement tells an unknown sequence number. Most often only the last one is new.
+    range.set_start_sequence(
+        peer_sequence.value_or(std::max<uint64_t>(origin.received_sequence, 1) - 1));
+    auto revocation = origin.revocations.upper_bound(range.start_sequence());
+    for (; revocation != origin.revocations.end() && item_count <= config_.max_batch_size;
+         ++revocation, ++item_count) {
+      to_proto(revocation->second, range.add_entries());
+    }
+    const bool has_more = revocation != origin.revocations.end();
+    range.set_last_sequence(has_more ? revocation->first - 1 : origin.received_sequence);
+    update.set_has_more(has_more);
+  }
+  Bytes payload = serialize_message(message);
+  const SendOptions options{.use_two_paths = payload.size() <= max_two_path_bytes};
+  host_.sender.send_message(destination, Service::revocation, std::move(payload), options, now);
+  peer.send_time = now;
+  peer.next_send_time =
+      now + 2 * host_.view.find_path_delay(destination.site).value_or(0ms) + update_retry_delay;
+}
+
+void RevocationService::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
+  const auto message = parse_message<revocation_proto::Message>(payload);
+  if (message && message->has_update()) {
+    handle_update(source, message->update(), now);
+  } else if (const auto peer = peers_.find(source); message && peer != peers_.end()) {
+    handle_acknowledgement(peer->second, message->acknowledgement(), now);
+  }
+}
+
+// Two clocks must agree, so that one wrong clock deletes nothing.
+void RevocationService::remove_expired_revocations(uint64_t peer_time_s, TimePoint now) {
+  log_.remove_expired_revocations(std::min(get_time_s(now), peer_time_s), config_.max_batch_size);
+}
+
+void RevocationService::merge_range(const revocation_proto::Range& range,
+                                    std::vector<RevocationKey>& keys) {
+  const uint64_t origin = range.origin();
+  if (range.start_sequence() > log_.get_origin(origin).received_sequence) {
+    return;
+  }
+  for (const revocation_proto::Entry& entry : range.entries()) {
+    const std::optional<Revocation> revocation = parse_revocation(entry, origin);
+    if (!revocation || entry.sequence() <= log_.get_origin(origin).received_sequence) {
+      continue;
+    }
+    if (get_list().get_size() >= 2 * config_.max_revocation_count) {
+      ++overflow_count_;
+      return;
+    }
+    log_.append_revocation(*revocation);
+    keys.push_back(revocation->key);
+  }
+  log_.skip_expired_revocations(origin, range.last_sequence());
+}
+
+void RevocationService::handle_update(NodeId source, const revocation_proto::Update& update,
+                                      TimePoint now) {
+  remove_expired_revocations(update.time_s(), now);
+  revocation_proto::Message message;
+  message.mutable_acknowledgement()->set_update_id(update.id());
+  message.mutable_acknowledgement()->set_time_s(get_time_s(now));
+  std::vector<RevocationKey> keys;
+  bool has_backlog = update.has_more();
+  for (const revocation_proto::Range& range : update.ranges()) {
+    const uint64_t previous_sequence = log_.get_origin(range.origin()).received_sequence;
+    merge_range(range, keys);
+    const RevocationLog::Origin& origin = log_.get_origin(range.origin());
+    has_backlog |= range.start_sequence() > origin.received_sequence + config_.max_batch_size;
+    if (origin.received_sequence > previous_sequence) {
+      announce_origin(range.origin(), previous_sequence, source);
+    }
+    revocation_proto::Position& position = *message.mutable_acknowledgement()->add_positions();
+    position.set_origin(range.origin());
+    position.set_received_sequence(origin.received_sequence);
+    position.set_stored_sequence(origin.stored_sequence);
+  }
+  if (!keys.empty()) {
+    host_.handle_revocations(std::move(keys));
+  }
+  if (has_backlog && now < catch_up_end_) {
+    is_catching_up_ = true;
+    catch_up_end_ = now + backlog_timeout;
+  }
+  Bytes payload = serialize_message(message);
+  const SendOptions options{.use_two_paths = payload.size() <= max_two_path_bytes};
+  host_.sender.send_message(source, Service::revocation, std::move(payload), options, now);
+}
+
+void RevocationService::handle_acknowledgement(Peer& peer,
+                                               const revocation_proto::Acknowledgement& reply,
+                                               TimePoint now) {
+  // This also ignores the acknowledgements from or for an earlier boot.
+  if (reply.update_id() <= peer.acknowledged_id || reply.update_id() > last_update_id_) {
+    return;
+  }
+  peer.acknowledged_id = reply.update_id();
+  remove_expired_revocations(reply.time_s(), now);
+  peer.next_send_time = peer.send_time + min_update_interval;
+  next_send_time_ = TimePoint::min();
+  for (const revocation_proto::Position& position : reply.positions()) {
+    const auto awaited = awaited_sequences_.find(position.origin());
+    const bool is_awaited = awaited != awaited_sequences_.end();
+    if (is_awaited) {
+      uint64_t& stored_sequence = peer.stored_sequences[position.origin()];
+      stored_sequence = std::max(stored_sequence, position.stored_sequence());
+    }
+    if (position.received_sequence() >= log_.get_origin(position.origin()).received_sequence &&
+        (!is_awaited || position.stored_sequence() >= awaited->second)) {
+      peer.pending_origins.erase(position.origin());
+    } else if (const auto pending = peer.pending_origins.find(position.origin());
+               pending != peer.pending_origins.end()) {
+      pending->second = position.received_sequence();
+    }
+  }
+}
+
+bool RevocationService::try_complete_request(const Request& request, TimePoint now) {
+  std::vector<NodeId> holders;
+  if (log_.get_origin(request.origin).stored_sequence >= request.sequence) {
+    holders.push_back(host_.view.get_local_node());
+  }
+  for (const auto& [node, peer] : peers_) {
+    if (const auto stored = peer.stored_sequences.find(request.origin);
+        stored != peer.stored_sequences.end() && stored->second >= request.sequence) {
+      holders.push_back(node);
+    }
+  }
+  if (holders.size() <= peers_.size() && now < request.deadline) {
+    return false;
+  }
+  const std::vector<SiteSpec>& sites = host_.view.get_topology().sites;
+  RevocationOutcome outcome;
+  for (const SiteSpec& site : sites) {
+    if (std::ranges::count(holders, site.id, &NodeId::site) == 0) {
+      outcome.pending_sites.push_back(site.id);
+    }
+  }
+  outcome.is_durable = sites.size() > 1
+                           ? sites.size() - outcome.pending_sites.size() >= 2
+                           : holders.size() >= std::min<size_t>(sites[0].list_nodes().size(), 2);
+  request.callback(outcome);
+  return true;
+}
+
+void RevocationService::advance_time(TimePoint now) {
+  last_advance_time_ = now;
+  is_catching_up_ &= now < catch_up_end_;
+  log_.advance_time(now);
+  update_peers();
+  while (!requests_.empty() && try_complete_request(requests_.front(), now)) {
+    requests_.pop_front();
+    if (requests_.empty()) {
+      awaited_sequences_.clear();
+      update_peers();
+    }
+  }
+  if (next_send_time_ > now) {
+    return;
+  }
+  next_send_time_ = never;
+  for (auto& [node, peer] : peers_) {
+    if (!peer.pending_origins.empty()) {
+      if (peer.next_send_time <= now) {
+        send_update(node, peer, now);
+      }
+      next_send_time_ = std::min(next_send_time_, peer.next_send_time);
+    }
+  }
+}
+
+TimePoint RevocationService::get_next_wakeup() const {
+  return std::max(last_advance_time_,
+                  std::min({log_.get_next_wakeup(), next_send_time_,
+                            requests_.empty() ? never : requests_.front().deadline,
+                            is_catching_up_ ? catch_up_end_ : never}));
+}
+
+void RevocationService::collect_metrics(MetricsSink& sink) const {
+  sink.add_gauge("revocations", "Token revocations that this node knows.",
+                 static_cast<double>(get_list().get_size()));
+  sink.add_counter("revocation_overflows_total", "Revocations refused at a limit.",
+                   overflow_count_);
+  sink.add_counter("revocation_failed_commits_total", "Failed writes of revocations.",
+                   log_.get_failed_commit_count());
+}
+
+}  // namespace zephyr

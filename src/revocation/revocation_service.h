@@ -1,0 +1,118 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "base/message_sender.h"
+#include "base/metrics.h"
+#include "revocation/revocation_log.h"
+#include "topology/network_view.h"
+
+namespace zephyr {
+
+struct RevocationConfig {
+  /// A node refuses further requests, but accepts twice as many revocations from other nodes.
+  size_t max_revocation_count = 1'000'000;
+  /// Requests that wait for their confirmations.
+  size_t max_request_count = 4096;
+  /// Revocations, and origins, for each message.
+  size_t max_batch_size = 2000;
+};
+
+struct RevocationOutcome {
+  /// It is on the disks of two sites; in a deployment of one site, of two nodes if there are two.
+  bool is_durable = false;
+  /// The sites that have not confirmed it. They get it as soon as they can.
+  std::vector<SiteId> pending_sites;
+};
+
+/// Spreads token revocations to every node. Sans-I/O; see docs/control-api.md.
+///
+/// The lowest live node of a site is its leader, and the lowest leader is the root. A node pushes
+/// what its neighbors in that tree lack, and sends nothing while they lack nothing. A node with
+/// open requests also pushes to every leader.
+class RevocationService {
+ public:
+  using Callback = std::function<void(const RevocationOutcome&)>;
+
+  struct Host {
+    const NetworkView& view;
+    MessageSender& sender;
+    KeyValueStore& store;
+    std::function<WallTime(TimePoint)> get_wall_time;
+    /// Called once `get_list` has the revocations of `keys`.
+    std::function<void(std::vector<RevocationKey> keys)> handle_revocations;
+  };
+
+  RevocationService(const RevocationConfig& config, BootId boot_id, Host host, TimePoint now);
+
+  /// Ignores the origin and the sequence number of `revocation`. Unless the result is an error,
+  /// `callback` follows within 2 s.
+  Result<void> revoke_tokens(Revocation revocation, Callback callback, TimePoint now);
+
+  /// For any thread.
+  [[nodiscard]] const RevocationList& get_list() const { return log_.get_list(); }
+  /// The node has booted, and still fetches a backlog of several messages.
+  [[nodiscard]] bool is_catching_up() const { return is_catching_up_; }
+
+  void handle_message(NodeId source, ByteSpan payload, TimePoint now);
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct Peer {
+    BootId boot_id{};
+    /// Acknowledgements of updates up to this one are outdated.
+    uint64_t acknowledged_id = 0;
+    /// The origins of which the peer may lack revocations, with its sequence number if known.
+    std::map<uint64_t, std::optional<uint64_t>> pending_origins;
+    /// What it has stored of the origins of open requests.
+    std::map<uint64_t, uint64_t> stored_sequences;
+    TimePoint send_time = TimePoint::min();
+    TimePoint next_send_time = TimePoint::min();
+  };
+
+  struct Request {
+    uint64_t origin = 0;
+    uint64_t sequence = 0;
+    TimePoint deadline;
+    Callback callback;
+  };
+
+  [[nodiscard]] uint64_t get_time_s(TimePoint now) const;
+  [[nodiscard]] std::set<NodeId> select_peers() const;
+  void update_peers();
+  /// The log had the revocations of `origin` up to `previous_sequence`, and now has more.
+  void announce_origin(uint64_t origin, uint64_t previous_sequence, NodeId source);
+  void send_update(NodeId destination, Peer& peer, TimePoint now);
+  void handle_update(NodeId source, const revocation_proto::Update& update, TimePoint now);
+  /// Adds the keys of the new revocations to `keys`.
+  void merge_range(const revocation_proto::Range& range, std::vector<RevocationKey>& keys);
+  void handle_acknowledgement(Peer& peer, const revocation_proto::Acknowledgement& reply,
+                              TimePoint now);
+  void remove_expired_revocations(uint64_t peer_time_s, TimePoint now);
+  /// Returns false if `request` waits for a node.
+  bool try_complete_request(const Request& request, TimePoint now);
+
+  RevocationConfig config_;
+  Host host_;
+  RevocationLog log_;
+  uint64_t local_origin_;
+  uint64_t local_sequence_ = 0;
+  uint64_t last_update_id_;
+  std::map<NodeId, Peer> peers_;
+  /// The version of the view that `peers_` is for, and whether it is for open requests.
+  std::optional<std::pair<uint64_t, bool>> peers_version_;
+  std::deque<Request> requests_;
+  /// By origin: the highest sequence number that a request in `requests_` has waited for.
+  std::map<uint64_t, uint64_t> awaited_sequences_;
+  TimePoint next_send_time_ = never;
+  TimePoint last_advance_time_;
+  /// Until this time, a backlog is taken for the one of the boot.
+  TimePoint catch_up_end_;
+  bool is_catching_up_ = false;
+  uint64_t overflow_count_ = 0;
+};
+
+}  // namespace zephyr

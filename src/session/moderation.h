@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/error.h"
+#include "base/stream_name.h"
+#include "base/time.h"
+
+namespace zephyr {
+
+/// While a name's ban lasts, its registrars reserve no ticket. The greater value is the newer one.
+struct Ban {
+  /// Reserved for the request that set it. 0 if there has been none.
+  uint64_t generation = 0;
+  /// Seconds since 1970; 0 lifts a ban.
+  uint64_t end_time_s = 0;
+
+  auto operator<=>(const Ban&) const = default;
+};
+
+/// With neither `stops_stream` nor `ban_end_time_s`, it only reads the ban.
+struct ModerateStream {
+  StreamName name;
+  /// Ends the running session, and voids every ticket so far.
+  bool stops_stream = true;
+  /// Replaces the ban. Without `stops_stream`, it must be 0.
+  std::optional<uint64_t> ban_end_time_s;
+
+  [[nodiscard]] bool is_read_only() const { return !stops_stream && !ban_end_time_s; }
+};
+
+struct ModerationResult {
+  /// Of a stop. Every earlier broadcast has a lower generation, and every later one a higher one.
+  uint64_t generation = 0;
+  /// Of the name's ban, which may have passed; 0 for none.
+  uint64_t ban_end_time_s = 0;
+};
+
+/// After an error the request may still take effect.
+using ModerationCallback = std::function<void(const Result<ModerationResult>&)>;
+
+}  // namespace zephyr

@@ -1,0 +1,85 @@
+"""`GET /v1/streams` on a cluster of two regions."""
+
+import contextlib
+import json
+import subprocess
+import time
+
+import pytest
+from control_client import ControlClient
+from native_client import NativeClient, native
+from test_token_validity import sign_token
+
+
+def claim_streams(connection, names, key):
+    """Start a session without frames for each of `names`."""
+    for name in names:
+        token = sign_token(key, {"sub": name, "scope": "publish", "exp": time.time() + 600})
+        connection.open_channel(native.REQUEST_TICKET, name.encode(), token.encode())
+        ticket = connection.receive_reply(native.TICKET).get_bytes(1)
+        connection.send_control(native.CLAIM, name.encode(), token.encode(), ticket)
+        connection.receive_reply(native.ACCEPTED)
+
+
+def test_any_node_lists_ranks_and_names_what_is_unreachable(
+    start_cluster, publish_stream, wait_until
+):
+    def list_streams(site, query=""):
+        client = ControlClient(cluster.get_node(site)["admin_url"])
+        return client.call_operation("GET", f"/v1/streams?{query}")
+
+    def list_ranking(site):
+        streams = list_streams(site, "sort=viewer_count")["streams"]
+        return [(stream["name"], stream["viewer_count"]) for stream in streams]
+
+    cluster = start_cluster("small")
+    start_time = time.time()
+    for site, name in (("lon", "europe.a"), ("fra", "europe.b"), ("cgk", "southeast-asia.c")):
+        publish_stream(cluster.create_publish_url(site, name))
+    with contextlib.ExitStack() as cleanup:
+        for site, names in (("sin", ["europe.b"] * 2), ("lon", ["europe.b", "southeast-asia.c"])):
+            viewer = NativeClient(cluster.get_node(site)["native_address"])
+            cleanup.callback(viewer.close)
+            viewer.subscribe_to_streams(names)
+        ranking = [("europe.b", 3), ("southeast-asia.c", 1), ("europe.a", 0)]
+        wait_until(lambda: list_ranking("sin") == ranking == list_ranking("lon"))
+        page = list_streams("sin", "sort=viewer_count&limit=1")
+        page = list_streams("lon", f"sort=viewer_count&limit=1&cursor={page['next_cursor']}")
+        assert [stream["name"] for stream in page["streams"]] == ["southeast-asia.c"]
+
+    wait_until(lambda: list_streams("sin")["streams"][0]["bitrate_bps"] > 20_000)
+    page = list_streams("sin", "state=live&limit=1")
+    assert (page["stream_count"], page["is_complete"], page["unreachable_nodes"]) == (3, True, [])
+    (stream,) = page["streams"]
+    assert start_time - 1 <= stream["started_at"] <= time.time()
+    assert (stream["ingest_site"], stream["video_codec"], stream["audio_codec"]) == (
+        "lon", "h264", None,
+    )
+    client = ControlClient(cluster.get_node("sin")["admin_url"])
+    target = f"/v1/streams?sort=viewer_count&cursor={page['next_cursor']}"
+    assert client.send_request("GET", target)[1]["field"] == "cursor"
+
+    cluster.apply_fault(type="partition", sides=[["cgk", "sin"], ["fra", "lon"]])
+    wait_until(lambda: list_streams("sin")["unreachable_cells"] == ["europe"])
+    command = [cluster.binary, "streams", "list", "--json", "--admin-url", client.admin_url]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 1 and "unreachable cells: [europe]" in result.stderr
+    page = json.loads(result.stdout)
+    assert (page["is_complete"], page["unreachable_nodes"]) == (False, ["fra/0", "lon/0"])
+    assert [stream["name"] for stream in page["streams"]] == ["southeast-asia.c"]
+
+
+@pytest.mark.parametrize("sort", ["name", "viewer_count"])
+def test_pages_cover_a_node_with_many_streams_once(start_relay, tmp_path, sort):
+    relay = start_relay()
+    client = ControlClient(relay.get_http_url("admin"))
+    names = [f"show-{number:04}" for number in range(1200)]
+    with contextlib.closing(NativeClient(relay.get_address("native"))) as connection:
+        claim_streams(connection, names, (tmp_path / "token.key").read_bytes().strip())
+        listed_names, cursor = [], ""
+        while cursor is not None:
+            target = f"/v1/streams?sort={sort}&limit=400&cursor={cursor}"
+            page = client.call_operation("GET", target)
+            listed_names += [stream["name"] for stream in page["streams"]]
+            cursor = page["next_cursor"]
+    assert listed_names == names
