@@ -280,19 +280,15 @@ void Directory::send_record(const WatchEntry& entry, Watcher& watcher, const Str
 
 void Directory::handle_network_change() {
   parent_selector_.handle_network_change();
-  unchecked_entries_.clear();
-  for (const auto& [wakeup, key] : schedule_.get_timers()) {
-    unchecked_entries_.push_back(key);
-  }
+  unchecked_entry_count_ = get_entry_count();
 }
 
 void Directory::advance_time(TimePoint now) {
-  for (int count = 0; count < max_updates_per_call && !unchecked_entries_.empty(); ++count) {
-    WatchEntry* const entry = find_mutable_entry(unchecked_entries_.back());
-    unchecked_entries_.pop_back();
-    if (entry != nullptr) {
-      update_parent(*entry, now);
-    }
+  unchecked_entry_count_ = std::min(unchecked_entry_count_, get_entry_count());
+  for (int count = 0; count < max_updates_per_call && unchecked_entry_count_ > 0; ++count) {
+    --unchecked_entry_count_;
+    scan_order_.splice(scan_order_.end(), scan_order_, scan_order_.begin());
+    update_parent(scan_order_.back(), now);
   }
   for (int count = 0; count < max_updates_per_call && schedule_.get_next_wakeup() <= now; ++count) {
     update_entry(*find_mutable_entry(schedule_.get_timers().begin()->key), now);
@@ -308,7 +304,7 @@ void Directory::advance_time(TimePoint now) {
 }
 
 TimePoint Directory::get_next_wakeup() const {
-  if (!unchecked_entries_.empty()) {
+  if (unchecked_entry_count_ > 0) {
     return TimePoint::min();
   }
   return std::min({outbox_.get_next_wakeup(), schedule_.get_next_wakeup(),
@@ -349,6 +345,7 @@ WatchEntry* Directory::ensure_entry(const StreamName& name, WatchLevel level, Ti
   }
   WatchEntry& entry =
       entries_.at(std::to_underlying(level)).add_value(WatchEntry{name, level, collision_index});
+  scan_order_.push_back(entry);
   if (level == WatchLevel::node) {
     // The first viewer needs a keyframe, and the request is quickest as part of the first watch.
     entry.needs_keyframe = true;

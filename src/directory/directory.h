@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/intrusive/list.hpp>
 #include <deque>
 
 #include "base/stream_map.h"
@@ -128,8 +129,15 @@ class Directory {
   std::array<EntryMap, std::to_underlying(WatchLevel::standby) + 1> entries_;
   /// Holds every entry once.
   TimerQueue<EntryKey> schedule_;
-  /// Entries whose parent has not been checked since the last network change, last one first.
-  std::vector<EntryKey> unchecked_entries_;
+  /// Every entry, by the time at which its parent was last checked. A network change therefore
+  /// continues a scan where it stands, and no rate of changes can keep it from an entry.
+  boost::intrusive::list<
+      WatchEntry,
+      boost::intrusive::member_hook<WatchEntry, WatchEntry::ScanHook, &WatchEntry::scan_hook>,
+      boost::intrusive::constant_time_size<false>>
+      scan_order_;
+  /// At most so many entries at its front have not been checked since the last network change.
+  size_t unchecked_entry_count_ = 0;
   std::deque<DelayedUnwatch> delayed_unwatches_;
   uint64_t next_generation_ = 1;
 

@@ -24,7 +24,7 @@ ParentSelector::ParentSelector(const NetworkView& view)
     : view_(view), topology_(view.get_topology()), cell_map_(topology_) {}
 
 void ParentSelector::handle_network_change() {
-  trees_.clear();
+  may_graph_have_changed_ = true;
   if (topology_ != view_.get_topology()) {
     topology_ = view_.get_topology();
     cell_map_ = CellMap(topology_);
@@ -76,13 +76,23 @@ bool ParentSelector::is_root_site(const StreamName& name) const {
   return root && root->site == view_.get_local_node().site;
 }
 
+const WatchTree& ParentSelector::get_tree(SiteId root) {
+  if (std::exchange(may_graph_have_changed_, false)) {
+    if (SiteGraph graph = build_site_graph(view_); graph != graph_) {
+      graph_ = std::move(graph);
+      trees_.clear();
+    }
+  }
+  return trees_.try_emplace(root, graph_, root).first->second;
+}
+
 std::optional<ParentChoice> ParentSelector::select_site_parent(const StreamName& name) {
   const std::optional<NodeId> root = cell_map_.find_root(name, view_);
   const SiteId local_site = view_.get_local_node().site;
   if (!root || root->site == local_site) {
     return choose_node(root, WatchLevel::root, {});
   }
-  const WatchTree& tree = trees_.try_emplace(root->site, view_, root->site).first->second;
+  const WatchTree& tree = get_tree(root->site);
   // A site that reaches the root only over one-way links is in no tree and reports directly. So
   // does one whose topology lacks its parent, or whose parent would report to another root.
   SiteId parent = tree.find_parent(local_site).value_or(root->site);

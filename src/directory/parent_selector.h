@@ -40,6 +40,7 @@ class ParentSelector {
   [[nodiscard]] bool is_root_site(const StreamName& name) const;
 
  private:
+  const WatchTree& get_tree(SiteId root);
   std::optional<ParentChoice> select_site_parent(const StreamName& name);
   [[nodiscard]] std::optional<ParentChoice> choose_node(std::optional<NodeId> node,
                                                         WatchLevel level,
@@ -48,6 +49,9 @@ class ParentSelector {
   const NetworkView& view_;
   Topology topology_;
   CellMap cell_map_;
+  /// Most network changes concern nodes, and leave the graph and its trees as they are.
+  SiteGraph graph_;
+  bool may_graph_have_changed_ = true;
   /// By root site; computed on demand.
   std::map<SiteId, WatchTree> trees_;
 };

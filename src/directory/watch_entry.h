@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <boost/intrusive/list_hook.hpp>
 #include <optional>
 #include <vector>
 
@@ -119,6 +120,11 @@ struct WatchEntry {
 
   /// Ingest level: destinations that no watcher names any more.
   std::vector<SiteExpiry> departed_sites;
+
+  using ScanHook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  /// For `Directory::scan_order_`.
+  ScanHook scan_hook;
 };
 
 constexpr bool is_running(StreamState state) {

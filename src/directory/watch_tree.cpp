@@ -1,20 +1,24 @@
 #include "directory/watch_tree.h"
 
+#include <algorithm>
 #include <map>
 #include <queue>
 #include <tuple>
-#include <vector>
 
 #include "base/site_set.h"
 
 namespace zephyr {
 
-WatchTree::WatchTree(const NetworkView& view, SiteId root) {
-  std::map<SiteId, std::map<SiteId, Duration>> neighbors;
+SiteGraph build_site_graph(const NetworkView& view) {
+  SiteGraph graph(max_site_count + 1);
   for (const WorkingLink& link : view.list_working_links()) {
-    neighbors[link.first][link.second] = neighbors[link.second][link.first] = link.base_delay;
+    graph[std::to_underlying(link.first)].emplace_back(link.second, link.base_delay);
+    graph[std::to_underlying(link.second)].emplace_back(link.first, link.base_delay);
   }
+  return graph;
+}
 
+WatchTree::WatchTree(const SiteGraph& graph, SiteId root) {
   // Dijkstra's algorithm over (delay to the root, site, proposed parent).
   using Candidate = std::tuple<Duration, SiteId, SiteId>;
   std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
@@ -22,8 +26,10 @@ WatchTree::WatchTree(const NetworkView& view, SiteId root) {
   SiteSet attached;
   const auto attach_site = [&](SiteId site, Duration distance) {
     attached.insert(site);
-    for (const auto& [neighbor, delay] : neighbors[site]) {
-      candidates.emplace(distance + delay, neighbor, site);
+    for (const auto& [neighbor, delay] : graph[std::to_underlying(site)]) {
+      if (!attached.contains(neighbor)) {
+        candidates.emplace(distance + delay, neighbor, site);
+      }
     }
   };
 
@@ -44,8 +50,9 @@ WatchTree::WatchTree(const NetworkView& view, SiteId root) {
     }
     vertices_[std::to_underlying(site)].parent = parent;
     ++vertices_[std::to_underlying(parent)].child_count;
-    const auto link = neighbors[parent].find(site);
-    children[parent].emplace_back(site, link != neighbors[parent].end() ? link->second : distance);
+    const auto& links = graph[std::to_underlying(site)];
+    const auto link = std::ranges::find(links, parent, &std::pair<SiteId, Duration>::first);
+    children[parent].emplace_back(site, link != links.end() ? link->second : distance);
     attach_site(site, distance);
   }
 }

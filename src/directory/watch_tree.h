@@ -2,10 +2,16 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "topology/network_view.h"
 
 namespace zephyr {
+
+/// By site id: each neighbor over a working link, and the link's base delay.
+using SiteGraph = std::vector<std::vector<std::pair<SiteId, Duration>>>;
+
+SiteGraph build_site_graph(const NetworkView& view);
 
 /// The tree along which watches travel to one root site. Nodes with the same view compute the same
 /// tree. It follows base delay, and no site has more than `max_child_count` children.
@@ -13,7 +19,7 @@ class WatchTree {
  public:
   static constexpr uint8_t max_child_count = 8;
 
-  WatchTree(const NetworkView& view, SiteId root);
+  WatchTree(const SiteGraph& graph, SiteId root);
 
   /// Empty for the root and for a site that cannot reach it.
   [[nodiscard]] std::optional<SiteId> find_parent(SiteId site) const {

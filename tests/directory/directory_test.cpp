@@ -245,6 +245,24 @@ TEST(DirectoryCelebrityTest, BoundsTheHomeLoadOfAStarOf90Sites) {
               testing::AllOf(testing::Ge(4), testing::Le(8)));
 }
 
+TEST(DirectoryScanTest, ChecksEveryParentAlthoughTheNetworkChangesBeforeEachStep) {
+  DirectoryCluster cluster(2, 1, {{0, 1, 10ms}});
+  Directory& directory = cluster.get_node(1).directory;
+  std::vector<StreamName> names;
+  for (int index = 0; index < 2000; ++index) {
+    names.push_back(*StreamName::parse(fmt::format("home.{}", index)));
+    directory.set_viewer_count(names.back(), 1, TimePoint(100s));
+  }
+  cluster.run_for(100ms);
+  for (int step = 0; step < 10; ++step) {
+    cluster.fail_site(0);
+    cluster.run_for(1ms);
+  }
+  EXPECT_TRUE(std::ranges::none_of(names, [&](const StreamName& name) {
+    return directory.find_entry(name, WatchLevel::node)->has_home_quorum;
+  }));
+}
+
 /// `child_count` sites are linked to site 0, which is the registrar and the ingest site. Each of
 /// them has three more sites below it.
 DirectoryCluster create_two_level_cluster(int child_count) {
