@@ -265,8 +265,12 @@ void add_harness_figures(const Scenario& scenario, const RunRecord& record, Repo
   report["emulator"] = {{"max_lag_ms", emulator.max_lag_ms},
                         {"lagging_packets", emulator.lagging_packet_count},
                         {"overflow_drops", emulator.overflow_drop_count}};
-  // A latency spans two machines, so its error is at most the sum of the two largest bounds.
+  // A latency spans two machines with clients, so its error is at most their two largest bounds.
   std::vector<double> bounds_ms = record.measurements.clock_error_bounds_ms;
+  const std::vector<HostRecord>& hosts = record.measurements.hosts;
+  for (size_t index = 0; index < std::min(hosts.size(), bounds_ms.size()); ++index) {
+    bounds_ms[index] = hosts[index].has_clients ? bounds_ms[index] : 0;
+  }
   std::ranges::sort(bounds_ms, std::greater());
   bounds_ms.resize(2);
   report["clock_error_bound_ms"] = bounds_ms[0] + bounds_ms[1];

@@ -80,9 +80,10 @@ void visit_fields(auto& visit, NodeTraffic& value) {
         value.client_bytes);
 }
 void visit_fields(auto& visit, HostRecord& value) {
-  visit(value.index, value.client_host_count, value.address, value.nodes, value.processor_stalls,
-        value.network_stalls, value.sent_echo_count, value.timely_echo_count, value.busy_percent,
-        value.steal_percent, value.sent_mbps, value.received_mbps);
+  visit(value.index, value.client_host_count, value.address, value.nodes, value.has_clients,
+        value.processor_stalls, value.network_stalls, value.sent_echo_count,
+        value.timely_echo_count, value.busy_percent, value.steal_percent, value.sent_mbps,
+        value.received_mbps);
 }
 void visit_fields(auto& visit, StalledClients& value) {
   visit(value.stalls, value.viewer_ids, value.streams);

@@ -31,7 +31,7 @@ struct RunMeasurements {
   std::vector<std::string> warnings;
   /// For each machine: how far its run clock can be from the first machine's.
   std::vector<double> clock_error_bounds_ms;
-  /// Empty in a run on one machine.
+  /// Parallel to `clock_error_bounds_ms`; empty in a history of version 5 or lower.
   std::vector<HostRecord> hosts;
 };
 

@@ -199,7 +199,8 @@ void add_host_record(HostRecord host, RunRecord& record) {
                          &ViewerHistory::viewer_id);
   std::ranges::transform(history.sessions, std::back_inserter(clients.streams),
                          &SessionHistory::stream);
-  if (!clients.stalls.empty() && !(clients.viewer_ids.empty() && clients.streams.empty())) {
+  host.has_clients = !clients.viewer_ids.empty() || !clients.streams.empty();
+  if (host.has_clients && !clients.stalls.empty()) {
     history.stalled_clients.push_back(std::move(clients));
   }
   for (std::string& reason : history.saturation_reasons) {

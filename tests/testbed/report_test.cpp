@@ -144,6 +144,14 @@ TEST_F(ReportTest, DividesRelayCpuTimeByDeliveredPayload) {
   EXPECT_EQ(report["frames_by_group"]["live"]["decodable"], frame_count);
 }
 
+TEST_F(ReportTest, BoundsTheClockErrorByTheMachinesWithClients) {
+  RunRecord record = make_record();
+  record.measurements.clock_error_bounds_ms = {1, 40, 2};
+  record.measurements.hosts = {
+      {.has_clients = true}, {.index = 1}, {.index = 2, .has_clients = true}};
+  EXPECT_EQ(make_report(record)["clock_error_bound_ms"], 3.0);
+}
+
 TEST_F(ReportTest, MergesMachinesOfOneRunOnly) {
   deliver_frames(0);
   RunRecord first = make_record();

@@ -15,6 +15,7 @@ struct HostRecord {
   uint32_t client_host_count = 0;
   std::string address;
   std::vector<NodeId> nodes;
+  bool has_clients = false;
   /// A core ran no probe thread. Sorted and disjoint.
   std::vector<TimeRange> processor_stalls;
   /// No peer's echo arrived in time. Sorted and disjoint.
