@@ -6,9 +6,9 @@
 namespace zephyr {
 namespace {
 
-/// Audiences only rank streams for shedding, so a change below a factor of 2 waits for a refresh.
+/// The live list shows audiences, so only a change of up to 10% waits for a refresh.
 bool is_significant_change(uint32_t old_audience, uint32_t audience) {
-  return audience / 2 > old_audience || old_audience / 2 > audience;
+  return std::max(old_audience, audience) - std::min(old_audience, audience) > old_audience / 10;
 }
 
 Interest compute_interest(const WatchEntry& entry, SiteId local_site, TimePoint now) {
@@ -264,9 +264,13 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
       !(interest.sites - entry.reported.sites).empty() ||
       (interest.needs_location && !entry.reported.needs_location)) {
     due_time = now;
-  } else if (interest.sites != entry.reported.sites ||
-             is_significant_change(entry.reported.audience, interest.audience)) {
+  } else if (interest.sites != entry.reported.sites) {
     due_time = get_next_multiple(entry.report_time + lazy_report_delay, lazy_report_granularity);
+  } else if (is_significant_change(entry.reported.audience, interest.audience)) {
+    // It waits for a full budget, so that a join can follow it at once.
+    const TimePoint ready_time =
+        std::max(entry.report_time + lazy_report_delay, entry.report_budget.get_ready_time(0us));
+    due_time = std::min(due_time, get_next_multiple(ready_time, lazy_report_granularity));
   }
   const Duration interval = entry.level != WatchLevel::site || entry.reports_to_root_site ||
                                     entry.may_report_to_ingest_site

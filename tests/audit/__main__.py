@@ -60,6 +60,10 @@ def parse_arguments() -> argparse.Namespace:
         help="`local` switches publishers at the start of every fault, and adds a native viewer"
         " that accepts no decode-only frames",
     )
+    parser.add_argument(
+        "--moderated", action="store_true",
+        help="`local` also stops and bans the streams, and revokes their clients' tokens",
+    )
     parser.add_argument("--incomplete", action="store_true", help="check before the final replay")
     parser.add_argument("--examples", type=int, default=5, help="violations to print per rule")
     arguments = parser.parse_args()
@@ -115,7 +119,7 @@ def run_local_command(arguments: argparse.Namespace) -> None:
     ) as relays:
         run_local_audit(
             relays, output, seed, arguments.streams, arguments.duration_s, arguments.failed,
-            environment, arguments.directed,
+            environment, arguments.directed, arguments.moderated,
         )
 
 

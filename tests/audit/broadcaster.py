@@ -69,7 +69,7 @@ class Broadcaster:
                 asyncio.get_running_loop().call_later(OLD_SESSION_LIFETIME_S, task.cancel)
                 self.edges.record_failure(session.edge)
                 cause = "failure"
-                if session.failure.result().startswith("superseded"):
+                if session.failure.result().startswith(("superseded", "stopped")):
                     self.start_broadcast()
                     cause = "superseded"
                 await asyncio.sleep(RETRY_DELAY_S)

@@ -45,15 +45,15 @@ class Carrier:
 
     @contextlib.asynccontextmanager
     async def open_response(
-        self, edge: Node, method: str, path: str, sdp: str = "", port_offset: int = HTTP_PORT,
-        token: str = "",
+        self, edge: Node, method: str, path: str, body: str = "", port_offset: int = HTTP_PORT,
+        token: str = "", content_type: str = "application/sdp",
     ) -> AsyncIterator[tuple[str, asyncio.StreamReader]]:
         """Yield the HTTP header and the body. Raise ConnectionError unless 2xx or 302."""
-        fields = f"Content-Type: application/sdp\r\nContent-Length: {len(sdp)}\r\n" if sdp else ""
+        fields = f"Content-Type: {content_type}\r\nContent-Length: {len(body)}\r\n" if body else ""
         fields += f"Authorization: Bearer {token}\r\n" if token else ""
         async with self.open_connection(edge, port_offset) as (reader, writer):
             # An HTTP/1.0 response has no chunked coding.
-            writer.write(f"{method} {path} HTTP/1.0\r\n{fields}\r\n{sdp}".encode())
+            writer.write(f"{method} {path} HTTP/1.0\r\n{fields}\r\n{body}".encode())
             header = (await reader.readuntil(b"\r\n\r\n")).decode()
             if location := re.match(r"\S+ 307 .*\nLocation: (\S+)", header, re.DOTALL | re.I):
                 raise RedirectError(location[1])

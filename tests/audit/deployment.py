@@ -11,7 +11,7 @@ import ssl
 import subprocess
 import time
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 LINK_CAPACITY_MBPS = 100
@@ -44,6 +44,8 @@ class Deployment:
     directory: Path
     nodes: list[Node]
     links: list[tuple[str, str]]
+    # Every token gets these too.
+    claims: dict[str, str] = field(default_factory=dict)
 
     def list_site_nodes(self, *sites: str) -> list[str]:
         return [node.name for node in self.nodes if node.site in sites]
@@ -66,7 +68,7 @@ class Deployment:
 
     def create_token(self, stream: str, scope: str) -> bytes:
         claims = {"sub": stream, "scope": scope, "exp": int(time.time()) + TOKEN_LIFETIME_S}
-        parts = ({"alg": "HS256", "typ": "JWT"}, claims)
+        parts = ({"alg": "HS256", "typ": "JWT"}, claims | self.claims)
         signed = b".".join(encode_base64(json.dumps(part).encode()) for part in parts)
         key = (self.directory / "token.key").read_bytes().strip()
         return signed + b"." + encode_base64(hmac.digest(key, signed, "sha256"))

@@ -74,6 +74,7 @@ class Viewer:
     # These name no position, so they are not in `events` and excuse no hole within a session.
     unknown_gaps: list[Event] = field(default_factory=list)
     flow_states: list[Event] = field(default_factory=list)
+    stop_notices: list[Event] = field(default_factory=list)
     connections: list[Event] = field(default_factory=list)
     disconnections: list[Event] = field(default_factory=list)
     # By the index in `events` of the event that follows them.
@@ -109,6 +110,8 @@ class History:
         self.fetches: list[Event] = []
         self.edge_lists: list[Event] = []
         self.lags: list[Event] = []
+        # The confirmed stops, bans and revocations.
+        self.moderations: list[Event] = []
         self.idle_intervals: list[Event] = []
         self.end_time = 0.0
         for event in events:
@@ -128,6 +131,8 @@ class History:
             self.fetches.append(event)
         elif kind == "edge_list":
             self.edge_lists.append(event)
+        elif kind == "moderation":
+            self.moderations.append(event)
         elif kind == "lag":
             self.lags.append(event)
         elif kind == "durable_segments":
@@ -151,6 +156,8 @@ class History:
             self.viewers[event["viewer"]].disconnections.append(event)
         elif kind == "unknown_gap":
             self.viewers[event["viewer"]].unknown_gaps.append(event)
+        elif kind == "stop_notice":
+            self.viewers[event["viewer"]].stop_notices.append(event)
         elif kind == "flow_state":
             self.viewers[event["viewer"]].flow_states.append(event)
         elif kind == "decode_only_frame":

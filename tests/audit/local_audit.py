@@ -6,6 +6,7 @@ from pathlib import Path
 
 from .injector import inject_faults
 from .local_cluster import wait_until_healthy
+from .moderation import run_moderated_workload
 from .relay_process import RelayProcess
 from .schedule import generate_schedule, start_schedule
 from .workload import run_final_replay, run_workload
@@ -14,6 +15,7 @@ from .workload import run_final_replay, run_workload
 def run_local_audit(
     relays: list[RelayProcess], directory: Path, seed: int, stream_numbers: list[int],
     duration_s: float, failed_site: str, environment: str = "loopback", is_directed: bool = False,
+    is_moderated: bool = False,
 ) -> None:
     """Write the records to `directory`. The final replay runs while `failed_site` is down."""
     deployment = relays[0].deployment
@@ -22,7 +24,11 @@ def run_local_audit(
     fault_times = [fault.start_time for fault in faults] if is_directed else []
     with concurrent.futures.ThreadPoolExecutor(len(relays)) as pool:
         injections = [pool.submit(inject_faults, relay, faults) for relay in relays]
-        asyncio.run(run_workload(deployment, directory, stream_numbers, duration_s, fault_times))
+        workload = (deployment, directory, stream_numbers, duration_s)
+        asyncio.run(
+            run_moderated_workload(*workload) if is_moderated
+            else run_workload(*workload, fault_times)
+        )
         for injection in injections:
             injection.result()
     wait_until_healthy(relays)

@@ -11,6 +11,7 @@ SILENCE_TIMEOUT_S = 0.25
 RETRY_DELAY_S = 0.01
 # The protocol leaves the last deadline check to the client; this is the documented value.
 MAX_FRAME_AGE_S = 0.49
+STOP_START_NONCE = 2**64 - 1
 
 
 class NativeViewer:
@@ -40,6 +41,9 @@ class NativeViewer:
     async def receive_frames(self, connection: native.NativeConnection) -> None:
         request = encode_field(1, self.stream.name.encode())
         request += encode_field(7, int(self.accepts_decode_only))
+        if self.stream.deployment.claims:
+            token = self.stream.deployment.create_token(self.stream.name, "play")
+            request += encode_field(5, token)
         if self.position:
             epoch, sequence = self.position
             request += encode_field(2, native.encode_epoch(epoch)) + encode_field(3, sequence)
@@ -58,6 +62,10 @@ class NativeViewer:
             elif delivery.control_type == native.UNKNOWN_GAP:
                 epoch = native.decode_epoch(delivery.message.get_message(1))
                 self.write_event("unknown_gap", epoch=epoch, reason=delivery.message.get_integer(2))
+            elif delivery.control_type == native.STREAM_STATUS:
+                epoch = native.decode_epoch(delivery.message.get_message(1))
+                if epoch[1] == STOP_START_NONCE:
+                    self.write_event("stop_notice", generation=epoch[0])
             elif delivery.control_type == native.FLOW_STATUS:
                 state = native.FLOW_STATES[delivery.message.get_integer(1)]
                 self.write_event("flow_state", state=state)

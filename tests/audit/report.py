@@ -18,6 +18,7 @@ from .check_decode_only import check_decode_only_frames
 from .check_durability import check_durability, check_final_replay
 from .check_edge_lists import check_edge_lists
 from .check_exclusivity import check_exclusivity
+from .check_moderation import check_moderation
 from .check_order import check_order
 from .check_targets import check_targets
 from .check_timing import DEADLINE_S, MAX_STALL_S, Measurements, TimingChecker
@@ -56,7 +57,10 @@ def check_history(
     yield from check_durability(history)
     if is_complete:
         yield from check_final_replay(history)
-    if checks_timing:
+    if history.moderations:
+        # The other time bounds assume a stream that may always be published and watched.
+        yield from check_moderation(history)
+    elif checks_timing:
         yield from TimingChecker(history, measurements).check_timing()
         yield from check_broadcast_ends(history)
         yield from check_edge_lists(history)
@@ -87,6 +91,8 @@ def count_events(history: History) -> collections.Counter[str]:
         )
     counts["acknowledged_segments"] = len(history.acknowledgement_times)
     counts["confirmed_segments"] = len(history.confirmation_times)
+    counts.update(f"confirmed/{request['action']}" for request in history.moderations)
+    counts["stop_notices"] = sum(len(viewer.stop_notices) for viewer in history.viewers.values())
     counts["listings"] = len(history.listings)
     for fetch in history.fetches:
         outcome = "fetched" if fetch["digest"] else "unavailable"

@@ -437,3 +437,28 @@ def test_payload_verification_detects_changed_bytes() -> None:
         assert not identify_payload("stream", payload, other_type).is_intact
     for changed_payload in (payload[:-1], payload[:-1] + bytes([payload[-1] ^ 1])):
         assert not identify_payload("stream", changed_payload, frame_type).is_intact
+
+
+@pytest.mark.parametrize(
+    "action, reply_time, end_time, notice_time, expected_rules",
+    [
+        ("stop", 8.0, 8.0, 8.9, set()),
+        ("stop", 8.0, 8.0, 9.1, {"late_stop_notice"}),
+        ("stop", 7.9, 7.9, 8.0, {"frame_delivered_after_stop"}),
+        ("ban", 8.0, 8.005, 8.0, set()),
+        ("ban", 8.0, 9.0, 8.0, {"frame_delivered_after_ban"}),
+        ("revocation", 14.2, 20.0, 0.0, set()),
+        ("revocation", 14.0, 20.0, 0.0, {"revoked_viewer_served"}),
+        ("revocation", 5, 5.5, 0, {"frame_delivered_after_revocation", "revoked_viewer_served"}),
+    ],
+)
+def test_moderation_rules(
+    action: str, reply_time: float, end_time: float, notice_time: float, expected_rules: set[str]
+) -> None:
+    request = insert_event(
+        "moderation", reply_time, action=action, start_time=reply_time - 0.1, end_time=end_time,
+        generation=FIRST_SESSION,
+    )
+    viewers = (NATIVE_VIEWER, FLV_VIEWER)
+    notices = [insert_event("stop_notice", notice_time, viewer=viewer) for viewer in viewers]
+    assert find_rules(request, *notices) == {f"moderation/{rule}" for rule in expected_rules}

@@ -61,6 +61,15 @@ TEST_F(DirectoryTest, CoalescesTheNodesOfASite) {
   EXPECT_EQ(ingest.audience, 5);
 }
 
+TEST_F(DirectoryTest, ChangeOfTheAudienceDoesNotWaitForRefreshes) {
+  cluster.publish_stream(5, 1);
+  for (const uint32_t viewer_count : {1, 2, 1, 3, 100, 112, 99}) {
+    cluster.set_viewer_count(2, 1, viewer_count);
+    cluster.run_for(2s);
+    EXPECT_EQ(ingest.audience, viewer_count);
+  }
+}
+
 TEST_F(DirectoryTest, ReleasesEverythingAfterTheLastViewer) {
   cluster.publish_stream(5, 1);
   cluster.set_viewer_count(2, 1, 1);

@@ -45,6 +45,25 @@ def test_promises_hold_under_random_faults(zephyr_binary, host_stall_probe, tmp_
         pytest.xfail(f"known issues: {sorted(violations)}")
 
 
+def test_stops_bans_and_revocations_hold_under_random_faults(
+    zephyr_binary, dedicated_cores, tmp_path
+):
+    with local_cluster.run_local_cluster(zephyr_binary, tmp_path, SEED) as relays:
+        local_audit.run_local_audit(
+            relays, tmp_path, SEED, [0, 1, 3, 4], 40, FAILED_SITE, is_moderated=True
+        )
+
+    result = report.check_directory(tmp_path, checks_timing=True, is_complete=True)
+    assert result.violations == {}
+    counts = result.measurements.counts
+    for name in (
+        "confirmed/stop", "confirmed/ban", "confirmed/revocation", "stop_notices",
+        "accepted/native", "accepted/rtmp", "accepted/srt", "fetched_segments/final",
+        "faults/stale_disk",
+    ):
+        assert counts[name] > 0, f"the run has no {name}: {counts}"
+
+
 def test_viewers_follow_a_takeover_after_missing_its_first_keyframe(
     zephyr_binary, dedicated_cores, tmp_path
 ):

@@ -7,10 +7,10 @@
 namespace zephyr {
 namespace {
 
-/// A request starts the next collection once the list is this old, and waits for it from
-/// `max_list_age` on.
-constexpr Duration list_refresh_age = 1s;
-constexpr Duration max_list_age = LiveListCollection::timeout + 500ms;
+/// A request starts the next collection this long after the last one has finished, and waits for it
+/// from `list_lifetime` on. With `LiveListCollection::timeout`, no answer is over 4.5 s old.
+constexpr Duration list_refresh_age = 500ms;
+constexpr Duration list_lifetime = 1500ms;
 constexpr Duration collection_poll_interval = 5ms;
 constexpr size_t max_waiting_list_requests = 256;
 
@@ -41,11 +41,11 @@ void LiveListApi::post_page(ByteSpan payload) {
 
 void LiveListApi::handle_request(const AdminRequest& request, const AdminResponder& respond) {
   const TimePoint now = clock_.get_time();
-  const Duration age = list_ ? now - list_->get_start_time() : Duration::max();
+  const Duration age = list_ ? now - finish_time_ : Duration::max();
   if (age >= list_refresh_age && !std::exchange(is_collecting_, true)) {
     start_collection();
   }
-  if (list_ && age < max_list_age) {
+  if (list_ && age < list_lifetime) {
     respond(list_->create_page(request, now));
   } else if (waiting_requests_.size() < max_waiting_list_requests) {
     waiting_requests_.emplace_back(request, respond);
@@ -70,6 +70,7 @@ void LiveListApi::advance_collection() {
   if (collection_->is_finished(clock_.get_time())) {
     const LiveList& list = list_.emplace(std::exchange(collection_, nullptr)->take_list());
     is_collecting_ = false;
+    finish_time_ = clock_.get_time();
     for (const auto& [request, respond] : std::exchange(waiting_requests_, {})) {
       respond(list.create_page(request, clock_.get_time()));
     }

@@ -34,6 +34,7 @@ class LiveListApi {
   boost::asio::thread_pool thread_{1};
   boost::asio::steady_timer timer_{thread_};
   std::optional<LiveList> list_;
+  TimePoint finish_time_;
   /// From `start_collection` until the list is complete.
   bool is_collecting_ = false;
   std::shared_ptr<LiveListCollection> collection_;
