@@ -1,0 +1,106 @@
+#include <gmock/gmock.h>
+
+#include "relay/admin/live_list_collection.h"
+#include "simulator/simulation.h"
+#include "wire/common_codec.h"
+
+namespace zephyr {
+namespace {
+
+using nlohmann::json;
+
+/// A collection at a node of a running simulation, whose queries the test answers.
+class LiveListTest : public testing::Test, SimulationListener {
+ protected:
+  LiveListTest() { simulation_.run_for(5s); }
+
+  void handle_core_event(NodeId /*node*/, const CoreEvent& /*event*/) override {}
+
+  /// `answer_query` returns false to lose the page. Returns the first page of the list.
+  json collect_list(const auto& answer_query) {
+    TimePoint now;
+    LiveListCollection collection(simulation_.find_core({})->get_backbone().get_network_view(), 1,
+                                  now);
+    for (; !collection.is_finished(now); now += 5ms) {
+      for (const auto& [node, payload] : collection.take_queries(now)) {
+        const auto query = parse_message<proto::live_list::Query>(payload).value();
+        proto::live_list::Page page;
+        page.set_query_id(query.id());
+        if (answer_query(node, query, page)) {
+          // The overlay may duplicate a message.
+          collection.handle_page(serialize_message(page));
+          collection.handle_page(serialize_message(page));
+        }
+      }
+    }
+    const AdminRequest request{{{"sort", "name"}, {"limit", 100}}};
+    return json::parse(collection.take_list().create_page(request, now).body);
+  }
+
+  Simulation simulation_{
+      {.step_interval = 2ms}, load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/small.toml"), 1, *this};
+};
+
+TEST_F(LiveListTest, RepeatsLostQueriesAndKeepsTheLatestSessionOfAName) {
+  std::set<NodeId> asked_nodes;
+  const json list = collect_list([&](NodeId node, const auto&, proto::live_list::Page& page) {
+    proto::live_list::Stream& stream = *page.add_streams();
+    stream.set_name("show");
+    stream.set_generation(node.site == SiteId{2} ? 2 : 1);
+    stream.set_attempt(std::to_underlying(node.site));
+    return !asked_nodes.insert(node).second;
+  });
+  EXPECT_EQ(list["is_complete"], true);
+  EXPECT_EQ(list["stream_count"], 1);
+  EXPECT_EQ(list["streams"][0]["ingest_site"], "fra");
+}
+
+TEST_F(LiveListTest, NamesALiveNodeThatAnswersOnlyItsFirstQuery) {
+  const json list = collect_list([](NodeId node, const auto& query, proto::live_list::Page& page) {
+    if (node.site == SiteId{3}) {
+      page.set_next_stream(UINT64_MAX / 2);
+    }
+    return query.first_stream() == 0;
+  });
+  EXPECT_EQ(list["is_complete"], false);
+  EXPECT_EQ(list["unreachable_nodes"], json({"lon/0"}));
+  EXPECT_EQ(list["age_ms"], LiveListCollection::timeout / 1ms);
+}
+
+TEST_F(LiveListTest, CoversEveryIdOnceEvenIfTheIdsAreUneven) {
+  const std::set<uint64_t> ids{0, 1, 2, 3, 1000, UINT64_MAX / 2, UINT64_MAX - 1, UINT64_MAX};
+  std::multiset<uint64_t> reported_ids;
+  const json list = collect_list([&](NodeId node, const auto& query, proto::live_list::Page& page) {
+    auto id = ids.lower_bound(query.first_stream());
+    if (node == NodeId{} && id != ids.end() && *id <= query.last_stream()) {
+      reported_ids.insert(*id);
+      if (++id != ids.end() && *id <= query.last_stream()) {
+        page.set_next_stream(*id);
+      }
+    }
+    return true;
+  });
+  EXPECT_EQ(list["is_complete"], true);
+  EXPECT_THAT(reported_ids, testing::ElementsAreArray(ids));
+}
+
+TEST_F(LiveListTest, DeadNodeIsNamedAndLeavesTheListComplete) {
+  simulation_.kill_node({SiteId{3}, 0});
+  simulation_.run_for(2s);
+  const json list = collect_list([](NodeId, const auto&, auto&) { return true; });
+  EXPECT_EQ(list["is_complete"], true);
+  EXPECT_EQ(list["unreachable_nodes"], json({"lon/0"}));
+}
+
+TEST(IngestMeterTest, AveragesOverKeyframesAndFallsToZero) {
+  IngestMeter meter;
+  TimePoint now(1h);
+  for (int index = 0; index < 250; ++index, now += 40ms) {
+    meter.record_frame({.payload = SharedBytes(Bytes(index % 50 == 7 ? 10'200 : 200))}, now);
+  }
+  EXPECT_NEAR(meter.compute_bitrate_bps(now), 80'000, 1000);
+  EXPECT_EQ(meter.compute_bitrate_bps(now + 4s), 0);
+}
+
+}  // namespace
+}  // namespace zephyr
