@@ -81,7 +81,7 @@ class Workload:
     viewer_count: int
     write_delay_ms: int | None  # None selects zephyr's adaptive delay.
     worker_count: int = 1
-    protocol: str = "rtmp"  # Or flv, flv-tls, native, quic, whep, websocket.
+    protocol: str = "rtmp"  # Or flv, flv-tls, native, quic, phones, whep, websocket.
     measures_joins: bool = False
     ramp_s: float = 0
 
@@ -102,6 +102,8 @@ WORKLOADS = {
     "hot-110ms-whep": Workload(1, 1000, 100, protocol="whep", ramp_s=15),
     "hot-110ms-8-workers": Workload(1, 16000, 98, worker_count=8),
     "overload": Workload(1, 15000, None, ramp_s=2),
+    "overload-phones": Workload(1, 4500, None, protocol="phones", ramp_s=2),
+    "overload-phones-long-tail": Workload(100, 4500, None, protocol="phones", ramp_s=2),
     "joins": Workload(1, 1, None, measures_joins=True),
     "joins-flv": Workload(1, 1, None, protocol="flv", measures_joins=True),
     "joins-4-workers": Workload(1, 1, None, worker_count=4, measures_joins=True),
@@ -198,6 +200,7 @@ def build_load_command(workload: Workload, instance: Instance, duration_s: float
         "whep": [f"--whep=127.0.0.1:{instance.http_port}"],
         "native": [f"--native=127.0.0.1:{instance.native_port}"],
         "quic": [f"--native=127.0.0.1:{instance.native_port}", "--quic"],
+        "phones": [f"--native=127.0.0.1:{instance.native_port}", "--phones"],
         "websocket": [f"--websocket=127.0.0.1:{instance.http_port}"],
     }
     return [
@@ -269,6 +272,16 @@ def print_results(name: str, workload: Workload, results: dict[str, list[Figures
             f" | {sum(columns['missing_frames'])} / {sum(columns['corrupt_frames'])} |",
             flush=True,
         )
+    if workload.protocol == "phones":
+        print("\n| Server | Viewers that got a frame | Decodable from then on | Gbit/s |")
+        print("| --- " * 4 + "|")
+        for label, runs in results.items():
+            for run in runs:
+                print(
+                    f"| {label} | {run['served_viewers']:,.0f}"
+                    f" | {run['served_decodable_ratio']:.3%} | {run['gbps']:.2f} |",
+                    flush=True,
+                )
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -50,6 +50,8 @@ class FrameChecker {
     }
   }
 
+  [[nodiscard]] const MeasuredInterval& get_interval() const { return interval_; }
+
   std::vector<uint64_t> delay_histogram = std::vector<uint64_t>(histogram_size);
   uint64_t byte_count = 0;
   /// Frames with wrong bytes, duplicates, and frames out of order.

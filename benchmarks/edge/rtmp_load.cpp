@@ -31,7 +31,7 @@ struct Options {
   std::string http_address;
   std::string ca_file;
   std::string native_address;
-  bool uses_quic = false;
+  TransportChoice transport = TransportChoice::tcp;
   std::string whep_address;
   std::string websocket_address;
   std::string clip_path;
@@ -49,6 +49,7 @@ struct Totals {
   uint64_t admitted_viewer_count = 0;
   uint64_t expected_frame_count = 0;
   uint64_t join_count = 0;
+  AdmittedTotals admitted;
 };
 
 struct Load {
@@ -127,8 +128,7 @@ std::unique_ptr<ViewerGroup> create_viewer_group(const Load& load, FrameChecker&
   const Options& options = load.options;
   if (!options.native_address.empty()) {
     return create_native_viewers(get_value_or_throw(SocketAddress::resolve(options.native_address)),
-                                 options.uses_quic ? TransportChoice::quic : TransportChoice::tcp,
-                                 checker);
+                                 options.transport, checker);
   }
   if (!options.websocket_address.empty()) {
     return create_websocket_viewers(
@@ -174,6 +174,7 @@ Totals run_viewers(Load& load, size_t thread_index) {
       totals.join_count += load.interval.contains(load.clock.get_time()) ? 1 : 0;
     }
   }
+  totals.admitted = group->count_admitted_frames();
   totals.admitted_viewer_count = stream_indexes.size();
   for (const size_t index : stream_indexes) {
     totals.expected_frame_count += load.measured_frame_counts[index];
@@ -202,7 +203,15 @@ nlohmann::json summarize_totals(const std::vector<Totals>& parts, const Options&
   const uint64_t on_time_count =
       cumulative_counts[frame_deadline / FrameChecker::histogram_step - 1];
   const uint64_t byte_count = sum_parts([](const Totals& part) { return part.frames.byte_count; });
+  const auto sum_admitted = [&](uint64_t AdmittedTotals::* member) {
+    return static_cast<double>(
+        sum_parts([&](const Totals& part) { return part.admitted.*member; }));
+  };
   return {
+      {"served_viewers", sum_admitted(&AdmittedTotals::viewer_count)},
+      {"served_decodable_ratio",
+       sum_admitted(&AdmittedTotals::decodable_frame_count) /
+           std::max(sum_admitted(&AdmittedTotals::expected_frame_count), 1.0)},
       {"viewers", sum_parts(std::mem_fn(&Totals::admitted_viewer_count))},
       {"frames", frame_count},
       {"missing_frames", expected_count - frame_count},
@@ -268,7 +277,12 @@ int main(int argc, char** argv) {
   app.add_option("--http", options.http_address, "Play HTTP-FLV from this host:port");
   app.add_option("--ca-file", options.ca_file, "With --http: use TLS and trust this certificate");
   app.add_option("--native", options.native_address, "Play natively from this host:port");
-  app.add_flag("--quic", options.uses_quic, "With --native: use QUIC instead of TCP");
+  app.add_flag_callback(
+      "--quic", [&] { options.transport = zephyr::TransportChoice::quic; },
+      "With --native: use QUIC instead of TCP");
+  app.add_flag_callback(
+      "--phones", [&] { options.transport = zephyr::TransportChoice::automatic; },
+      "With --native: each viewer is a client with the default transport");
   app.add_option("--websocket", options.websocket_address, "Play WebSocket from this host:port");
   app.add_option("--whep", options.whep_address, "Play over WHEP from this host:port");
   app.add_option("--clip", options.clip_path, "An FLV file with H.264 and AAC")->required();

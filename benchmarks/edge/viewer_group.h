@@ -15,6 +15,13 @@ namespace zephyr {
 inline constexpr size_t video_header_size = 5;
 inline constexpr size_t audio_header_size = 2;
 
+/// Of the viewers that got a frame, from their first frame to the end of the measured interval.
+struct AdmittedTotals {
+  uint64_t viewer_count = 0;
+  uint64_t expected_frame_count = 0;
+  uint64_t decodable_frame_count = 0;
+};
+
 /// One thread's viewers, each with its own connection. Failures throw.
 class ViewerGroup {
  public:
@@ -25,6 +32,8 @@ class ViewerGroup {
   virtual void remove_newest_viewer() = 0;
   /// Passes the frames that have arrived to the group's `FrameChecker`, without blocking.
   virtual void poll_viewers() = 0;
+  /// Empty unless the viewers retry by themselves after a refusal.
+  [[nodiscard]] virtual AdmittedTotals count_admitted_frames() const { return {}; }
 };
 
 std::unique_ptr<ViewerGroup> create_rtmp_viewers(const SocketAddress& server,
@@ -33,7 +42,8 @@ std::unique_ptr<ViewerGroup> create_rtmp_viewers(const SocketAddress& server,
 std::unique_ptr<ViewerGroup> create_flv_viewers(const SocketAddress& server,
                                                 const TlsContext& tls_context,
                                                 FrameChecker& checker);
-/// These use the client library, so the server also answers its pings.
+/// These use the client library, so the server also answers its pings. With
+/// `TransportChoice::automatic`, each is a client of its own, as a phone is.
 std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server,
                                                    TransportChoice transport,
                                                    FrameChecker& checker);
