@@ -39,8 +39,8 @@ class AccessMonitor {
   void record_round_trip(TimePoint start_time) {
     latest_start_time_ = std::max(latest_start_time_, start_time);
   }
-  [[nodiscard]] bool has_round_trip_after(TimePoint time) const {
-    return latest_start_time_ > time;
+  [[nodiscard]] bool has_round_trip_since(TimePoint time) const {
+    return latest_start_time_ >= time;
   }
 
  private:

@@ -22,6 +22,8 @@ struct ClientConfig {
   Duration handshake_probe_delay = 400ms;
   /// The wait before another attempt when every edge has failed.
   Duration retry_delay = 200ms;
+  /// While edges keep refusing a viewer, its wait doubles up to this.
+  Duration max_refusal_delay = 2800ms;
 };
 
 struct ClientStatistics {
@@ -54,6 +56,13 @@ class Client {
   /// Makes a live edge send something, over a new connection if necessary.
   void probe_edge(const std::string& address, TimePoint now) {
     acquire_connection(address, now).request_reply(now);
+  }
+
+  /// Sends `message` on channel 0, over a new connection if necessary.
+  void send_connection_control(const std::string& address,
+                               const proto::native::ClientMessage& message, TimePoint now) {
+    append_control_message(acquire_connection(address, now).get_stream().prepare_output(),
+                           connection_channel, message);
   }
 
   [[nodiscard]] AccessMonitor& get_access_monitor() { return access_monitor_; }

@@ -19,6 +19,8 @@ constexpr Duration ping_margin = 40ms;
 constexpr Duration probe_interval = 80ms;
 /// After another edge's reply, a live edge gets the round trip plus this time for its own.
 constexpr Duration reply_margin = 20ms;
+/// A probe that takes no longer than the round trip plus this time has not waited out a stall.
+constexpr Duration prompt_probe_margin = 50ms;
 
 std::unique_ptr<ByteStream> open_edge_stream(Transport& transport, const std::string& address,
                                              ByteStreamListener& listener, ConnectionUse use,
@@ -56,6 +58,7 @@ EdgeConnection::EdgeConnection(Transport& transport, const std::string& address,
 ChannelId EdgeConnection::add_channel(ChannelListener& listener) {
   const ChannelId channel{++last_channel_id_};
   channels_.emplace(channel, &listener);
+  has_new_channel_ = true;
   return channel;
 }
 
@@ -101,7 +104,7 @@ void EdgeConnection::advance_time(TimePoint now) {
   if (has_failed_) {
     return;
   }
-  if (!channels_.empty()) {
+  if (std::exchange(has_new_channel_, false) || !channels_.empty()) {
     last_use_time_ = now;
   }
   if (!handshake_duration_) {
@@ -122,7 +125,9 @@ void EdgeConnection::advance_time(TimePoint now) {
   if (uplink_) {
     uplink_->advance_time(now);
   }
-  const bool is_idle = !unanswered_ping_time_ && now - last_receive_time_ >= ping_delay;
+  // The pings of refused clients would cost a full edge as much as its viewers do.
+  const bool is_idle =
+      !channels_.empty() && !unanswered_ping_time_ && now - last_receive_time_ >= ping_delay;
   const Duration interval = pong_count_ < initial_sample_count && !is_reading_paused_
                                 ? initial_ping_interval
                                 : config_.clock_ping_interval;
@@ -133,10 +138,11 @@ void EdgeConnection::advance_time(TimePoint now) {
 
 bool EdgeConnection::check_silence(Duration ping_delay, TimePoint now) {
   // The wait is timed from the ping, so a client that was descheduled does not blame the edge.
-  const Duration round_trip = pong_count_ > 1 ? clock_.get_round_trip_time() : *handshake_duration_;
+  const Duration round_trip = get_round_trip();
   const Duration ping_wait = now - *unanswered_ping_time_ - round_trip;
   const Duration silence = now - last_receive_time_ - round_trip;
-  if (ping_wait < ping_margin || silence < ping_delay || stream_->has_pending_input()) {
+  const bool is_overdue = suspicion_ || (ping_wait >= ping_margin && silence >= ping_delay);
+  if (!is_overdue || stream_->has_pending_input()) {
     return false;
   }
   const bool has_timed_out =
@@ -144,26 +150,50 @@ bool EdgeConnection::check_silence(Duration ping_delay, TimePoint now) {
   if (channels_.empty()) {
     return has_timed_out;
   }
-  if (!suspicion_) {
-    suspicion_ = {.start_time = now, .next_probe_time = now};
-    stream_->report_silence();
-    // If the last packet in either direction was lost, a later one starts its retransmission.
-    send_ping(now);
+  handle_silence(now);
+  if (!suspicion_->reply_deadline && access_monitor_.has_round_trip_since(*unanswered_ping_time_)) {
+    confirm_access(now);
   }
-  std::optional<TimePoint>& confirmation_time = suspicion_->access_confirmation_time;
-  if (!confirmation_time && access_monitor_.has_round_trip_after(*unanswered_ping_time_)) {
-    confirmation_time = now;
-    stream_->probe_path();
-  }
-  if (confirmation_time && has_timed_out && now - *confirmation_time >= round_trip + reply_margin &&
-      !stream_->is_repairing_loss(config_.silence_timeout + round_trip)) {
-    return true;
-  }
-  if (!confirmation_time && now >= suspicion_->next_probe_time) {
-    access_monitor_.probe_alternate_edges(address_, now > suspicion_->start_time, now);
+  if (suspicion_->reply_deadline) {
+    if (has_timed_out && now >= *suspicion_->reply_deadline &&
+        !stream_->is_repairing_loss(config_.silence_timeout + round_trip)) {
+      return true;
+    }
+  } else if (now >= suspicion_->next_probe_time) {
+    access_monitor_.probe_alternate_edges(address_, /*probes_all_ranks=*/true, now);
     suspicion_->next_probe_time = now + round_trip + probe_interval;
   }
   return ping_wait >= config_.access_stall_timeout;
+}
+
+void EdgeConnection::handle_silence(TimePoint now) {
+  if (suspicion_ || channels_.empty() || has_failed_) {
+    return;
+  }
+  suspicion_ = {.start_time = now, .next_probe_time = now + get_round_trip() + probe_interval};
+  stream_->report_silence();
+  // If the last packet in either direction was lost, a later one starts its retransmission.
+  send_ping(now);
+  stream_->probe_path();
+  if (!access_monitor_.has_round_trip_since(*unanswered_ping_time_)) {
+    access_monitor_.probe_alternate_edges(address_, /*probes_all_ranks=*/false, now);
+  }
+}
+
+void EdgeConnection::confirm_access(TimePoint now) {
+  const Duration round_trip = get_round_trip();
+  // After a prompt probe, the ping that left with it has had a working link too. Otherwise the link
+  // may have recovered only now.
+  const TimePoint start_time = suspicion_->start_time;
+  const bool is_prompt = now - start_time <= round_trip + prompt_probe_margin;
+  suspicion_->reply_deadline =
+      std::max((is_prompt ? start_time : now) + round_trip, now) + reply_margin;
+  stream_->probe_path();
+  visit_channels([&](ChannelListener& listener) { listener.handle_edge_silence(start_time, now); });
+}
+
+Duration EdgeConnection::get_round_trip() const {
+  return pong_count_ > 1 ? clock_.get_round_trip_time() : handshake_duration_.value();
 }
 
 void EdgeConnection::request_reply(TimePoint now) {

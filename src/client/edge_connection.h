@@ -41,6 +41,9 @@ class ChannelListener {
   }
   /// The `Uplink` has dropped a frame of this channel.
   virtual void handle_frame_drop(const MessageTraits& /*traits*/, TimePoint /*now*/) {}
+  /// The edge has been silent since `start_time`, when another one was probed, although the access
+  /// link works. Its failure is likely to follow.
+  virtual void handle_edge_silence(TimePoint /*start_time*/, TimePoint /*now*/) {}
   /// The connection is dead; no other event follows.
   virtual void handle_edge_failure(const Error& error, TimePoint now) = 0;
   /// The edge is isolated or draining. Repeated while that lasts. `alternate_address` may be empty.
@@ -97,7 +100,7 @@ class EdgeConnection final : private ByteStreamListener {
   [[nodiscard]] size_t get_channel_count() const { return channels_.size(); }
   [[nodiscard]] ConnectionUse get_use() const { return use_; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
-  /// True from an overdue ping until the next input or the failure.
+  /// True from an overdue reply until the next input or the failure.
   [[nodiscard]] bool is_suspected() const { return suspicion_.has_value(); }
   /// True once the connection has had no channel for long enough to be closed.
   [[nodiscard]] bool is_expired(TimePoint now) const;
@@ -106,8 +109,9 @@ class EdgeConnection final : private ByteStreamListener {
   struct Suspicion {
     TimePoint start_time;
     TimePoint next_probe_time;
-    /// When another connection showed that the access link works.
-    std::optional<TimePoint> access_confirmation_time;
+    /// Set once another connection has shown that the access link works: by when a live edge
+    /// replies.
+    std::optional<TimePoint> reply_deadline;
   };
 
   void handle_tcp_handshake() override { access_monitor_.record_round_trip(open_time_); }
@@ -116,9 +120,13 @@ class EdgeConnection final : private ByteStreamListener {
   void handle_bytes(ByteSpan bytes, TimePoint now) override;
   void handle_disconnect(const Error& error, TimePoint now) override;
   void handle_activity(TimePoint now) override;
+  void handle_silence(TimePoint now) override;
 
   /// Probes other edges once the unanswered ping is overdue. Returns true if the edge has failed.
   bool check_silence(Duration ping_delay, TimePoint now);
+  void confirm_access(TimePoint now);
+  /// Requires a completed handshake.
+  [[nodiscard]] Duration get_round_trip() const;
   Result<void> dispatch_message(const NativeMessage& message, TimePoint now);
   Result<void> handle_connection_control(const proto::native::EdgeMessage& message, TimePoint now);
   void store_ticket(const proto::native::ResumptionTicket& ticket);
@@ -153,6 +161,8 @@ class EdgeConnection final : private ByteStreamListener {
   std::optional<Duration> handshake_duration_;
   /// Media has arrived since the last pong.
   bool is_media_flowing_ = false;
+  /// A channel was opened since the last tick, although it may be closed again.
+  bool has_new_channel_ = false;
   bool is_reading_paused_ = false;
   bool has_failed_ = false;
 };

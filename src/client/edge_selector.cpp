@@ -16,6 +16,20 @@ void EdgeSelector::connect_best_edge(TimePoint now) {
 }
 
 void EdgeSelector::connect_next_edge(TimePoint now) {
+  refusal_count_ = 0;
+  select_next_edge(client_.get_config().retry_delay, now);
+}
+
+void EdgeSelector::connect_after_refusal(TimePoint now) {
+  const ClientConfig& config = client_.get_config();
+  const Duration max_delay = std::min<Duration>(
+      config.retry_delay * (1 << std::min<size_t>(refusal_count_, 16)), config.max_refusal_delay);
+  // The jitter keeps the clients that were refused together from returning together.
+  const Duration jitter(generate_random_uint64() % (max_delay.count() / 2 + 1));
+  refusal_count_ += select_next_edge(std::max(max_delay - jitter, config.retry_delay), now) ? 1 : 0;
+}
+
+bool EdgeSelector::select_next_edge(Duration retry_delay, TimePoint now) {
   cancel_retry();
   const EdgeConnection::Health health = client_.get_edge_health((*edges_)[index_]);
   const bool has_connection_failed = health.consecutive_failure_count > 0;
@@ -25,18 +39,18 @@ void EdgeSelector::connect_next_edge(TimePoint now) {
     healthy = client_.find_healthy_edge(edges_, index_ + 1, now);
   }
   index_ = healthy.value_or((index_ + 1) % edges_->size());
-  if (++failure_count_ < edges_->size() && healthy) {
-    requires_reply_ = has_connection_failed;
-    if (has_connection_failed) {
-      client_.probe_edge((*edges_)[index_], now);
-    }
-    // The next edge may have been probed already, while the failed one was silent.
-    const bool has_just_failed = health.failure_time == now;
-    start_attempt(has_just_failed ? health.probe_start_time.value_or(now) : now, now);
-  } else {
-    requires_reply_ = has_connection_failed;
-    retry_timer_.set_expiry(now + client_.get_config().retry_delay);
+  requires_reply_ = has_connection_failed;
+  if (++failure_count_ >= edges_->size() || !healthy) {
+    retry_timer_.set_expiry(now + retry_delay);
+    return true;
   }
+  if (has_connection_failed) {
+    client_.probe_edge((*edges_)[index_], now);
+  }
+  // The next edge may have been probed already, while the failed one was silent.
+  const bool has_just_failed = health.failure_time == now;
+  start_attempt(has_just_failed ? health.probe_start_time.value_or(now) : now, now);
+  return false;
 }
 
 void EdgeSelector::cancel_retry() {
@@ -131,11 +145,20 @@ bool EdgeSelector::has_next_edge_answered(TimePoint start_time, TimePoint now) c
   return index && client_.get_edge_health((*edges_)[*index]).last_receive_time >= start_time;
 }
 
+const std::string* EdgeSelector::find_responsive_edge(TimePoint start_time, TimePoint now) const {
+  const auto edge = std::ranges::find_if(*edges_, [&](const std::string& address) {
+    const EdgeConnection::Health health = client_.get_edge_health(address);
+    return address != (*edges_)[index_] && client_.is_edge_healthy(address, now) &&
+           std::max(health.last_receive_time, health.last_connect_time) >= start_time;
+  });
+  return edge == edges_->end() ? nullptr : &*edge;
+}
+
 void EdgeSelector::set_edges(EdgeList edges) {
   cancel_retry();
   edges_ = std::move(edges);
   index_ = 0;
-  failure_count_ = 0;
+  record_success();
 }
 
 bool EdgeSelector::has_healthy_alternative(TimePoint now) const {

@@ -25,9 +25,12 @@ class EdgeSelector {
 
   /// Calls `connect`, now or after a delay, for an edge after the current one.
   void connect_next_edge(TimePoint now);
+  /// The same after a refusal of a viewer. The delay grows with each one, so that the retries of a
+  /// crowd leave a full edge the time for its viewers.
+  void connect_after_refusal(TimePoint now);
 
   /// The current attempt works, so the next failure is retried without a delay.
-  void record_success() { failure_count_ = 0; }
+  void record_success() { failure_count_ = refusal_count_ = 0; }
 
   /// Ranks an edge that the current one suggested directly after it. Ignores an empty or known
   /// address, and a plain one from a TLS edge. A list of `max_edge_count` loses its last other
@@ -38,6 +41,8 @@ class EdgeSelector {
   void prepare_next_edge(TimePoint now);
   /// That edge has sent something since `start_time`.
   [[nodiscard]] bool has_next_edge_answered(TimePoint start_time, TimePoint now) const;
+  /// The best-ranked other healthy edge that has answered since `start_time`, or null.
+  [[nodiscard]] const std::string* find_responsive_edge(TimePoint start_time, TimePoint now) const;
 
   void set_edges(EdgeList edges);
   void cancel_retry();
@@ -46,6 +51,8 @@ class EdgeSelector {
   [[nodiscard]] bool has_healthy_alternative(TimePoint now) const;
 
  private:
+  /// Returns true if the attempt waits for `retry_delay`.
+  bool select_next_edge(Duration retry_delay, TimePoint now);
   /// `probe_time` is when the current edge was first asked for a reply.
   void start_attempt(TimePoint probe_time, TimePoint now);
   void retry_attempt(TimePoint now);
@@ -67,6 +74,8 @@ class EdgeSelector {
   std::vector<size_t> probed_indexes_;
   size_t index_ = 0;
   size_t failure_count_ = 0;
+  /// The consecutive refusals that were followed by a delay.
+  size_t refusal_count_ = 0;
 };
 
 }  // namespace zephyr

@@ -121,6 +121,9 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     if (std::exchange(has_activity, false) && listener != nullptr) {
       listener->handle_activity(now);
     }
+    if (std::exchange(has_silence, false) && listener != nullptr) {
+      listener->handle_silence(now);
+    }
   }
 
   void send_packet(ByteSpan packet) {
@@ -233,6 +236,7 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     }
     if (!tunnel && !session_token.empty() && (is_refused || now >= start_time + tunnel_delay)) {
       open_tunnel();
+      has_silence = true;
     }
     // The interval grows, so that probes do not add to the load of an edge that is behind.
     const Duration interval =
@@ -314,6 +318,7 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   TimePoint echo_time;
   bool has_echo = false;
   bool has_activity = false;
+  bool has_silence = false;
   bool is_refused = false;
   bool is_reading_paused = false;
   bool is_waiting_for_input = false;

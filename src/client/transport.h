@@ -43,6 +43,8 @@ class ByteStreamListener {
   /// A packet arrived from an edge that receives this client, whether or not it completed a
   /// message.
   virtual void handle_activity(TimePoint /*now*/) {}
+  /// Packets that a live edge would have sent by now have not arrived.
+  virtual void handle_silence(TimePoint /*now*/) {}
   /// A frame from `ByteStream::send_frame` was replaced by `ClientMessage.dropped_frame`. The edge
   /// may have received it nevertheless.
   virtual void handle_frame_drop(const MessageTraits& /*traits*/, TimePoint /*now*/) {}

@@ -170,6 +170,8 @@ class RacingTransport::Stream final : public ByteStream {
 
     void handle_activity(TimePoint now) override { race.listener_.handle_activity(now); }
 
+    void handle_silence(TimePoint now) override { race.listener_.handle_silence(now); }
+
     void handle_frame_drop(const MessageTraits& traits, TimePoint now) override {
       race.listener_.handle_frame_drop(traits, now);
     }

@@ -57,6 +57,12 @@ struct Viewer::Source final : ChannelListener {
     viewer.handle_source_failure(*this, error, now);
   }
 
+  void handle_edge_silence(TimePoint start_time, TimePoint now) override {
+    if (this == viewer.source_.get()) {
+      viewer.prepare_next_edge(start_time, now);
+    }
+  }
+
   void handle_edge_unavailable(const std::string& alternate_address, TimePoint now) override {
     if (this == viewer.source_.get()) {
       viewer.handle_edge_unavailable(alternate_address, now);
@@ -148,7 +154,7 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
                                             message.closed().detail())});
   } else if (message.has_closed()) {
     selector_.add_alternate_edge(message.closed().alternate_address());
-    handle_source_failure(source, {message.closed().detail()}, now);
+    handle_source_failure(source, {message.closed().detail()}, now, /*is_refusal=*/true);
   }
 }
 
@@ -214,7 +220,8 @@ void Viewer::advance_handover(TimePoint now) {
   }
 }
 
-void Viewer::handle_source_failure(Source& source, const Error& error, TimePoint now) {
+void Viewer::handle_source_failure(Source& source, const Error& error, TimePoint now,
+                                   bool is_refusal) {
   if (&source == draining_source_.get()) {
     complete_handover(now);
     return;
@@ -225,7 +232,23 @@ void Viewer::handle_source_failure(Source& source, const Error& error, TimePoint
   handover_timer_.cancel_expiry();
   flow_.record_edge_failure(now);
   listener_.handle_edge_error(error);
-  selector_.connect_next_edge(now);
+  if (is_refusal) {
+    selector_.connect_after_refusal(now);
+  } else {
+    selector_.connect_next_edge(now);
+  }
+}
+
+void Viewer::prepare_next_edge(TimePoint silence_start_time, TimePoint now) {
+  const std::string* address = selector_.find_responsive_edge(silence_start_time, now);
+  if (address != nullptr && sequencer_.get_position()) {
+    proto::native::ClientMessage message;
+    message.mutable_prepare_stream()->set_stream(name_.get_text());
+    message.mutable_prepare_stream()->set_token(config_.token);
+    message.mutable_prepare_stream()->set_grant(grant_);
+    message.mutable_prepare_stream()->set_rendition(sequencer_.get_rendition());
+    client_.send_connection_control(*address, message, now);
+  }
 }
 
 void Viewer::handle_edge_unavailable(const std::string& alternate_address, TimePoint now) {

@@ -42,7 +42,10 @@ class Viewer {
   void handle_gap(const proto::native::GapReport& gap, TimePoint now);
   void handle_frame(Source& source, ReceivedFrame received, TimePoint now);
   void handle_decode_only_frame(const Source& source, const Frame& frame, TimePoint now);
-  void handle_source_failure(Source& source, const Error& error, TimePoint now);
+  void handle_source_failure(Source& source, const Error& error, TimePoint now,
+                             bool is_refusal = false);
+  /// Lets the next edge fetch the stream while the current one is silent.
+  void prepare_next_edge(TimePoint silence_start_time, TimePoint now);
   void handle_edge_unavailable(const std::string& alternate_address, TimePoint now);
   /// Delivers the held frames that continue the sequence, and completes the handover if it can.
   void advance_handover(TimePoint now);

@@ -53,6 +53,8 @@ struct EdgeStatistics {
   Statistic evicted_connections;
   Statistic refused_viewers;
   Statistic evicted_viewers;
+  Statistic prepared_streams;
+  Statistic unprepared_streams;
   Statistic refused_publishers;
   Statistic revoked_clients;
   Statistic protocol_errors;

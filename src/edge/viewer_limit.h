@@ -1,30 +1,52 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <memory>
 
 #include "base/loop_monitor.h"
 
 namespace zephyr {
 
-/// Estimates how many viewers a worker can serve. A viewer costs nothing until its first keyframe,
-/// so a flash crowd would be admitted whole before it shows in the utilization. Sans-I/O.
+/// The share of a core that a connection with one viewer of 3 Mbit/s is assumed to take, until it
+/// is measured; see docs/performance.md.
+namespace viewer_cost {
+inline constexpr double tcp = 1.0 / 5900;
+inline constexpr double webrtc = 1.0 / 1800;
+inline constexpr double native_udp = 1.0 / 1250;
+inline constexpr double web_transport = 1.0 / 550;
+}  // namespace viewer_cost
+
+/// Predicts a worker's utilization from the connections that it has admitted. A viewer costs
+/// nothing until its first keyframe, so a flash crowd would be admitted whole before it shows in
+/// the measured utilization. Sans-I/O.
 class ViewerLimit {
  public:
-  /// Call it for each sample of the worker's `LoopMonitor`. Viewers that share a connection count
-  /// once.
-  void record_sample(double utilization, size_t viewer_count);
+  /// Counts one connection until its destruction, which may follow that of the limit.
+  using Reservation = std::shared_ptr<void>;
 
-  [[nodiscard]] bool is_reached(size_t viewer_count) const { return viewer_count >= limit_; }
+  /// `cost` is one of `viewer_cost`.
+  [[nodiscard]] Reservation reserve_connection(double cost);
+
+  /// Call it for each sample of the worker's `LoopMonitor`.
+  void record_sample(double utilization);
+
+  /// New viewers leave a reserve for those that come from a failed edge.
+  [[nodiscard]] bool is_reached(bool is_resuming = false) const;
 
  private:
-  /// About what one core serves at 3 Mbit/s. More are admitted as measurements show room.
-  static constexpr size_t initial_limit = 5000;
-  /// Only viewers older than this count as measured.
-  static constexpr Duration measurement_delay = 3s;
+  /// Covers a keyframe interval, in which the utilization varies widely.
+  static constexpr Duration averaging_time = 2s;
+  /// Adds the wait for a first keyframe, and the smoothing of the `LoopMonitor`.
+  static constexpr Duration measurement_delay = averaging_time + 2250ms;
 
-  boost::circular_buffer<size_t> recent_viewer_counts_ =
-      boost::circular_buffer<size_t>(measurement_delay / LoopMonitor::sample_interval, 0);
-  size_t limit_ = initial_limit;
+  /// The sum over the reservations.
+  std::shared_ptr<double> reserved_cost_ = std::make_shared<double>();
+  boost::circular_buffer<double> recent_costs_ =
+      boost::circular_buffer<double>(measurement_delay / LoopMonitor::sample_interval, 0.0);
+  boost::circular_buffer<double> recent_utilizations_ =
+      boost::circular_buffer<double>(averaging_time / LoopMonitor::sample_interval, 0.0);
+  double measured_cost_ = 0;
+  double mean_utilization_ = 0;
 };
 
 }  // namespace zephyr

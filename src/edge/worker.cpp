@@ -367,20 +367,11 @@ void Worker::notify_status_change() {
   }
 }
 
-size_t Worker::count_viewer_connections() const {
-  // A viewer on QUIC costs as much as this many on TCP.
-  constexpr int64_t quic_weight = 7;
-  const int64_t viewer_count = statistics_.viewers.get();
-  const int64_t quic_count = std::min(viewer_count, statistics_.quic_connections.get());
-  return quic_weight * quic_count +
-         std::min(viewer_count - quic_count, statistics_.connections.get());
-}
-
 Result<void> Worker::check_availability() const {
   if (status_.is_draining) {
     return make_error("this edge is draining; connect to another edge");
   }
-  if (is_core_saturated_ || is_saturated_ || viewer_limit_.is_reached(count_viewer_connections())) {
+  if (is_core_saturated_ || is_saturated_) {
     return make_cpu_limit_error();
   }
   return {};
@@ -406,7 +397,13 @@ Result<void> Worker::check_limit(const Statistic& count, size_t edge_limit) cons
   return {};
 }
 
-Result<void> Worker::admit_viewer(WriteTarget& target, const StreamName& name) {
+Result<void> Worker::admit_viewer(WriteTarget& target, const StreamName& name, bool is_resuming) {
+  // A player keeps its admission when it changes streams.
+  const bool is_admitted = target.reservation != nullptr &&
+                           target.subscription_count < ViewerQuota::max_player_subscription_count;
+  if (!is_admitted && !status_.is_draining && viewer_limit_.is_reached(is_resuming)) {
+    return make_cpu_limit_error();
+  }
   if (Result<void> availability = admit_client(true); !availability) {
     return availability;
   }
@@ -423,12 +420,22 @@ Result<std::unique_ptr<Subscription>> Worker::open_subscription(WriteTarget& tar
                                                                 ViewerEncoder& encoder,
                                                                 const SubscriptionOptions& options,
                                                                 EvictionHandler evict) {
-  if (const Result<void> admission = admit_viewer(target, name); !admission) {
+  if (const Result<void> admission = admit_viewer(target, name, options.resume_after.has_value());
+      !admission) {
     statistics_.refused_viewers.add();
     return std::unexpected(admission.error());
   }
+  if (!target.reservation) {
+    target.reservation = viewer_limit_.reserve_connection(target.get_viewer_cost());
+  }
   return viewer_quota_.create_subscription(streams_.open_stream(name), target, encoder, options,
                                            std::move(evict), get_time());
+}
+
+void Worker::prepare_stream(const StreamName& name) {
+  if (check_availability() && !viewer_limit_.is_reached(/*is_resuming=*/true)) {
+    prepared_streams_.prepare_stream(name, get_time());
+  }
 }
 
 void Worker::restart_subscription(std::unique_ptr<Subscription>& subscription, WriteTarget& target,
@@ -555,6 +562,7 @@ void Worker::complete_request(RequestId request, CoreEvent& event) {
 void Worker::run_maintenance() {
   const TimePoint now = record_activity();
   sample_utilization(now);
+  prepared_streams_.release_expired_streams(now);
   if (now >= next_eviction_time_) {
     next_eviction_time_ = now + eviction_interval;
     streams_.evict_expired_entries(now);
@@ -580,12 +588,13 @@ void Worker::sample_utilization(TimePoint now) {
   if (is_core_saturated_ || is_core_shedding_) {
     slow_start_.record_overload(now);
   }
-  viewer_limit_.record_sample(load.utilization, count_viewer_connections());
+  viewer_limit_.record_sample(load.utilization);
   statistics_.utilization_permille.set(static_cast<int64_t>(load.utilization * 1000));
   statistics_.write_delay_us.set(scheduler_.get_delay().count());
   statistics_.read_interval_us.set(read_coalescer_.get_interval().count());
-  const bool has_room = check_limit(statistics_.viewers, config_.max_viewer_count) ||
-                        viewer_quota_.has_evictable_viewer();
+  const bool has_room =
+      !viewer_limit_.is_reached() && (check_limit(statistics_.viewers, config_.max_viewer_count) ||
+                                      viewer_quota_.has_evictable_viewer());
   statistics_.is_full.set(check_availability() && !is_core_shedding_ && has_room ? 0 : 1);
   const size_t active_connection_count = connections_.size() - idle_connections_.get_item_count();
   statistics_.is_at_connection_limit.set(

@@ -13,6 +13,7 @@
 #include "base/loop_monitor.h"
 #include "edge/connection.h"
 #include "edge/live_stream.h"
+#include "edge/prepared_streams.h"
 #include "edge/publication.h"
 #include "edge/replay_queue.h"
 #include "edge/shared_edge_state.h"
@@ -43,6 +44,8 @@ class Worker {
                                                           ViewerEncoder& encoder,
                                                           const SubscriptionOptions& options = {},
                                                           EvictionHandler evict = nullptr);
+  /// Fetches the stream for a viewer that may soon resume here; see `PreparedStreams`.
+  void prepare_stream(const StreamName& name);
   /// Replaces `subscription` by one that starts anew. The viewer stays admitted.
   void restart_subscription(std::unique_ptr<Subscription>& subscription, WriteTarget& target,
                             ViewerEncoder& encoder, const SubscriptionOptions& options);
@@ -125,14 +128,12 @@ class Worker {
   RequestHandle add_request(RequestId request, std::function<void(CoreEvent&)> callback);
   void run_maintenance();
   void sample_utilization(TimePoint now);
-  /// An upper bound.
-  [[nodiscard]] size_t count_viewer_connections() const;
   /// These explain why a client is refused, if it is.
   [[nodiscard]] Result<void> check_availability() const;
   /// `check_availability`, and the limits that follow an overload.
   Result<void> admit_client(bool is_viewer);
   [[nodiscard]] Result<void> check_limit(const Statistic& count, size_t edge_limit) const;
-  Result<void> admit_viewer(WriteTarget& target, const StreamName& name);
+  Result<void> admit_viewer(WriteTarget& target, const StreamName& name, bool is_resuming);
   void handle_stream_state(LiveStream& stream, const StreamStateChanged& state, TimePoint now);
   void notify_status_change();
   void send_command(EdgeCommand command) { buffered_commands_.push_back(std::move(command)); }
@@ -169,6 +170,7 @@ class Worker {
   ViewerQuota viewer_quota_;
   WatchPacer watch_pacer_;
   StreamTable streams_;
+  PreparedStreams prepared_streams_{streams_, statistics_};
   absl::flat_hash_map<PublisherId, Publication*> publications_;
   absl::flat_hash_map<RequestId, std::function<void(CoreEvent&)>> requests_;
   absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;

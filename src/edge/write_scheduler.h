@@ -6,6 +6,7 @@
 #include "edge/client_key.h"
 #include "edge/edge_config.h"
 #include "edge/subscription.h"
+#include "edge/viewer_limit.h"
 
 namespace zephyr {
 
@@ -32,6 +33,9 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   /// Never changes.
   [[nodiscard]] virtual ClientKey get_client_key() { return {}; }
 
+  /// One of `viewer_cost`.
+  [[nodiscard]] virtual double get_viewer_cost() const { return viewer_cost::tcp; }
+
   /// Queues `subscription` for the next flush, which occurs no later than `time`.
   void add_ready_subscription(Subscription& subscription, TimePoint time);
 
@@ -41,6 +45,8 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   /// trip for the transmission of a keyframe.
   [[nodiscard]] Duration get_downlink_delay() const { return downlink_delay_; }
 
+  /// Set from the first viewer's admission on.
+  ViewerLimit::Reservation reservation;
   /// Maintained by `ViewerQuota`.
   size_t subscription_count = 0;
   /// The sum over the subscriptions, which maintain it.

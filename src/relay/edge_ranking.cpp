@@ -18,7 +18,7 @@ constexpr double connection_limit_distance_km = 30'000;
 struct RankedEdge {
   /// How many better edges the same site has.
   size_t site_rank = 0;
-  /// 0 for the edges that are equivalent to the nearest one.
+  /// That of the nearest edge to which this one is equivalent.
   double distance_km = 0;
   bool is_at_publisher_limit = false;
   /// The lowest of independent exponential draws wins in proportion to its rate.
@@ -27,6 +27,27 @@ struct RankedEdge {
 
   auto operator<=>(const RankedEdge&) const = default;
 };
+
+/// Moves the edge that takes over from the first one to the second rank. If the first one's site
+/// fails, each site in turn gets the share of its clients that fits the spare capacity.
+void draw_failover_edge(std::span<RankedEdge> ranking, std::mt19937_64& random) {
+  std::array<int, max_site_count + 1> load_percents{};
+  std::array<int, max_site_count + 1> spare_percents{};
+  for (const RankedEdge& entry : ranking) {
+    const auto site = std::to_underlying(entry.edge->node.site);
+    load_percents[site] += entry.edge->load_percent;
+    spare_percents[site] += std::max(100 - entry.edge->load_percent, 0);
+  }
+  double moved_percent = std::uniform_real_distribution()(random) *
+                         load_percents[std::to_underlying(ranking.front().edge->node.site)];
+  for (auto entry = ranking.begin() + 1; entry != ranking.end() && entry->site_rank == 0; ++entry) {
+    moved_percent -= spare_percents[std::to_underlying(entry->edge->node.site)];
+    if (moved_percent < 0) {
+      std::rotate(ranking.begin() + 1, entry, entry + 1);
+      return;
+    }
+  }
+}
 
 }  // namespace
 
@@ -67,16 +88,26 @@ std::vector<const EdgeCandidate*> rank_edges(std::span<const EdgeCandidate> cand
     return {};
   }
   std::ranges::sort(sorted_distances_km);
-  const double equivalent_km = sorted_distances_km.front() + equivalent_distance_km;
-  // Only the `count` nearest sites, and the equivalent ones, can appear in the result.
+  // The sites form tiers, each of which starts at the first distance beyond the previous tier.
+  std::vector<double> tier_distances_km;
+  for (const double distance_km : sorted_distances_km) {
+    if (tier_distances_km.empty() ||
+        distance_km > tier_distances_km.back() + equivalent_distance_km) {
+      tier_distances_km.push_back(distance_km);
+    }
+  }
+  const auto find_tier_km = [&](double distance_km) {
+    return *(std::ranges::upper_bound(tier_distances_km, distance_km) - 1);
+  };
+  // Only the tiers of the `count` nearest sites, and of one more, can appear in the result.
   const double max_km =
-      std::max(equivalent_km, sorted_distances_km[std::min(count, sorted_distances_km.size() - 1)]);
+      find_tier_km(sorted_distances_km[std::min(count, sorted_distances_km.size() - 1)]);
   std::vector<RankedEdge> ranking;
   for (const EdgeCandidate& edge : candidates) {
-    if (const double distance_km = *distances_km[std::to_underlying(edge.node.site)];
+    if (const double distance_km = find_tier_km(*distances_km[std::to_underlying(edge.node.site)]);
         distance_km <= max_km) {
       const double spare_percent = std::max(100 - edge.load_percent, 1);
-      ranking.push_back({.distance_km = distance_km <= equivalent_km ? 0 : distance_km,
+      ranking.push_back({.distance_km = distance_km,
                          .is_at_publisher_limit = edge.is_at_publisher_limit,
                          .draw = std::exponential_distribution(spare_percent)(random),
                          .edge = &edge});
@@ -88,6 +119,7 @@ std::vector<const EdgeCandidate*> rank_edges(std::span<const EdgeCandidate> cand
     entry.site_rank = site_counts[entry.edge->node.site]++;
   }
   std::ranges::sort(ranking);
+  draw_failover_edge(ranking, random);
   ranking.resize(std::min(count, ranking.size()));
   std::vector<const EdgeCandidate*> edges(ranking.size());
   std::ranges::transform(ranking, edges.begin(), &RankedEdge::edge);

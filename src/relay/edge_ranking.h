@@ -26,9 +26,10 @@ struct EdgeCandidate {
 /// only if its site has no better one.
 std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view);
 
-/// Returns up to `count` edges for a client at the given position, best first. Edges about as near
-/// as the nearest one are drawn in proportion to their spare capacity, which spreads a flash crowd.
-/// No site appears twice before every site has appeared, so a failover leaves a failed site.
+/// Returns up to `count` edges for a client at the given position, best first. Edges about equally
+/// near are drawn in proportion to their spare capacity, which spreads a flash crowd. No site
+/// appears twice before every site has appeared, so a failover leaves a failed site. The second
+/// edge is a farther one for the share of the first site's clients that nearer ones cannot take.
 std::vector<const EdgeCandidate*> rank_edges(std::span<const EdgeCandidate> candidates,
                                              double latitude, double longitude, size_t count,
                                              std::mt19937_64& random);

@@ -59,7 +59,7 @@ TEST(TlsProbeTest, ConfirmsAccessLinkBeforeTlsHandshakeEnds) {
     client.probe_edge(fmt::format("tls://127.0.0.1:{}", acceptor.local_endpoint().port()),
                       start_time);
     const auto is_confirmed = [&] {
-      return client.get_access_monitor().has_round_trip_after(start_time - 1ms);
+      return client.get_access_monitor().has_round_trip_since(start_time - 1ms);
     };
     while (!is_confirmed() && tcp_client.get_time() < start_time + 10s) {
       context.run_one();

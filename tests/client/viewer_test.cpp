@@ -174,6 +174,51 @@ TEST_F(ViewerTest, ResumesAtNextEdgeAfterSilenceTimeout) {
   EXPECT_THAT(events, ElementsAre("1:7", "1:8"));
 }
 
+TEST_F(ViewerTest, NextEdgeFetchesTheStreamFromTheFirstMissingKeepalives) {
+  start_viewer({"a", "b"});
+  send_frame("a", {7, true});
+  edges["a"].is_paused = true;
+  advance_time(130ms);
+  edges["a"].listener->handle_silence(now);
+  advance_time(2 * Client::tick_interval);
+  EXPECT_THAT(edges["b"].prepared_streams, ElementsAre("show"));
+  edges["a"].is_paused = false;
+  advance_time(1s);
+  EXPECT_THAT(edges["b"].requests, IsEmpty());
+}
+
+TEST_F(ViewerTest, PreparesNoEdgeWhileTheAccessLinkStalls) {
+  start_viewer({"a", "b"});
+  send_frame("a", {7, true});
+  edges["a"].is_paused = edges["b"].is_paused = true;
+  advance_time(600ms);
+  edges["a"].is_paused = edges["b"].is_paused = false;
+  advance_time(1s);
+  EXPECT_EQ(edges["b"].connection_count, 1);
+  EXPECT_THAT(edges["b"].prepared_streams, IsEmpty());
+}
+
+TEST_F(ViewerTest, RefusedViewerBacksOffAndSendsNoPingsMeanwhile) {
+  start_viewer({"a"});
+  ScriptedEdge& edge = edges["a"];
+  std::vector<Duration> delays;
+  while (delays.size() < 8) {
+    const TimePoint refusal_time = now;
+    edge.ping_count = 0;
+    send_closed("a", CloseReason::unavailable);
+    for (const ChannelId channel = edge.channel;
+         edge.channel == channel && now < refusal_time + 5s;) {
+      advance_time();
+    }
+    delays.push_back(now - refusal_time);
+  }
+  EXPECT_LE(delays.front(), client.get_config().retry_delay + Client::tick_interval);
+  EXPECT_GE(delays.back(), client.get_config().max_refusal_delay / 2);
+  EXPECT_LE(delays.back(), client.get_config().max_refusal_delay + Client::tick_interval);
+  EXPECT_LE(edge.ping_count, 1);
+  EXPECT_EQ(edge.connection_count, 1);
+}
+
 TEST_F(ViewerTest, DoesNotBlameEdgeWhileReadingIsPaused) {
   start_viewer({"a", "b"});
   client.set_reading_paused(true, now);

@@ -7,22 +7,25 @@ namespace {
 
 /// Offers `offered_count` viewers per sample for 30 s to a worker that can serve `capacity`. A
 /// viewer starts to cost 2 s after it joins. Returns how many were admitted.
-size_t count_admitted_viewers(size_t capacity, size_t offered_count) {
+size_t count_admitted_viewers(size_t capacity, size_t offered_count, double burst_ratio = 0) {
   ViewerLimit limit;
+  std::vector<ViewerLimit::Reservation> reservations;
   LoopMonitor monitor(TimePoint{});
   SchedulerTimes times;
   std::vector<size_t> counts(2s / LoopMonitor::sample_interval);
   for (int index = 0; index < 30s / LoopMonitor::sample_interval; ++index) {
-    size_t count = counts.back();
-    while (count < counts.back() + offered_count && !limit.is_reached(count) &&
+    while (reservations.size() < counts.back() + offered_count && !limit.is_reached() &&
            !monitor.get_load().is_saturated) {
-      ++count;
+      reservations.push_back(limit.reserve_connection(viewer_cost::tcp));
     }
-    counts.push_back(count);
-    const double load = static_cast<double>(counts[index]) / static_cast<double>(capacity);
+    counts.push_back(reservations.size());
+    // The load is higher by `burst_ratio` in one half of each keyframe interval, and lower in the
+    // other.
+    const double load = static_cast<double>(counts[index]) / static_cast<double>(capacity) *
+                        (index % 40 < 20 ? 1 + burst_ratio : 1 - burst_ratio);
     times.running += from_seconds(load * to_seconds(LoopMonitor::sample_interval));
     monitor.take_sample(times, monitor.get_sample_time() + LoopMonitor::sample_interval);
-    limit.record_sample(monitor.get_load().utilization, count);
+    limit.record_sample(monitor.get_load().utilization);
   }
   return counts.back();
 }
@@ -39,6 +42,23 @@ TEST(ViewerLimitTest, StopsBelowInitialLimitIfViewersAreCostly) {
   const size_t count = count_admitted_viewers(1000, 2);
   EXPECT_GE(count, 900);
   EXPECT_LE(count, 1050);
+}
+
+TEST(ViewerLimitTest, AdmitsNoMoreViewersBetweenKeyframeBursts) {
+  EXPECT_LE(count_admitted_viewers(12'000, 50'000, 0.15), 12'000 * 90 / 100);
+}
+
+TEST(ViewerLimitTest, KeepsReserveForResumedViewersAndReleasesClosedConnections) {
+  ViewerLimit limit;
+  std::vector<ViewerLimit::Reservation> reservations;
+  for (const bool is_resuming : {false, true}) {
+    while (!limit.is_reached(is_resuming)) {
+      reservations.push_back(limit.reserve_connection(viewer_cost::native_udp));
+    }
+    EXPECT_NEAR(reservations.size(), is_resuming ? 1250 : 1063, 1);
+  }
+  reservations.resize(1000);
+  EXPECT_FALSE(limit.is_reached());
 }
 
 }  // namespace

@@ -49,6 +49,30 @@ TEST_F(EdgeRankingTest, ListsEverySiteBeforeRepeatingOne) {
   EXPECT_EQ(edges[4]->site_name, "sin");
 }
 
+TEST_F(EdgeRankingTest, SpreadsTheClientsOfAFailedSiteOverEquallyNearOnesBySpareCapacity) {
+  candidates = {{"sin", {SiteId{0}, 0}, {}, 1.35, 103.8, 10},
+                {"cgk", {SiteId{1}, 0}, {}, -6.2, 106.9, 75},
+                {"sgn", {SiteId{2}, 0}, {}, 10.8, 106.7, 25}};
+  int nearer_count = 0;
+  for (int client = 0; client < 10'000; ++client) {
+    nearer_count += rank_near_singapore(2)[1]->site_name == "cgk" ? 1 : 0;
+  }
+  EXPECT_NEAR(nearer_count, 2500, 200);
+}
+
+TEST_F(EdgeRankingTest, SendsFartherWhatTheNearestSiteCannotTakeFromAFailedOne) {
+  candidates = {{"sin", {SiteId{0}, 0}, {}, 1.35, 103.8, 80},
+                {"cgk", {SiteId{1}, 0}, {}, -6.2, 106.9, 80},
+                {"hkg", {SiteId{2}, 0}, {}, 22.3, 114.2, 0},
+                {"fra", {SiteId{3}, 0}, {}, 50.1, 8.7, 0}};
+  std::map<std::string, int> counts;
+  for (int client = 0; client < 10'000; ++client) {
+    ++counts[rank_near_singapore(4)[1]->site_name];
+  }
+  EXPECT_NEAR(counts["cgk"], 2500, 200);
+  EXPECT_EQ(counts["cgk"] + counts["hkg"], 10'000);
+}
+
 /// All pairs' round trips over the scenario's links, which the ranking does not see.
 std::vector<std::vector<double>> compute_round_trips_ms(const Scenario& scenario) {
   const size_t count = scenario.sites.size();

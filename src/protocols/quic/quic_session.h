@@ -44,6 +44,11 @@ class QuicSession final : public WriteTarget,
   void add_admission() override;
   void remove_admission() override;
   [[nodiscard]] ClientKey get_client_key() override { return client_key_; }
+  [[nodiscard]] double get_viewer_cost() const override {
+    return connection_->get_protocol() == last_mile::native_quic_protocol
+               ? viewer_cost::native_udp
+               : viewer_cost::web_transport;
+  }
 
   [[nodiscard]] const std::string& get_token() const { return token_; }
   [[nodiscard]] bool is_tls() const override { return port_.is_tls; }

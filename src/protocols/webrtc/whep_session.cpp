@@ -31,6 +31,8 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
         sender_(transmitter_, get_request().prefers_low_delay),
         pacing_timer_(get_worker().get_io_context()) {}
 
+  [[nodiscard]] double get_viewer_cost() const override { return viewer_cost::webrtc; }
+
   Result<void> subscribe_to_stream() {
     auto subscription = get_worker().open_subscription(*this, get_request().name, sender_);
     if (!subscription) {
