@@ -127,7 +127,8 @@ def measure_frame_delays(node: Node, name: str, duration_s: float) -> str:
 
 
 def list_all_streams(node: Node) -> str:
-    names, cursor, max_age_ms, is_complete = set(), "", 0, True
+    names: set[str] = set()
+    cursor, max_age_ms, is_complete = "", 0, True
     while cursor is not None:
         page = call_api(node, f"/v1/streams?limit=10000&cursor={cursor}")
         names.update(stream["name"] for stream in page["streams"])

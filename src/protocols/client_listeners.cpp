@@ -4,6 +4,7 @@
 
 #include "protocols/flv/http_flv.h"
 #include "protocols/hls/hls_routes.h"
+#include "protocols/hls/preview_route.h"
 #include "protocols/http/http_connection.h"
 #include "protocols/http/web_routes.h"
 #include "protocols/http/websocket_route.h"
@@ -54,6 +55,7 @@ ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListene
   add_quic_listener(*quic, config.native.tls, native_ports.tls, /*is_tls=*/true);
   add_http_flv_route(router);
   add_hls_routes(router);
+  add_preview_route(router);
   add_websocket_route(router, quic);
   add_web_routes(router);
   const uint16_t webrtc_port =
