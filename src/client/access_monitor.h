@@ -43,10 +43,26 @@ class AccessMonitor {
     return latest_start_time_ >= time;
   }
 
+  /// An edge has measured the downlink's capacity. The next session starts with that, since the
+  /// initial guess would overrun a slow link during a handover.
+  void record_downlink(uint64_t bytes_per_second, TimePoint now) {
+    downlink_bytes_per_second_ = bytes_per_second;
+    downlink_expiry_time_ = now + downlink_lifetime;
+  }
+  /// 0 if it is unknown.
+  [[nodiscard]] uint64_t get_downlink_bytes_per_second(TimePoint now) const {
+    return now < downlink_expiry_time_ ? downlink_bytes_per_second_ : 0;
+  }
+
  private:
+  /// Exceeds the interval of clock pings.
+  static constexpr Duration downlink_lifetime = 6s;
+
   Client& client_;
   std::map<std::string, EdgeList> alternates_;
   TimePoint latest_start_time_ = TimePoint::min();
+  uint64_t downlink_bytes_per_second_ = 0;
+  TimePoint downlink_expiry_time_ = TimePoint::min();
 };
 
 /// Returns the ascending indexes of the edges of ranks 1, 2, 4, 8 and so on, and of the last, which

@@ -50,6 +50,8 @@ EdgeConnection::EdgeConnection(Transport& transport, const std::string& address,
       last_receive_time_(now) {
   proto::native::ClientMessage message;
   message.mutable_hello()->set_version(native_protocol_version);
+  message.mutable_hello()->set_downlink_bytes_per_second(
+      access_monitor.get_downlink_bytes_per_second(now));
   append_control_message(stream_->prepare_output(), connection_channel, message);
   // The pong precedes every frame, so each frame's ingest time can be translated.
   send_ping(now);
@@ -300,6 +302,9 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
     clock_.add_sample(
         {decode_time_point(pong.client_time()), decode_time_point(pong.edge_time()), now});
     access_monitor_.record_round_trip(std::min(now, decode_time_point(pong.client_time())));
+    if (pong.downlink_bytes_per_second() > 0) {
+      access_monitor_.record_downlink(pong.downlink_bytes_per_second(), now);
+    }
     ++pong_count_;
     is_media_flowing_ = false;
     health_.consecutive_failure_count = 0;

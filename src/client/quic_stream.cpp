@@ -4,6 +4,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "client/tunnel_client.h"
+#include "client/udp_limit_detector.h"
 #include "last_mile/media_session.h"
 #include "wire/common_codec.h"
 
@@ -101,7 +102,8 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     TimePoint wakeup_time = never;
     if (media) {
       queue_pending_output(now);
-      wakeup_time = supervise_path(now);
+      wakeup_time = check_udp_limit(now);
+      wakeup_time = std::min(wakeup_time, supervise_path(now));
       wakeup_time = std::min(
           wakeup_time, media->send_packets([&](ByteSpan packet) { send_packet(packet); }, now));
     }
@@ -165,11 +167,16 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   void handle_datagram(ByteSpan payload, TimePoint arrival_time) {
     if (std::ranges::equal(payload, probe_packet)) {
       has_echo = true;
+      limit_detector.record_echo();
       has_activity = true;
       receive_time = arrival_time;
     } else if (std::ranges::equal(payload, last_mile::alarm_packet)) {
       alarm_time = std::min(alarm_time, arrival_time - probe_delay);
     } else {
+      if (const std::optional<last_mile::DataPacket> packet =
+              last_mile::parse_data_packet(payload)) {
+        limit_detector.record_packet(packet->number);
+      }
       handle_packet(payload, arrival_time);
     }
   }
@@ -195,6 +202,7 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
       const auto status =
           parse_message<proto::native::EdgeMessage>(message.subspan(sizeof(NativeHeader)));
       session_token = status ? status->edge_status().session_token() : "";
+      echoes_every_probe = status && status->edge_status().has_resumption_ticket();
     }
     if (listener != nullptr) {
       listener->handle_bytes(message, clock.get_time());
@@ -213,9 +221,28 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
         {receive_time < keepalive_end_time ? receive_time : never, answer_time, alarm_time});
   }
 
+  /// Opens the tunnel if UDP is limited. Returns when to call again.
+  TimePoint check_udp_limit(TimePoint now) {
+    if (!echoes_every_probe || is_reading_paused) {
+      return never;
+    }
+    const MediaSender& sender = media->get_sender();
+    limit_detector.record_uplink(sender.get_counters().sent_packets,
+                                 sender.get_counters().lost_packets);
+    if (limit_detector.advance_time(sender.get_round_trip(), now)) {
+      for (size_t count = 0; count < UdpLimitDetector::burst_probe_count; ++count) {
+        socket.get_connection().send_datagram({}, probe_packet, now);
+      }
+    }
+    if (limit_detector.is_limited() && !tunnel) {
+      open_tunnel();
+    }
+    return limit_detector.get_next_wakeup();
+  }
+
   /// Probes a silent path, and opens and closes the tunnel. Returns when to call again.
   TimePoint supervise_path(TimePoint now) {
-    if (std::exchange(has_echo, false)) {
+    if (std::exchange(has_echo, false) && !limit_detector.is_limited()) {
       is_refused = false;
       alarm_time = never;
       if (is_tunneled()) {
@@ -302,6 +329,7 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   QuicSocket socket;
   std::optional<last_mile::MediaSession> media;
   std::optional<TunnelClient> tunnel;
+  UdpLimitDetector limit_detector;
   std::string session_token;
   std::optional<Error> failure;
   /// Whole messages from `prepare_output`.
@@ -316,6 +344,8 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   TimePoint alarm_time = never;
   /// When QUIC last proved to work in both directions.
   TimePoint echo_time;
+  /// Edges that issue no tickets answer a burst of probes with fewer echoes.
+  bool echoes_every_probe = false;
   bool has_echo = false;
   bool has_activity = false;
   bool has_silence = false;

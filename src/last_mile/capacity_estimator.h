@@ -28,6 +28,7 @@ class CapacityEstimator {
   void record_loss() { ++loss_interval_.lost_count; }
   /// Call it after the packets of each feedback.
   void evaluate_loss(Duration round_trip, TimePoint now);
+  void set_measured_rate(double bytes_per_second, TimePoint now);
 
   [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
   [[nodiscard]] Duration get_transmission_time(size_t byte_count) const {
@@ -58,7 +59,6 @@ class CapacityEstimator {
   void sample_lower_bound(const Delivery& delivery, Duration jitter);
   void raise_to_delivery_rate(const Checkpoint& start, const Checkpoint& end, Duration jitter);
   void sample_busy_rate(const Delivery& delivery, const DelayModel& delays, TimePoint now);
-  void set_measured_rate(double bytes_per_second, TimePoint now);
 
   double bytes_per_second_;
   /// `bytes_per_second_` at the last measurement.

@@ -39,6 +39,20 @@ class MediaSender {
   /// The packets in flight are lost, and the path is another one. A reliable path needs no parity.
   void reset_path(bool is_reliable);
 
+  /// Takes another session's `get_measured_capacity` for the same link, if it is below the
+  /// estimate.
+  void adopt_capacity(double bytes_per_second, TimePoint now) {
+    if (bytes_per_second < controller_.capacity.get_bytes_per_second()) {
+      controller_.capacity.set_measured_rate(bytes_per_second, now);
+    }
+  }
+  /// In bytes per second. Empty while the estimate is only a lower bound or the initial guess.
+  [[nodiscard]] std::optional<double> get_measured_capacity() const {
+    const CapacityEstimator& capacity = controller_.capacity;
+    return capacity.is_near_measurement() ? std::optional(capacity.get_bytes_per_second())
+                                          : std::nullopt;
+  }
+
   /// Returns false if `feedback` names packets that were not sent.
   [[nodiscard]] bool handle_feedback(const Feedback& feedback, TimePoint now);
   /// Sends what is due, and returns when to call again unless a message or feedback comes first.

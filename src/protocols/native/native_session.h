@@ -18,6 +18,8 @@ class NativeTransport {
                                     proto::native::EdgeStatus& reply) = 0;
   /// Returns false unless the connection is a tunnel.
   virtual bool try_forward_packet(ByteSpan /*packet*/, TimePoint /*arrival_time*/) { return false; }
+  /// For `Pong.downlink_bytes_per_second`; 0 if it is unknown.
+  [[nodiscard]] virtual uint64_t get_downlink_bytes_per_second() const { return 0; }
   /// A TLS client is sent only to TLS addresses.
   [[nodiscard]] virtual bool is_tls() const = 0;
 };
@@ -63,6 +65,8 @@ class NativeSession {
 
   std::expected<void, PublisherClosed> open_viewer(ChannelId channel,
                                                    const proto::native::Subscribe& request);
+  /// Ignores a request that is invalid, unauthorized or beyond `preparation_budget_`.
+  void prepare_stream(const proto::native::PrepareStream& request);
   /// Does nothing if `credential` yields no grant; see `ViewerAuthorizer::create_play_grant`.
   void send_play_grant(ChannelId channel, const StreamName& name, std::string_view credential);
   void renew_play_grants();
@@ -98,6 +102,7 @@ class NativeSession {
   bool has_published_ = false;
   bool has_reported_unavailability_ = false;
   TimePoint last_status_time_;
+  TokenBucket preparation_budget_;
   ChannelId last_opened_channel_ = connection_channel;
 
   absl::flat_hash_map<ChannelId, std::unique_ptr<NativeViewerChannel>> viewers_;

@@ -123,6 +123,7 @@ bool QuicSession::try_start_session() {
       endpoint_.get_statistics().dropped_frames.add();
       return create_gap_notice(frame);
     });
+    apply_initial_capacity();
     application_ = create_quic_application(*connection_);
     if (connection_->get_protocol() == last_mile::native_quic_protocol) {
       direct_.emplace(connection_->export_secret(), connection_->get_first_server_id(),
@@ -148,7 +149,7 @@ void QuicSession::handle_datagram(ByteSpan payload) {
     const std::optional<ByteSpan> packet =
         try_start_session() ? application_->unwrap_datagram(payload) : std::nullopt;
     if (packet && !packet->empty() && packet->front() == probe_packet.front()) {
-      has_unanswered_probe_ = true;
+      ++unanswered_probe_count_;
       probe_time_ = worker_.get_time();
     } else if (packet) {
       handle_udp_packet(*packet, arrival_time_);
@@ -222,8 +223,10 @@ void QuicSession::record_failure(const Result<void>& result) {
   }
 }
 
-Result<void> QuicSession::handle_hello(const proto::native::Hello& /*hello*/,
+Result<void> QuicSession::handle_hello(const proto::native::Hello& hello,
                                        proto::native::EdgeStatus& reply) {
+  initial_bytes_per_second_ = hello.downlink_bytes_per_second();
+  apply_initial_capacity();
   reply.set_session_token(token_);
   if (const std::vector<Digest>& keys = worker_.get_config().resumption_keys;
       !keys.empty() && connection_->get_protocol() == last_mile::native_quic_protocol) {
@@ -232,6 +235,18 @@ Result<void> QuicSession::handle_hello(const proto::native::Hello& /*hello*/,
     reply.mutable_resumption_ticket()->set_secret(std::string(to_string_view(ticket.secret)));
   }
   return {};
+}
+
+void QuicSession::apply_initial_capacity() {
+  if (media_ && initial_bytes_per_second_ > 0) {
+    media_->get_sender().adopt_capacity(static_cast<double>(initial_bytes_per_second_),
+                                        worker_.get_time());
+  }
+}
+
+uint64_t QuicSession::get_downlink_bytes_per_second() const {
+  return media_ ? static_cast<uint64_t>(media_->get_sender().get_measured_capacity().value_or(0))
+                : 0;
 }
 
 void QuicSession::attach_tunnel(const QuicTunnel::Handle& tunnel) {
@@ -325,7 +340,7 @@ void QuicSession::send_output(TimePoint now) {
 
 TimePoint QuicSession::send_media_packets(TimePoint now) {
   native_.report_status_change();
-  if (std::exchange(has_unanswered_probe_, false)) {
+  for (; unanswered_probe_count_ > 0; --unanswered_probe_count_) {
     connection_->send_datagram(application_->get_datagram_prefix(), probe_packet, now);
   }
   // The probes of a client that can still use QUIC may be unread.

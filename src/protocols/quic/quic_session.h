@@ -61,6 +61,7 @@ class QuicSession final : public WriteTarget,
   void release_connection_id(last_mile::QuicConnectionId id) override;
   Result<void> handle_hello(const proto::native::Hello& hello,
                             proto::native::EdgeStatus& reply) override;
+  [[nodiscard]] uint64_t get_downlink_bytes_per_second() const override;
 
   /// Runs `task`, and records its exception as the failure of the session.
   void run_task(const auto& task);
@@ -68,6 +69,7 @@ class QuicSession final : public WriteTarget,
   bool try_start_session();
   void handle_udp_packet(ByteSpan packet, TimePoint arrival_time);
   void handle_packet(ByteSpan packet, TimePoint arrival_time);
+  void apply_initial_capacity();
   void queue_reply(last_mile::OutgoingMessage message);
   void write_frames(TimePoint now);
   void record_failure(const Result<void>& result);
@@ -117,11 +119,13 @@ class QuicSession final : public WriteTarget,
   std::string token_;
   ClientKey client_key_;
   uint32_t admission_count_ = 0;
+  uint32_t unanswered_probe_count_ = 0;
+  /// From the `Hello`; 0 if it has none.
+  uint64_t initial_bytes_per_second_ = 0;
   /// The start of `is_tunneled_`, or the latest arrival through the tunnel.
   TimePoint tunnel_use_time_;
   bool accepts_media_ = false;
   bool has_queued_datagrams_ = false;
-  bool has_unanswered_probe_ = false;
   bool is_tunneled_ = false;
   bool is_migrating_ = false;
   bool is_closed_ = false;
