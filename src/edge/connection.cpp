@@ -347,7 +347,7 @@ bool Connection::write_frames(TimePoint now) {
     return true;
   }
   downlink_meter_.record_write(writer_.get_written_bytes(), now);
-  if (downlink_meter_.is_sample_due(now)) {
+  if (downlink_meter_.is_sample_due(now) || is_pacing()) {
     const TcpSample sample = read_tcp_sample(socket_.get_value());
     downlink_meter_.record_sample(sample, now);
     if (sample.min_round_trip >= min_restart_round_trip && sample.unsent_bytes == 0 &&

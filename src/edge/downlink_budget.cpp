@@ -110,16 +110,13 @@ bool DownlinkBudget::can_catch_up(size_t byte_count, const StreamRate& rate) con
   if (!has_capacity()) {
     return true;
   }
-  const double spare_rate = estimate_.bytes_per_second - rate.bytes_per_second -
-                            competing_load_.fixed_bytes_per_second -
-                            competing_load_.reducible_bytes_per_second;
   // An overdue keyframe may come only on request.
   const Duration available_time =
       rate.next_keyframe_time < now_ - rate.keyframe_age
           ? max_catch_up_time
           : std::min(rate.next_keyframe_time - now_, max_catch_up_time) + rate.keyframe_age;
   return static_cast<double>(byte_count) <=
-         spare_rate * to_seconds(available_time) + rate.keyframe_bytes;
+         compute_spare_rate(rate) * to_seconds(available_time) + rate.keyframe_bytes;
 }
 
 bool DownlinkBudget::can_end_burst_with(const Frame& frame) const {

@@ -38,6 +38,9 @@ class DownlinkBudget {
       : estimate_(estimate), now_(now), queued_bytes_(estimate.unacknowledged_bytes) {}
 
   void add_bytes(size_t byte_count) { queued_bytes_ += byte_count; }
+  /// Frames wait for a shorter queue.
+  void record_paced_frames() { has_paced_frames_ = true; }
+  [[nodiscard]] bool has_paced_frames() const { return has_paced_frames_; }
 
   /// Returns a copy that takes a lower bound of the rate for the capacity. Without any rate, that
   /// is the initial window per round trip.
@@ -87,6 +90,11 @@ class DownlinkBudget {
   /// its keyframes in time. The stream gets what the competing load leaves, or an equal share with
   /// its reducible streams if that is more.
   [[nodiscard]] bool can_sustain(const StreamRate& rate, double headroom) const;
+  /// The bytes per second that a stream of `rate` and the competing load leave; may be negative.
+  [[nodiscard]] double compute_spare_rate(const StreamRate& rate) const {
+    return estimate_.bytes_per_second - rate.bytes_per_second -
+           competing_load_.fixed_bytes_per_second - competing_load_.reducible_bytes_per_second;
+  }
   /// False if the downlink is known to need until the next keyframe of `rate`, or longer, for
   /// `byte_count` bytes beside that stream and the competing load.
   [[nodiscard]] bool can_catch_up(size_t byte_count, const StreamRate& rate) const;
@@ -113,6 +121,7 @@ class DownlinkBudget {
   TimePoint now_;
   size_t queued_bytes_;
   DownlinkLoad competing_load_;
+  bool has_paced_frames_ = false;
 };
 
 }  // namespace zephyr

@@ -18,6 +18,8 @@ struct DownlinkEstimate {
   /// The path has not been full lately, so its capacity may be far above `bytes_per_second`. Such a
   /// rate lets the viewer move to a higher rendition, and never causes a frame to be dropped.
   bool is_lower_bound = true;
+  /// The path has delivered `bytes_per_second`, which otherwise may be an initial guess.
+  bool is_rate_proven = false;
   /// Without queueing.
   Duration min_round_trip{};
   /// What the repair of a loss adds to a frame's delay; 0 on a path without loss.

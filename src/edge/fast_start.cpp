@@ -74,6 +74,7 @@ FastStart::Status FastStart::write_frames(LiveStream& stream, ViewerEncoder& enc
       }
     }
     if (assumed_budget.compute_queue_delay() >= compute_queue_limit(rate, budget.get_time())) {
+      budget.record_paced_frames();
       return Status::waiting;
     }
     if (output.get_byte_count() >= max_byte_count) {

@@ -10,6 +10,9 @@ constexpr double stay_headroom = 1.1;
 constexpr double descent_headroom = 1.2;
 constexpr double rise_headroom = 1.35;
 
+/// What a new connection is assumed to carry per round trip.
+constexpr double unproven_window_bytes = DownlinkBudget::initial_window_bytes / 2;
+
 /// The hold after a move down. It doubles if that follows a move up within `failed_rise_window`.
 constexpr Duration min_hold_duration = 2s;
 constexpr Duration max_hold_duration = 32s;
@@ -36,12 +39,13 @@ RenditionIndex RenditionSelector::select_first_rendition(const DownlinkBudget& b
                                                          const StreamRate& rate) const {
   DownlinkEstimate estimate = budget.get_estimate();
   if (!budget.has_capacity()) {
-    estimate.bytes_per_second = DownlinkBudget::initial_window_bytes /
-                                to_seconds(std::max(estimate.min_round_trip, Duration(1)));
+    estimate.bytes_per_second = std::max(
+        estimate.is_rate_proven ? estimate.bytes_per_second : 0,
+        unproven_window_bytes / to_seconds(std::max(estimate.min_round_trip, Duration(1))));
   }
-  return find_best_rendition(
-      budget.has_capacity() ? budget : DownlinkBudget(estimate, budget.get_time()), current,
-      rendition_count, rate, stay_headroom);
+  DownlinkBudget first_budget(estimate, budget.get_time());
+  first_budget.set_competing_load(budget.get_competing_load());
+  return find_best_rendition(first_budget, current, rendition_count, rate, rise_headroom);
 }
 
 RenditionIndex RenditionSelector::select_rendition(const DownlinkBudget& budget,

@@ -20,8 +20,9 @@ class RenditionSelector {
     return rate.scale_by(relative_rates_[index] / relative_rates_[current]);
   }
 
-  /// For a viewer that has had no keyframe. Its path is unmeasured, so this is the best rendition
-  /// that fits a transport's initial window.
+  /// For a viewer that has had no keyframe: the best rendition that fits the rate which its
+  /// connection has proven. A new connection is assumed to carry half an initial window per round
+  /// trip.
   [[nodiscard]] RenditionIndex select_first_rendition(const DownlinkBudget& budget,
                                                       RenditionIndex current,
                                                       RenditionIndex rendition_count,

@@ -12,6 +12,8 @@ constexpr Duration scheduled_keyframe_timeout = 3s;
 /// A frame waits for a candidate that lags by up to this much, if that leaves it `min_hold_slack`.
 constexpr Duration max_candidate_lag = 120ms;
 constexpr Duration min_hold_slack = 100ms;
+/// The longest round trip to an ingest node, and a retransmission.
+constexpr Duration max_first_rendition_delay = 600ms;
 
 /// True if `stream` has had no frame at all or of the session that the directory names, or its
 /// frames are overdue. The session may lack the rendition, or a relay on its path may not know
@@ -28,6 +30,7 @@ void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudg
                                          bool has_picture) {
   const TimePoint now = budget.get_time();
   const RenditionIndex index = current.get_rendition();
+  has_picture_ = has_picture;
   is_fallback_ = index > 0 && may_have_ceased(current);
   first_frame_deadline_ = std::min(first_frame_deadline_, now + max_join_delay);
   is_first_frame_overdue_ = !current.get_newest_position() && now >= first_frame_deadline_;
@@ -53,6 +56,9 @@ void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudg
   set_candidate(selected == index ? nullptr : &current.open_rendition(selected), now);
   if (candidate_ != previous_candidate) {
     keyframe_request_time_ = selected > index ? now : now + scheduled_keyframe_timeout;
+    if (!has_picture && selected > index) {
+      first_rendition_deadline_ = now + max_first_rendition_delay;
+    }
   }
   if (candidate_ != nullptr && now >= keyframe_request_time_) {
     keyframe_request_time_ = now + scheduled_keyframe_timeout;
@@ -87,6 +93,7 @@ void RenditionSwitcher::set_candidate(LiveStream* candidate, TimePoint now) {
     candidate_->remove_viewer();
   }
   candidate_ = candidate;
+  first_rendition_deadline_ = TimePoint::min();
   if (candidate_ != nullptr) {
     candidate_->add_viewer(/*is_resuming=*/false, now);
     candidate_->add_switcher(*this);
@@ -138,6 +145,12 @@ bool RenditionSwitcher::should_hold(const LiveStream& current, const Frame& fram
   const Duration slack = candidate_->get_rendition() > current.get_rendition()
                              ? budget.compute_slack(frame.ingest_time, 0)
                              : budget.compute_slack(frame);
+  if (!newest && frame.media.is_keyframe && awaits_first_rendition(budget.get_time())) {
+    // The candidate's keyframe follows after the watch's round trip to the ingest node.
+    const Duration arrival_age = 3 * current.get_rate_meter().compute_rate().keyframe_age;
+    return std::min(slack, budget.compute_slack(budget.get_time() - arrival_age, 0)) >=
+           min_hold_slack;
+  }
   return !is_fallback_ && frame.media.track == Track::video && newest &&
          newest->epoch == frame.epoch &&
          candidate_->find_entry_index({frame.epoch, frame.sequence}) ==
@@ -160,10 +173,14 @@ std::optional<uint64_t> RenditionSwitcher::find_fallback(const LiveStream& curre
 
 LiveStream& RenditionSwitcher::complete_switch(LiveStream& current, TimePoint now) {
   unlink();
-  selector_.record_switch(current.get_rendition(), candidate_->get_rendition(), now);
+  // The choice of the first rendition is no evidence of a slow downlink.
+  if (has_picture_) {
+    selector_.record_switch(current.get_rendition(), candidate_->get_rendition(), now);
+  }
   current.remove_viewer();
   current.get_statistics().rendition_switches.add();
   is_fallback_ = false;
+  first_rendition_deadline_ = TimePoint::min();
   return *std::exchange(candidate_, nullptr);
 }
 

@@ -31,6 +31,11 @@ class RenditionSwitcher : public boost::intrusive::list_base_hook<
   /// The load of the current rendition, or of the candidate if that is higher.
   [[nodiscard]] DownlinkLoad estimate_load(const LiveStream& current) const;
 
+  /// True if the viewer has no picture, and should start in a lower rendition that is on its way.
+  [[nodiscard]] bool awaits_first_rendition(TimePoint now) const {
+    return now < first_rendition_deadline_;
+  }
+
   // The remaining functions need a candidate.
 
   /// Returns the index of the candidate's keyframe from `first` to `last`, if it has one.
@@ -59,8 +64,10 @@ class RenditionSwitcher : public boost::intrusive::list_base_hook<
   LiveStream* candidate_ = nullptr;
   TimePoint next_selection_time_ = TimePoint::min();
   TimePoint keyframe_request_time_ = never;
+  TimePoint first_rendition_deadline_ = TimePoint::min();
   /// The candidate is the main stream, and is watched only because the current one may have ceased.
   bool is_fallback_ = false;
+  bool has_picture_ = false;
   /// For a viewer that resumes in a lower rendition, of which the directory may never report a
   /// session.
   TimePoint first_frame_deadline_ = never;

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration window_duration = 1s;
 /// Keeps a stream's first frames from giving an excessive rate.
 constexpr Duration min_covered_duration = 100ms;
+/// Until further frames have arrived, a keyframe is taken for this much of its stream.
+constexpr Duration keyframe_duration = 250ms;
 constexpr int keyframe_age_divisor = 4;
 
 }  // namespace
@@ -68,6 +70,10 @@ StreamRate StreamRateMeter::compute_rate() const {
     const Duration interval =
         std::max({keyframe_interval_, previous_keyframe_interval_, Duration(1)});
     rate.bytes_per_second += rate.keyframe_bytes / to_seconds(interval);
+    if (!is_settled() && last_frame_time_ - window_.start < min_covered_duration) {
+      rate.bytes_per_second =
+          std::max(rate.bytes_per_second, rate.keyframe_bytes / to_seconds(keyframe_duration));
+    }
     rate.next_keyframe_time = keyframe_time_ + interval;
   }
   return rate;

@@ -46,7 +46,8 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
     if (stream_->get_end_index() == 0) {
       stream_->request_recovery_keyframe(now);
     }
-  } else if (options.uses_fast_start) {
+  } else if (options.uses_fast_start || options.prefetch != PrefetchMode::none) {
+    prefetch_ = options.prefetch;
     fast_start_ = std::make_unique<FastStart>(now);
     cursor_ = stream_->find_start_index(now).value_or(stream_->get_end_index());
     // The request becomes part of the stream's first watch.
@@ -70,6 +71,13 @@ void Subscription::start_at_keyframe(TimePoint now) {
 
 FastStart::Status Subscription::advance_fast_start(OutputBatch& output, size_t max_byte_count,
                                                    DownlinkBudget& budget) {
+  if (!next_) {
+    try_start_in_lower_rendition(budget.get_time());
+  }
+  if (prefetch_ == PrefetchMode::edge) {
+    stream_->request_fast_start(budget.get_time());
+    return FastStart::Status::waiting;
+  }
   // A stream that arrives late is reported with a gap, which reference frames can follow.
   if (next_ || (!has_stream_arrived_ && stream_->get_newest_position() &&
                 !is_within_join(stream_->get_rate_meter().get_last_frame_time()))) {
@@ -77,7 +85,9 @@ FastStart::Status Subscription::advance_fast_start(OutputBatch& output, size_t m
     return FastStart::Status::unavailable;
   }
   const FastStart::Status status =
-      fast_start_->write_frames(*stream_, encoder_, output, max_byte_count, budget);
+      switcher_ && switcher_->awaits_first_rendition(budget.get_time())
+          ? FastStart::Status::waiting
+          : fast_start_->write_frames(*stream_, encoder_, output, max_byte_count, budget);
   if (status == FastStart::Status::complete) {
     cursor_ = fast_start_->get_start_index();
     next_ = get_last_position(stream_->get_entry(cursor_));
@@ -91,10 +101,32 @@ FastStart::Status Subscription::advance_fast_start(OutputBatch& output, size_t m
   return status;
 }
 
+void Subscription::try_start_in_lower_rendition(TimePoint now) {
+  LiveStream* const candidate = switcher_ ? switcher_->get_candidate() : nullptr;
+  if (candidate != nullptr && candidate->get_rendition() > stream_->get_rendition() &&
+      !candidate->request_fast_start(now).empty()) {
+    enter_candidate(candidate->find_start_index(now).value_or(candidate->get_end_index()), now);
+  }
+}
+
+bool Subscription::try_end_prefetch(TimePoint now) {
+  if (prefetch_ == PrefetchMode::none) {
+    return false;
+  }
+  if (std::exchange(prefetch_, PrefetchMode::none) == PrefetchMode::edge) {
+    join_time_ = now;
+    fast_start_ = std::make_unique<FastStart>(now);
+    cursor_ = stream_->find_start_index(now).value_or(stream_->get_end_index());
+  }
+  wake_if_idle(now, now);
+  return true;
+}
+
 void Subscription::update_load(DownlinkBudget& budget) {
   target_.load.add_load(std::exchange(load_, {}), -1);
   budget.set_competing_load(target_.load);
-  if (target_.subscription_count > 1 && stream_->get_flow().get_state() == FlowState::flowing) {
+  if (target_.subscription_count > 1 && prefetch_ == PrefetchMode::none &&
+      stream_->get_flow().get_state() == FlowState::flowing) {
     load_ = switcher_ ? switcher_->estimate_load(*stream_)
                       : DownlinkLoad{stream_->get_rate_meter().compute_rate().bytes_per_second};
     target_.load.add_load(load_, 1);
@@ -130,7 +162,7 @@ Subscription::~Subscription() {
 }
 
 void Subscription::request_keyframe(TimePoint now) {
-  if (!is_video_withheld_) {
+  if (!is_video_withheld_ && prefetch_ == PrefetchMode::none) {
     stream_->request_recovery_keyframe(now);
   }
 }
@@ -214,7 +246,8 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
   if (is_complete) {
     write_states(output);
   }
-  if (!next_ || is_video_withheld_ || stream_->get_rendition() > 0) {
+  if ((!next_ || is_video_withheld_ || stream_->get_rendition() > 0) &&
+      prefetch_ == PrefetchMode::none) {
     recover_video(output, budget);
   }
   wait_for_stream();
@@ -234,8 +267,11 @@ bool Subscription::try_switch_rendition(const DownlinkBudget& budget) {
   const LiveStream::Entry& entry = stream_->get_entry(cursor_);
   const auto* frame = std::get_if<StreamFrame>(&entry);
   const FramePosition last = get_last_position(entry);
-  if (const auto index = switcher_->find_keyframe(next_.value_or(last), last)) {
-    enter_candidate(*index, budget.get_time());
+  const TimePoint now = budget.get_time();
+  if (const auto index = !next_ && switcher_->awaits_first_rendition(now)
+                             ? switcher_->get_candidate()->find_start_index(now)
+                             : switcher_->find_keyframe(next_.value_or(last), last)) {
+    enter_candidate(*index, now);
     return true;
   }
   return frame == nullptr || !switcher_->should_hold(*stream_, *frame->frame, budget);
@@ -335,7 +371,9 @@ bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output,
   if (!next_) {
     // A keyframe from before the join may be too old for a downlink that delivers later ones.
     const bool is_stale =
-        is_expired || (frame.ingest_time < join_time_ && !budget.can_start_with(frame));
+        is_expired ||
+        (frame.ingest_time < join_time_ &&
+         (!budget.can_start_with(frame) || (switcher_ && switcher_->awaits_first_rendition(now))));
     if (!(frame.media.is_keyframe || frame.media.is_audio_join_point) ||
         (is_stale && !budget.is_congested() && is_within_join(frame.ingest_time))) {
       is_decoding_interrupted_ = true;
@@ -428,6 +466,9 @@ bool Subscription::is_admitted(const Frame& frame, const DownlinkBudget& budget)
     return true;
   }
   const StreamRate rate = stream_->get_rate_meter().compute_rate();
+  if (prefetch_ != PrefetchMode::none && budget.compute_spare_rate(rate) < 0) {
+    return false;
+  }
   return budget.admits_video(frame, is_adaptive_ && frame.media.is_disposable, rate,
                              switcher_ ? switcher_->estimate_next_rate(*stream_) : rate);
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/prefetch_mode.h"
 #include "edge/bandwidth_prober.h"
 #include "edge/fast_start.h"
 #include "edge/flow_monitor.h"
@@ -54,6 +55,8 @@ struct SubscriptionOptions {
   bool accepts_decode_only_frames = false;
   /// The viewer follows a change of the rendition, and decodes on after a disposable gap.
   bool is_adaptive = true;
+  /// Until `try_end_prefetch`. Implies `uses_fast_start`; ignored with `resume_after`.
+  PrefetchMode prefetch = PrefetchMode::none;
 };
 
 /// One viewer of one stream: a cursor into the stream's recent frames, which all viewers share.
@@ -74,6 +77,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// Asks the publisher for a keyframe; coalesced and rate-limited. Ignored while video is
   /// withheld.
   void request_keyframe(TimePoint now);
+
+  /// The viewer starts to watch. Returns false if it was not prefetching.
+  bool try_end_prefetch(TimePoint now);
 
   /// The stream of the current rendition.
   [[nodiscard]] LiveStream& get_stream() const { return *stream_; }
@@ -105,6 +111,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// one.
   FastStart::Status advance_fast_start(OutputBatch& output, size_t max_byte_count,
                                        DownlinkBudget& budget);
+  /// Before the first picture, a lower rendition needs no keyframe, only its group of pictures.
+  void try_start_in_lower_rendition(TimePoint now);
   void wait_for_stream();
   /// Moves the cursor to a recent keyframe, or else requests one.
   void start_at_keyframe(TimePoint now);
@@ -191,6 +199,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   bool prefers_low_delay_;
   bool accepts_decode_only_frames_;
   bool is_adaptive_;
+  PrefetchMode prefetch_ = PrefetchMode::none;
   /// The subscription is in its stream's list of idle ones.
   bool is_idle_ = false;
   bool has_picture_ = false;

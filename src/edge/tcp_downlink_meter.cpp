@@ -130,7 +130,7 @@ void TcpDownlinkMeter::record_sample(const TcpSample& sample, TimePoint now) {
         now - std::max(due_time, progress_time_) - acknowledgement_allowance, Duration::zero());
   }
   // A queue can drain at any moment, and an outdated one would withhold the next keyframe.
-  const Duration interval = estimate_.is_lower_bound && delivered_bytes_ >= burst_end_bytes_
+  const Duration interval = estimate_.is_lower_bound && interval_start_bytes_ >= burst_end_bytes_
                                 ? idle_sample_interval
                                 : busy_sample_interval;
   next_sample_time_ = has_queue ? now : now + interval;
@@ -232,6 +232,7 @@ TimePoint TcpDownlinkMeter::find_oldest_write_time() const {
 
 DownlinkEstimate TcpDownlinkMeter::get_estimate() const {
   DownlinkEstimate estimate = estimate_;
+  estimate.is_rate_proven = true;
   estimate.unacknowledged_bytes = written_bytes_ - delivered_bytes_;
   return estimate;
 }

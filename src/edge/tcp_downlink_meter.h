@@ -70,7 +70,8 @@ class TcpDownlinkMeter {
   DownlinkEstimate estimate_;
   uint64_t written_bytes_ = 0;
   uint64_t delivered_bytes_ = 0;
-  /// The end of the latest write that could raise the estimate; sampled closely until delivered.
+  /// The end of the latest write that could raise the estimate; sampled closely until a rate
+  /// sample has covered it.
   uint64_t burst_end_bytes_ = 0;
   TimePoint next_mark_time_ = TimePoint::min();
   uint8_t next_mark_index_ = 0;

@@ -52,6 +52,7 @@ void WriteTarget::collect_output(OutputBatch& output, size_t max_byte_count,
       ready_subscriptions_.push_back(subscription);
     }
   }
+  is_pacing_ = budget.has_paced_frames();
   downlink_delay_ = budget.predict_delay(0) + downlink.repair_delay + downlink.min_round_trip;
 }
 

@@ -44,6 +44,8 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   /// From a write until the viewer has a frame, as of the last write: with one repair, and a round
   /// trip for the transmission of a keyframe.
   [[nodiscard]] Duration get_downlink_delay() const { return downlink_delay_; }
+  /// The last write left frames waiting for a shorter queue, so the next needs a current estimate.
+  [[nodiscard]] bool is_pacing() const { return is_pacing_; }
 
   /// Set from the first viewer's admission on.
   ViewerLimit::Reservation reservation;
@@ -68,6 +70,7 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   WriteScheduler& scheduler_;
   SubscriptionList ready_subscriptions_;
   TimePoint flush_time_;
+  bool is_pacing_ = false;
   Duration downlink_delay_{};
 };
 

@@ -22,7 +22,8 @@ class CapacityEstimator {
     bool is_delay_transient = false;
   };
 
-  explicit CapacityEstimator(double bytes_per_second) : bytes_per_second_(bytes_per_second) {}
+  explicit CapacityEstimator(double bytes_per_second)
+      : bytes_per_second_(bytes_per_second), initial_bytes_per_second_(bytes_per_second) {}
 
   void record_delivery(Delivery delivery, const DelayModel& delays, TimePoint now);
   void record_loss() { ++loss_interval_.lost_count; }
@@ -37,6 +38,9 @@ class CapacityEstimator {
   }
   /// False if the estimate is only a lower bound or the initial guess.
   [[nodiscard]] bool is_measured(TimePoint now) const { return now < measurement_expiry_; }
+
+  /// True until a delivery has changed the initial guess.
+  [[nodiscard]] bool is_guess() const { return bytes_per_second_ == initial_bytes_per_second_; }
 
   /// True if the estimate is close to the last measurement, however old that is.
   [[nodiscard]] bool is_near_measurement() const { return measurement_expiry_ != TimePoint::min(); }
@@ -61,6 +65,7 @@ class CapacityEstimator {
   void sample_busy_rate(const Delivery& delivery, const DelayModel& delays, TimePoint now);
 
   double bytes_per_second_;
+  double initial_bytes_per_second_;
   /// `bytes_per_second_` at the last measurement.
   double measured_bytes_per_second_ = 0;
   TimePoint measurement_expiry_ = TimePoint::min();

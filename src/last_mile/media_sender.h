@@ -63,6 +63,7 @@ class MediaSender {
   [[nodiscard]] Duration get_standing_delay() const {
     return controller_.delays.get_standing_delay();
   }
+  [[nodiscard]] bool is_rate_guessed() const { return controller_.capacity.is_guess(); }
   /// Since when packets have been in flight without any feedback; `never` if none is in flight.
   [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }
   [[nodiscard]] const SendQueue& get_queue() const { return queue_; }

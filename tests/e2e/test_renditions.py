@@ -160,7 +160,7 @@ def run_slow_viewers(run_scenario, tmp_path, events, *arguments, start_s=0):
     text = SCENARIO.format(start_s=start_s, duration_s=start_s + 12)
     path.write_text(text + "".join(f"[[events]]\n{event}\n" for event in events))
     report = run_scenario(path, *arguments)
-    for promise in ("order", "single_publisher"):
+    for promise in ("order", "deadline", "single_publisher"):
         assert report["promises"][promise], [entry["detail"] for entry in report["violations"]]
     assert report["frames"]["late"] == 0
     transit_frames = report["frames_by_site"]["transit"]
@@ -168,18 +168,11 @@ def run_slow_viewers(run_scenario, tmp_path, events, *arguments, start_s=0):
     return report, report["last_mile"]["viewers"]["slow"]["video"]["frames_by_rendition"]
 
 
-def report_known_deadline_issue(report):
-    """A slow viewer loses frames until the edge has measured its downlink."""
-    if not report["promises"]["deadline"]:
-        pytest.xfail(f"known issue: on_time_ratio is {report['on_time_ratio']}")
-
-
 def test_lower_rendition_crosses_sites_and_follows_takeover(run_scenario, tmp_path):
     event = 'at_s = 6\ntype = "switch_publisher"\ngroup = "live"\nold_session = "sending"'
     report, frame_counts = run_slow_viewers(run_scenario, tmp_path, [event])
     assert frame_counts[1] > 2 * frame_counts[0]
     assert sum(report["last_mile"]["viewers"]["slow"]["video"]["decodable_by_second"][-4:]) > 0
-    report_known_deadline_issue(report)
 
 
 def test_slow_viewers_get_audio_and_video_across_a_released_relay(run_scenario, tmp_path):
@@ -192,7 +185,6 @@ def test_slow_viewers_get_audio_and_video_across_a_released_relay(run_scenario, 
     slow_viewers = report["last_mile"]["viewers"]["slow"]
     for track in ("audio", "video"):
         assert sum(slow_viewers[track]["decodable_by_second"][-4:]) > 0
-    report_known_deadline_issue(report)
 
 
 def test_simulcast_layers_become_renditions(start_relay, browser, wait_until, tmp_path):

@@ -6,12 +6,6 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-/// Runs until `offset` after a keyframe, with a viewer that makes the worker keep the group.
-void run_into_group(SimulatedBroadcast& broadcast, Duration offset) {
-  broadcast.add_viewer(100, {.uses_fast_start = true});
-  broadcast.run_for(2s + offset);
-}
-
 /// From `join_time` to the arrival of the viewer's first picture.
 Duration measure_join(const ShapedViewer& viewer, TimePoint join_time) {
   const auto picture = std::ranges::find_if(viewer.arrivals, [](const auto& arrival) {
@@ -39,7 +33,7 @@ TEST(FastStartTest, DelaysNoOtherStreamOfItsConnection) {
 
 TEST(FastStartTest, KeepsTheNextKeyframeOnAnUnmeasuredPath) {
   SimulatedBroadcast broadcast;
-  run_into_group(broadcast, 1800ms);
+  broadcast.run_for(3800ms);
   const ShapedViewer& viewer = broadcast.add_viewer(8, {.uses_fast_start = true});
   broadcast.run_for(1900ms);
   EXPECT_EQ(std::ranges::count_if(viewer.arrivals,
@@ -55,7 +49,7 @@ TEST(FastStartTest, LosesNoFrameAndIsNeverMuchSlowerThanAnOrdinaryJoin) {
     for (Duration offset = 50ms; offset < 2s; offset += 100ms) {
       SCOPED_TRACE(fmt::format("{} Mbit/s, {} ms", rate_mbps, to_milliseconds(offset)));
       SimulatedBroadcast broadcast;
-      run_into_group(broadcast, offset);
+      broadcast.run_for(2s + offset);
       const TimePoint join_time = broadcast.worker.now;
       const ShapedViewer& viewer = broadcast.add_viewer(rate_mbps, {.uses_fast_start = true});
       broadcast.run_for(4s);
@@ -74,6 +68,49 @@ TEST(FastStartTest, SendsNoGroupOnADownlinkBelowTheBitrate) {
   const SecondChannel second(viewer, broadcast.worker, {.uses_fast_start = true});
   broadcast.run_for(1s);
   EXPECT_EQ(second.decode_only_count, 0);
+}
+
+TEST(FastStartTest, StartsInTheMiddleOfALowerRenditionsGroup) {
+  SimulatedBroadcast broadcast;
+  broadcast.rendition_count = 3;
+  broadcast.run_for(2500ms);
+  const TimePoint join_time = broadcast.worker.now;
+  const ShapedViewer& viewer = broadcast.add_viewer(2.5, {.uses_fast_start = true});
+  broadcast.run_for(1400ms);
+  ASSERT_LT(measure_join(viewer, join_time), 1s);
+  EXPECT_GT(viewer.get_rendition(), 0);
+  EXPECT_THAT(viewer.gaps, IsEmpty());
+}
+
+TEST(PrefetchTest, EdgeModeSendsNothingUntilItsEnd) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer({.prefetch = PrefetchMode::edge});
+  EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), 1);
+  worker.deliver_frame(1, 0, keyframe);
+  worker.advance_time(5s);
+  worker.deliver_frame(1, 1);
+  EXPECT_THAT(viewer.events, IsEmpty());
+  EXPECT_TRUE(viewer.subscription->try_end_prefetch(worker.now));
+  worker.advance_time({});
+  EXPECT_THAT(viewer.events, ElementsAre("decode 0", "1:1"));
+  EXPECT_FALSE(viewer.subscription->try_end_prefetch(worker.now));
+  EXPECT_EQ(worker.count_keyframe_requests(), 0);
+}
+
+TEST(PrefetchTest, FramesTakeOnlyTheRateThatTheWatchedStreamLeaves) {
+  for (const double rate_mbps : {4, 5, 6, 12}) {
+    for (Duration offset = 50ms; offset < 2s; offset += 300ms) {
+      SCOPED_TRACE(fmt::format("{} Mbit/s, {} ms", rate_mbps, to_milliseconds(offset)));
+      SimulatedBroadcast broadcast;
+      ShapedViewer& viewer = broadcast.add_viewer(rate_mbps);
+      broadcast.run_for(6s + offset);
+      const SecondChannel next(viewer, broadcast.worker, {.prefetch = PrefetchMode::frames});
+      broadcast.run_for(6s);
+      EXPECT_THAT(viewer.gaps, IsEmpty());
+      EXPECT_EQ(viewer.count_late({}), 0);
+      EXPECT_TRUE(next.gap_count == 0 || rate_mbps < 12);
+    }
+  }
 }
 
 TEST(FastStartTest, StartsWithTheGroupThatTheCoreReturns) {

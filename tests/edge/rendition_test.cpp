@@ -102,6 +102,24 @@ TEST_F(RenditionTest, StartsOnNearbyPathWithTopRenditionAndOnLongPathWithLowerOn
   EXPECT_THAT(distant_viewer.gaps, testing::IsEmpty());
 }
 
+TEST_F(RenditionTest, SecondStreamOfAConnectionStartsAtTheRateThatTheFirstHasProven) {
+  ShapedViewer& viewer = broadcast_.add_viewer(100);
+  broadcast_.run_for(12500ms);
+  viewer.subscription.reset();
+  const SecondChannel second(viewer, broadcast_.worker, {.uses_fast_start = true});
+  viewer.subscription_count = 1;
+  broadcast_.run_for(600ms);
+  EXPECT_EQ(second.rendition, 0);
+}
+
+TEST_F(RenditionTest, FastStartUsesTopRenditionIfLowerOnesNeverArrive) {
+  broadcast_.delays = {20ms, std::nullopt, std::nullopt};
+  broadcast_.run_for(2100ms);
+  const ShapedViewer& viewer = broadcast_.add_viewer(50, {.uses_fast_start = true});
+  broadcast_.run_for(1200ms);
+  EXPECT_GT(viewer.count_on_time(Track::video, {}), 0);
+}
+
 TEST_F(RenditionTest, StaysOnTopRenditionIfLowerOnesNeverArrive) {
   broadcast_.delays = {20ms, std::nullopt, std::nullopt};
   ShapedViewer& viewer = broadcast_.add_viewer(2.4);

@@ -28,7 +28,7 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
          acknowledgements_.pop_front()) {
       acknowledged_bytes_ = acknowledgements_.front().second;
     }
-    if (meter.is_sample_due(now)) {
+    if (meter.is_sample_due(now) || is_pacing()) {
       ++sample_count;
       meter.record_sample({.delivered_bytes = acknowledged_bytes_,
                            .window_packets = 100,
@@ -192,10 +192,12 @@ class SimulatedBroadcast {
       for (; !in_flight_.empty() && in_flight_.begin()->first <= worker.now;
            in_flight_.erase(in_flight_.begin())) {
         const FramePtr& frame = in_flight_.begin()->second;
+        groups_[frame->media.rendition].append_frame(frame);
         if (LiveStream* stream = worker.table.find_stream(frame->stream, frame->epoch)) {
           stream->append_frame(frame, worker.now);
         }
       }
+      answer_fetches();
       worker.advance_time(step);
       time_ += step;
     }
@@ -235,6 +237,16 @@ class SimulatedBroadcast {
   std::array<std::optional<Duration>, max_rendition_count> delays{20ms, 20ms, 20ms};
 
  private:
+  void answer_fetches() {
+    for (; command_cursor_ < worker.commands.size(); ++command_cursor_) {
+      const auto* fetch = std::get_if<FetchReferenceFrames>(&worker.commands[command_cursor_]);
+      LiveStream* const stream = fetch == nullptr ? nullptr : worker.table.find_stream(fetch->name);
+      if (stream != nullptr && !groups_[stream->get_rendition()].get_frames().empty()) {
+        stream->set_group_of_pictures(groups_[stream->get_rendition()].get_frames(), worker.now);
+      }
+    }
+  }
+
   void publish_frame(Track track) {
     const uint64_t picture_index = time_ / frame_interval;
     const bool is_keyframe = track == Track::video && picture_index % frames_per_keyframe == 0;
@@ -273,6 +285,8 @@ class SimulatedBroadcast {
   FrameSequence sequence_;
   Duration time_{};
   std::multimap<TimePoint, FramePtr> in_flight_;
+  std::array<GroupOfPictures, max_rendition_count> groups_;
+  size_t command_cursor_ = 0;
   std::vector<std::unique_ptr<ShapedViewer>> viewers_;
 };
 

@@ -102,6 +102,7 @@ DownlinkEstimate estimate_downlink(const last_mile::MediaSender& sender, TimePoi
   return {
       .bytes_per_second = bytes_per_second,
       .is_lower_bound = !path.is_rate_limited,
+      .is_rate_proven = !sender.is_rate_guessed(),
       .min_round_trip = path.round_trip_time + 2 * standing_delay,
       .repair_delay = path.loss_ratio > negligible_loss_ratio ? feedback_delay : Duration(),
       .stall_duration =
