@@ -7,7 +7,7 @@ file(GLOB static_assets CONFIGURE_DEPENDS pages/*.html pages/*.css pages/*.svg d
      dashboard/*.css dashboard/*.svg ${PROJECT_SOURCE_DIR}/docs/openapi.json)
 
 set(entry_points zephyr.ts transport_worker.ts pages/index.ts pages/watch.ts pages/publish.ts
-    dashboard/dashboard.ts)
+    pages/feed.ts dashboard/dashboard.ts)
 list(TRANSFORM entry_points REPLACE "^(.*/)?(.*)\\.ts$" "${CMAKE_CURRENT_BINARY_DIR}/\\2.js"
      OUTPUT_VARIABLE bundles)
 

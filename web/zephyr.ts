@@ -1,10 +1,12 @@
 /** The public API, which every edge serves as the ES module /web/zephyr.js. */
+export { Client, type ClientOptions } from "./client/client";
 export type {
   CodecConfiguration,
   Epoch,
   FlowState,
   Frame,
   Gap,
+  PrefetchMode,
   StreamState,
   UnknownGap,
 } from "./client/messages";

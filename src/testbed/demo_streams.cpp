@@ -77,6 +77,7 @@ Open the dashboard, and cut a link of the stream's path while it plays:
 Watch at {second}:
   {host_url}
   {host_url}?battle={guest}
+  {edge_url}/feed?streams={host},{guest}
   ffplay -fflags nobuffer {host_url}.flv
 
 Go live at {first} from your camera, or from a file (OBS takes the same RTMP URL):
@@ -90,6 +91,7 @@ and watch it at {second}:
       fmt::arg("admin_address",
                cluster.get_layout().nodes.at({second->id, 0}).get_listen_address(PortRole::admin)),
       fmt::arg("host_url", make_player_url(*second, host_name)),
+      fmt::arg("edge_url", second->nodes.front().http_url),
       fmt::arg("own_page_url", make_player_url(*first, own_name)),
       fmt::arg("own_rtmp_url", make_rtmp_url(*first, own_name)),
       fmt::arg("own_player_url", make_player_url(*second, own_name)),

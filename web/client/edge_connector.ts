@@ -40,7 +40,7 @@ export class EdgeConnector {
 
   constructor(
     edgeUrls: string[],
-    stream: string,
+    stream: string | undefined,
     private readonly usesWebTransport: boolean,
     private readonly listener: EdgeConnectorListener,
   ) {

@@ -5,9 +5,10 @@ const DISCOVERY_TIMEOUT_MS = 5000;
 /** Resolves to the edges that `edgeUrl` offers for `stream`, or to nothing if the request fails. */
 export async function fetchEdgeUrls(
   edgeUrl: string,
-  stream: string,
+  stream: string | undefined,
 ): Promise<string[] | undefined> {
-  const reply = await fetch(`${edgeUrl}/v1/edges?stream=${encodeURIComponent(stream)}`, {
+  const query = stream === undefined ? "" : `?stream=${encodeURIComponent(stream)}`;
+  const reply = await fetch(`${edgeUrl}/v1/edges${query}`, {
     signal: AbortSignal.timeout(DISCOVERY_TIMEOUT_MS),
   })
     .then((response) => response.json() as Promise<{ edges?: { http_url: string }[] }>)
@@ -25,7 +26,7 @@ export class EdgeList {
 
   constructor(
     private readonly configuredUrls: string[],
-    private readonly stream: string,
+    private readonly stream: string | undefined,
   ) {
     if (configuredUrls.length === 0) {
       throw new RangeError("edgeUrls is empty; expected at least one edge's HTTP URL");

@@ -49,6 +49,10 @@ export class FlowReporter {
     this.startTimer();
   }
 
+  setDeadline(deadlineMs: number): void {
+    this.deadlineMs = deadlineMs;
+  }
+
   stopTimer(): void {
     clearTimeout(this.timer);
   }

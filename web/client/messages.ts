@@ -14,9 +14,7 @@ const FRAME_MESSAGE = 2;
 const DECODE_ONLY_FRAME_MESSAGE = 4;
 const PACKET_MESSAGE = 5;
 const HEADER_SIZE = 9;
-const CONNECTION_CHANNEL = 0;
-/** A connection carries one subscription. */
-const VIEWER_CHANNEL = 1;
+export const CONNECTION_CHANNEL = 0;
 
 const AUDIO_FLAG = 1;
 const KEYFRAME_FLAG = 2;
@@ -93,6 +91,9 @@ export interface UnknownGap {
   reason: GapReason;
 }
 
+/** `edge`: the edge receives the stream. `frames`: the viewer also gets the frames to decode. */
+export type PrefetchMode = "edge" | "frames";
+
 export interface Subscription {
   stream: string;
   token: string;
@@ -104,6 +105,7 @@ export interface Subscription {
   resumeAfter?: Position;
   lacksFirstKeyframe: boolean;
   isAdaptive: boolean;
+  prefetch?: PrefetchMode;
 }
 
 /** Where the edge accepts WebTransport, and the SHA-256 of its certificate there. */
@@ -112,7 +114,9 @@ export interface QuicOffer {
   certificateHash: Uint8Array;
 }
 
-export type EdgeMessage =
+export type EdgeMessage = MessageBody & { channel: number };
+
+type MessageBody =
   | { type: "frame"; frame: Frame }
   | { type: "decode_only_frame"; frame: Frame }
   | { type: "gap"; gap: Gap }
@@ -166,7 +170,7 @@ export function encodePing(timeMs: number): ArrayBuffer {
   return encodeControl(CONNECTION_CHANNEL, 2, encodeVarintField(1, 2 * Math.floor(timeMs * 1000)));
 }
 
-export function encodeSubscribe(subscription: Subscription): ArrayBuffer {
+export function encodeSubscribe(channel: number, subscription: Subscription): ArrayBuffer {
   const fields = [
     encodeTextField(1, subscription.stream),
     encodeVarintField(4, subscription.prefersLowDelay),
@@ -176,6 +180,7 @@ export function encodeSubscribe(subscription: Subscription): ArrayBuffer {
     encodeVarintField(8, subscription.lacksFirstKeyframe),
     encodeTextField(15, subscription.grant),
     encodeVarintField(20, subscription.isAdaptive),
+    encodeVarintField(22, [undefined, "edge", "frames"].indexOf(subscription.prefetch)),
   ];
   if (subscription.resumeAfter) {
     const [generation, startNonce, attempt, connectionId] = subscription.resumeAfter.epoch;
@@ -190,11 +195,15 @@ export function encodeSubscribe(subscription: Subscription): ArrayBuffer {
       encodeVarintField(3, subscription.resumeAfter.sequence),
     );
   }
-  return encodeControl(VIEWER_CHANNEL, 3, ...fields);
+  return encodeControl(channel, 3, ...fields);
 }
 
-export function encodeKeyframeRequest(): ArrayBuffer {
-  return encodeControl(VIEWER_CHANNEL, 4);
+export function encodeKeyframeRequest(channel: number): ArrayBuffer {
+  return encodeControl(channel, 4);
+}
+
+export function encodeClose(channel: number): ArrayBuffer {
+  return encodeControl(channel, 9);
 }
 
 /** Converts zigzag-encoded microseconds to milliseconds. */
@@ -264,7 +273,7 @@ function decodeQuicOffer(offer: ProtobufMessage): QuicOffer {
 }
 
 /** The decoder of each `EdgeMessage` field that a viewer receives. */
-const CONTROL_DECODERS = new Map<number, (body: ProtobufMessage) => EdgeMessage>([
+const CONTROL_DECODERS = new Map<number, (body: ProtobufMessage) => MessageBody>([
   [
     1,
     (pong) => ({
@@ -317,7 +326,14 @@ export function isFrameMessage(bytes: Uint8Array): boolean {
 /** Parses one message, or throws a `RangeError`. */
 export function parseEdgeMessage(bytes: Uint8Array): EdgeMessage {
   const reader = new ByteReader(bytes);
-  const [messageType] = reader.readBytes(HEADER_SIZE);
+  const messageType = reader.readByte();
+  const channel = Number(reader.readUint(4));
+  // The carrier has delimited the message by its size field.
+  reader.readBytes(4);
+  return { ...readBody(messageType, reader), channel };
+}
+
+function readBody(messageType: number, reader: ByteReader): MessageBody {
   if (messageType === FRAME_MESSAGE) {
     return { type: "frame", frame: readFrame(reader) };
   }

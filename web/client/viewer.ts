@@ -1,5 +1,5 @@
+import { type ChannelListener, Client } from "./client";
 import type { EdgeConnection, Transport } from "./edge_connection";
-import { EdgeConnector } from "./edge_connector";
 import { FlowReporter } from "./flow_reporter";
 import {
   type EdgeMessage,
@@ -9,6 +9,7 @@ import {
   type Gap,
   type GapReason,
   type Position,
+  type PrefetchMode,
   type StreamState,
   type UnknownGap,
   compareEpochs,
@@ -30,7 +31,9 @@ function isPlaceholder(frame: Frame): boolean {
 
 export interface ViewerOptions {
   /** HTTP URLs of edges, best first. The viewer learns further ones from /v1/edges. */
-  edgeUrls: string[];
+  edgeUrls?: string[];
+  /** In place of `edgeUrls` and `usesWebTransport`: a connection that viewers share. */
+  client?: Client;
   stream: string;
   token?: string;
   /** Exempts the viewer from the edge's write coalescing, as for a co-host feed. */
@@ -52,6 +55,8 @@ export interface ViewerOptions {
   onDecodeOnlyFrame?: (frame: Frame) => void;
   /** Needs `onDecodeOnlyFrame`, and is the default with it. */
   usesFastStart?: boolean;
+  /** Needs `onDecodeOnlyFrame`. The viewer only prepares the stream until `play` is called. */
+  prefetch?: PrefetchMode;
   onGap?: (gap: Gap) => void;
   /**
    * Frames that have no known sequence numbers were lost: at a late join, or at the end of a
@@ -77,10 +82,17 @@ export interface ViewerOptions {
  * deadline, across publisher sessions and edge failures; every other frame is reported in a gap.
  */
 export class Viewer {
-  private readonly connector: EdgeConnector;
+  private readonly client: Client;
+  private readonly channelListener: ChannelListener;
   private readonly flow: FlowReporter;
   private connection?: EdgeConnection;
-  private readonly startTimeMs = performance.now();
+  private channel = 0;
+  private prefetch?: PrefetchMode;
+  /** While prefetching: the edge has left out a frame that the next one may need. */
+  private isPrefetchInterrupted = false;
+  /** Before `next` is set: the frame that the decode-only frames so far make decodable. */
+  private decodeOnlyEnd?: Position;
+  private startTimeMs = performance.now();
   /** The current edge cannot know how long the viewer has waited. */
   private isSubscriptionLate = false;
   /** The first frame that is neither delivered nor in a gap. */
@@ -100,27 +112,48 @@ export class Viewer {
 
   constructor(private readonly options: ViewerOptions) {
     this.flow = new FlowReporter(this.startTimeMs + MAX_JOIN_DELAY_MS, options.onFlowState);
-    const usesWebTransport = "WebTransport" in globalThis && (options.usesWebTransport ?? true);
-    this.connector = new EdgeConnector(options.edgeUrls, options.stream, usesWebTransport, {
-      handleOpen: (connection) => {
-        this.subscribeAtEdge(connection);
-      },
-      handleMessage: (connection, message, nowMs) => {
-        this.handleMessage(connection, message, nowMs);
-      },
+    if (options.prefetch && !options.onDecodeOnlyFrame) {
+      throw new TypeError(`prefetch is "${options.prefetch}", but onDecodeOnlyFrame is not set`);
+    }
+    this.prefetch = options.prefetch;
+    this.channelListener = {
+      handleOpen: this.subscribeAtEdge.bind(this),
+      handleMessage: this.handleMessage.bind(this),
       handleError: (detail) => {
         this.hasFrameFromEdge = false;
         this.flow.recordEdgeFailure();
         options.onError?.(detail, false);
       },
-    });
+    };
+    this.client = options.client ?? new Client({ ...options, edgeUrls: options.edgeUrls ?? [] });
+    this.client.openChannel(this.channelListener);
   }
 
   /** No callback follows. */
   close(): void {
-    this.connector.closeConnections();
+    if (this.options.client) {
+      this.client.closeChannel(this.channelListener);
+    } else {
+      this.client.close();
+    }
     this.flow.stopTimer();
-    this.connection = undefined;
+    this.connection = this.prefetch = undefined;
+  }
+
+  /** Ends a prefetch: from the next frame on, the viewer gets frames to present. */
+  play(): void {
+    if (!this.prefetch) {
+      return;
+    }
+    this.prefetch = undefined;
+    this.startTimeMs = performance.now();
+    this.isSubscriptionLate = false;
+    this.flow.setDeadline(this.startTimeMs + MAX_JOIN_DELAY_MS);
+    if (this.isPrefetchInterrupted) {
+      this.client.openChannel(this.channelListener);
+    } else {
+      this.connection?.send(encodeKeyframeRequest(this.channel));
+    }
   }
 
   /** Asks the publisher for a keyframe; rate-limited. */
@@ -128,16 +161,16 @@ export class Viewer {
     const nowMs = performance.now();
     if (this.hasFrameFromEdge && nowMs >= this.nextKeyframeRequestTimeMs) {
       this.nextKeyframeRequestTimeMs = nowMs + KEYFRAME_REQUEST_INTERVAL_MS;
-      this.connection?.send(encodeKeyframeRequest());
+      this.connection?.send(encodeKeyframeRequest(this.channel));
     }
   }
 
-  private subscribeAtEdge(connection: EdgeConnection): void {
+  private subscribeAtEdge(connection: EdgeConnection, channel: number): void {
     const { stream, token = "", prefersLowDelay = false, usesFastStart = true } = this.options;
     const resumeAfter = this.next && { ...this.next, sequence: this.next.sequence - 1 };
     const acceptsDecodeOnlyFrames = this.options.onDecodeOnlyFrame !== undefined;
     connection.send(
-      encodeSubscribe({
+      encodeSubscribe(channel, {
         stream,
         token,
         grant: this.grant,
@@ -147,19 +180,28 @@ export class Viewer {
         resumeAfter,
         isAdaptive: this.options.isAdaptive ?? true,
         lacksFirstKeyframe: acceptsDecodeOnlyFrames && this.lacksFirstKeyframe,
+        prefetch: this.prefetch,
       }),
     );
     this.connection = connection;
+    this.channel = channel;
+    this.decodeOnlyEnd = undefined;
+    this.isPrefetchInterrupted = false;
     this.hasDecodeOnlyFrames = false;
     this.isSubscriptionLate = performance.now() - this.startTimeMs > MAX_CONNECT_DELAY_MS;
     this.options.onEdgeChange?.(connection.edgeUrl, connection.transport);
   }
 
   private handleMessage(connection: EdgeConnection, message: EdgeMessage, nowMs: number): void {
-    if (message.type === "frame") {
+    if (this.prefetch && message.type === "frame") {
+      this.addFastStartFrame(message.frame);
+      this.isPrefetchInterrupted = !this.decodeOnlyEnd;
+    } else if (this.prefetch && (message.type === "gap" || message.type === "unknown_gap")) {
+      this.isPrefetchInterrupted = true;
+    } else if (message.type === "frame") {
       this.handleFrame(connection, message.frame, nowMs);
     } else if (message.type === "decode_only_frame") {
-      this.handleDecodeOnlyFrame(connection, message.frame);
+      this.handleDecodeOnlyFrame(message.frame);
     } else if (message.type === "gap") {
       const { epoch, first, last, reason, isDisposable } = message.gap;
       this.detectLateJoin({ epoch, sequence: first }, nowMs);
@@ -183,6 +225,7 @@ export class Viewer {
     const ingestTimeMs = connection.clock.estimateLocalTime(frame.ingestTimeMs);
     this.flow.recordEdgeFrame();
     this.detectLateJoin(frame, ingestTimeMs);
+    this.hasDecodeOnlyFrames ||= !this.next && this.followsDecodeOnlyFrames(frame);
     const next = this.enterEpoch(frame.epoch, frame.sequence);
     if (!next || frame.sequence < next.sequence) {
       return;
@@ -218,17 +261,39 @@ export class Viewer {
     }
   }
 
-  private handleDecodeOnlyFrame(connection: EdgeConnection, frame: Frame): void {
-    this.detectLateJoin(frame, connection.clock.estimateLocalTime(frame.ingestTimeMs));
+  private handleDecodeOnlyFrame(frame: Frame): void {
+    if (!this.next) {
+      this.addFastStartFrame(frame);
+      return;
+    }
     const next = this.enterEpoch(frame.epoch, frame.sequence);
-    // A fast start continues the sequence. The frames after a lost keyframe are already in a gap.
+    // The frames after a lost keyframe are already in a gap.
     if (next && frame.sequence <= next.sequence && this.lacksFirstKeyframe && this.connection) {
       next.sequence = Math.max(next.sequence, frame.sequence + 1);
       this.hasDecodeOnlyFrames ||= frame.isKeyframe;
-      this.rendition = frame.rendition;
-      if (!isPlaceholder(frame)) {
-        this.options.onDecodeOnlyFrame?.(frame);
-      }
+      this.deliverDecodeOnlyFrame(frame);
+    }
+  }
+
+  /** The edge may abandon a group of pictures, and continue at a later keyframe. */
+  private addFastStartFrame(frame: Frame): void {
+    const isDecodable = frame.isKeyframe || this.followsDecodeOnlyFrames(frame);
+    const end = { epoch: frame.epoch, sequence: frame.sequence + 1 };
+    this.decodeOnlyEnd = isDecodable ? end : undefined;
+    if (isDecodable) {
+      this.deliverDecodeOnlyFrame(frame);
+    }
+  }
+
+  private followsDecodeOnlyFrames({ epoch, sequence }: Position): boolean {
+    const end = this.decodeOnlyEnd;
+    return end?.sequence === sequence && compareEpochs(end.epoch, epoch) === 0;
+  }
+
+  private deliverDecodeOnlyFrame(frame: Frame): void {
+    this.rendition = frame.rendition;
+    if (!isPlaceholder(frame)) {
+      this.options.onDecodeOnlyFrame?.(frame);
     }
   }
 

@@ -49,6 +49,8 @@ export class VideoOutput {
   /** Set from a start at a recovery point until the next IDR picture. */
   private recovery?: H264Recovery;
   private hasGap = false;
+  /** The first picture is drawn at once, and stays until the playout delay has passed. */
+  private hasPicture = false;
 
   constructor(
     private readonly canvas: HTMLCanvasElement,
@@ -81,7 +83,7 @@ export class VideoOutput {
   advanceTime(nowMs: number): void {
     this.decodeDueFrames(nowMs);
     const dueCount = this.pictures.findLastIndex(({ timestamp }) => timestamp <= nowMs * 1000) + 1;
-    const duePictures = this.pictures.splice(0, dueCount);
+    const duePictures = this.pictures.splice(0, Math.max(dueCount, this.hasPicture ? 0 : 1));
     const picture = duePictures.at(-1);
     if (picture) {
       this.drawPicture(picture);
@@ -105,8 +107,8 @@ export class VideoOutput {
   }
 
   private decodeDueFrames(nowMs: number): void {
-    const dueCount =
-      this.frames.findLastIndex(({ dueTimeMs }) => dueTimeMs - DECODE_LEAD_MS <= nowMs) + 1;
+    const leadMs = this.hasPicture ? DECODE_LEAD_MS : FRAME_DEADLINE_MS;
+    const dueCount = this.frames.findLastIndex(({ dueTimeMs }) => dueTimeMs - leadMs <= nowMs) + 1;
     const count = Math.max(dueCount, this.frames.length - MAX_QUEUED_FRAME_COUNT);
     for (const queuedFrame of this.frames.splice(0, count)) {
       const { frame, track, dueTimeMs } = queuedFrame;
@@ -175,6 +177,7 @@ export class VideoOutput {
       return;
     }
     drawOrientedPicture(this.canvas, picture, orientation);
+    this.hasPicture = true;
     this.listener.onPicture(ingestTimeMs);
   }
 }

@@ -10,8 +10,6 @@ import { NEVER_PRESENTED, VideoOutput } from "./video_output";
 export const DEFAULT_PLAYOUT_DELAY_MS = 400;
 
 export interface PlayerOptions extends Omit<ViewerOptions, "onDecodeOnlyFrame"> {
-  /** The first picture does not wait for a keyframe, at the cost of a burst of older frames. */
-  usesFastStart?: boolean;
   /**
    * From ingest to presentation. Players with the same delay are aligned with each other, unless
    * B-frames need a shorter one to be presented within the deadline.
@@ -50,7 +48,6 @@ export class WebSocketPlayer {
     this.audio = new AudioOutput((detail) => options.onDecodeError?.(detail, "audio"));
     this.viewer = new Viewer({
       ...options,
-      usesFastStart: options.usesFastStart ?? false,
       onDecodeOnlyFrame: this.queueDecodeOnlyFrame.bind(this),
       onGap: (gap) => {
         if (!gap.isDisposable) {
@@ -68,6 +65,11 @@ export class WebSocketPlayer {
       },
     });
     this.renderContinuously();
+  }
+
+  /** Ends a prefetch. */
+  play(): void {
+    this.viewer.play();
   }
 
   setMuted(isMuted: boolean): void {

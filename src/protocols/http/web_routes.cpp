@@ -54,6 +54,9 @@ void add_web_routes(HttpRouter& router) {
   router.add_route(HttpMethod::get, "/", [](HttpExchange& exchange, const auto& /*captures*/) {
     send_asset(exchange, "index.html");
   });
+  router.add_route(HttpMethod::get, "/feed", [](HttpExchange& exchange, const auto& /*captures*/) {
+    send_asset(exchange, "feed.html");
+  });
   router.add_route(HttpMethod::get, "/web/*", [](HttpExchange& exchange, const auto& captures) {
     send_asset(exchange, captures[0]);
   });
