@@ -43,7 +43,9 @@ export class LiveList {
       return;
     }
     try {
-      const list = await requestJson<StreamList>(`/v1/streams?sort=viewer_count&limit=${ROW_COUNT}`);
+      const list = await requestJson<StreamList>(
+        `/v1/streams?sort=viewer_count&limit=${ROW_COUNT}`,
+      );
       setText("#live-status", describeList(list));
       this.drawStreams(list.streams);
     } catch (error) {
