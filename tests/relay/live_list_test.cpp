@@ -74,7 +74,8 @@ TEST_F(LiveListTest, CoversEveryIdOnceEvenIfTheIdsAreUneven) {
     auto id = ids.lower_bound(query.first_stream());
     if (node == NodeId{} && id != ids.end() && *id <= query.last_stream()) {
       reported_ids.insert(*id);
-      if (++id != ids.end() && *id <= query.last_stream()) {
+      ++id;
+      if (id != ids.end() && *id <= query.last_stream()) {
         page.set_next_stream(*id);
       }
     }

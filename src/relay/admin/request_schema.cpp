@@ -101,6 +101,7 @@ RequestSchema::Outcome RequestSchema::read_field(const std::string& location,
   const auto field = fields_.find(name);
   if (field == fields_.end() || field->second.location != location) {
     std::vector<std::string> known_fields;
+    known_fields.reserve(fields_.size());
     for (const auto& [known_name, known] : fields_) {
       known_fields.push_back(fmt::format("{} ({})", known_name, known.location));
     }

@@ -1,0 +1,29 @@
+# A stop is a session epoch without a publisher
+
+## Problem
+
+After the reply to a stop, nothing that the publisher sends may be delivered or recorded, even by an edge that is cut off. A takeover already has that property: it completes only when no lower
+epoch holds a lease. So a stop is a claim of a marked epoch, and reuses the quorum, the fencing and the viewers' notice of the end.
+
+## What failed
+
+| Attempt | Failure |
+| --- | --- |
+| The ban is a field of the stop epoch | A higher claim that reached only a minority replaces the record at that registrar, and with it the ban. The ban is now a separate value with its own order. |
+| Write the ban without first reserving its order at a quorum | A write that had failed with 503 could later override a newer, confirmed one. |
+| The stop holds a lease, like a publisher | Concurrent stops superseded each other: 9 of 40 simultaneous bans failed. A stop now only waits until no lower epoch holds a lease. |
+| Viewers get the notice, and frames as before | Frames in flight arrived after the notice, with gaps. The fan-out drops frames below a stop epoch. |
+
+## Measurements
+
+`benchmarks/control_api.py scenarios/small.toml`, a stop with a ban:
+
+| Request made at | Reply | Viewer told, after the request |
+| --- | --- | --- |
+| Near the cell | 0.05 to 0.08 s | 0.08 s |
+| Another continent | 0.22 to 0.24 s | 0.21 to 0.22 s |
+
+`zephyr simulate --moderation` passed 60 of 60 seeds, and 499 of 500 with `--topology-changes`. In the failing seed a member was replaced, another's disk was rolled back, and
+then the whole cell restarted; the cold start does not ask the removed member, and a reservation was lost. Publishers' claims are exposed to that sequence in the same way.
+
+The audit with `--moderated` and real relays, seed 3 for 120 s with link faults: 34 stops, 32 bans and 32 revocations, and no violation.
