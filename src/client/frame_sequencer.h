@@ -30,6 +30,11 @@ class FrameSequencer {
 
   /// Call it for each subscription at an edge.
   void record_subscription(TimePoint now);
+  /// The wait for the first frame starts at `now`, since the earlier subscriptions were a prefetch.
+  void restart_join(TimePoint now) {
+    first_subscribe_time_ = now;
+    is_subscription_late_ = false;
+  }
   /// Frames that `received` skips become a gap with `skip_reason`.
   void add_frame(const ReceivedFrame& received, GapReason skip_reason, TimePoint now);
   void add_gap(const Epoch& epoch, FrameSequence first, FrameSequence last, GapReason reason,

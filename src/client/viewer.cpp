@@ -25,8 +25,8 @@ GapReason parse_gap_reason(uint32_t value) {
 
 /// The subscription at one edge.
 struct Viewer::Source final : ChannelListener {
-  Source(Viewer& owner, const std::string& address, TimePoint now)
-      : viewer(owner), channel(owner.client_, address, *this, now) {}
+  Source(Viewer& owner, const std::string& edge_address, TimePoint now)
+      : viewer(owner), address(edge_address), channel(owner.client_, edge_address, *this, now) {}
 
   void handle_control(const proto::native::EdgeMessage& message, TimePoint now) override {
     viewer.handle_control(*this, message, now);
@@ -74,10 +74,13 @@ struct Viewer::Source final : ChannelListener {
   }
 
   Viewer& viewer;
+  std::string address;
   EdgeChannel channel;
   /// During a handover: the time from which the edge no longer skips frames.
   TimePoint join_end_time = never;
   std::optional<TimePoint> last_frame_time;
+  /// During a prefetch: the edge has left out a frame that its next one may need.
+  bool is_prefetch_interrupted = false;
 };
 
 Viewer::Viewer(Client& client, StreamName name, EdgeList edges, ViewerListener& listener,
@@ -93,9 +96,36 @@ Viewer::Viewer(Client& client, StreamName name, EdgeList edges, ViewerListener& 
 
 Viewer::~Viewer() = default;
 
+void Viewer::start_prefetch(PrefetchMode mode, TimePoint now) {
+  if (mode != PrefetchMode::none && !std::exchange(is_started_, true)) {
+    prefetch_ = mode;
+    config_.uses_fast_start = true;
+    flow_.record_start(now);
+    selector_.connect_best_edge(now);
+  }
+}
+
 void Viewer::start_watching(TimePoint now) {
+  if (prefetch_ != PrefetchMode::none) {
+    end_prefetch(now);
+  } else if (!std::exchange(is_started_, true)) {
+    flow_.record_start(now);
+    selector_.connect_best_edge(now);
+  }
+}
+
+void Viewer::end_prefetch(TimePoint now) {
+  prefetch_ = PrefetchMode::none;
   flow_.record_start(now);
-  selector_.connect_best_edge(now);
+  sequencer_.restart_join(now);
+  if (source_ && source_->is_prefetch_interrupted) {
+    // The edge keeps the stream if the new subscription precedes the end of the old one.
+    const std::unique_ptr<Source> interrupted_source = std::move(source_);
+    sequencer_.cancel_decode_only_frames();
+    subscribe_at_edge(interrupted_source->address, now);
+  } else if (source_) {
+    request_keyframe(now);
+  }
 }
 
 void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
@@ -117,6 +147,7 @@ void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
                                        sequencer_.lacks_first_keyframe());
   } else {
     subscribe.set_uses_fast_start(config_.uses_fast_start);
+    subscribe.set_prefetch(std::to_underlying(prefetch_));
   }
   source_->channel.send_control(message);
   listener_.handle_edge_change(address, now);
@@ -124,6 +155,10 @@ void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
 
 void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& message,
                             TimePoint now) {
+  if (prefetch_ != PrefetchMode::none && (message.has_gap() || message.has_unknown_gap())) {
+    source.is_prefetch_interrupted = true;
+    return;
+  }
   if (message.has_gap() && &source == source_.get() && draining_source_ &&
       !draining_source_->is_delivering(now)) {
     complete_handover(now);
@@ -165,6 +200,11 @@ void Viewer::handle_gap(const proto::native::GapReport& gap, TimePoint now) {
 }
 
 void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now) {
+  if (prefetch_ != PrefetchMode::none) {
+    source.is_prefetch_interrupted = !sequencer_.needs_decode_only_frame(received.frame);
+    sequencer_.add_decode_only_frame(received.frame, now);
+    return;
+  }
   const bool is_first_frame = !std::exchange(source.last_frame_time, now);
   if (&source == source_.get()) {
     flow_.record_edge_frame();

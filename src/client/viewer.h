@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/prefetch_mode.h"
 #include "base/stream_name.h"
 #include "client/edge_selector.h"
 #include "client/frame_sequencer.h"
@@ -14,10 +15,8 @@ struct ViewerConfig {
   Duration max_frame_age = frame_deadline - 10ms;
   /// A co-host feed: the edge does not coalesce its writes.
   bool prefers_low_delay = false;
-  /// The first picture does not wait for a keyframe if the edge already carries the stream. Off by
-  /// default because the application must implement `handle_decode_only_frame`, and the burst of up
-  /// to one keyframe interval needs a fast downlink. Turn it on for feeds that change streams
-  /// often; see journal/fast-start.md.
+  /// The first picture does not wait for a keyframe. Off by default because the application must
+  /// implement `handle_decode_only_frame`; turn it on if it does. See journal/group-of-pictures.md.
   bool uses_fast_start = false;
   /// On a slow downlink the edge may switch to a lower rendition, whose keyframe brings another
   /// codec configuration, and may omit disposable frames. Turn it off to record the top rendition.
@@ -32,6 +31,10 @@ class Viewer {
          ViewerConfig config = {});
   ~Viewer();
 
+  /// Optional, before `start_watching`: prepares a fast start, as when a swipe begins. Until that
+  /// call the listener gets no gap, and frames only in `handle_decode_only_frame`.
+  void start_prefetch(PrefetchMode mode, TimePoint now);
+  /// Does nothing after its first call.
   void start_watching(TimePoint now);
 
  private:
@@ -52,6 +55,7 @@ class Viewer {
   /// Closes the draining source and delivers the held frames.
   void complete_handover(TimePoint now);
   void request_keyframe(TimePoint now);
+  void end_prefetch(TimePoint now);
 
   Client& client_;
   StreamName name_;
@@ -70,6 +74,8 @@ class Viewer {
   std::vector<ReceivedFrame> held_frames_;
   ClientTimer handover_timer_;
   TimePoint next_keyframe_request_time_ = TimePoint::min();
+  bool is_started_ = false;
+  PrefetchMode prefetch_ = PrefetchMode::none;
 };
 
 }  // namespace zephyr

@@ -48,7 +48,7 @@ FastStart::Status FastStart::write_frames(LiveStream& stream, ViewerEncoder& enc
                                           OutputBatch& output, size_t max_byte_count,
                                           DownlinkBudget& budget) {
   const std::span<const FramePtr> group = stream.request_fast_start(budget.get_time());
-  if (group.empty() ||
+  if (group.empty() || group[0]->epoch < stream.get_state().epoch ||
       budget.get_time() - group.back()->ingest_time > DownlinkBudget::max_start_age ||
       (group[0]->ingest_time >= join_time_ && find_frame_entry(stream, *group[0]))) {
     return Status::unavailable;

@@ -15,7 +15,8 @@ class ViewerEncoder;
 class FastStart {
  public:
   enum class Status : uint8_t {
-    /// The group is incomplete or has no recent frame, the downlink is too slow to catch up, or a
+    /// The group is incomplete, superseded or has no recent frame, the downlink is too slow to
+    /// catch up, or a
     /// keyframe that was published after the join has arrived.
     unavailable,
     /// The next call may continue at the stream's next entry.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/prefetch_mode.h"
 #include "base/site_set.h"
 #include "testbed/emulator/link_model.h"
 #include "testbed/last_mile/last_mile_model.h"
@@ -75,8 +76,15 @@ struct ViewerGroup {
   double zipf_exponent = 0;
   Duration start{};
   Duration ramp{};
-  /// Empty: the viewer never changes streams.
+  /// Without either, the viewer never changes streams.
   std::optional<Duration> mean_watch;
+  bool has_measured_watch_time = false;
+  /// Into `Scenario::publishers`: the viewer first watches a stream of this group until its end.
+  std::optional<size_t> first_group_index;
+  /// Consecutive streams of the group form a room, whose viewers watch them all.
+  uint32_t room_size = 1;
+  PrefetchMode prefetch = PrefetchMode::none;
+  Duration prefetch_lead = 400ms;
   /// The viewers take the streams in turn as their first, each at a site other than the stream's.
   bool is_remote_round_robin = false;
   bool uses_fast_start = false;

@@ -39,13 +39,13 @@ std::vector<SiteId> read_site_list(TomlTable& table, std::string_view key,
   return sites;
 }
 
-size_t read_group_index(TomlTable& table, const Scenario& scenario) {
-  const std::string name = table.get_string("group");
+size_t read_group_index(TomlTable& table, const Scenario& scenario, std::string_view key) {
+  const std::string name = table.get_string(key);
   const auto group = std::ranges::find(scenario.publishers, name, &PublisherGroup::name);
   if (group == scenario.publishers.end()) {
     std::vector<std::string> names;
     std::ranges::transform(scenario.publishers, std::back_inserter(names), &PublisherGroup::name);
-    table.throw_key_error("group",
+    table.throw_key_error(key,
                           fmt::format(R"(names unknown publisher group "{}"; defined groups: {})",
                                       absl::Utf8SafeCHexEscape(name), fmt::join(names, ", ")));
   }

@@ -40,8 +40,8 @@ std::optional<Duration> find_duration(TomlTable& table, std::string_view key,
 std::vector<SiteId> read_site_list(TomlTable& table, std::string_view key,
                                    const Topology& topology);
 
-/// Reads the key `group` and returns an index into `scenario.publishers`.
-size_t read_group_index(TomlTable& table, const Scenario& scenario);
+/// Reads the name of a publisher group, and returns an index into `scenario.publishers`.
+size_t read_group_index(TomlTable& table, const Scenario& scenario, std::string_view key = "group");
 
 /// Reads every key of an event except `at_s`, and rejects unknown keys.
 ScenarioEvent read_event(TomlTable& table, const Scenario& scenario);

@@ -184,6 +184,25 @@ PublisherGroup read_publisher_group(TomlTable& table, const Scenario& scenario,
   return group;
 }
 
+void read_feed_keys(TomlTable& table, const Scenario& scenario, ViewerGroup& group) {
+  constexpr int64_t max_room_size = 16;
+  group.has_measured_watch_time = table.find_bool("measured_watch_time").value_or(false);
+  if (group.has_measured_watch_time && group.mean_watch) {
+    table.throw_key_error("measured_watch_time", "excludes mean_watch_s");
+  }
+  if (table.find_string("first_group")) {
+    group.first_group_index = read_group_index(table, scenario, "first_group");
+  }
+  group.room_size = table.find_integer("room_size", 1, max_room_size).value_or(group.room_size);
+  if (const std::optional<std::string> mode = table.find_string("prefetch")) {
+    if (mode != "edge" && mode != "frames") {
+      table.throw_key_error("prefetch", R"(must be "edge" or "frames")");
+    }
+    group.prefetch = mode == "edge" ? PrefetchMode::edge : PrefetchMode::frames;
+  }
+  group.prefetch_lead = find_duration(table, "prefetch_lead_s").value_or(group.prefetch_lead);
+}
+
 ViewerGroup read_viewer_group(TomlTable& table, const Scenario& scenario,
                               const Topology& topology) {
   ViewerGroup group;
@@ -195,6 +214,7 @@ ViewerGroup read_viewer_group(TomlTable& table, const Scenario& scenario,
   group.ramp = find_duration(table, "ramp_s").value_or(Duration::zero());
   group.mean_watch =
       table.find_number("mean_watch_s", 0.001, max_scenario_duration_s).transform(from_seconds);
+  read_feed_keys(table, scenario, group);
   group.is_remote_round_robin = table.find_bool("remote_round_robin").value_or(false);
   if (group.is_remote_round_robin &&
       std::ranges::count(group.sites, group.sites.front()) == std::ssize(group.sites)) {

@@ -31,6 +31,13 @@ class ViewerTest : public ScriptedEdgeTest, private ViewerListener {
     advance_time();
   }
 
+  void start_prefetch(std::vector<std::string> addresses) {
+    viewer.emplace(client, name, make_edge_list(std::move(addresses)),
+                   static_cast<ViewerListener&>(*this));
+    viewer->start_prefetch(PrefetchMode::frames, now);
+    advance_time();
+  }
+
   void send_frame(const std::string& address, const ScriptedFrame& script) {
     send_bytes(address, encode_frame(address, script));
   }
@@ -375,6 +382,43 @@ TEST_F(ViewerTest, FastStartMakesFirstDeltaFrameDecodable) {
   send_frame("a", {6});
   send_frame("a", {7, true, 1, 0s, decode_only});
   EXPECT_THAT(events, ElementsAre("decode 4", "decode 5", "1:6"));
+}
+
+TEST_F(ViewerTest, PrefetchedFramesAreDecodeOnlyUntilTheViewerWatches) {
+  start_prefetch({"a"});
+  EXPECT_EQ(edges["a"].requests[0].subscribe().prefetch(), 2);
+  send_frame("a", {4, true, 1, 2s, decode_only});
+  send_frame("a", {5});
+  EXPECT_EQ(edges["a"].requests.size(), 1);
+  viewer->start_watching(now);
+  viewer->start_watching(now);
+  advance_time();
+  send_frame("a", {6});
+  EXPECT_THAT(events, ElementsAre("decode 4", "decode 5", "1:6"));
+  ASSERT_EQ(edges["a"].requests.size(), 2);
+  EXPECT_TRUE(edges["a"].requests[1].has_request_keyframe());
+}
+
+TEST_F(ViewerTest, InterruptedPrefetchBecomesANewFastStart) {
+  start_prefetch({"a"});
+  send_frame("a", {4, true});
+  send_gap("a", 5, 5);
+  send_frame("a", {6});
+  viewer->start_watching(now);
+  advance_time();
+  ASSERT_EQ(edges["a"].requests.size(), 3);
+  EXPECT_TRUE(edges["a"].requests[1].subscribe().uses_fast_start());
+  EXPECT_EQ(edges["a"].requests[1].subscribe().prefetch(), 0);
+  EXPECT_TRUE(edges["a"].requests[2].has_close());
+  EXPECT_THAT(events, ElementsAre("decode 4"));
+}
+
+TEST_F(ViewerTest, PrefetchContinuesAtTheNextEdge) {
+  start_prefetch({"a", "b"});
+  send_frame("a", {4, true});
+  start_draining("a");
+  EXPECT_EQ(edges["b"].requests.at(0).subscribe().prefetch(), 2);
+  EXPECT_FALSE(edges["b"].requests.at(0).subscribe().has_resume_epoch());
 }
 
 TEST_F(ViewerTest, IncompleteFastStartIsUndecodable) {

@@ -60,6 +60,13 @@ TEST_F(CApiTest, NamesInvalidArguments) {
   config = {.stream = "show", .uses_fast_start = true};
   EXPECT_EQ(zephyr_create_viewer(client, edges, &config, &error), nullptr);
   EXPECT_THAT(error.message, HasSubstr("handle_decode_only_frame is NULL"));
+  config.uses_fast_start = false;
+  EXPECT_EQ(zephyr_prefetch_stream(client, edges, &config, ZEPHYR_PREFETCH_EDGE, &error), nullptr);
+  EXPECT_THAT(error.message, HasSubstr("a prefetch needs handle_decode_only_frame"));
+  EXPECT_EQ(zephyr_prefetch_stream(client, edges, &config, 0, &error), nullptr);
+  EXPECT_THAT(error.message, HasSubstr("mode is 0"));
+  EXPECT_FALSE(zephyr_start_watching(nullptr, &error));
+  EXPECT_STREQ(error.message, "viewer is NULL");
   EXPECT_EQ(zephyr_create_replay_reader(client, nullptr, nullptr, nullptr), nullptr);
   EXPECT_FALSE(zephyr_is_replay_partial(nullptr));
   EXPECT_FALSE(zephyr_end_broadcast(nullptr, &error));

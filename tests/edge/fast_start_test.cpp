@@ -142,6 +142,16 @@ TEST(FastStartTest, FetchesTheGroupAgainAfterAGap) {
   EXPECT_THAT(viewer.events, ElementsAre("decode 0", "decode 1", "decode 2", "1:3"));
 }
 
+TEST(FastStartTest, SendsNoGroupOfASupersededSession) {
+  VirtualWorker worker;
+  worker.add_viewer({.uses_fast_start = true});
+  worker.deliver_frame(1, 0, keyframe);
+  worker.advance_time(1s);
+  worker.deliver_frame(1, 1);
+  worker.deliver_state(2, StreamState::ended);
+  EXPECT_THAT(worker.add_viewer({.uses_fast_start = true}).events, ElementsAre("ended"));
+}
+
 TEST(FastStartTest, StartsAtAudioWhileTheVideoIsPaused) {
   VirtualWorker worker;
   worker.add_viewer({.uses_fast_start = true});

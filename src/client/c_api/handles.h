@@ -77,12 +77,13 @@ class CallbackAdapter {
 template <typename Adapter>
 class AdapterHandle {
  public:
-  AdapterHandle(ZephyrClient* client, const ZephyrEdgeList* edges, const auto* config)
+  AdapterHandle(ZephyrClient* client, const ZephyrEdgeList* edges, const auto* config,
+                auto... arguments)
       : thread_(require_pointer(client, "client")->thread) {
     thread_->run_task([&] {
       adapter_ =
           std::make_unique<Adapter>(thread_->get_client(), require_pointer(edges, "edges")->edges,
-                                    *require_pointer(config, "config"));
+                                    *require_pointer(config, "config"), arguments...);
     });
     post_call(&Adapter::start_client);
   }

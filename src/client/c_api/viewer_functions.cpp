@@ -7,6 +7,7 @@ using namespace zephyr;
 namespace {
 
 static_assert(ZEPHYR_GAP_FAILOVER == std::to_underlying(GapReason::failover));
+static_assert(ZEPHYR_PREFETCH_FRAMES == std::to_underlying(PrefetchMode::frames));
 static_assert(ZEPHYR_FLOW_OVERDUE == std::to_underlying(FlowState::overdue));
 static_assert(ZEPHYR_STREAM_ENDED == std::to_underlying(StreamState::ended));
 
@@ -14,8 +15,10 @@ class ViewerAdapter final : public CallbackAdapter<ZephyrViewerConfig>, private 
  public:
   using Config = ZephyrViewerConfig;
 
-  ViewerAdapter(Client& client, EdgeList edges, const Config& config)
+  ViewerAdapter(Client& client, EdgeList edges, const Config& config,
+                PrefetchMode prefetch = PrefetchMode::none)
       : CallbackAdapter(config),
+        prefetch_(prefetch),
         accepts_decode_only_frames_(config.handle_decode_only_frame != nullptr),
         viewer_(client, parse_stream_name(config.stream), std::move(edges), *this,
                 {.token = copy_optional_text(config.token),
@@ -25,9 +28,15 @@ class ViewerAdapter final : public CallbackAdapter<ZephyrViewerConfig>, private 
     if (config.uses_fast_start && !accepts_decode_only_frames_) {
       throw_error("uses_fast_start is true, but handle_decode_only_frame is NULL");
     }
+    if (prefetch != PrefetchMode::none && !accepts_decode_only_frames_) {
+      throw_error("a prefetch needs handle_decode_only_frame, which is NULL");
+    }
   }
 
-  void start_client(TimePoint now) { viewer_.start_watching(now); }
+  void start_client(TimePoint now) {
+    prefetch_ == PrefetchMode::none ? start_watching(now) : viewer_.start_prefetch(prefetch_, now);
+  }
+  void start_watching(TimePoint now) { viewer_.start_watching(now); }
 
  private:
   void deliver_frame(auto Config::* callback, const Frame& frame, auto... arguments) const {
@@ -83,6 +92,7 @@ class ViewerAdapter final : public CallbackAdapter<ZephyrViewerConfig>, private 
     invoke_callback(&Config::handle_rejection, error.message.c_str());
   }
 
+  PrefetchMode prefetch_;
   bool accepts_decode_only_frames_;
   Viewer viewer_;
 };
@@ -96,6 +106,24 @@ struct ZephyrViewer : AdapterHandle<ViewerAdapter> {
 ZephyrViewer* zephyr_create_viewer(ZephyrClient* client, const ZephyrEdgeList* edges,
                                    const ZephyrViewerConfig* config, ZephyrError* error) {
   return catch_exceptions(error, [&] { return new ZephyrViewer(client, edges, config); });
+}
+
+ZephyrViewer* zephyr_prefetch_stream(ZephyrClient* client, const ZephyrEdgeList* edges,
+                                     const ZephyrViewerConfig* config, ZephyrPrefetchMode mode,
+                                     ZephyrError* error) {
+  return catch_exceptions(error, [&] {
+    if (mode != ZEPHYR_PREFETCH_EDGE && mode != ZEPHYR_PREFETCH_FRAMES) {
+      throw_error("mode is {}; expected ZEPHYR_PREFETCH_EDGE or ZEPHYR_PREFETCH_FRAMES", mode);
+    }
+    return new ZephyrViewer(client, edges, config, static_cast<PrefetchMode>(mode));
+  });
+}
+
+bool zephyr_start_watching(ZephyrViewer* viewer, ZephyrError* error) {
+  return catch_exceptions(error, [&] {
+    require_pointer(viewer, "viewer")->post_call(&ViewerAdapter::start_watching);
+    return true;
+  });
 }
 
 void zephyr_destroy_viewer(ZephyrViewer* viewer) {

@@ -202,6 +202,19 @@ typedef struct {
 /* Subscribes, and waits for a stream that has not started. */
 ZephyrViewer* zephyr_create_viewer(ZephyrClient* client, const ZephyrEdgeList* edges,
                                    const ZephyrViewerConfig* config, ZephyrError* error);
+
+typedef uint8_t ZephyrPrefetchMode;
+/* With the first, the edge receives the stream. With the second, the viewer also gets its frames in
+ * `handle_decode_only_frame`, as far as the downlink has spare rate. */
+enum { ZEPHYR_PREFETCH_EDGE = 1, ZEPHYR_PREFETCH_FRAMES };
+
+/* Like zephyr_create_viewer, but only prepares a fast start until zephyr_start_watching, as when a
+ * swipe begins. Requires `handle_decode_only_frame`, and implies `uses_fast_start`. */
+ZephyrViewer* zephyr_prefetch_stream(ZephyrClient* client, const ZephyrEdgeList* edges,
+                                     const ZephyrViewerConfig* config, ZephyrPrefetchMode mode,
+                                     ZephyrError* error);
+/* Ends the prefetch. Does nothing for a viewer that is watching. */
+bool zephyr_start_watching(ZephyrViewer* viewer, ZephyrError* error);
 void zephyr_destroy_viewer(ZephyrViewer* viewer);
 
 /* ---- Publisher ---- */

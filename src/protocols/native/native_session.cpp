@@ -223,7 +223,9 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
     case ClientMessage::kSubscribe:
       return open_viewer(channel, message.subscribe());
     case ClientMessage::kRequestKeyframe:
-      if (const auto entry = viewers_.find(channel); entry != viewers_.end()) {
+      if (const auto entry = viewers_.find(channel);
+          entry != viewers_.end() &&
+          !entry->second->subscription->try_end_prefetch(worker_.get_time())) {
         entry->second->subscription->request_keyframe(worker_.get_time());
       }
       return {};
@@ -312,6 +314,9 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
                               .uses_fast_start = request.uses_fast_start(),
                               .accepts_decode_only_frames = request.accepts_decode_only_frames(),
                               .is_adaptive = request.is_adaptive()};
+  if (request.prefetch() <= std::to_underlying(PrefetchMode::frames)) {
+    options.prefetch = static_cast<PrefetchMode>(request.prefetch());
+  }
   if (request.has_resume_epoch()) {
     options.resume_after = {from_proto(request.resume_epoch()), {request.resume_sequence()}};
     options.lacks_first_keyframe = request.lacks_first_keyframe();

@@ -62,12 +62,12 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const RequestKeyframe& co
   directory_.request_keyframe(command.name, now);
 }
 
-void NodeCore::execute_command(WorkerIndex worker, const FetchReferenceFrames& command,
+void NodeCore::execute_command(WorkerIndex /*worker*/, const FetchReferenceFrames& command,
                                TimePoint now) {
   const std::span<const FramePtr> frames =
       reference_frames_.request_frames(command.name, command.is_urgent, now);
   if (!frames.empty()) {
-    events_.post_event(worker, ReferenceFramesFetched{{frames.begin(), frames.end()}});
+    fan_out_.deliver_reference_frames({frames.begin(), frames.end()});
   }
 }
 

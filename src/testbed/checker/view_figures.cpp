@@ -12,17 +12,21 @@ struct ViewTotals {
   DurationHistogram join;
   DurationHistogram cold_join;
   DurationHistogram warm_join;
+  DurationHistogram swipe_join;
   uint64_t view_count = 0;
   uint64_t picture_count = 0;
   uint64_t freeze_count = 0;
 
-  void add_view(const View& view, bool is_warm) {
+  void add_view(const View& view, bool is_warm, bool is_swipe) {
     ++view_count;
     picture_count += view.picture_time ? 1 : 0;
     freeze_count += view.has_freeze ? 1 : 0;
     if (view.join_delay) {
       join.add_sample(*view.join_delay);
       (is_warm ? warm_join : cold_join).add_sample(*view.join_delay);
+      if (is_swipe) {
+        swipe_join.add_sample(*view.join_delay);
+      }
     }
   }
 
@@ -67,11 +71,17 @@ nlohmann::ordered_json describe_views(const Scenario& scenario, const History& h
   const std::vector<bool> is_warm = find_warm_views(views);
   ViewTotals overall;
   std::map<std::string, ViewTotals> totals_by_profile;
+  std::map<uint32_t, Duration> first_leave_times;
   for (size_t index = 0; index < views.size(); ++index) {
-    const auto name = profile_names.find(views[index].viewer->viewer_id);
-    totals_by_profile[name == profile_names.end() ? "none" : name->second].add_view(views[index],
-                                                                                    is_warm[index]);
-    overall.add_view(views[index], is_warm[index]);
+    const ViewerHistory& viewer = *views[index].viewer;
+    const bool is_swipe =
+        viewer.subscribe_time >=
+        first_leave_times.try_emplace(viewer.viewer_id, viewer.leave_time).first->second;
+    const auto name = profile_names.find(viewer.viewer_id);
+    for (ViewTotals* totals :
+         {&overall, &totals_by_profile[name == profile_names.end() ? "none" : name->second]}) {
+      totals->add_view(views[index], is_warm[index], is_swipe);
+    }
   }
   nlohmann::ordered_json figures{{"freeze_free_view_ratio", overall.compute_freeze_free_ratio()},
                                  {"views_by_profile", nlohmann::ordered_json::object()}};
@@ -82,7 +92,8 @@ nlohmann::ordered_json describe_views(const Scenario& scenario, const History& h
         {"freeze_free_view_ratio", totals.compute_freeze_free_ratio()},
         {"join_ms", describe_distribution(totals.join)},
         {"cold_join_ms", describe_distribution(totals.cold_join)},
-        {"warm_join_ms", describe_distribution(totals.warm_join)}};
+        {"warm_join_ms", describe_distribution(totals.warm_join)},
+        {"swipe_join_ms", describe_distribution(totals.swipe_join)}};
   }
   return figures;
 }

@@ -68,7 +68,9 @@ class MediaThread {
     Client* own_pool = nullptr;
     Client*& pool = has_connection_per_client ? own_pool : pools_[{role, transport, pauses}];
     if (pool == nullptr) {
-      const bool is_multiplexed = pauses.empty() && !has_connection_per_client;
+      // A phone's subscriptions share its connection.
+      const bool is_multiplexed =
+          pauses.empty() && (!has_connection_per_client || role == ClientRole::viewer);
       pool = &thread.add_connection_pool(is_multiplexed ? max_media_channels_per_connection : 1,
                                          transport);
       for (const TimeRange& pause : pauses) {
@@ -165,7 +167,8 @@ void LoadGenerator::State::add_media_clients(const ClusterLayout& layout) {
 }
 
 void LoadGenerator::State::add_replays(const ClusterLayout& layout) {
-  Client& pool = replay_thread.add_connection_pool(max_replays_per_connection);
+  Client& pool = replay_thread.add_connection_pool(
+      context.options.uses_connection_per_client ? 1 : max_replays_per_connection);
   for (const ScenarioEvent& event : context.scenario.events) {
     for (const SiteId site : event.sites) {
       if (event.type == EventType::replay &&

@@ -14,10 +14,8 @@ constexpr Duration lone_viewer_task_interval = 20ms;
 
 Client& LoadThread::add_connection_pool(size_t max_channels_per_connection,
                                         TransportChoice transport) {
-  const ClientConfig config{
-      .transport = transport,
-      .max_channels_per_connection =
-          context_.options.uses_connection_per_client ? 1 : max_channels_per_connection};
+  const ClientConfig config{.transport = transport,
+                            .max_channels_per_connection = max_channels_per_connection};
   return connection_pools_
       .emplace_back(std::make_unique<TcpClient>(io_context_, config, context_.options.tls_context))
       ->get_client();

@@ -1,117 +1,106 @@
 #include "testbed/load/load_viewer.h"
 
-#include <spdlog/spdlog.h>
-
-#include "testbed/load/synthetic_payload.h"
+#include "testbed/load/watch_time.h"
 
 namespace zephyr {
+namespace {
+
+/// The viewers of a stream of `first_group` swipe within this time of its end.
+constexpr Duration max_end_reaction_time = 2s;
+
+}  // namespace
 
 LoadViewer::LoadViewer(LoadThread& thread, Client& client, ViewerPlan plan)
-    : thread_(thread), context_(thread.get_context()), client_(client), plan_(std::move(plan)) {
-  thread.schedule_task(plan_.start_time,
-                       [this](TimePoint now) { start_subscription(plan_.stream, now); });
+    : thread_(thread),
+      context_(thread.get_context()),
+      client_(client),
+      plan_(std::move(plan)),
+      group_(plan_.viewer_group_index ? context_.scenario.viewers[*plan_.viewer_group_index]
+                                      : ViewerGroup{}) {
+  thread.schedule_task(plan_.start_time, [this](TimePoint now) {
+    next_subscriptions_ = create_subscriptions(plan_.stream);
+    start_view(now);
+  });
 }
 
-void LoadViewer::start_subscription(StreamIndex stream, TimePoint now) {
+LoadViewer::SubscriptionList LoadViewer::create_subscriptions(StreamIndex stream) {
+  const PublisherGroup& publishers = context_.scenario.get_stream_group(stream);
+  const uint32_t first = (stream - publishers.first_stream) / group_.room_size * group_.room_size;
+  SubscriptionList subscriptions;
+  for (uint32_t index = first; index < std::min(first + group_.room_size, publishers.count);
+       ++index) {
+    subscriptions.push_back(std::make_unique<LoadSubscription>(
+        thread_, client_, plan_.edge,
+        ViewerHistory{
+            .viewer_id = plan_.viewer_id,
+            .stream = publishers.first_stream + index,
+            .site = plan_.edge.site,
+            .is_battle_viewer = plan_.role == ViewerRole::battle_audience || group_.room_size > 1,
+            .read_pauses = plan_.read_pauses},
+        ViewerConfig{.prefers_low_delay = plan_.role == ViewerRole::battle_host,
+                     .uses_fast_start = group_.uses_fast_start}));
+  }
+  return subscriptions;
+}
+
+void LoadViewer::start_view(TimePoint now) {
   const Duration time = context_.to_run_time(now);
-  subscriptions_.push_back({.viewer_id = plan_.viewer_id,
-                            .stream = stream,
-                            .site = plan_.edge.site,
-                            .subscribe_time = time,
-                            .is_battle_viewer = plan_.role == ViewerRole::battle_audience,
-                            .read_pauses = plan_.read_pauses});
-  const Scenario& scenario = context_.scenario;
-  const ViewerGroup* group =
-      plan_.viewer_group_index ? &scenario.viewers[*plan_.viewer_group_index] : nullptr;
-  const StreamName name = context_.make_stream_name(stream);
-  viewer_.emplace(client_, name, thread_.select_edges(plan_.edge, name),
-                  static_cast<ViewerListener&>(*this),
-                  ViewerConfig{.token = context_.make_token(TokenScope::play, name),
-                               .prefers_low_delay = plan_.role == ViewerRole::battle_host,
-                               .uses_fast_start = group != nullptr && group->uses_fast_start});
-  viewer_->start_watching(now);
-  ++thread_.get_counters().subscription_count;
-
-  Duration change_time = scenario.duration;
-  if (group != nullptr && group->mean_watch) {
-    std::exponential_distribution watch_time_s(1 / to_seconds(*group->mean_watch));
-    change_time = time + from_seconds(watch_time_s(plan_.random));
+  end_view(time);
+  subscriptions_ = std::exchange(next_subscriptions_, {});
+  for (const auto& subscription : subscriptions_) {
+    subscription->start_watching(now);
   }
-  if (change_time < scenario.duration) {
-    thread_.schedule_task(change_time, [this](TimePoint task_time) {
-      end_subscription(context_.to_run_time(task_time));
-      start_subscription(context_.workload.draw_stream(*plan_.viewer_group_index, plan_.random),
-                         task_time);
-    });
-  } else {
-    thread_.schedule_task(scenario.duration + viewer_drain_time, [this](TimePoint task_time) {
-      end_subscription(context_.to_run_time(task_time));
-      --thread_.get_counters().unfinished_client_count;
-    });
+  const Duration end_time = draw_end_time(time);
+  if (end_time >= context_.scenario.duration) {
+    thread_.schedule_task(context_.scenario.duration + viewer_drain_time,
+                          [this](TimePoint task_time) {
+                            end_view(context_.to_run_time(task_time));
+                            --thread_.get_counters().unfinished_client_count;
+                          });
+    return;
   }
+  const bool is_prefetched = group_.prefetch != PrefetchMode::none;
+  thread_.schedule_task(
+      is_prefetched ? std::max(time, end_time - group_.prefetch_lead) : end_time,
+      [this, is_prefetched, end_time](TimePoint task_time) {
+        next_subscriptions_ = create_subscriptions(
+            context_.workload.draw_stream(*plan_.viewer_group_index, plan_.random));
+        if (!is_prefetched) {
+          start_view(task_time);
+          return;
+        }
+        for (const auto& subscription : next_subscriptions_) {
+          subscription->start_prefetch(group_.prefetch, task_time);
+        }
+        thread_.schedule_task(end_time, std::bind_front(&LoadViewer::start_view, this));
+      });
 }
 
-void LoadViewer::end_subscription(Duration time) {
-  viewer_.reset();
-  subscriptions_.back().leave_time = time;
-  --thread_.get_counters().subscription_count;
+Duration LoadViewer::draw_end_time(Duration start_time) {
+  if (group_.first_group_index && histories_.empty()) {
+    return std::max(start_time, context_.workload.get_publishers()[plan_.stream].stop_time) +
+           plan_.random.draw_duration(max_end_reaction_time);
+  }
+  if (group_.has_measured_watch_time) {
+    return start_time + compute_measured_watch_time(plan_.random.draw_real(0, 1));
+  }
+  if (group_.mean_watch) {
+    std::exponential_distribution watch_time_s(1 / to_seconds(*group_.mean_watch));
+    return start_time + from_seconds(watch_time_s(plan_.random));
+  }
+  return context_.scenario.duration;
 }
 
-void LoadViewer::handle_frame(const Frame& frame, bool /*is_decodable*/, TimePoint now) {
-  ViewerHistory& subscription = subscriptions_.back();
-  subscription.log.set_rendition(frame.media.rendition);
-  subscription.log.record_frame(frame.epoch, frame.sequence, context_.to_run_time(now),
-                                verify_synthetic_payload(subscription.stream, frame),
-                                subscription.is_battle_viewer
-                                    ? std::optional(context_.to_run_time(frame.ingest_time))
-                                    : std::nullopt);
-  ++thread_.get_counters().received_frame_count;
-  thread_.get_counters().received_bytes += frame.media.payload.size();
-}
-
-void LoadViewer::handle_decode_only_frame(const Frame& frame, TimePoint now) {
-  ViewerHistory& subscription = subscriptions_.back();
-  subscription.log.set_rendition(frame.media.rendition);
-  subscription.log.record_decode_only_frame(frame.epoch, frame.sequence, context_.to_run_time(now),
-                                            verify_synthetic_payload(subscription.stream, frame));
-}
-
-void LoadViewer::handle_gap(const Gap& gap, TimePoint now) {
-  spdlog::debug(
-      "{:.3f} s: viewer {} at {} misses frames {} to {} of attempt {} of stream {}; reason {}",
-      to_seconds(context_.to_run_time(now)), plan_.viewer_id,
-      context_.scenario.get_site(plan_.edge.site).name, gap.first.value, gap.last.value,
-      gap.epoch.attempt, subscriptions_.back().stream, std::to_underlying(gap.reason));
-  subscriptions_.back().log.record_gap(gap, context_.to_run_time(now));
-  thread_.get_counters().gap_frame_count += gap.last - gap.first + 1;
-}
-
-void LoadViewer::handle_unknown_gap(const UnknownGap& gap, TimePoint now) {
-  subscriptions_.back().log.record_unknown_gap(gap, context_.to_run_time(now));
-}
-
-void LoadViewer::handle_flow_state(FlowState state, TimePoint now) {
-  subscriptions_.back().log.record_flow_state(state, context_.to_run_time(now));
-}
-
-void LoadViewer::handle_edge_change(const std::string& address, TimePoint now) {
-  subscriptions_.back().log.record_edge(context_.get_node(address), context_.to_run_time(now));
-}
-
-void LoadViewer::handle_edge_error(const Error& error) {
-  spdlog::debug("{:.3f} s: viewer {} fails over: {}", to_seconds(thread_.get_run_time()),
-                plan_.viewer_id, error.message);
-}
-
-void LoadViewer::handle_rejection(const Error& error) {
-  spdlog::warn("{}", error.message);
+void LoadViewer::end_view(Duration time) {
+  for (const auto& subscription : std::exchange(subscriptions_, {})) {
+    histories_.push_back(subscription->take_history(time));
+  }
 }
 
 void LoadViewer::export_history(History& history) {
-  if (viewer_) {
-    end_subscription(thread_.get_run_time());
-  }
-  std::ranges::move(subscriptions_, std::back_inserter(history.viewers));
+  end_view(thread_.get_run_time());
+  next_subscriptions_.clear();
+  std::ranges::move(histories_, std::back_inserter(history.viewers));
 }
 
 }  // namespace zephyr

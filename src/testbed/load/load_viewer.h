@@ -1,12 +1,11 @@
 #pragma once
 
-#include "client/viewer.h"
-#include "testbed/load/load_thread.h"
+#include "testbed/load/load_subscription.h"
 
 namespace zephyr {
 
-/// Follows a `ViewerPlan`: subscribes, verifies and records what arrives, and changes streams.
-class LoadViewer final : public LoadClient, private ViewerListener {
+/// Follows a `ViewerPlan`: watches one stream or room at a time, and swipes to the next.
+class LoadViewer final : public LoadClient {
  public:
   /// Schedules the first subscription. The caller applies `plan.read_pauses` to `client`.
   LoadViewer(LoadThread& thread, Client& client, ViewerPlan plan);
@@ -14,26 +13,25 @@ class LoadViewer final : public LoadClient, private ViewerListener {
   void export_history(History& history) override;
 
  private:
-  void start_subscription(StreamIndex stream, TimePoint now);
-  void end_subscription(Duration time);
+  using SubscriptionList = std::vector<std::unique_ptr<LoadSubscription>>;
 
-  void handle_frame(const Frame& frame, bool is_decodable, TimePoint now) override;
-  [[nodiscard]] bool accepts_decode_only_frames() const override { return true; }
-  void handle_decode_only_frame(const Frame& frame, TimePoint now) override;
-  void handle_gap(const Gap& gap, TimePoint now) override;
-  void handle_unknown_gap(const UnknownGap& gap, TimePoint now) override;
-  void handle_flow_state(FlowState state, TimePoint now) override;
-  void handle_edge_change(const std::string& address, TimePoint now) override;
-  void handle_edge_error(const Error& error) override;
-  void handle_rejection(const Error& error) override;
+  /// Returns the subscriptions of the room of `stream`, which have not started.
+  SubscriptionList create_subscriptions(StreamIndex stream);
+  /// Ends the current view, starts that of `next_subscriptions_`, and schedules its end.
+  void start_view(TimePoint now);
+  /// Of the view that starts at `start_time`.
+  Duration draw_end_time(Duration start_time);
+  void end_view(Duration time);
 
   LoadThread& thread_;
   const LoadContext& context_;
   Client& client_;
   ViewerPlan plan_;
-  std::optional<Viewer> viewer_;
-  /// The last one belongs to `viewer_`.
-  std::vector<ViewerHistory> subscriptions_;
+  /// The defaults in a battle.
+  ViewerGroup group_;
+  SubscriptionList subscriptions_;
+  SubscriptionList next_subscriptions_;
+  std::vector<ViewerHistory> histories_;
 };
 
 }  // namespace zephyr

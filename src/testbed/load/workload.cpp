@@ -100,6 +100,10 @@ std::vector<ViewerPlan> Workload::plan_viewers(
           plan.edge = draw_edge(group.sites, plan.random);
         }
       }
+      if (group.first_group_index) {
+        const PublisherGroup& publishers = scenario_.publishers[*group.first_group_index];
+        stream = publishers.first_stream + count % publishers.count;
+      }
       add_plan(std::move(plan), stream);
     }
   }
