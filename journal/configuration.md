@@ -65,8 +65,17 @@ failure, and the second member of a cell costs a short lapse of the leases.
 - **Proposing at once after a boot.** The view is empty then, so the checks for older releases and running nodes passed vacuously.
 - **Dropping the refusal of contradicting site ids.** A data directory of another deployment with the same secret would have linked. Peers now
   compare deployment ids after each boot.
-- **Removing one of an odd number** is no single step: an entry of {a, c} is at no quorum of {a, b}. The members recover from each other,
-  which pauses the sessions. Merging while they keep voting would avoid that, and is not built.
+- **Removing one of an odd number** first made the members recover as after a boot, which paused the sessions for 3 s, because an entry of {a, c} is at no quorum of {a, b}.
+  That confused two conditions. Voting needs only that the quorums intersect, which they do. Serving as a source of recovery, and the next step, need every entry at a quorum. So the members keep voting,
+  and merge the entries of a quorum of the previous cell, the removed member included. Until then they answer no recovery, and do not advertise the new version, which the planner already waited for.
+  Advertising them as unrecovered instead would have told every client that the cell has no quorum.
+
+## A change after a restart of most voters
+
+With five voters, let all restart and `c` stay down. The change waits for `c` unless it removes `c`, and no protocol can do better while it promises both of these: any majority commits, and a version has one content although a minority loses disk contents.
+In history A, nothing was decided. In history B, `c`, `x` and `y` were cut off from all other nodes and committed version 2; then `x` and `y` were restored from earlier block snapshots. B is within both promises.
+After the restart, every running node has the same disk and gets the same messages in both. A commit in A is therefore a second version 2 in B, where `c` returns with the first.
+Counting any four of five voters would work in practice, and would lower the tolerated disk losses from two to one. We refuse, and the error names the voter and the remedy.
 
 ## A founder that loses its disk
 
@@ -84,15 +93,25 @@ founding sites, the sole voter did the same while it was isolated. The wrong gue
 | The catalog's sole member recovers only once its node has a document | Chosen, after one of two further runs had listed the recording as empty before the chunks arrived. |
 | Founding needs a second site | Chosen. One lost site can then found again only if the file has no other. |
 
-Two cases remain, and no protocol can detect them. Let node A reach no peer after its boot.
+Two cases remained, and no protocol can detect them from unchanged inputs. Let node A reach no peer after its boot.
 
 1. A's file has only A's site, and that site's disks are empty. Its files, its disks and the packets that it receives equal those of the deployment's first boot,
    which must serve without any further input. So it serves in both runs. The same holds if a majority of the founders lose their disks and reach only each other.
 2. A's disk is a backup from a version in which A alone was a quorum of a cell. Its inputs equal those of a restart at the time of the backup while its peers
    are down, which must serve too. This is the rollback of a quorum of [incarnations.md](incarnations.md), for a former cell.
 
-Only an input that differs can separate the runs: a current file in the first case, or an explicit founding command, which would change every first start. Both end when a peer's
-datagram arrives. A restored one-node topology has nobody to wait for, so it also answers listings until then; that was one listing, 0.4 s after the process had started.
+Only an input that differs can separate the runs, so the product now makes one differ.
+
+| Option | Verdict |
+| --- | --- |
+| An explicit founding command | Changes every first start. |
+| A sole member waits for a peer at every boot | With two sites, a restart during the other's outage would need an operator. |
+| Case 1: the cells do not change while a node has a file with which it can found alone | Chosen. The node advertises that, and the remedy is to make the change through its file. A lost disk then finds a file that needs other sites. |
+| Case 2: the stored document ends with its own inode number and creation time | Chosen. Any copy of the file differs, also one written over the existing file. The node then stays provisional until a peer has been live for 1 s without a later version. A false positive costs only that wait. |
+| The identity in a separate file, or that of the directory | `rsync` skips an unchanged file, and a restore keeps the directory. |
+
+The proofs still cover an operator who restores the block device, or who installs the founding file again on an empty host, while the node reaches no peer
+(`KnownIssueIsolatedBlockSnapshotOfAFormerSoleMemberWaits`). Both end when a peer's datagram arrives.
 
 ## Removing both holders
 

@@ -51,6 +51,16 @@ Simulated on the topology of `publisher-switch.toml`, with the incoming links of
 a claim (66 cases): no claim got slower, and 21 got faster, by up to 380 ms. With the old edge in the home region, the slowest
 took 375 ms instead of 740.
 
+## A path that grows
+
+When a publisher's link failed and its path grew from 5 to 400 ms, viewers stalled for 1.2 s (`lease_lapses_on_longer_path`). The heartbeats over the long path asked for the short lease, so their renewals arrived expired, and the
+limit above cost a third one-way delay. The registrar can see the growth at once: a heartbeat arrives later than its send time and the fastest recent heartbeat predict. It now adds twice that delay to the lease, less the margin that is left.
+
+That would slow the takeover from a site that stops receiving, but the same fastest heartbeat also bounds the edge's clock. The registrar therefore waits from when the heartbeat could have arrived, not from when it did, and a takeover is no slower for
+a growth of up to 200 ms. Copies that took the second path extend nothing. This replaced the renewal that a registrar sent when its link state showed a longer path.
+
+A first version measured the delay with the allowance for clock rates. The extension then shrank by 10% of the elapsed time, and the lease lapsed again in each heartbeat interval.
+
 ## Not built
 
 Skipping the wait when the old edge is *known* to be dead. Link state cannot tell dead from cut off,

@@ -400,7 +400,7 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
     std::vector<NodeId> recovering_members;
     if (step.cell) {
       recovering_members = step.cell->members;
-      if (is_single_step(cell, *step.cell)) {
+      if (is_single_step(cell, *step.cell) && !needs_entry_merge(cell, *step.cell)) {
         std::erase_if(recovering_members,
                       [&](NodeId member) { return is_cell_member(cell, member); });
       }

@@ -55,6 +55,9 @@ ConfigurationService::ConfigurationService(const Config& config, LocalConfigurat
   if (const Configuration* configuration = local_.find_configuration()) {
     exchange_.set_document(*configuration, to_bytes(local_.get_document()));
     consensus_.set_configuration(*configuration, local_.get_stored_voter_state());
+    if (!local_.awaits_confirmation()) {
+      local_.confirm_document();
+    }
     // The state may come from a migration, a restart within the process or a new file.
     next_store_retry_ = now;
   }
@@ -62,8 +65,33 @@ ConfigurationService::ConfigurationService(const Config& config, LocalConfigurat
 
 void ConfigurationService::update_founding_digest() {
   const TopologyFile* file = local_.find_file();
-  founding_digest_ =
-      local_.find_configuration() || !file ? 0 : compute_founding_digest(file->topology);
+  founding_digest_ = file ? compute_founding_digest(file->topology) : 0;
+  const NodeId local_node = view_.get_local_node();
+  can_found_alone_ =
+      file != nullptr && file->topology.sites.size() == 1 &&
+      create_configuration(file->topology, 0).voters.front().node.index == local_node.index;
+}
+
+Result<void> ConfigurationService::validate_founder_files(const Topology& target,
+                                                          bool is_own_file) const {
+  const Topology& current = local_.find_configuration()->target;
+  if (std::ranges::equal(current.cells, target.cells, std::ranges::is_permutation,
+                         &CellSpec::members, &CellSpec::members)) {
+    return {};
+  }
+  for (const NodeId node : target.list_nodes()) {
+    const NodeStatus status = view_.find_node_status(node).value_or(NodeStatus{});
+    if (node == view_.get_local_node()
+            ? can_found_alone_ && !is_own_file
+            : status.configuration_version > 0 && status.founding_digest != 0) {
+      return make_error(
+          "the topology file of {0} has only its own site, so {0} would found the deployment again "
+          "if it lost its disk and reached no peer. To change the cells, make the new topology the "
+          "file of {0}, and reload it there",
+          target.format_node(node));
+    }
+  }
+  return {};
 }
 
 Result<Configuration> ConfigurationService::build_change(const Topology& target,
@@ -83,6 +111,9 @@ Result<std::optional<Configuration>> ConfigurationService::check_file(const Topo
   if (current == nullptr) {
     return make_error("this node has not yet founded or joined a deployment");
   }
+  if (local_.awaits_confirmation()) {
+    return make_error("this node has a restored configuration, which no peer has confirmed yet");
+  }
   const auto target = local_.resolve_file(file, current->topology.version);
   if (!target) {
     return std::unexpected(target.error());
@@ -90,6 +121,11 @@ Result<std::optional<Configuration>> ConfigurationService::check_file(const Topo
   // Forcing the current target ends a change that has lost a quorum since it started.
   if (!*target && (!is_forced || has_same_content(current->topology, current->target))) {
     return std::nullopt;
+  }
+  if (const Result<void> result =
+          validate_founder_files(target->value_or(current->target), /*is_own_file=*/false);
+      !result) {
+    return std::unexpected(result.error());
   }
   return build_change(target->value_or(current->target), is_forced);
 }
@@ -159,7 +195,8 @@ void ConfigurationService::try_found_deployment(TimePoint now) {
   const auto has_same_file = [&](NodeId node) {
     const std::optional<NodeStatus> status = view_.find_node_status(node);
     return node == view_.get_local_node() ||
-           (status && status->founding_digest == founding_digest_);
+           (status && status->founding_digest == founding_digest_ &&
+            status->configuration_version == 0);
   };
   const std::vector<NodeId> nodes = file.topology.list_nodes();
   const auto missing_node = std::ranges::find_if_not(nodes, has_same_file);
@@ -190,6 +227,24 @@ void ConfigurationService::try_found_deployment(TimePoint now) {
         "does not; to start it with two sites and a majority of its voters, begin every node's "
         "file with deployment = \"{:016x}\"",
         file.topology.format_node(*missing_node), founding_digest_));
+  }
+}
+
+void ConfigurationService::try_confirm_document(TimePoint now) {
+  const bool has_peer = std::ranges::any_of(applied_topology_.list_nodes(), [&](NodeId node) {
+    return node != view_.get_local_node() && view_.find_node_status(node);
+  });
+  peer_contact_time_ = has_peer ? std::min(peer_contact_time_, now) : never;
+  if (peer_contact_time_ <= now - founding_delay &&
+      exchange_.get_newest_version() <= local_.find_configuration()->topology.version) {
+    local_.confirm_document();
+    next_store_retry_ = now;
+    try_apply_topology(now);
+  } else if (now >= boot_time_ + provisional_log_delay) {
+    log_problem(
+        "the data directory has been copied or restored, and the topology may have changed since. "
+        "This node accepts no publisher until it reaches a peer. If all of them are gone, stop it, "
+        "run `zephyr recover`, and start it again");
   }
 }
 
@@ -227,7 +282,8 @@ void ConfigurationService::handle_document(Bytes document, TimePoint now) {
                             next->topology.version, label));
     return;
   }
-  if (next->topology.version == 1 && compute_founding_digest(next->topology) == founding_digest_) {
+  if (next->topology.version == 1 && !local_.find_configuration() &&
+      compute_founding_digest(next->topology) == founding_digest_) {
     // The founders' files can have different backbone addresses.
     copy_backbone_addresses(local_.find_file()->topology, next->topology);
     copy_backbone_addresses(local_.find_file()->topology, next->target);
@@ -241,7 +297,6 @@ void ConfigurationService::activate_configuration(TimePoint now) {
   const Configuration& configuration = *local_.find_configuration();
   spdlog::info("using version {} of the configuration of deployment {:016x}",
                configuration.topology.version, configuration.deployment_id);
-  founding_digest_ = 0;
   activation_time_ = now;
   exchange_.set_document(configuration, to_bytes(local_.get_document()));
   consensus_.set_configuration(configuration, {});
@@ -308,8 +363,13 @@ void ConfigurationService::finish_change(std::optional<PendingChange>& change, T
     }
     result = make_error(
         "no quorum of the voters {} has committed a successor of version {} within {} s; the "
-        "change may still take effect when they return",
+        "change may still take effect when they return. If most voters have restarted together, a "
+        "change needs all of them, except those that it removes",
         fmt::join(labels, ", "), current.topology.version, to_seconds(change_timeout));
+    if (const Result<void> files = validate_founder_files(target->value_or(current.target), true);
+        !files) {
+      result = std::unexpected(files.error());
+    }
   }
   std::exchange(change, std::nullopt).value().callback(result);
 }
@@ -324,7 +384,9 @@ void ConfigurationService::propose_change(TimePoint now) {
     }
   }
   if (const std::optional<Topology>& target = local_.get_requested_target()) {
-    const Result<Configuration> next = build_change(*target, /*is_forced=*/false);
+    const Result<void> files = validate_founder_files(*target, /*is_own_file=*/true);
+    const Result<Configuration> next =
+        files ? build_change(*target, /*is_forced=*/false) : std::unexpected(files.error());
     if (next) {
       submit_document(*next, /*is_forced=*/false, now);
       return;
@@ -362,7 +424,7 @@ void ConfigurationService::advance_time(TimePoint now) {
   for (const auto& [source, message] : std::exchange(inbox_, {})) {
     if (message.has_exchange_datagram()) {
       handle_datagram(to_byte_span(message.exchange_datagram()), now);
-    } else if (local_.find_configuration() && !is_restarting_) {
+    } else if (!applied_topology_.is_provisional() && !is_restarting_) {
       consensus_.handle_message(source, message, now);
     }
   }
@@ -387,7 +449,9 @@ void ConfigurationService::flush_datagrams(TimePoint now) {
 void ConfigurationService::poll_state(TimePoint now) {
   next_poll_ = now + poll_interval;
   exchange_.poll_peers(now);
-  if (founding_digest_ != 0) {
+  if (local_.awaits_confirmation()) {
+    try_confirm_document(now);
+  } else if (!local_.find_configuration() && local_.find_file()) {
     try_found_deployment(now);
   }
   if (!local_.find_configuration() || is_restarting_) {
@@ -396,9 +460,12 @@ void ConfigurationService::poll_state(TimePoint now) {
   if (next_store_retry_ <= now) {
     store_state();
   }
-  consensus_.recover_voter_state(now);
   finish_change(applied_change_, now);
   finish_change(reloaded_change_, now);
+  if (local_.awaits_confirmation()) {
+    return;
+  }
+  consensus_.recover_voter_state(now);
   // The view is empty at first, so it cannot show that a change is unsafe.
   if (std::max(next_submission_, boot_time_ + VersionConsensus::boot_silence) <= now) {
     propose_change(now);

@@ -82,7 +82,11 @@ class ConfigurationService final : DatagramSink {
   }
   /// These two are for the node's `NodeStatus`; poll them.
   [[nodiscard]] uint64_t get_stored_version() const { return stored_version_; }
-  [[nodiscard]] uint64_t get_founding_digest() const { return founding_digest_; }
+  [[nodiscard]] uint64_t get_founding_digest() const {
+    return !local_.find_configuration() || (can_found_alone_ && stored_version_ > 0)
+               ? founding_digest_
+               : 0;
+  }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -104,6 +108,8 @@ class ConfigurationService final : DatagramSink {
   void poll_state(TimePoint now);
   void update_founding_digest();
   void try_found_deployment(TimePoint now);
+  /// Ends `LocalConfiguration::awaits_confirmation` once a peer has no later version.
+  void try_confirm_document(TimePoint now);
   void handle_document(Bytes document, TimePoint now);
   /// Uses, stores and serves the document that `local_` has just got.
   void activate_configuration(TimePoint now);
@@ -114,6 +120,9 @@ class ConfigurationService final : DatagramSink {
   void finish_change(std::optional<PendingChange>& change, TimePoint now);
   void propose_change(TimePoint now);
   [[nodiscard]] Result<Configuration> build_change(const Topology& target, bool is_forced) const;
+  /// Fails if `target` changes the cells, and a node would run the former ones alone after losing
+  /// its disk. With `is_own_file`, `target` is from this node's file, which is therefore current.
+  [[nodiscard]] Result<void> validate_founder_files(const Topology& target, bool is_own_file) const;
   void submit_document(const Configuration& next, bool is_forced, TimePoint now);
   void log_problem(std::string problem);
 
@@ -136,7 +145,12 @@ class ConfigurationService final : DatagramSink {
   std::vector<std::pair<NodeId, Bytes>> outbox_;
   uint64_t dropped_message_count_ = 0;
   uint64_t stored_version_ = 0;
+  /// Of the node's file; 0 without one.
   uint64_t founding_digest_ = 0;
+  /// The file has one site, whose voter is this node.
+  bool can_found_alone_ = false;
+  /// Since when a peer has been live while the document awaits confirmation.
+  TimePoint peer_contact_time_ = never;
   TimePoint next_poll_;
   TimePoint next_submission_ = TimePoint::min();
   TimePoint next_store_retry_ = never;

@@ -46,12 +46,18 @@ void LocalConfiguration::set_configuration(Configuration configuration, ByteSpan
   configuration_ = std::move(configuration);
   state_.set_document(std::string(to_string_view(document)));
   state_.clear_voter_state();
+  confirm_document();
   compare_file();
 }
 
 void LocalConfiguration::set_configuration(Configuration configuration) {
   const Bytes document = encode_configuration(configuration);
   set_configuration(std::move(configuration), document);
+}
+
+bool LocalConfiguration::awaits_confirmation() const {
+  return state_.is_restored() && (configuration_.value().topology.list_nodes().size() > 1 ||
+                                  (file_ && file_->topology.list_nodes().size() > 1));
 }
 
 void LocalConfiguration::set_file(TopologyFile file, bool has_local_addresses) {
@@ -120,6 +126,7 @@ Topology LocalConfiguration::build_topology() const {
     return topology;
   }
   Topology topology = configuration_->topology;
+  topology.version = awaits_confirmation() ? 0 : topology.version;
   if (file_ && (has_local_addresses_ || requested_target_)) {
     copy_backbone_addresses(file_->topology, topology);
   }

@@ -32,6 +32,13 @@ class LocalConfiguration {
   void set_configuration(Configuration configuration, ByteSpan document);
   void set_configuration(Configuration configuration);
 
+  /// The stored state is a copy, so the document may be one in which the node was a quorum alone.
+  /// The mark is stored, and lasts until `confirm_document` or the next document.
+  void mark_restored() { state_.set_is_restored(true); }
+  void confirm_document() { state_.clear_is_restored(); }
+  /// The document is restored, and it or the file has another node, which may know a later one.
+  [[nodiscard]] bool awaits_confirmation() const;
+
   [[nodiscard]] const TopologyFile* find_file() const { return file_ ? &*file_ : nullptr; }
   /// With `has_local_addresses`, the file's backbone addresses apply to this node only.
   void set_file(TopologyFile file, bool has_local_addresses);
@@ -55,6 +62,7 @@ class LocalConfiguration {
   }
 
   /// What the node runs with: the document's topology, or else a provisional one from the file.
+  /// It is also provisional while the document `awaits_confirmation`.
   /// Backbone addresses come from a file that asks for a change, because the quorum may be
   /// unreachable without them.
   [[nodiscard]] Topology build_topology() const;

@@ -1,22 +1,58 @@
 #include "relay/stored_configuration.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
 
+#include "base/byte_codec.h"
 #include "base/file_io.h"
+#include "relay/recovery_declaration.h"
 #include "session/older_release_cells.h"
 #include "topology/site_id_file.h"
 
 namespace zephyr {
 
+namespace {
+
+constexpr size_t file_identity_bytes = 20;
+
+/// The inode number and the creation time, which a rename keeps and a copy does not.
+Bytes read_file_identity(const std::filesystem::path& file) {
+  struct statx status{};
+  if (statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    throw_error("cannot read the status of {}: {}", file.string(), std::strerror(errno));
+  }
+  Bytes identity;
+  ByteWriter writer(identity);
+  writer.write_uint<8>(status.stx_ino);
+  writer.write_uint<8>(status.stx_btime.tv_sec);
+  writer.write_uint<4>(status.stx_btime.tv_nsec);
+  return identity;
+}
+
+}  // namespace
+
 LocalConfiguration read_stored_configuration(const std::filesystem::path& data_directory) {
   const std::filesystem::path file = data_directory / configuration_file_name;
+  const bool is_declared = read_recovery_declaration(data_directory) != 0;
   try {
-    return exists(file)
-               ? get_value_or_throw(LocalConfiguration::decode_state(to_byte_span(read_file(file))))
-               : LocalConfiguration();
+    if (!exists(file)) {
+      return {};
+    }
+    const std::string text = read_file(file);
+    const ByteSpan content = to_byte_span(text);
+    const size_t state_size = content.size() - std::min(content.size(), file_identity_bytes);
+    LocalConfiguration local =
+        get_value_or_throw(LocalConfiguration::decode_state(content.first(state_size)));
+    if (is_declared) {
+      local.confirm_document();
+    } else if (!std::ranges::equal(content.subspan(state_size), read_file_identity(file))) {
+      local.mark_restored();
+    }
+    return local;
   } catch (const std::runtime_error& error) {
     spdlog::error("{} is damaged, so the node asks its peers for the configuration: {}",
                   file.string(), error.what());
@@ -27,8 +63,17 @@ LocalConfiguration read_stored_configuration(const std::filesystem::path& data_d
 Result<void> write_stored_configuration(const std::filesystem::path& data_directory,
                                         ByteSpan state) {
   try {
-    write_file_atomically(data_directory / configuration_file_name, to_string_view(state),
-                          std::filesystem::perms{0600});
+    const std::filesystem::path file = data_directory / configuration_file_name;
+    const std::filesystem::path staged_file = file.string() + ".new";
+    write_file_atomically(staged_file, to_string_view(state), std::filesystem::perms{0600});
+    const Bytes identity = read_file_identity(staged_file);
+    const FileDescriptor output(open(staged_file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+    if (std::cmp_not_equal(write(output.get_value(), identity.data(), identity.size()),
+                           identity.size()) ||
+        fsync(output.get_value()) != 0) {
+      return make_error("cannot write {}: {}", staged_file.string(), std::strerror(errno));
+    }
+    rename(staged_file, file);
     if (fsync(open_directory(data_directory).get_value()) != 0) {
       return make_error("cannot sync {}: {}", data_directory.string(), std::strerror(errno));
     }

@@ -5,10 +5,12 @@
 #include "base/key_value_store.h"
 #include "configuration/local_configuration.h"
 
-/// The configuration document in a data directory.
+/// The configuration document in a data directory. The file ends with its own identity in the file
+/// system, by which a restored copy is recognized.
 namespace zephyr {
 
-/// Has no document if the file is missing or damaged, and logs the latter.
+/// Has no document if the file is missing or damaged, and logs the latter. A copy is marked as
+/// restored, unless the operator has declared a recovery.
 LocalConfiguration read_stored_configuration(const std::filesystem::path& data_directory);
 Result<void> write_stored_configuration(const std::filesystem::path& data_directory,
                                         ByteSpan state);

@@ -39,6 +39,32 @@ void LeaseTable::expire_leases_before(const EdgeId& edge, const session_proto::H
   expire_leases(now);
 }
 
+TimePoint LeaseTable::convert_edge_time(const ClockAnchor& anchor, int64_t edge_time_us) const {
+  const Duration interval(std::max<int64_t>(edge_time_us - anchor.send_time_us, 0));
+  return anchor.arrival_time +
+         std::chrono::ceil<Duration>(interval * context_.config.lease_wait_factor);
+}
+
+Duration LeaseTable::compute_duration(Lease& lease, const session_proto::Heartbeat& heartbeat,
+                                      TimePoint now) const {
+  const SessionConfig& config = context_.config;
+  Duration duration(heartbeat.lease_us());
+  // An older heartbeat has taken the second path, and says nothing about the first.
+  if (heartbeat.send_time_us() >= lease.heartbeat_time_us) {
+    if (!lease.anchor || now <= convert_edge_time(*lease.anchor, heartbeat.send_time_us())) {
+      lease.anchor = {now, heartbeat.send_time_us(), duration};
+    } else {
+      const Duration added_delay = now - lease.anchor->arrival_time -
+                                   Duration(heartbeat.send_time_us() - lease.anchor->send_time_us);
+      // The edge asks for a longer lease only after a renewal over the longer path, and the
+      // requested one would end before its renewal arrives.
+      duration = std::max(duration, lease.anchor->requested_lease + 2 * added_delay -
+                                        config.get_round_trip_tolerance());
+    }
+  }
+  return std::min(duration, config.max_lease);
+}
+
 bool LeaseTable::renew_lease(const EdgeId& edge, const session_proto::Heartbeat& heartbeat,
                              TimePoint now) {
   if (!leases_.contains(edge)) {
@@ -54,13 +80,13 @@ bool LeaseTable::renew_lease(const EdgeId& edge, const session_proto::Heartbeat&
   }
   Lease& lease = get_changed_lease(edge);
   const SessionConfig& config = context_.config;
-  const Duration duration = std::min(Duration(heartbeat.lease_us()), config.max_lease);
+  const Duration duration = compute_duration(lease, heartbeat, now);
   lease.last_sequence = heartbeat.sequence();
   lease.heartbeat_time_us = std::max(lease.heartbeat_time_us, heartbeat.send_time_us());
   lease.edge_expiry_us =
       std::max(lease.edge_expiry_us, heartbeat.send_time_us() + duration.count());
-  lease.expiry = std::max(lease.expiry,
-                          now + std::chrono::ceil<Duration>(duration * config.lease_wait_factor));
+  lease.expiry =
+      std::max(lease.expiry, convert_edge_time(lease.anchor.value(), lease.edge_expiry_us));
   next_expiry_ = std::min(next_expiry_, lease.expiry + config.edge_timeout);
   if (is_same_grant(lease.grant, heartbeat.grant())) {
     lease.has_reclaimed |= heartbeat.has_reclaimed();
@@ -136,15 +162,6 @@ bool LeaseTable::have_edges_reclaimed(TimePoint now) const {
   });
 }
 
-void LeaseTable::handle_network_change() {
-  for (const auto& [edge, lease] : leases_) {
-    const Duration delay = context_.view.find_path_delay(edge.node.site).value_or(0ms);
-    if (2 * (delay - lease.path_delay) > context_.config.get_round_trip_tolerance()) {
-      changed_edges_.insert(edge);
-    }
-  }
-}
-
 void LeaseTable::expire_leases(TimePoint now) {
   if (next_expiry_ > now) {
     return;
@@ -177,7 +194,6 @@ void LeaseTable::expire_leases(TimePoint now) {
 void LeaseTable::flush_renewals(const CellSpec& cell, TimePoint now) {
   for (const EdgeId& edge : std::exchange(changed_edges_, {})) {
     Lease& lease = leases_.at(edge);
-    lease.path_delay = context_.view.find_path_delay(edge.node.site).value_or(0ms);
     do {
       send_renewal(cell, edge, lease, now);
     } while (!lease.answers.empty() || !lease.refusals.empty());

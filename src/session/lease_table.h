@@ -60,9 +60,6 @@ class LeaseTable {
   /// Every edge with a current lease has had its earlier requests answered under its grant.
   [[nodiscard]] bool have_edges_reclaimed(TimePoint now) const;
 
-  /// Renews the leases of edges whose path has become longer. An edge asks for a longer lease only
-  /// after a renewal, and one that answers its next heartbeat would take a round trip.
-  void handle_network_change();
   void expire_leases(TimePoint now);
   void flush_renewals(const CellSpec& cell, TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const {
@@ -76,6 +73,12 @@ class LeaseTable {
     TimePoint deadline;
   };
 
+  struct ClockAnchor {
+    TimePoint arrival_time;
+    int64_t send_time_us = 0;
+    Duration requested_lease{};
+  };
+
   struct Lease {
     session_proto::Grant grant;
     /// On the local clock; includes the drift allowance.
@@ -83,8 +86,8 @@ class LeaseTable {
     /// On the edge's clock.
     int64_t heartbeat_time_us = std::numeric_limits<int64_t>::min();
     int64_t edge_expiry_us = std::numeric_limits<int64_t>::min();
-    /// To the edge, at the last renewal.
-    Duration path_delay{};
+    /// The heartbeat that bounds the edge's clock most tightly.
+    std::optional<ClockAnchor> anchor;
     uint64_t last_sequence = 0;
     /// The send time and sequence of the newest heartbeat with a release. The sequence alone
     /// restarts when a member rejoins its cell.
@@ -100,6 +103,11 @@ class LeaseTable {
     std::deque<session_proto::Refusal> refusals;
   };
 
+  /// A local time by which the edge's clock has reached `edge_time_us`.
+  [[nodiscard]] TimePoint convert_edge_time(const ClockAnchor& anchor, int64_t edge_time_us) const;
+  /// The lease to grant for `heartbeat`. Updates `lease.anchor`.
+  Duration compute_duration(Lease& lease, const session_proto::Heartbeat& heartbeat,
+                            TimePoint now) const;
   Lease& get_changed_lease(const EdgeId& edge);
   void acknowledge_revocations(Lease& lease, uint64_t applied_count);
   void remove_blocker(EntryKey key);

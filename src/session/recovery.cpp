@@ -22,6 +22,15 @@ Recovery::Recovery(SessionContext& context, CellSpec cell, TimePoint start_time,
   }
 }
 
+Recovery Recovery::create_merge(SessionContext& context, const CellSpec& cell,
+                                const CellSpec& previous_cell, TimePoint now) {
+  // With this member, a recovery quorum of `cell` is a quorum of `previous_cell`.
+  Recovery merge(context, previous_cell, now);
+  merge.cell_ = cell;
+  merge.is_merge_ = true;
+  return merge;
+}
+
 bool Recovery::accept_reply(NodeId source, const session_proto::StateReply& reply, TimePoint now) {
   const auto peer = std::ranges::find(peers_, source, &Peer::node);
   if (peer == peers_.end() || reply.request().nonce() != nonce_ ||
@@ -54,8 +63,10 @@ bool Recovery::has_recovered_quorum() const {
 }
 
 bool Recovery::is_complete() const {
-  return has_started_ &&
-         (has_recovered_quorum() || std::ranges::all_of(peers_, &Peer::has_sent_state));
+  const auto is_finished = [&](const Peer& peer) {
+    return peer.has_sent_state || !is_cell_member(cell_, peer.node);
+  };
+  return has_started_ && (has_recovered_quorum() || std::ranges::all_of(peers_, is_finished));
 }
 
 std::optional<StreamRecord> Recovery::add_epoch_holder(NodeId source, const StreamName& name,
@@ -82,6 +93,7 @@ void Recovery::advance_time(TimePoint now) {
     message.mutable_state_request()->set_nonce(nonce_);
     message.mutable_state_request()->set_first_stream(peer.next_stream);
     message.mutable_state_request()->set_importing_region(importing_region_);
+    message.mutable_state_request()->set_is_merge(is_merge_);
     context_.send_message(peer.node, cell_, message, now);
   }
 }

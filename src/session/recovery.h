@@ -29,6 +29,10 @@ class Recovery {
   Recovery(SessionContext& context, CellSpec cell, TimePoint start_time,
            std::string importing_region = {});
 
+  /// For a member that keeps voting in `cell`: fetches from the other members of `previous_cell`.
+  static Recovery create_merge(SessionContext& context, const CellSpec& cell,
+                               const CellSpec& previous_cell, TimePoint now);
+
   [[nodiscard]] const CellSpec& get_cell() const { return cell_; }
 
   /// Returns true if `reply` is the page that `source` was asked for; the caller merges it.
@@ -36,7 +40,8 @@ class Recovery {
 
   /// Every page has arrived from enough recovered other members to intersect every quorum.
   [[nodiscard]] bool has_recovered_quorum() const;
-  /// The silence is over, and every page has arrived from those, or from all other members.
+  /// The silence is over, and every page has arrived from those, or from all other members
+  /// of the current cell.
   [[nodiscard]] bool is_complete() const;
 
   /// The silence is over.
@@ -62,6 +67,7 @@ class Recovery {
   CellSpec cell_;
   TimePoint start_time_;
   std::string importing_region_;
+  bool is_merge_ = false;
   bool has_started_ = false;
   uint64_t nonce_;
   std::vector<Peer> peers_;

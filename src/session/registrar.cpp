@@ -35,9 +35,10 @@ Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFl
 }
 
 void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePoint now) {
-  const bool keeps_voting = is_single_step && is_voting();
+  const bool has_same_members = std::ranges::is_permutation(cell.members, cell_.members);
+  const bool keeps_voting = is_single_step && is_voting() && (!merge_ || has_same_members);
   const bool is_addition = is_single_step && cell.members.size() > cell_.members.size();
-  cell_ = cell;
+  const CellSpec previous_cell = std::exchange(cell_, cell);
   deleter_.cancel_batch();
   is_member_ = is_cell_member(cell, context_.view.get_local_node());
   const TimePoint previous_lease_end =
@@ -46,6 +47,12 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   silence_end_ = is_addition ? previous_lease_end : former_lease_end_;
   import_.reset();
   survivors_.reset();
+  is_merge_source_ = keeps_voting && !is_member_;
+  if (!keeps_voting) {
+    merge_.reset();
+  } else if (is_member_ && needs_entry_merge(previous_cell, cell)) {
+    merge_.emplace(context_, table_, cell, previous_cell, now);
+  }
   if (is_member_ && !keeps_voting) {
     recovery_.emplace(context_, cell_, silence_end_);
     // `CellPhase::rebuilding` is a declaration without a number.
@@ -118,9 +125,11 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
     context_.send_message(source, cell_, announcement, now);
   } else if (!message.state_request().importing_region().empty()) {
     send_moved_entries(source, message.state_request(), now);
+  } else if (message.state_request().is_merge() || message.state_reply().request().is_merge()) {
+    handle_merge_message(source, message, now);
   } else if (!is_member_ || !is_cell_member(cell_, source)) {
     return;
-  } else if (message.has_state_request() && now >= silence_end_ &&
+  } else if (message.has_state_request() && now >= silence_end_ && !merge_ &&
              (is_recovered() || is_cell_committed())) {
     send_state(source, message.state_request(), now);
   } else if (message.has_state_reply() && recovery_ &&
@@ -137,6 +146,21 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
   } else if (message.has_updates() && is_voting()) {
     for (const session_proto::Entry& entry : message.updates().entries()) {
       merge_undeleted_entry(entry, now);
+    }
+  }
+}
+
+void Registrar::handle_merge_message(NodeId source, const session_proto::Message& message,
+                                     TimePoint now) {
+  if (message.has_state_request()) {
+    if (is_voting() || is_merge_source_ || (is_member_ && now >= silence_end_)) {
+      send_state(source, message.state_request(), now);
+    }
+  } else if (merge_ && merge_->accept_reply(source, message.state_reply(), now)) {
+    for (const session_proto::Entry& input : message.state_reply().entries()) {
+      if (const RegistrarEntry* entry = merge_undeleted_entry(input, now)) {
+        merge_->await_sync(entry->key);
+      }
     }
   }
 }
@@ -573,8 +597,9 @@ void Registrar::send_moved_entries(NodeId destination, const session_proto::Stat
   // Bounds the work for one page if few entries move.
   constexpr size_t max_scanned_count = 20'000;
   // Until its cell map has the region, this member accepts requests for the names.
-  if (!is_voting() || std::ranges::count(context_.cell_map.get_cells(), request.importing_region(),
-                                         &CellSpec::region) == 0) {
+  if (!is_voting() || merge_ ||
+      std::ranges::count(context_.cell_map.get_cells(), request.importing_region(),
+                         &CellSpec::region) == 0) {
     return;
   }
   // The new cell takes the names with void tickets for deleted.
@@ -795,6 +820,9 @@ void Registrar::advance_time(TimePoint now) {
       finish_recovery(now);
     }
   }
+  if (merge_ && merge_->try_finish(now)) {
+    merge_.reset();
+  }
   if (next_readiness_check_ <= now) {
     next_readiness_check_ =
         leases_.have_edges_reclaimed(now) ? never : now + context_.config.heartbeat_interval;
@@ -819,7 +847,8 @@ TimePoint Registrar::get_next_wakeup() const {
                        survivors_ ? survivors_->get_next_wakeup() : never});
   } else if (is_member_) {
     wakeup = std::min({wakeup, orphans_.get_next_wakeup(), deleter_.get_next_wakeup(),
-                       releases_.get_next_wakeup(), announcer_.get_next_wakeup()});
+                       releases_.get_next_wakeup(), announcer_.get_next_wakeup(),
+                       merge_ ? merge_->get_next_wakeup() : never});
   }
   return wakeup;
 }

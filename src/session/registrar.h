@@ -6,6 +6,7 @@
 #include "session/disk_announcer.h"
 #include "session/entry_deleter.h"
 #include "session/entry_import.h"
+#include "session/entry_merge.h"
 #include "session/entry_table.h"
 #include "session/generation_floor.h"
 #include "session/lease_table.h"
@@ -55,6 +56,7 @@ class Registrar {
   [[nodiscard]] std::optional<StreamRecord> find_record(const StreamName& name) const;
   [[nodiscard]] size_t get_entry_count() const { return table_.get_entries().size(); }
   [[nodiscard]] bool is_recovered() const { return !recovery_; }
+  [[nodiscard]] bool is_merging() const { return merge_.has_value(); }
   [[nodiscard]] bool is_member() const { return is_member_; }
   /// The registrar votes as a sole member, and a late answer may show that its disk is stale.
   [[nodiscard]] bool needs_survey() const { return is_voting() && cold_start_; }
@@ -66,9 +68,6 @@ class Registrar {
     if (is_member_) {
       releases_.update_peers(cell_, now);
       announcer_.handle_network_change();
-    }
-    if (is_voting()) {
-      leases_.handle_network_change();
     }
   }
   void advance_time(TimePoint now);
@@ -87,6 +86,8 @@ class Registrar {
     return needs_survey() && survey_.awaits_answer(node);
   }
 
+  /// Handles the state requests and replies of an `EntryMerge`.
+  void handle_merge_message(NodeId source, const session_proto::Message& message, TimePoint now);
   void handle_request(const EdgeId& edge, const session_proto::Request& request, TimePoint now);
   void handle_reservation(const Requester& requester, RegistrarEntry& entry,
                           const session_proto::Reservation& reservation);
@@ -163,6 +164,9 @@ class Registrar {
   /// The same, but for leases whose quorum need not intersect one of `cell_`.
   TimePoint silence_end_;
   std::optional<Recovery> recovery_;
+  std::optional<EntryMerge> merge_;
+  /// The last step has removed this member while it was voting, so the others may merge from it.
+  bool is_merge_source_ = false;
   /// Set during a recovery in `CellPhase::importing`.
   std::optional<EntryImport> import_;
   /// Set during a recovery, and after that of a sole member.

@@ -95,6 +95,10 @@ bool Sessions::is_recovered() const {
   return std::ranges::all_of(registrars_, &Registrar::is_recovered);
 }
 
+bool Sessions::is_merging() const {
+  return std::ranges::any_of(registrars_, &Registrar::is_merging);
+}
+
 uint64_t Sessions::get_recovered_cell_mask() const {
   uint64_t recovered_mask = 0;
   uint64_t recovering_mask = 0;

@@ -64,6 +64,9 @@ class Sessions {
 
   /// Every local registrar votes; true on a node without one. For `NodeStatus`; poll it.
   [[nodiscard]] bool is_recovered() const;
+  /// A local registrar has not completed the last step of its cell, so the node must not advertise
+  /// the version with that step; see `EntryMerge`.
+  [[nodiscard]] bool is_merging() const;
   /// Adopts the cells of `topology` that are new or newer. It keeps every cell and hash target.
   /// Call it before `topology` is in the view.
   void set_cells(const Topology& topology, TimePoint now);

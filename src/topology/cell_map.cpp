@@ -70,10 +70,7 @@ bool is_single_step(const CellSpec& current, const CellSpec& next) {
       current.members, [&](NodeId member) { return is_cell_member(next, member); }));
   const size_t removed_count = current.members.size() - retained_count;
   const size_t added_count = next.members.size() - retained_count;
-  // Without a newcomer, what a quorum had must still be at a quorum.
-  const bool keeps_quorums = added_count >= removed_count || current.members.size() % 2 == 0;
-  return next.term == current.term && added_count <= 1 && removed_count <= 1 &&
-         retained_count > 0 && keeps_quorums;
+  return next.term == current.term && added_count <= 1 && removed_count <= 1 && retained_count > 0;
 }
 
 bool is_cell_member(const CellSpec& cell, NodeId node) {

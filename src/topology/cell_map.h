@@ -28,9 +28,15 @@ bool is_cell_member(const CellSpec& cell, NodeId node);
 /// Such as "version 2 and members sin/0, cgk/0".
 std::string format_cell(const CellSpec& cell, const Topology& topology);
 
-/// Whether the members that stay can keep voting: `next` adds or replaces one member at most, or
-/// removes one of an even number. Only such a change keeps quorums intersecting.
+/// Whether the members that stay can keep voting: `next` adds, replaces or removes one member at
+/// most. Only such a change keeps quorums intersecting.
 bool is_single_step(const CellSpec& current, const CellSpec& next);
+
+/// Whether the single step to `next` removes one of an odd number of members. What a quorum with
+/// that member had is then at no quorum of `next`, until the others have merged their entries.
+inline bool needs_entry_merge(const CellSpec& current, const CellSpec& next) {
+  return next.members.size() < current.members.size() && current.members.size() % 2 == 1;
+}
 
 /// Orders the members by rendezvous hashing, highest rank first; identical on every node.
 std::vector<NodeId> rank_cell_members(const CellSpec& cell, StreamId stream);

@@ -1,6 +1,6 @@
-// A founder loses its disk after the deployment has grown, and still has the file of `zephyr init`.
+// A founder loses its disk after the deployment has grown, or gets an old one.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "known_issue.h"
 #include "relay/simulated_workload.h"
@@ -27,10 +27,8 @@ class FounderDiskTest : public testing::Test {
  protected:
   static constexpr NodeId founder{SiteId{0}, 0};
 
-  /// Founds the deployment with `site_count` sites, and then makes all three sites its cell.
-  void grow_deployment(size_t site_count) {
-    Topology topology = scenario_.make_topology();
-    Topology initial = topology;
+  void found_deployment(size_t site_count) {
+    Topology& initial = initial_topology_ = scenario_.make_topology();
     initial.sites.resize(site_count);
     initial.links.resize(site_count - 1);
     initial.cells = {{.region = "east", .members = {founder}}};
@@ -39,16 +37,46 @@ class FounderDiskTest : public testing::Test {
     Simulation& simulation = get_simulation();
     simulation.run_for(5s);
     backup_ = simulation.get_metadata_store(founder).get_snapshot();
+  }
+
+  [[nodiscard]] Topology create_grown_topology() const {
+    Topology topology = scenario_.make_topology();
     topology.cells = {{.region = "east", .members = topology.list_nodes()}};
-    simulation.apply_topology(founder, topology);
+    return topology;
+  }
+
+  /// Founds the deployment with `site_count` sites, and then makes all three sites its cell. Only
+  /// the file of a sole site is replaced.
+  void grow_deployment(size_t site_count) {
+    found_deployment(site_count);
+    Simulation& simulation = get_simulation();
+    const Topology topology = create_grown_topology();
+    if (site_count == 1) {
+      ASSERT_TRUE(simulation.reload_topology(founder, topology));
+    } else {
+      simulation.apply_topology(founder, topology);
+    }
     for (const NodeId node : topology.list_nodes()) {
-      if (!initial.find_node(node)) {
+      if (!initial_topology_.find_node(node)) {
         ASSERT_TRUE(simulation.reload_topology(node, topology));
         simulation.restart_node(node);
       }
     }
     simulation.run_for(20s);
     ASSERT_TRUE(has_joined());
+  }
+
+  void reinstall_first_file() {
+    get_simulation().kill_node(founder);
+    ASSERT_TRUE(get_simulation().reload_topology(founder, initial_topology_));
+  }
+
+  /// As the daemon does with a copy of the file, unlike with a snapshot of the block device.
+  void mark_backup_as_copy() {
+    Bytes& state = backup_.at(std::string(configuration_file_name));
+    LocalConfiguration local = get_value_or_throw(LocalConfiguration::decode_state(state));
+    local.mark_restored();
+    state = local.encode_state({});
   }
 
   void restore_backup() {
@@ -77,11 +105,13 @@ class FounderDiskTest : public testing::Test {
 
   const Scenario scenario_ = parse_scenario(grown_network, "grown");
   std::optional<SimulatedWorkload> workload_;
+  Topology initial_topology_;
   MemoryKeyValueStore::Entries backup_;
 };
 
 TEST_F(FounderDiskTest, EmptyDiskGetsTheDocumentFromPeersThatTheFileLacks) {
   ASSERT_NO_FATAL_FAILURE(grow_deployment(1));
+  reinstall_first_file();
   get_simulation().restart_node(founder, DiskState::empty);
   EXPECT_FALSE(runs_first_cell());
   EXPECT_TRUE(has_joined());
@@ -89,6 +119,7 @@ TEST_F(FounderDiskTest, EmptyDiskGetsTheDocumentFromPeersThatTheFileLacks) {
 
 TEST_F(FounderDiskTest, CatalogOfAnEmptyDiskDoesNotVoteBeforeTheNodeHasADocument) {
   ASSERT_NO_FATAL_FAILURE(grow_deployment(1));
+  reinstall_first_file();
   get_simulation().set_node_isolated(founder, true);
   get_simulation().restart_node(founder, DiskState::empty);
   get_simulation().run_for(500ms);
@@ -101,6 +132,7 @@ TEST_F(FounderDiskTest, CatalogOfAnEmptyDiskDoesNotVoteBeforeTheNodeHasADocument
 
 TEST_F(FounderDiskTest, BackupGetsTheDocumentFromPeersThatItLacks) {
   ASSERT_NO_FATAL_FAILURE(grow_deployment(1));
+  reinstall_first_file();
   restore_backup();
   EXPECT_FALSE(runs_first_cell());
   EXPECT_TRUE(has_joined());
@@ -127,20 +159,63 @@ TEST_F(FounderDiskTest, IsolatedSoleFounderWithAnEmptyDiskAndTheCurrentFileWaits
   EXPECT_FALSE(runs_first_cell());
 }
 
-// No node can detect the next two cases; see journal/configuration.md.
+TEST_F(FounderDiskTest, RefusesToChangeTheCellsWhileTheFounderHasAFileOfOneSite) {
+  found_deployment(1);
+  Topology topology = create_grown_topology();
+  topology.cells = initial_topology_.cells;
+  get_simulation().apply_topology(founder, topology);
+  const NodeId newcomer{SiteId{1}, 0};
+  ASSERT_TRUE(get_simulation().reload_topology(newcomer, topology));
+  get_simulation().restart_node(newcomer);
+  get_simulation().run_for(10s);
+  for (const NodeId node : {founder, newcomer}) {
+    std::string error;
+    get_simulation().apply_topology(
+        node, create_grown_topology(), /*is_forced=*/false,
+        [&](const Result<uint64_t>& version) { error = version ? "" : version.error().message; });
+    get_simulation().run_for(10s);
+    EXPECT_THAT(error, testing::HasSubstr("file of a/0 has only its own site"));
+  }
+  EXPECT_EQ(get_member_count(), 1);
+}
 
-TEST_F(FounderDiskTest, KnownIssueIsolatedSoleFounderWithAnEmptyDiskWaits) {
+TEST_F(FounderDiskTest, IsolatedSoleFounderWithAnEmptyDiskWaits) {
   ASSERT_NO_FATAL_FAILURE(grow_deployment(1));
   get_simulation().set_node_isolated(founder, true);
   get_simulation().restart_node(founder, DiskState::empty);
-  const bool has_run_first_cell = runs_first_cell();
-  expect_known_issue([&] { EXPECT_FALSE(has_run_first_cell); });
+  EXPECT_FALSE(runs_first_cell());
+  EXPECT_FALSE(get_core().is_healthy());
   get_simulation().set_node_isolated(founder, false);
   get_simulation().run_for(10s);
   EXPECT_TRUE(has_joined());
 }
 
-TEST_F(FounderDiskTest, KnownIssueIsolatedBackupOfAFormerSoleMemberWaits) {
+class FounderBackupTest : public FounderDiskTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(FounderBackupTest, IsolatedCopyOfAFormerSoleMemberWaits) {
+  ASSERT_NO_FATAL_FAILURE(grow_deployment(GetParam()));
+  get_simulation().set_node_isolated(founder, true);
+  mark_backup_as_copy();
+  restore_backup();
+  EXPECT_FALSE(runs_first_cell());
+  get_simulation().restart_node(founder);
+  EXPECT_FALSE(runs_first_cell());
+  get_simulation().set_node_isolated(founder, false);
+  get_simulation().run_for(10s);
+  EXPECT_TRUE(has_joined());
+}
+
+INSTANTIATE_TEST_SUITE_P(FoundingSiteCounts, FounderBackupTest, testing::Values(1, 2));
+
+TEST_F(FounderDiskTest, CopyOfTheCurrentVersionRunsOnceItReachesAPeer) {
+  found_deployment(2);
+  mark_backup_as_copy();
+  restore_backup();
+  EXPECT_TRUE(runs_first_cell());
+}
+
+// No node can detect this case; see journal/configuration.md.
+TEST_F(FounderDiskTest, KnownIssueIsolatedBlockSnapshotOfAFormerSoleMemberWaits) {
   ASSERT_NO_FATAL_FAILURE(grow_deployment(2));
   get_simulation().set_node_isolated(founder, true);
   restore_backup();

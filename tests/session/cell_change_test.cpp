@@ -1,6 +1,5 @@
 // The session rules hold while the configuration changes the members of a cell.
 
-#include "known_issue.h"
 #include "session/configured_fixture.h"
 
 namespace zephyr {
@@ -229,12 +228,55 @@ TEST_F(CellChangeTest, ShrinkingKeepsAnEntryThatOnlyARemovedMemberShares) {
   EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
 }
 
-TEST_F(CellChangeTest, KnownIssueRemovesOneOfThreeMembersWithoutALapse) {
+TEST_F(CellChangeTest, RemovesMembersOfOddCellsWithoutALapse) {
+  const std::vector<size_t> five_members{0, 1, 2, 3, 4};
+  ASSERT_EQ(apply_topology(first_edge, build_topology(first_edge, five_members)), "");
+  cluster_.run_for(12s);
   const PublisherId publisher = establish_session(first_edge, 0);
-  ASSERT_EQ(apply_topology(first_edge, build_topology(first_edge, {registrar_a, registrar_b})), "");
-  const bool keeps_lease = keeps_lease_for(publisher, 8s);
-  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.has_lease(publisher); }, 3s));
-  expect_known_issue([&] { EXPECT_TRUE(keeps_lease); });
+  for (const std::vector<size_t>& members :
+       {registrars_, {registrar_a, registrar_b}, {registrar_a}}) {
+    start_apply(first_edge, build_topology(first_edge, members));
+    EXPECT_TRUE(keeps_lease_for(publisher, 10s));
+    expect_members(members);
+  }
+  expect_takeover(second_edge);
+}
+
+class MergeTest : public CellChangeTest {
+ protected:
+  /// Removes `registrar_c` while `registrar_a` lacks the newest entry and gets no state.
+  void start_blocked_merge(const std::vector<size_t>& members) {
+    cluster_.set_delay_function([](size_t, size_t destination, const auto&) {
+      return destination == registrar_a ? std::nullopt : std::optional(10ms);
+    });
+    supersede_ticket();
+    cluster_.restart_node(first_edge);
+    cluster_.set_delay_function([](size_t, size_t destination, const auto& message) {
+      return destination == registrar_a && message.has_state_reply() ? std::nullopt
+                                                                     : std::optional(10ms);
+    });
+    ASSERT_EQ(apply_topology(second_edge, build_topology(second_edge, members)), "");
+    cluster_.run_for(6s);
+    ASSERT_TRUE(cluster_.get_sessions(registrar_a).is_merging());
+  }
+};
+
+TEST_F(MergeTest, TakesNoFurtherStepUntilTheEntriesAreMerged) {
+  ASSERT_NO_FATAL_FAILURE(start_blocked_merge({registrar_a}));
+  EXPECT_EQ(cluster_.get_cell(registrar_a).members.size(), 2);
+  cluster_.set_delay_function({});
+  cluster_.run_for(3s);
+  expect_members({registrar_a});
+  EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
+}
+
+TEST_F(MergeTest, TakesFromTheRemovedMemberWhatAnotherLosesWithItsDisk) {
+  ASSERT_NO_FATAL_FAILURE(start_blocked_merge({registrar_a, registrar_b}));
+  erase_disk(registrar_b);
+  cluster_.restart_node(registrar_b);
+  cluster_.set_delay_function({});
+  cluster_.run_for(5s);
+  EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
 }
 
 TEST_F(CellChangeTest, HalvesOfACellDoNotEachStartASuccessor) {
@@ -293,13 +335,15 @@ TEST_F(CellChangeTest, RefusesASupersededTicketWhileEveryFormerMemberIsDown) {
   EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
 }
 
-TEST_F(CellChangeTest, KnownIssueMovesACellAfterAStopWhileOneVoterStaysDown) {
+// The down voter may be the only one that knows a decision; see journal/configuration.md.
+TEST_F(CellChangeTest, MovesACellAfterAStopOnlyWithEveryVoterThatStays) {
   supersede_ticket();
   cluster_.stop_node(registrar_c);
   restart_with_members({registrar_a, registrar_b, first_edge, second_edge, third_edge}, edges_);
   cluster_.run_for(20s);
-  const bool has_moved = cluster_.get_cell(first_edge).version > 1;
-  expect_known_issue([&] { EXPECT_TRUE(has_moved); });
+  expect_members(registrars_);
+  EXPECT_THAT(apply_topology(first_edge, build_topology(first_edge, edges_)),
+              HasSubstr("needs all of them, except those that it removes"));
 
   // The remedy is a change that also removes the voter.
   Topology topology = build_topology(first_edge, edges_);

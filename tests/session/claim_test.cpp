@@ -7,7 +7,7 @@ namespace {
 using testing::HasSubstr;
 using ClaimTest = SessionFixture;
 
-TEST_F(ClaimTest, LeaseResumesWithinThreeOneWayDelaysOfALongerPath) {
+TEST_F(ClaimTest, LeaseResumesWithinOneRoundTripOfALongerPath) {
   constexpr Duration delay = 300ms;
   const PublisherId publisher = establish_session(first_edge, 0);
   // The messages in flight on the old path are lost.
@@ -15,8 +15,19 @@ TEST_F(ClaimTest, LeaseResumesWithinThreeOneWayDelaysOfALongerPath) {
   cluster_.run_for(50ms);
   cluster_.set_delay_function({});
   cluster_.set_path_delay(delay);
-  cluster_.run_for(3 * delay + 10ms);
+  cluster_.run_for(2 * delay + SessionConfig().heartbeat_interval);
   EXPECT_TRUE(keeps_lease_for(publisher, 3s));
+}
+
+TEST_F(ClaimTest, LongerLeaseOfADelayedHeartbeatDelaysNoTakeover) {
+  establish_session(first_edge, 0);
+  // The edge stops receiving, and its heartbeats take a detour before they stop too.
+  cluster_.set_delay_function([](size_t source, size_t destination, const auto&) {
+    return destination == first_edge ? std::nullopt
+                                     : std::optional(source == first_edge ? 200ms : 10ms);
+  });
+  cluster_.run_for(400ms);
+  EXPECT_TRUE(cluster_.run_until_accepted(start_claim(second_edge, 1), 360ms));
 }
 
 TEST_F(ClaimTest, IssuesATicketAndAcceptsAClaimInOneRoundTripEach) {

@@ -119,7 +119,8 @@ class SessionCluster::Node final : public NetworkView,
   [[nodiscard]] NodeStatus get_status() const {
     return {.boot_id = boot_id,
             .is_registrar_recovered = sessions->is_recovered(),
-            .configuration_version = configuration ? configuration->get_stored_version() : 0,
+            .configuration_version =
+                configuration && !sessions->is_merging() ? configuration->get_stored_version() : 0,
             .founding_digest = configuration ? configuration->get_founding_digest() : 0};
   }
   [[nodiscard]] TopologyFile read_file() const {

@@ -74,7 +74,8 @@ TEST(CellMapTest, MembersKeepVotingOnlyThroughASingleStep) {
   EXPECT_TRUE(keeps_voting({0, 1, 2}, {0, 1, 3}));
   EXPECT_TRUE(keeps_voting({0, 1, 2}, {0, 1, 2, 3}));
   EXPECT_TRUE(keeps_voting({0, 1, 2, 3}, {0, 1, 2}));
-  EXPECT_FALSE(keeps_voting({0, 1, 2}, {0, 1}));
+  EXPECT_TRUE(keeps_voting({0, 1, 2}, {0, 1}));
+  EXPECT_FALSE(keeps_voting({0, 1, 2}, {0}));
   EXPECT_FALSE(keeps_voting({0, 1, 2}, {0, 3}));
   EXPECT_FALSE(keeps_voting({0}, {1}));
 }

@@ -58,8 +58,9 @@ void NodeCore::advance_time(TimePoint now) {
       status_.is_registrar_recovered ? 0 : sessions_.get_recovered_cell_mask();
   const StorageStatus& storage = storage_.get_status();
   status_.is_store_writable = storage.is_store_writable;
-  const uint64_t version =
-      std::min(configuration_.get_stored_version(), storage_.get_topology_version());
+  const uint64_t version = sessions_.is_merging() ? status_.configuration_version
+                                                  : std::min(configuration_.get_stored_version(),
+                                                             storage_.get_topology_version());
   // Only a new version sets the flag, so that the failure of a store floods no advertisements.
   status_.is_repair_pending |= version > std::max<uint64_t>(status_.configuration_version, 1);
   status_.is_repair_pending &=

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "session/entry_table.h"
+#include "session/recovery.h"
+
+namespace zephyr {
+
+/// Fetches the entries of a quorum of the previous cell after a step for which `needs_entry_merge`
+/// holds. The member votes meanwhile, since its quorums intersect the earlier ones, but no other
+/// member may recover from it.
+class EntryMerge {
+ public:
+  EntryMerge(SessionContext& context, const EntryTable& table, const CellSpec& cell,
+             const CellSpec& previous_cell, TimePoint now)
+      : table_(table), transfer_(Recovery::create_merge(context, cell, previous_cell, now)) {}
+
+  /// As `Recovery::accept_reply`. The caller passes each merged entry to `await_sync`.
+  bool accept_reply(NodeId source, const session_proto::StateReply& reply, TimePoint now) {
+    return transfer_.accept_reply(source, reply, now);
+  }
+  void await_sync(EntryKey key) {
+    if (!table_.is_synced(key)) {
+      unsynced_keys_.push_back(key);
+    }
+  }
+
+  /// Returns true once every entry is on the disk.
+  bool try_finish(TimePoint now) {
+    transfer_.advance_time(now);
+    while (!unsynced_keys_.empty() && table_.is_synced(unsynced_keys_.back())) {
+      unsynced_keys_.pop_back();
+    }
+    return transfer_.is_complete() && unsynced_keys_.empty();
+  }
+  [[nodiscard]] TimePoint get_next_wakeup() const {
+    const bool can_advance =
+        unsynced_keys_.empty() ? transfer_.is_complete() : table_.is_synced(unsynced_keys_.back());
+    return can_advance ? immediately : transfer_.get_next_wakeup();
+  }
+
+ private:
+  const EntryTable& table_;
+  Recovery transfer_;
+  std::vector<EntryKey> unsynced_keys_;
+};
+
+}  // namespace zephyr
