@@ -73,7 +73,11 @@ void FrameOrderer::add_watermark(const Watermark& watermark, TimePoint time, Tim
     const Slot skipped{received.get_last_frame_time(), watermark.end - first,
                        watermark.skip_reason};
     Slot& slot = slots_.try_emplace(first, skipped).first->second;
-    if (std::holds_alternative<GapReason>(slot.content)) {
+    // A full link has shed the rest of the frame.
+    if (std::holds_alternative<FragmentBuffer>(slot.content) &&
+        watermark.end > watermark.first_skipped && watermark.skip_reason == GapReason::overload) {
+      slot = skipped;
+    } else if (std::holds_alternative<GapReason>(slot.content)) {
       slot.count = std::max(slot.count, skipped.count);
     } else {
       slots_.try_emplace(watermark.end, Slot{skipped.ingest_time, 0, watermark.skip_reason});

@@ -24,6 +24,8 @@ struct LaneStatus {
   bool has_neighbor_queue = false;
   /// Suspect, but still in use; see `NodeConditions::has_common_stall`.
   bool is_repair_deferred = false;
+  /// The neighbor can read an `AudienceRank`.
+  bool accepts_audience_rank = false;
 
   [[nodiscard]] bool is_working() const {
     return (state == ChannelState::up || is_repair_deferred) && !is_lossy && !has_neighbor_queue;

@@ -122,8 +122,7 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
   ChannelReport report;
   ChannelState best_state = ChannelState::down;
   double lost_bps = 0;
-  double delivered_bps = 0;
-  bool has_bottleneck = false;
+  double queued_bps = 0;
   for (const auto& [index, lane] : neighbor.lanes) {
     const ChannelMeasurements& measurements = lane.report.measurements;
     // An idle lane notices a failure late.
@@ -146,20 +145,23 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
     report.burst_duration = std::max(report.burst_duration, measurements.burst_duration);
     report.burst_loss_ratio = std::max(report.burst_loss_ratio, measurements.burst_loss_ratio);
     report.load_bps += load_bps;
-    report.padding_bps += measurements.padding_bps;
     report.demand_bps += get_demand_bps(measurements);
     lost_bps += load_bps * measurements.loss_ratio;
-    has_bottleneck |= measurements.bottleneck_bps.has_value();
-    delivered_bps += measurements.bottleneck_bps.value_or(load_bps * (1 - measurements.loss_ratio));
+    report.sent_bps += measurements.delivery.sent_bps;
+    report.delivered_bps += measurements.delivery.delivered_bps;
+    queued_bps += measurements.delivery.is_queued ? measurements.delivery.sent_bps : 0;
   }
   report.is_up = best_state != ChannelState::down;
   report.is_suspect = best_state == ChannelState::suspect;
   if (report.load_bps > 0) {
     report.loss_ratio = lost_bps / report.load_bps;
   }
-  if (has_bottleneck) {
-    report.bottleneck_bps = delivered_bps;
+  // The channels' estimates of the overflow at a bottleneck differ, but no other channel avoids it.
+  if (report.loss_ratio > max_tolerated_loss_ratio &&
+      router_.find_degraded_capacity_bps(node.site)) {
+    report.loss_ratio = max_tolerated_loss_ratio;
   }
+  report.is_queued = queued_bps > report.sent_bps / 2;
   return report;
 }
 

@@ -131,6 +131,8 @@ void LaneTable::advance_time(TimePoint now, LocalDelay local_delay) {
     }
     if (is_due || has_new_status) {
       report_measurements(lane, has_new_status, now);
+      forwarder_.announce_shed_packets({lane.id, lane.status}, lane.channel->take_shed_packets(),
+                                       now);
       std::vector<OutgoingPacket> packets = lane.channel->take_second_path_packets();
       // The packets of a lane that does not work are replayed anyway.
       if (lane.status.is_working()) {
@@ -266,7 +268,9 @@ bool LaneTable::update_status(Lane& lane) {
       .has_neighbor_queue = context_.neighbors.get_settings(lane.id.neighbor).has_queue,
       .is_repair_deferred = conditions_.has_common_stall && lane.status.is_working() &&
                             lane.channel->get_state() == ChannelState::suspect &&
-                            lane.id.neighbor.site != context_.local_node.site};
+                            lane.id.neighbor.site != context_.local_node.site,
+      .accepts_audience_rank =
+          lane.channel->get_neighbor_version() >= ProtocolVersion::release_0_4};
   const LaneStatus previous = std::exchange(lane.status, status);
   if (status != previous) {
     publish_status(lane.id, status);

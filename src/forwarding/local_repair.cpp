@@ -18,12 +18,6 @@ constexpr Duration urgent_replay_span = 60ms;
 constexpr double max_media_replay_ratio = 0.25;
 constexpr double max_storage_replay_ratio = 0.12;
 
-std::pair<OverlayHeader, Packet> parse_pending_packet(const OutgoingPacket& pending) {
-  ByteReader reader(pending.header);
-  return {read_overlay_header(reader),
-          *Packet::parse(pending.traffic_class, pending.deadline, pending.payload)};
-}
-
 }  // namespace
 
 void PacketForwarder::replay_pending_packets(const Hop& failed_hop, Channel& channel,

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/prefetch.h"
+#include "forwarding/link_shedding.h"
 #include "wire/common_codec.h"
 #include "wire/media_repair.pb.h"
 
@@ -74,6 +75,7 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
   ++frame_count_;
   byte_count_ += frame->media.payload.size();
   session.prefers_low_delay = prefers_low_delay;
+  session.audience_rank = rank_audience(stream.demand.audience);
   session.seen_end = frame->sequence + 1;
   session.has_held_frame = false;
   const Duration input_interval = now - std::exchange(session.last_input_time, now);
@@ -274,6 +276,14 @@ void MediaIngest::handle_repair_request(NodeId requester, ByteSpan payload, Time
   const RouteTree path = requester.site == local_node_.site
                              ? RouteTree{{.site = local_node_.site, .is_destination = true}}
                              : RouteTree(cached_path.begin(), cached_path.end());
+  // Frames are late behind a full link because they are queued, and copies would lengthen the
+  // queue.
+  const NetworkGraph& graph = router_.get_routes().get_graph();
+  bool is_path_full = false;
+  visit_tree_edges(path, [&](SiteId parent, size_t index) {
+    is_path_full |= graph.find_edge(parent, path[index].site)->get_utilization() > 1;
+    return true;
+  });
   for (const proto::media_repair::MissingFrames& missing : request->ranges()) {
     const auto position = streams_.find(static_cast<StreamId>(missing.stream()));
     if (position == streams_.end() || !position->second.session) {
@@ -289,7 +299,8 @@ void MediaIngest::handle_repair_request(NodeId requester, ByteSpan payload, Time
           frame->sequence.value - missing.first() >= missing.count()) {
         continue;
       }
-      if (repair_budget_bytes_ <= 0 || !can_arrive(*frame, requester.site, 0ms, now)) {
+      if (is_path_full || repair_budget_bytes_ <= 0 ||
+          !can_arrive(*frame, requester.site, 0ms, now)) {
         ++refused_repair_count_;
         continue;
       }
@@ -326,7 +337,7 @@ void MediaIngest::collect_metrics(MetricsSink& sink) const {
   sink.add_counter("ingest_repaired_frames_total", "Frames sent again on request.",
                    repaired_frame_count_);
   sink.add_counter("ingest_refused_repairs_total",
-                   "Repairs refused as too late, over the budget or malformed.",
+                   "Repairs refused as too late, over the budget, for a full link or malformed.",
                    refused_repair_count_);
 }
 
@@ -365,7 +376,8 @@ void MediaIngest::send_frame_along(RouteSpan tree, const Session& session, const
                 .prefix = {.type = BodyType::frame_fragment,
                            .prefers_parity = session.prefers_low_delay,
                            .source = local_node_,
-                           .flow_id = std::to_underlying(frame.stream)}};
+                           .flow_id = std::to_underlying(frame.stream)},
+                .audience_rank = session.audience_rank};
   for (SharedBytes& body : build_frame_bodies(packet.prefix, frame, config_.max_fragment_bytes)) {
     packet.body = std::move(body);
     forwarder_.send_along_route(tree, packet, now);

@@ -50,6 +50,7 @@ class MediaIngest {
   struct Session {
     Epoch epoch;
     bool prefers_low_delay = false;
+    AudienceRank audience_rank{};
     /// Each earlier frame has been sent, or skipped by a watermark.
     FrameSequence sent_end;
     /// After the last frame passed in, which may have been lost or too old to send.

@@ -31,10 +31,14 @@ void MessageTransport::send_message(NodeId destination, Service service, Bytes p
     return;
   }
 
+  // A viewer waits for such a message. The flag for parity has no other meaning for its class.
+  const bool is_expedited =
+      options.traffic_class == TrafficClass::storage && service == Service::reference_frames;
   Packet packet{
       .traffic_class = options.traffic_class,
       .deadline = now + options.lifetime,
       .prefix = {.type = BodyType::message_fragment,
+                 .prefers_parity = is_expedited,
                  .source = local_node_,
                  .flow_id = (mix_bits(next_message_number_++) & ~storage_port_id_flag) | id_flag_,
                  .destination = destination}};
@@ -56,7 +60,7 @@ void MessageTransport::send_message(NodeId destination, Service service, Bytes p
   }
   for (size_t path_index = 0; path_index < (options.use_two_paths ? 2 : 1); ++path_index) {
     const RouteSpan cached_path =
-        options.traffic_class == TrafficClass::storage && !options.use_two_paths
+        options.traffic_class == TrafficClass::storage && !options.use_two_paths && !is_expedited
             ? planner_.find_storage_path(destination.site, payload.size(), storage_backlogs_, now)
             : planner_.find_path(destination.site, path_index);
     if (cached_path.empty() && path_index > 0) {

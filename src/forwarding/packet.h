@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/message_sender.h"
+#include "link/packet.h"
 #include "wire/overlay_packet.h"
 
 namespace zephyr {
@@ -21,6 +22,9 @@ struct Packet {
   bool is_duplicate = false;
   /// Another node of the site has chosen this one as its gateway, so no further one is tried.
   bool is_at_gateway = false;
+  /// Of a frame fragment, unless it has passed a node of release 0.3.1 or was recovered by a code
+  /// across paths.
+  std::optional<AudienceRank> audience_rank;
 
   /// Empty if `body` is malformed.
   static std::optional<Packet> parse(TrafficClass traffic_class, TimePoint deadline,
@@ -42,6 +46,15 @@ struct Packet {
   }
   [[nodiscard]] StreamId get_stream() const { return static_cast<StreamId>(prefix.flow_id); }
 };
+
+/// For a packet that `PacketForwarder` has passed to a channel.
+inline std::pair<OverlayHeader, Packet> parse_pending_packet(const OutgoingPacket& pending) {
+  ByteReader reader(pending.header);
+  OverlayHeader header = read_overlay_header(reader);
+  Packet packet = *Packet::parse(pending.traffic_class, pending.deadline, pending.payload);
+  packet.audience_rank = header.audience_rank;
+  return {std::move(header), std::move(packet)};
+}
 
 /// How a packet reached the node that it is for.
 struct Arrival {

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "forwarding/link_shedding.h"
+
 namespace zephyr {
 namespace {
 
@@ -35,6 +37,7 @@ void PacketForwarder::handle_packet(NodeId previous_hop, const ReceivedPacket& r
     ++malformed_count_;
     return;
   }
+  packet->audience_rank = header.audience_rank;
   // An expired packet goes no farther, but a local viewer still learns of the gap from it.
   expired_count_ += received.deadline < now ? 1 : 0;
   // The source also passes packets to its site's owner, which may need a gateway itself.
@@ -285,6 +288,9 @@ void PacketForwarder::send_with_header(const std::optional<Hop>& hop, const Pack
   if (!options.is_replay && !packet.is_duplicate) {
     original_bytes_ += packet.body.size();
   }
+  if (packet.audience_rank && hop->status.accepts_audience_rank) {
+    insert_audience_rank(header_, *packet.audience_rank);
+  }
   context_.outbox.post_to_lane(
       hop->lane, LanePacket{hop->lane,
                             hop->status.is_working(),
@@ -299,6 +305,8 @@ void PacketForwarder::send_with_header(const std::optional<Hop>& hop, const Pack
                              .is_duplicate = packet.is_duplicate,
                              .is_control_message = packet.is_message() &&
                                                    packet.traffic_class == TrafficClass::control,
+                             .is_expedited = !packet.is_message() || packet.prefix.prefers_parity,
+                             .shed_priority = compute_shed_priority(packet),
                              .header = {header_.begin(), header_.end()},
                              .payload = packet.body}});
 }

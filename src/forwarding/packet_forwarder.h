@@ -50,6 +50,11 @@ class PacketForwarder {
   /// Sends a copy of a packet from `Channel::take_second_path_packets` around its link.
   void send_on_second_path(const OutgoingPacket& pending, TimePoint now);
 
+  /// Sends the destinations of `packets`, from `Channel::take_shed_packets`, a watermark for each
+  /// frame.
+  void announce_shed_packets(const Hop& hop, std::span<const OutgoingPacket> packets,
+                             TimePoint now);
+
   /// Call it at the end of each iteration, in place of `ShardOutbox::flush_messages`.
   void flush_packets(TimePoint now);
 

@@ -45,11 +45,10 @@ void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint no
   const bool has_evidence =
       has_fast_train_ || (conditions.is_withholding_traffic && now >= next_start_time_);
   const bool sends_trains = is_enabled && !conditions.has_standing_queue && !has_evidence;
-  train_.update_rates(sends_trains ? conditions.channel_bps : 0, conditions.link_bps,
+  train_.update_rates(sends_trains ? conditions.capacity_bps : 0, conditions.link_bps,
                       conditions.is_withholding_traffic ? conditions.link_bps : min_link_bps_, now);
   if (!is_enabled || !has_evidence) {
     start_time_.reset();
-    delivered_bps_ = 0;
     return;
   }
   if (!start_time_) {
@@ -58,18 +57,14 @@ void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint no
     pacer_ = Pacer(now);
   }
   pacer_.refill_tokens(compute_padding_bps(now, conditions.capacity_bps), now);
-  delivered_bps_ =
-      conditions.queue_free_send_time > *start_time_
-          ? compute_padding_bps(conditions.queue_free_send_time, conditions.capacity_bps)
-          : 0;
 }
 
 TimePoint CapacityProbe::get_next_send_time() const {
   return start_time_ ? pacer_.get_next_send_time() : never;
 }
 
-double CapacityProbe::compute_padding_bps(TimePoint send_time, double capacity_bps) const {
-  const double exponent = to_seconds(send_time - *start_time_) / to_seconds(growth_time_constant);
+double CapacityProbe::compute_padding_bps(TimePoint now, double capacity_bps) const {
+  const double exponent = to_seconds(now - *start_time_) / to_seconds(growth_time_constant);
   return std::min(base_bps_ * (initial_padding_ratio + std::expm1(exponent)),
                   max_padding_ratio * capacity_bps);
 }

@@ -20,14 +20,10 @@ class CapacityProbe {
     bool is_needed = false;
     /// The link sheds streams, or storage packets wait.
     bool is_withholding_traffic = false;
-    /// See `CapacityEstimator::has_standing_queue`.
+    /// See `DeliveryMeter::has_standing_queue`.
     bool has_standing_queue = false;
-    /// See `CapacityEstimator::get_queue_free_send_time`.
-    TimePoint queue_free_send_time;
     /// The site's estimate of the link's capacity.
     double link_bps = 0;
-    /// This channel's part of that estimate.
-    double channel_bps = 0;
     /// The channel's pacing rate.
     double capacity_bps = 0;
   };
@@ -45,11 +41,8 @@ class CapacityProbe {
   void record_padding(size_t wire_bytes) { pacer_.consume_tokens(wire_bytes); }
   [[nodiscard]] TimePoint get_next_send_time() const;
 
-  /// The rate of the newest padding that has arrived without a queue; 0 between probes.
-  [[nodiscard]] double get_delivered_bps() const { return delivered_bps_; }
-
  private:
-  [[nodiscard]] double compute_padding_bps(TimePoint send_time, double capacity_bps) const;
+  [[nodiscard]] double compute_padding_bps(TimePoint now, double capacity_bps) const;
 
   PacketTrain train_;
   Pacer pacer_;
@@ -65,7 +58,6 @@ class CapacityProbe {
   /// The padding after a fast train has met a queue, as behind a shaper that lets bursts pass.
   bool are_trains_unreliable_ = false;
   double base_bps_ = 0;
-  double delivered_bps_ = 0;
 };
 
 }  // namespace zephyr

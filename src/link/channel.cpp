@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration rate_update_interval = 20ms;
 constexpr Duration rate_time_constant = 150ms;
-/// Keeps reports and control packets flowing whatever the share or the measured capacity.
+/// Keeps reports and control packets flowing whatever the share.
 constexpr double min_capacity_bps = 100e3;
 
 /// The IP bytes that a packet occupies in full datagrams.
@@ -52,6 +52,7 @@ class Channel::Implementation {
       end_session();
       session_.emplace(config_, identity_, sink_, queue_, counters_, *parameters, now);
       neighbor_boot_id_ = parameters->neighbor_boot_id;
+      neighbor_version_ = parameters->neighbor_version;
       ++counters_.sessions;
     }
     next_wakeup_ = std::min(next_wakeup_, handshake_.get_next_wakeup());
@@ -78,15 +79,10 @@ class Channel::Implementation {
                                  counters_.parity_bytes - previous.parity_bytes);
     counters_at_rate_update_ = counters_;
     rate_update_time_ = now;
-    capacity_limit_bps_ = HUGE_VAL;
     if (session_) {
-      CapacityEstimator& estimator = session_->get_capacity_estimator();
-      estimator.set_confirmed(degraded_link_bps_.has_value());
       const bool is_withholding_traffic =
           is_link_shedding_ || queue_.get_queued_bytes(TrafficClass::storage) > 0;
       session_->set_probed_capacity(degraded_link_bps_.value_or(0), is_withholding_traffic);
-      is_draining_queue_ = estimator.is_draining();
-      capacity_limit_bps_ = std::max(estimator.get_limit_bps(now), min_capacity_bps);
     }
   }
 
@@ -98,12 +94,11 @@ class Channel::Implementation {
   PacketQueue queue_;
   std::optional<LinkSession> session_;
   std::optional<BootId> neighbor_boot_id_;
+  ProtocolVersion neighbor_version_ = ProtocolVersion::oldest_supported;
   ChannelUsage usage_;
   double configured_capacity_bps_ = 0;
   std::optional<double> degraded_link_bps_;
   bool is_link_shedding_ = false;
-  bool is_draining_queue_ = false;
-  double capacity_limit_bps_ = HUGE_VAL;
   Ewma sent_bps_;
   Ewma offered_bps_;
   Ewma repair_bps_;
@@ -196,6 +191,10 @@ std::vector<OutgoingPacket> Channel::take_second_path_packets() {
   return implementation_->queue_.take_second_path_packets();
 }
 
+std::vector<OutgoingPacket> Channel::take_shed_packets() {
+  return implementation_->queue_.take_shed_packets();
+}
+
 void Channel::set_capacity(double capacity_bps, std::optional<double> degraded_link_bps,
                            bool is_link_shedding) {
   implementation_->is_link_shedding_ = is_link_shedding;
@@ -260,7 +259,7 @@ ChannelMeasurements Channel::get_measurements() const {
     measurements.base_delay = delay.get_base_delay();
     measurements.delay = delay.get_delay();
     measurements.datagram_bytes = self.session_->get_datagram_bytes();
-    measurements.padding_bps = self.session_->get_padding_bps();
+    measurements.delivery = self.session_->get_delivery_rates();
     measurements.jitter = delay.get_jitter();
     const LossModel loss = self.session_->get_routing_loss();
     measurements.loss_ratio = loss.loss_ratio;
@@ -269,13 +268,7 @@ ChannelMeasurements Channel::get_measurements() const {
     measurements.burst_loss_ratio = loss.likely_bursts.loss_ratio;
   }
   measurements.capacity_bps = self.configured_capacity_bps_;
-  if (self.is_draining_queue_) {
-    measurements.capacity_bps = std::min(measurements.capacity_bps, self.capacity_limit_bps_);
-  }
-  if (self.capacity_limit_bps_ <
-      (self.degraded_link_bps_ ? HUGE_VAL : self.configured_capacity_bps_)) {
-    measurements.bottleneck_bps = self.capacity_limit_bps_;
-  }
+  measurements.is_degraded = self.degraded_link_bps_.has_value();
   measurements.spare_capacity_bps =
       std::max(measurements.capacity_bps - measurements.offered_bps - measurements.repair_bps, 0.0);
   const size_t queued_bytes = self.queue_.get_queued_bytes(TrafficClass::control) +
@@ -295,6 +288,10 @@ NodeId Channel::get_neighbor() const {
 
 std::optional<BootId> Channel::find_neighbor_boot_id() const {
   return implementation_->neighbor_boot_id_;
+}
+
+ProtocolVersion Channel::get_neighbor_version() const {
+  return implementation_->neighbor_version_;
 }
 
 const ChannelCounters& Channel::get_counters() const {

@@ -12,6 +12,7 @@
 #include "link/channel_counters.h"
 #include "link/channel_measurements.h"
 #include "link/packet.h"
+#include "topology/protocol_version.h"
 #include "wire/datagram.h"
 
 namespace zephyr {
@@ -82,8 +83,12 @@ class Channel {
   /// packet is returned once.
   std::vector<OutgoingPacket> take_second_path_packets();
 
+  /// The media packets that an overload has displaced by packets of a higher `shed_priority`, and
+  /// that have no copy on another path.
+  std::vector<OutgoingPacket> take_shed_packets();
+
   /// Sets the pacing rate: this channel's share of the link. `degraded_link_bps` is the capacity
-  /// of a bottleneck that the site has confirmed, and has divided in place of the configured one.
+  /// of a bottleneck that the site has detected, and has divided in place of the configured one.
   /// A `CapacityProbe` tests that capacity.
   void set_capacity(double capacity_bps, std::optional<double> degraded_link_bps = std::nullopt,
                     bool is_link_shedding = false);
@@ -115,6 +120,8 @@ class Channel {
 
   /// Empty before the first handshake.
   [[nodiscard]] std::optional<BootId> find_neighbor_boot_id() const;
+  /// The oldest supported one before the first handshake.
+  [[nodiscard]] ProtocolVersion get_neighbor_version() const;
 
   /// `labels` identify the neighbor.
   void collect_metrics(MetricsSink& sink, const MetricLabels& labels) const;

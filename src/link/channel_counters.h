@@ -9,7 +9,6 @@ struct ChannelCounters {
   uint64_t sessions = 0;
   uint64_t suspicions = 0;
   uint64_t failures = 0;
-  uint64_t capacity_reductions = 0;
 
   uint64_t offered_bytes = 0;
   uint64_t sent_bytes = 0;
@@ -24,6 +23,7 @@ struct ChannelCounters {
 
   uint64_t overflowed_packets = 0;
   uint64_t expired_packets = 0;
+  uint64_t shed_packets = 0;
   uint64_t second_path_packets = 0;
   /// Lost, and too old for a retransmission.
   uint64_t expired_symbols = 0;

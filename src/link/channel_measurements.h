@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/time.h"
+#include "link/delivery_meter.h"
 
 namespace zephyr {
 
@@ -52,13 +52,12 @@ struct ChannelMeasurements {
   double report_bps = 0;
   /// Storage packets, a part of `sent_bps`. They yield to media.
   double storage_bps = 0;
-  /// See `CapacityProbe::get_delivered_bps`.
-  double padding_bps = 0;
-  /// The pacing rate: the channel's share of the link, or a lower `bottleneck_bps` until the queue
-  /// at the bottleneck has drained.
+  /// Of the newest acknowledged datagrams, padding included.
+  DeliveryMeter::Rates delivery;
+  /// The pacing rate: the channel's share of the link.
   double capacity_bps = 0;
-  /// What this channel got through a bottleneck; see `CapacityEstimator`.
-  std::optional<double> bottleneck_bps;
+  /// The link has less than its configured capacity.
+  bool is_degraded = false;
   /// `capacity_bps - offered_bps - repair_bps`, at least 0.
   double spare_capacity_bps = 0;
   /// Time to transmit the queued control and media packets at `capacity_bps`.

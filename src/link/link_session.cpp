@@ -24,9 +24,6 @@ constexpr Duration local_pause_threshold = 10ms;
 constexpr Duration max_queue_delay = 40ms;
 /// Hold time of the overload state, since the queues of a saturated host are intermittent.
 constexpr Duration overload_hold_time = 2s;
-/// An idle channel without an estimate of its own sends packet trains as if it had this rate.
-constexpr double min_probing_channel_bps = 100e3;
-
 /// Below this rate most prompt reports would acknowledge only one or two datagrams.
 constexpr double thin_channel_bps = 6e6;
 /// A media packet with less slack than this beyond one round trip needs prompt feedback.
@@ -125,9 +122,8 @@ void LinkSession::handle_report(const Report& report, TimePoint arrival_time, Ti
     queue_sample_ = {.delay = delay_.get_queue_delay(delays),
                      .send_time = sample->send_time,
                      .delayed_send_time = arrival_time - delays.get_round_trip_time()};
-    counters_.capacity_reductions +=
-        capacity_.add_sample(*sample, get_scheduling_margin(), now) ? 1 : 0;
-    capacity_probe_.add_sample(*sample, report.end_sequence, capacity_.get_queue_delay());
+    delivery_.add_sample(*sample, get_scheduling_margin(), now);
+    capacity_probe_.add_sample(*sample, report.end_sequence, delivery_.get_queue_delay());
   } else {
     delay_.add_incoming_sample(arrival_time - report.send_time,
                                arrival_time - sample_arrival_time_);
@@ -274,7 +270,9 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   }
   const bool is_host_late =
       local_delay_.smoothed_delay > overload::parity_delay || neighbor_backlog_ > 0us;
-  if (is_host_late || delay_.get_excess_delay() > max_queue_delay || capacity_.is_draining()) {
+  const bool has_overflow_loss = delivery_.has_overflow_loss();
+  if (is_host_late || has_overflow_loss || delay_.get_excess_delay() > max_queue_delay ||
+      (probed_capacity_bps_ > 0 && delivery_.has_standing_queue())) {
     overload_end_ = now + overload_hold_time;
   }
   const bool is_overloaded = now < overload_end_ || measurements.queue_delay > max_queue_delay;
@@ -296,15 +294,12 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   // The loss of the last datagrams of a frame shows only at the timeout.
   const Duration retransmission_delay =
       std::max(timeout, delay_.get_round_trip_time() + config_.retransmission_margin);
-  sender_.send_symbols(measurements, {retransmission_delay, is_overloaded}, now);
+  sender_.send_symbols(measurements, {retransmission_delay, is_overloaded, has_overflow_loss}, now);
   capacity_probe_.update_conditions(
       {.is_needed = probed_capacity_bps_ > 0 && get_state() == ChannelState::up && !is_host_late,
        .is_withholding_traffic = is_withholding_traffic_,
-       .has_standing_queue = capacity_.has_standing_queue(),
-       .queue_free_send_time = capacity_.get_queue_free_send_time(),
+       .has_standing_queue = delivery_.has_standing_queue(),
        .link_bps = probed_capacity_bps_,
-       .channel_bps = measurements.bottleneck_bps.value_or(
-           std::max(measurements.sent_bps, min_probing_channel_bps)),
        .capacity_bps = measurements.capacity_bps},
       now);
   sender_.send_padding(capacity_probe_, now);

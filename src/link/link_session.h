@@ -56,13 +56,14 @@ class LinkSession {
     loss.likely_bursts = sender_.get_random_loss().likely_bursts;
     return loss;
   }
-  [[nodiscard]] CapacityEstimator& get_capacity_estimator() { return capacity_; }
+  [[nodiscard]] const DeliveryMeter::Rates& get_delivery_rates() const {
+    return delivery_.get_rates();
+  }
   /// Makes the `CapacityProbe` test the site's estimate `link_bps`; 0 disables it.
   void set_probed_capacity(double link_bps, bool is_withholding_traffic) {
     probed_capacity_bps_ = link_bps;
     is_withholding_traffic_ = is_withholding_traffic;
   }
-  [[nodiscard]] double get_padding_bps() const { return capacity_probe_.get_delivered_bps(); }
   [[nodiscard]] bool is_unused_at_both_ends() const {
     return sent_flags_.is_unused && received_flags_.is_unused;
   }
@@ -86,7 +87,7 @@ class LinkSession {
   KeySchedule receive_keys_;
   DelayEstimator delay_;
   QueueSample queue_sample_;
-  CapacityEstimator capacity_;
+  DeliveryMeter delivery_;
   CapacityProbe capacity_probe_;
   double probed_capacity_bps_ = 0;
   bool is_withholding_traffic_ = false;

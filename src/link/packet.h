@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <limits>
+
 #include "base/bytes.h"
 #include "base/message_sender.h"
 #include "base/time.h"
@@ -14,6 +16,9 @@ inline constexpr size_t max_packet_bytes = 16'000;
 
 /// A later deadline is reduced to this, so that it fits the wire format.
 inline constexpr Duration max_packet_lifetime = 60s;
+
+/// The `OutgoingPacket::shed_priority` of a packet that is never shed.
+inline constexpr float max_shed_priority = std::numeric_limits<float>::infinity();
 
 /// The role of a media packet in a code across paths, which a channel does not duplicate.
 enum class PathCoding : uint8_t {
@@ -47,6 +52,10 @@ struct OutgoingPacket {
   /// The channel postpones `deadline` by the part of its delay that exceeds `relay_frame_deadline`.
   /// The neighbor keeps its roles while the channel is up, so it must receive such packets.
   bool is_control_message = false;
+  /// A storage packet that precedes the others of its class, because a viewer waits for it.
+  bool is_expedited = false;
+  /// An overloaded channel sends media in descending order of this value, and sheds what remains.
+  float shed_priority = max_shed_priority;
   absl::InlinedVector<uint8_t, 48> header;
   SharedBytes payload;
 

@@ -50,12 +50,14 @@ void PacketQueue::enqueue_packet(PendingPacketPtr pending) {
   if (packet.path_coding == PathCoding::parity) {
     late_media_.push_back(std::move(pending));
   } else if (packet.traffic_class == TrafficClass::media) {
-    media_heap_.push_back(
-        {packet.deadline - packet.downstream_delay, media_count_++, std::move(pending)});
+    media_heap_.push_back({is_overloaded_ ? packet.shed_priority : 0,
+                           packet.deadline - packet.downstream_delay, media_count_++,
+                           std::move(pending)});
     std::push_heap(media_heap_.begin(), media_heap_.end());
+  } else if (packet.traffic_class == TrafficClass::control) {
+    control_.push_back(std::move(pending));
   } else {
-    (packet.traffic_class == TrafficClass::control ? control_ : storage_)
-        .push_back(std::move(pending));
+    (packet.is_expedited ? expedited_storage_ : storage_).push_back(std::move(pending));
   }
 }
 
@@ -74,7 +76,63 @@ PendingPacketPtr PacketQueue::pop_media_heap() {
 // delay packets that can serve all of theirs.
 void PacketQueue::demote_late_media(TimePoint arrival_time) {
   while (!media_heap_.empty() && media_heap_.front().due_time < arrival_time) {
-    late_media_.push_back(pop_media_heap());
+    PendingPacketPtr pending = pop_media_heap();
+    if (is_overloaded_ && pending->packet.shed_priority < max_shed_priority) {
+      shed_queued_packet(*pending);
+    } else {
+      late_media_.push_back(std::move(pending));
+    }
+  }
+}
+
+void PacketQueue::set_overloaded(bool is_overloaded) {
+  if (std::exchange(is_overloaded_, is_overloaded) != is_overloaded) {
+    for (MediaEntry& entry : media_heap_) {
+      entry.shed_priority = is_overloaded ? entry.pending->packet.shed_priority : 0;
+    }
+    std::make_heap(media_heap_.begin(), media_heap_.end());
+  }
+}
+
+void PacketQueue::shed_starved_media(TimePoint due_time, std::deque<Symbol>& lost_symbols) {
+  const float min_priority = std::exchange(min_sent_priority_, max_shed_priority);
+  std::erase_if(lost_symbols, [&](const Symbol& symbol) {
+    if (symbol.shed_priority >= min_priority || symbol.due_time >= due_time ||
+        !symbol.has_only_media()) {
+      return false;
+    }
+    for (const Symbol::Slice& slice : symbol.slices) {
+      record_shed_packet(*slice.pending);
+    }
+    return true;
+  });
+  // A range in descending order is a heap.
+  std::sort(media_heap_.rbegin(), media_heap_.rend());
+  size_t kept_bytes = 0;
+  std::erase_if(media_heap_, [&](const MediaEntry& entry) {
+    if ((entry.shed_priority < min_priority && entry.due_time < due_time) ||
+        (entry.shed_priority < max_shed_priority && kept_bytes > max_bytes_per_class_ / 2)) {
+      shed_queued_packet(*entry.pending);
+      return true;
+    }
+    kept_bytes += entry.pending->packet.get_size();
+    return false;
+  });
+}
+
+void PacketQueue::shed_queued_packet(PendingPacket& pending) {
+  queued_bytes_[std::to_underlying(TrafficClass::media)] -= pending.packet.get_size();
+  record_shed_packet(pending);
+}
+
+void PacketQueue::record_shed_packet(PendingPacket& pending) {
+  if (std::exchange(pending.is_shed, true)) {
+    return;
+  }
+  ++counters_.shed_packets;
+  // Another copy may still arrive.
+  if (!pending.packet.is_duplicate && !pending.is_replayed) {
+    shed_packets_.push_back(pending.packet);
   }
 }
 
@@ -84,10 +142,14 @@ PendingPacketPtr PacketQueue::dequeue_packet(TimePoint arrival_time) {
   }
   demote_late_media(arrival_time);
   if (!media_heap_.empty()) {
+    min_sent_priority_ = std::min(min_sent_priority_, media_heap_.front().shed_priority);
     return pop_media_heap();
   }
   if (!late_media_.empty()) {
     return take_front(late_media_);
+  }
+  if (!expedited_storage_.empty()) {
+    return take_front(expedited_storage_);
   }
   shorten_storage_queue(arrival_time);
   return storage_.empty() ? nullptr : take_front(storage_);
@@ -211,7 +273,7 @@ void PacketQueue::drop_expired_packets(TimePoint arrival_time) {
   }
   demote_late_media(arrival_time);
   shorten_storage_queue(arrival_time);
-  for (auto* queue : {&control_, &late_media_, &storage_}) {
+  for (auto* queue : {&control_, &late_media_, &expedited_storage_, &storage_}) {
     while (!queue->empty() &&
            discard_if_expired(*queue->front(), queue->front()->packet.get_size(), arrival_time)) {
       queue->pop_front();
@@ -222,13 +284,14 @@ void PacketQueue::drop_expired_packets(TimePoint arrival_time) {
 void PacketQueue::requeue_pending_packets() {
   std::vector<PendingPacketPtr> packets;
   for (PendingPacket& pending : pending_) {
-    if (!pending.is_settled() && !pending.is_requeued) {
+    if (!pending.is_settled() && !pending.is_requeued && !pending.is_shed) {
       packets.emplace_back(&pending);
     }
   }
   control_.clear();
   media_heap_.clear();
   late_media_.clear();
+  expedited_storage_.clear();
   storage_.clear();
   current_.reset();
   queued_bytes_ = {};
@@ -253,7 +316,8 @@ void PacketQueue::request_second_path(const Symbol& symbol) {
 std::vector<RetainedPacket> PacketQueue::take_retained_packets(TimePoint now) {
   std::vector<RetainedPacket> packets;
   for (auto& [start_time, end_time, pending] : std::exchange(retained_, {})) {
-    if (end_time >= now && pending->is_settled() && pending->retention_count == 1) {
+    if (end_time >= now && pending->is_settled() && pending->retention_count == 1 &&
+        !pending->is_shed) {
       packets.push_back({pending->packet, now - start_time});
     }
     --pending->retention_count;

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "link/capacity_estimator.h"
+#include "link/delivery_meter.h"
 
 namespace zephyr {
 

@@ -40,6 +40,8 @@ void ParityPolicy::update_conditions(const ChannelMeasurements& measurements,
   if (!condition.is_overloaded) {
     loss_ = estimator.get_upper_estimate();
     measured_loss_ratio_ = estimator.get_estimate().loss_ratio;
+  } else if (condition.has_overflow_loss) {
+    measured_loss_ratio_ = 0;  // The parity itself may have caused the earlier loss.
   }
   is_loss_free_ = estimator.is_loss_free(config_.target_residual_loss);
   base_delay_ = measurements.base_delay;

@@ -58,6 +58,8 @@ struct LinkConditionSample {
   Duration retransmission_delay{};
   /// A queue on the link or at either host shows that they are full.
   bool is_overloaded = false;
+  /// See `DeliveryMeter::has_overflow_loss`. Implies `is_overloaded`.
+  bool has_overflow_loss = false;
 };
 
 /// Decides which symbols of a channel get parity, and how much: the least that reaches a residual

@@ -4,7 +4,7 @@
 #include <deque>
 #include <optional>
 
-#include "link/capacity_estimator.h"
+#include "link/delivery_meter.h"
 #include "link/loss_estimator.h"
 #include "link/parity_encoder.h"
 #include "link/path_mtu_discovery.h"

@@ -13,6 +13,16 @@ constexpr Duration long_round_trip_time = 120ms;
 /// many bursts per datagram, that adds at most 3% of traffic.
 constexpr double max_second_path_burst_ratio = 0.005;
 
+/// An overload can start above the first backlog of media, and ends below the second.
+constexpr Duration min_overload_backlog = 40ms;
+constexpr Duration drained_backlog = 10ms;
+/// The order of due times has failed once it leaves a packet less slack than this.
+constexpr Duration min_ordered_slack = 30ms;
+constexpr Duration shedding_interval = 20ms;
+/// Starved media is shed with this much slack, so that its watermark precedes its expiry at the
+/// egress nodes.
+constexpr Duration shedding_slack = 50ms;
+
 void write_block_header(const BlockHeader& header, uint8_t* output) {
   boost::endian::store_big_u24(output, header.block_id);
   output[3] = header.index;
@@ -96,7 +106,35 @@ void SessionSender::send_symbols(const ChannelMeasurements& measurements,
       get_symbol_capacity(history_.get_path_mtu().get_datagram_bytes()), now);
   pacer_.refill_tokens(measurements.capacity_bps, now);
   policy_.update_conditions(measurements, history_.get_loss_estimator(), condition, now);
+  update_overload(measurements, now);
   while (pacer_.can_send() && send_next_symbol(now)) {
+  }
+  if (dependencies_.queue.is_overloaded() && now >= next_shedding_time_) {
+    next_shedding_time_ = now + shedding_interval;
+    dependencies_.queue.shed_starved_media(now + dependencies_.delay.get_delay() + shedding_slack,
+                                           history_.get_lost_symbols(TrafficClass::media));
+  }
+}
+
+void SessionSender::update_overload(const ChannelMeasurements& measurements, TimePoint now) {
+  PacketQueue& queue = dependencies_.queue;
+  std::deque<Symbol>& lost_symbols = history_.get_lost_symbols(TrafficClass::media);
+  const Duration backlog =
+      measurements.queue_delay +
+      from_seconds(8.0 * max_datagram_bytes * static_cast<double>(lost_symbols.size()) /
+                   measurements.capacity_bps);
+  // The excess of a reroute ends when the sources hear of it, and until then the order of due times
+  // loses the least. That of a degraded link lasts.
+  if (backlog > min_overload_backlog && measurements.offered_bps > measurements.capacity_bps &&
+      (measurements.is_degraded ||
+       queue.has_urgent_original(now + dependencies_.delay.get_delay() + min_ordered_slack))) {
+    queue.set_overloaded(true);
+  } else if (backlog < drained_backlog) {
+    queue.set_overloaded(false);
+  }
+  if (queue.is_overloaded() &&
+      !std::ranges::is_sorted(lost_symbols, std::greater(), &Symbol::shed_priority)) {
+    std::ranges::stable_sort(lost_symbols, std::greater(), &Symbol::shed_priority);
   }
 }
 
@@ -142,7 +180,9 @@ bool SessionSender::send_next_parity(TimePoint now) {
 
 bool SessionSender::retransmit_next_symbol(TrafficClass traffic_class, TimePoint now) {
   std::deque<Symbol>& symbols = history_.get_lost_symbols(traffic_class);
-  if (symbols.empty()) {
+  if (symbols.empty() ||
+      (traffic_class == TrafficClass::media &&
+       symbols.front().shed_priority < dependencies_.queue.get_next_shed_priority())) {
     return false;
   }
   Symbol symbol = std::move(symbols.front());

@@ -45,6 +45,8 @@ class SessionSender {
   [[nodiscard]] const SendHistory& get_history() const { return history_; }
 
  private:
+  /// Decides whether the queue is overloaded, and orders the lost media accordingly.
+  void update_overload(const ChannelMeasurements& measurements, TimePoint now);
   bool send_next_symbol(TimePoint now);
   bool send_next_parity(TimePoint now);
   bool retransmit_next_symbol(TrafficClass traffic_class, TimePoint now);
@@ -66,6 +68,7 @@ class SessionSender {
   ParityPolicy policy_;
   ParityEncoder encoder_{policy_};
   SendHistory history_;
+  TimePoint next_shedding_time_ = TimePoint::min();
 };
 
 }  // namespace zephyr

@@ -22,6 +22,7 @@ size_t Symbol::append_slice(const PendingPacketPtr& pending, size_t offset) {
   if (is_media) {
     prefers_parity |= packet.prefers_parity;
     is_transit |= packet.is_transit;
+    shed_priority = std::max(shed_priority, packet.shed_priority);
     if (packet.deadline - packet.downstream_delay < due_time) {
       due_time = packet.deadline - packet.downstream_delay;
       downstream_delay = packet.downstream_delay;

@@ -29,6 +29,7 @@ struct PendingPacket
   bool is_replayed = false;
   /// A copy has been queued, because a symbol of this packet exceeds the path MTU.
   bool is_requeued = false;
+  bool is_shed = false;
 };
 
 using PendingPacketPtr = boost::intrusive_ptr<PendingPacket>;
@@ -57,6 +58,8 @@ struct Symbol {
   bool is_burst_loss = false;
   /// The transmissions that were declared lost.
   uint8_t loss_count = 0;
+  /// The highest among the media packets.
+  float shed_priority = 0;
   /// The latest deadline among the packets.
   TimePoint deadline = TimePoint::min();
   /// When the most urgent media packet should reach the neighbor; `never` without media.

@@ -3,17 +3,11 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/overload_thresholds.h"
-
 namespace zephyr {
 namespace {
 
 /// Smooths keyframe bursts out of the load.
 constexpr Duration load_time_constant = 100ms;
-
-/// A channel detects a bottleneck within this time, so a load that exceeds the estimate for longer
-/// disproves it.
-constexpr Duration bottleneck_detection_time = 700ms;
 
 /// Storage packets that fill a link for a shorter time are a burst.
 constexpr Duration min_storage_saturation = 1s;
@@ -33,14 +27,19 @@ LinkMonitor::LinkMonitor(const RouterConfig& config, const PriorityHistogram& hi
     : config_(config),
       histogram_(histogram),
       damper_(config.flap_damper),
-      shed_controller_(config) {}
+      shed_controller_(config),
+      capacity_(config) {}
 
 const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
                                                double configured_capacity_bps, TimePoint now) {
   const Duration elapsed = now - last_update_.value_or(now);
   last_update_ = now;
   load_bps_.add_sample(sample.load_bps, Ewma::compute_weight(elapsed, load_time_constant));
-  update_capacity(sample, configured_capacity_bps, elapsed);
+  capacity_.add_sample(sample, configured_capacity_bps, elapsed, now);
+  const std::optional<double> degraded_capacity_bps = capacity_.find_capacity_bps();
+  update_beyond_threshold<float>(link_.capacity_bps,
+                                 degraded_capacity_bps.value_or(configured_capacity_bps),
+                                 degraded_capacity_bps ? 0.02 * link_.capacity_bps : 0);
   link_.is_up = sample.is_up;
   update_beyond_threshold(link_.burst_duration, sample.burst_duration, link_.burst_duration / 8);
   update_beyond_threshold<float>(link_.burst_loss_ratio, sample.burst_loss_ratio,
@@ -55,20 +54,13 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   if (config_.placement_policy == PlacementPolicy::full) {
     damper_.record_health(link_.is_up && !link_.is_lossy, now);
     link_.is_withheld = damper_.is_withheld(now);
-    shed_controller_.record_demand({.demand_ratio = estimate_demand_ratio(elapsed),
+    shed_controller_.record_demand({.demand_ratio = load_bps_.get_mean() / link_.capacity_bps,
                                     .target_ratio = config_.target_utilization},
                                    histogram_, now);
     link_.shed_level = static_cast<float>(shed_controller_.get_level());
     update_storage_backlog(sample.demand_ratio * configured_capacity_bps, now);
   }
   return link_;
-}
-
-double LinkMonitor::estimate_demand_ratio(Duration elapsed) {
-  const double load_ratio = load_bps_.get_mean() / link_.capacity_bps;
-  backlog_s_ = std::clamp(backlog_s_ + (load_ratio - 1) * to_seconds(elapsed), 0.0,
-                          to_seconds(relay_frame_deadline));
-  return load_ratio + backlog_s_ / to_seconds(overload::drain_time);
 }
 
 void LinkMonitor::update_storage_backlog(double demand_bps, TimePoint now) {
@@ -79,25 +71,6 @@ void LinkMonitor::update_storage_backlog(double demand_bps, TimePoint now) {
     storage_backlog_end_ = now + storage_backlog_hold_time;
   }
   link_.has_storage_backlog = now < storage_backlog_end_;
-}
-
-void LinkMonitor::update_capacity(const LinkSample& sample, double configured_capacity_bps,
-                                  Duration elapsed) {
-  if (sample.is_bottlenecked && sample.delivered_bps > 0) {
-    degraded_capacity_bps_ = sample.delivered_bps;
-  } else if (degraded_capacity_bps_) {
-    *degraded_capacity_bps_ *= 1 + config_.capacity_growth_per_second * to_seconds(elapsed);
-  }
-  const bool exceeds_estimate =
-      !sample.is_bottlenecked && sample.delivered_bps > degraded_capacity_bps_.value_or(HUGE_VAL);
-  excess_duration_ = exceeds_estimate ? excess_duration_ + elapsed : Duration{};
-  if (degraded_capacity_bps_ >= configured_capacity_bps ||
-      excess_duration_ > bottleneck_detection_time) {
-    degraded_capacity_bps_.reset();
-  }
-  update_beyond_threshold<float>(link_.capacity_bps,
-                                 degraded_capacity_bps_.value_or(configured_capacity_bps),
-                                 degraded_capacity_bps_ ? 0.02 * link_.capacity_bps : 0);
 }
 
 void LinkMonitor::update_measurements(const LinkSample& sample) {

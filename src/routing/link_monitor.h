@@ -4,6 +4,7 @@
 
 #include "base/ewma.h"
 #include "routing/advertisement.h"
+#include "routing/capacity_estimator.h"
 #include "routing/shed_controller.h"
 #include "site/flap_damper.h"
 #include "site/node_report.h"
@@ -21,10 +22,11 @@ class LinkMonitor {
                                     TimePoint now);
   /// The lowest configured capacity of any link of the network.
   void set_min_network_capacity(double capacity_bps) { min_network_capacity_bps_ = capacity_bps; }
+  [[nodiscard]] uint64_t get_capacity_reduction_count() const {
+    return capacity_.get_reduction_count();
+  }
 
  private:
-  void update_capacity(const LinkSample& sample, double configured_capacity_bps, Duration elapsed);
-  double estimate_demand_ratio(Duration elapsed);
   void update_storage_backlog(double demand_bps, TimePoint now);
   void update_measurements(const LinkSample& sample);
 
@@ -34,15 +36,9 @@ class LinkMonitor {
   double min_network_capacity_bps_ = std::numeric_limits<double>::infinity();
   FlapDamper damper_;
   ShedController shed_controller_;
+  CapacityEstimator capacity_;
   std::optional<TimePoint> last_update_;
   Ewma load_bps_;
-  /// The time that the link needs for the load which has exceeded its capacity and not expired.
-  double backlog_s_ = 0;
-  /// Empty while the link is believed to have its configured capacity. It outlasts the estimates of
-  /// the channels, which end one by one as streams move between them.
-  std::optional<double> degraded_capacity_bps_;
-  /// How long the link has delivered more than that.
-  Duration excess_duration_{};
   /// Since then, storage packets have filled the link.
   TimePoint storage_saturation_start_ = never;
   TimePoint storage_backlog_end_ = TimePoint::min();

@@ -13,6 +13,9 @@ constexpr Duration update_interval = 50ms;
 /// Bounds the rate of urgent advertisements, also when two nodes both claim to advertise the site.
 constexpr Duration min_urgent_interval = 10ms;
 
+/// While a channel delivers less than this share behind a queue, the site updates at that interval,
+/// since the link loses packets until the site has measured its capacity.
+constexpr double urgent_delivery_ratio = 0.85;
 /// The size of each budget of advertisements. It covers one mass reroute.
 constexpr int burst_count = 20;
 
@@ -46,10 +49,17 @@ LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
           .burst_duration = report.burst_duration,
           .burst_loss_ratio = report.burst_loss_ratio,
           .load_bps = report.load_bps,
-          .delivered_bps = report.bottleneck_bps.value_or((report.load_bps + report.padding_bps) *
-                                                          (1 - report.loss_ratio)),
+          .sent_bps = report.sent_bps,
+          .delivered_bps = report.delivered_bps,
           .demand_ratio = report.demand_bps / capacity_bps,
-          .is_bottlenecked = report.bottleneck_bps.has_value()};
+          .is_queued = report.is_queued};
+}
+
+bool has_capacity_drop(const Advertisement& previous, const Advertisement& next) {
+  return std::ranges::any_of(next.links, [&](const auto& entry) {
+    const auto link = previous.links.find(entry.first);
+    return link != previous.links.end() && entry.second.capacity_bps < link->second.capacity_bps;
+  });
 }
 
 /// An origination that exceeds `budget` postpones the next one by `interval` at most.
@@ -140,6 +150,10 @@ void SiteAdvertiser::handle_channel_report(NodeId peer, const ChannelReport& rep
       advertisement != nullptr && advertisement->nodes.contains(peer.index) &&
       !is_session_of_boot(*report.session_boot_id, advertisement->nodes.at(peer.index).boot_id)) {
     outdated_stamps_[peer] = advertisement->stamp;
+  }
+  if (peer.site != local_node_.site && report.is_queued &&
+      report.delivered_bps < urgent_delivery_ratio * report.sent_bps) {
+    schedule_update(std::max(now, last_update_ + min_urgent_interval));
   }
   channel = report;
 }
@@ -386,7 +400,8 @@ TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
   };
   const TimePoint significant_time = *last_origination_ + config_.advertisement_interval;
   if (is_significant_load_change(*previous, next)) {
-    allow_change(significant_time, load_budget_.get_ready_time(burst_count * get_load_interval()));
+    allow_change(has_capacity_drop(*previous, next) ? urgent_time : significant_time,
+                 load_budget_.get_ready_time(burst_count * get_load_interval()));
   }
   // Costs leave half of their budget to failures.
   if (is_significant_cost_change(*previous, next)) {
@@ -440,11 +455,7 @@ double SiteAdvertiser::get_channel_capacity_bps(NodeId peer) const {
     return 0;
   }
   const double configured_bps = link->second.configured_capacity_bps;
-  // A channel that has disproved its estimate must not wait until the site has done the same.
-  const auto own_channel = channels_.find(peer);
-  const double capacity_bps = own_channel != channels_.end() && own_channel->second.bottleneck_bps
-                                  ? find_degraded_capacity_bps(peer.site).value_or(configured_bps)
-                                  : configured_bps;
+  const double capacity_bps = find_degraded_capacity_bps(peer.site).value_or(configured_bps);
   CapacityShare node_share;
   for (const auto& [node, report] : membership_.get_reports()) {
     if (const auto sample = report.links.find(peer.site); sample != report.links.end()) {
@@ -469,6 +480,12 @@ void SiteAdvertiser::collect_metrics(MetricsSink& sink) const {
       collect_nodes(database_.find_advertisement(local_node_.site), &NodeStatus::is_slow).count());
   sink.add_gauge("core_lag_ratio", "Recent share of time in which datagrams waited over 30 ms.",
                  local_health_.lag_percent / 100.0);
+  uint64_t reduction_count = 0;
+  for (const auto& [neighbor, link] : links_) {
+    reduction_count += link.monitor.get_capacity_reduction_count();
+  }
+  sink.add_counter("routing_capacity_reductions_total",
+                   "Detections of a link's capacity below its pacing rate.", reduction_count);
   sink.add_counter("site_invalid_messages_total", "Malformed node reports.",
                    membership_.get_invalid_message_count());
 }

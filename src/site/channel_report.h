@@ -33,12 +33,12 @@ struct ChannelReport {
   /// Offered IP bits per second over about the last 100 ms, with repairs and reports, and
   /// with packets that the pacer dropped. Packets on a local-repair detour do not count.
   double load_bps = 0;
-  /// Padding that the link has delivered on top of that; see `CapacityProbe`.
-  double padding_bps = 0;
+  /// See `DeliveryMeter::Rates`.
+  double sent_bps = 0;
+  double delivered_bps = 0;
+  bool is_queued = false;
   /// The pacing rate that the channel needs: all that it sends, plus its backlog.
   double demand_bps = 0;
-  /// Set only while the channel has measured a bottleneck: the rate that it got through.
-  std::optional<double> bottleneck_bps;
   /// From the handshake of lane 0. It is the neighbor's boot id unless that has reopened the lane.
   std::optional<BootId> session_boot_id;
 };

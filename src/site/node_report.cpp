@@ -17,7 +17,7 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
   constexpr double idle_weight_bps = 100e3;
   LinkSample result;
   double total_weight = 0;
-  double bottlenecked_weight = 0;
+  double queued_weight = 0;
   double delay_s = 0;
   double jitter_s = 0;
   for (const LinkSample& sample : samples) {
@@ -34,17 +34,18 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
     result.min_round_trip = result.is_up ? std::min(result.min_round_trip, sample.min_round_trip)
                                          : sample.min_round_trip;
     result.load_bps += sample.load_bps;
+    result.sent_bps += sample.sent_bps;
     result.delivered_bps += sample.delivered_bps;
     result.demand_ratio += sample.demand_ratio;
-    bottlenecked_weight += sample.is_bottlenecked ? weight : 0;
+    queued_weight += sample.is_queued ? weight : 0;
     result.is_up = true;
   }
   if (result.is_up) {
     result.delay = from_seconds(delay_s / total_weight);
     result.jitter = from_seconds(jitter_s / total_weight);
     result.loss_ratio /= total_weight;
-    // All channels share the link, so a bottleneck that only a few of them see is a slow node.
-    result.is_bottlenecked = bottlenecked_weight > total_weight / 2;
+    // All channels share the link, so a queue that only a few of them see is a slow node.
+    result.is_queued = queued_weight > total_weight / 2;
   }
   return result;
 }
@@ -114,9 +115,10 @@ void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
     link->set_burst_duration_us(sample.burst_duration.count());
     link->set_burst_loss_ratio(static_cast<float>(sample.burst_loss_ratio));
     link->set_load_bps(static_cast<float>(sample.load_bps));
+    link->set_sent_bps(static_cast<float>(sample.sent_bps));
     link->set_delivered_bps(static_cast<float>(sample.delivered_bps));
     link->set_demand_ratio(static_cast<float>(sample.demand_ratio));
-    link->set_is_bottlenecked(sample.is_bottlenecked);
+    link->set_is_queued(sample.is_queued);
   }
 }
 
@@ -131,7 +133,7 @@ std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
   for (const proto::site::LinkSample& link : report.links()) {
     if (link.neighbor() > max_site_count || !is_valid_measurement(link.loss_ratio()) ||
         !is_valid_measurement(link.load_bps()) || !is_valid_measurement(link.delivered_bps()) ||
-        !is_valid_measurement(link.demand_ratio()) ||
+        !is_valid_measurement(link.sent_bps()) || !is_valid_measurement(link.demand_ratio()) ||
         !is_valid_measurement(link.burst_loss_ratio())) {
       return std::nullopt;
     }
@@ -144,9 +146,10 @@ std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
         .burst_duration = Duration{link.burst_duration_us()},
         .burst_loss_ratio = link.burst_loss_ratio(),
         .load_bps = link.load_bps(),
+        .sent_bps = link.sent_bps() > 0 ? link.sent_bps() : link.delivered_bps(),
         .delivered_bps = link.delivered_bps(),
         .demand_ratio = link.demand_ratio(),
-        .is_bottlenecked = link.is_bottlenecked()};
+        .is_queued = link.is_queued()};
   }
   return result;
 }

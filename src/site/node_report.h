@@ -22,12 +22,13 @@ struct LinkSample {
   Duration burst_duration{};
   double burst_loss_ratio = 0;
   double load_bps = 0;
+  /// Of the newest acknowledged datagrams.
+  double sent_bps = 0;
   double delivered_bps = 0;
   /// The pacing rate that the channels need, as a share of the link's configured capacity.
   double demand_ratio = 0;
-  /// The channels of most of the load have detected a bottleneck, so `delivered_bps` is the real
-  /// capacity.
-  bool is_bottlenecked = false;
+  /// The channels of most of the load meet a queue on the link.
+  bool is_queued = false;
 };
 
 /// Sums the rates of the samples that are up and averages their delay and loss, weighted by load.

@@ -31,7 +31,7 @@ bool is_similar_sample(const LinkSample& first, const LinkSample& second) {
   constexpr double load_tolerance_bps = 200e3;
   constexpr double loss_tolerance = 0.01;
   constexpr Duration delay_tolerance = 2ms;
-  return !first.is_bottlenecked && !second.is_bottlenecked &&
+  return !first.is_queued && !second.is_queued &&
          std::abs(first.load_bps - second.load_bps) <= load_tolerance_bps &&
          std::abs(first.delivered_bps - second.delivered_bps) <= load_tolerance_bps &&
          std::abs(first.loss_ratio - second.loss_ratio) <= loss_tolerance &&

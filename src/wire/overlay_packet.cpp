@@ -8,6 +8,7 @@
 namespace zephyr {
 namespace {
 
+constexpr uint64_t audience_rank_flag = 0x80;
 constexpr uint64_t prefers_parity_flag = 0x80;
 /// Two varints below `max_fragment_count`.
 constexpr size_t max_position_bytes = 6;
@@ -55,11 +56,20 @@ void write_relay_header(ByteWriter& writer, NodeIndex node) {
   writer.write_length_prefixed(ByteSpan(&node, 1));
 }
 
+void insert_audience_rank(Bytes& header, AudienceRank rank) {
+  header.front() |= audience_rank_flag;
+  header.insert(header.begin() + 1, std::to_underlying(rank));
+}
+
 OverlayHeader read_overlay_header(ByteReader& reader) {
   const uint64_t first_byte = reader.read_uint<1>();
   const uint64_t excluded_link_count = first_byte & 3;
   OverlayHeader header{.mode = static_cast<ForwardingMode>(first_byte >> 2 & 3)};
-  if (first_byte >> 4 != overlay_version || excluded_link_count > max_detour_count) {
+  if ((first_byte & audience_rank_flag) != 0) {
+    header.audience_rank = static_cast<AudienceRank>(reader.read_uint<1>());
+  }
+  if ((first_byte & ~audience_rank_flag) >> 4 != overlay_version ||
+      excluded_link_count > max_detour_count) {
     reader.invalidate();
   } else if (header.mode == ForwardingMode::route) {
     for (uint64_t index = 0; index < excluded_link_count; ++index) {

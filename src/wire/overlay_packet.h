@@ -41,6 +41,9 @@ struct CodeTag {
   bool operator==(const CodeTag&) const = default;
 };
 
+/// Eight times the binary logarithm of a stream's audience, by which a full link sheds it.
+enum class AudienceRank : uint8_t {};
+
 struct OverlayHeader {
   ForwardingMode mode = ForwardingMode::nodes;
   RouteTree route;
@@ -51,6 +54,7 @@ struct OverlayHeader {
   bool is_relayed = false;
   /// Present if the mode on the wire was `coded_route`, for which `mode` is `route`.
   std::optional<CodeTag> code_tag;
+  std::optional<AudienceRank> audience_rank;
 };
 
 void write_route_header(ByteWriter& writer, RouteSpan route, const ExcludedLinks& excluded_links);
@@ -60,6 +64,8 @@ void write_nodes_header(ByteWriter& writer, std::span<const NodeIndex> nodes);
 /// Mode `nodes` with `is_relayed`.
 void write_relay_header(ByteWriter& writer, NodeIndex node);
 
+/// Extends a complete `header`. Release 0.3.1 cannot read the result.
+void insert_audience_rank(Bytes& header, AudienceRank rank);
 /// Invalidates `reader` for another version or a malformed header.
 OverlayHeader read_overlay_header(ByteReader& reader);
 

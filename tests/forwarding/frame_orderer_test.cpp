@@ -177,6 +177,13 @@ TEST_F(FrameOrdererTest, KeepsAWatermarkThatStartsAtAnIncompleteFrame) {
   EXPECT_THAT(take_events(), ElementsAre("0:gap 1-1", "0:gap 2-3"));
 }
 
+TEST_F(FrameOrdererTest, ReportsAnIncompleteFrameThatALinkHasShedAtOnce) {
+  start_at_keyframe();
+  add_fragment(make_fragments(1, {.size_bytes = 500})[0]);
+  orderer.add_watermark({first_epoch, {1}, {2}, GapReason::overload}, now, now);
+  EXPECT_THAT(take_events(), ElementsAre("0:overload 1-1"));
+}
+
 TEST_F(FrameOrdererTest, ReportsAnIncompleteFrameAtItsDeadline) {
   start_at_keyframe();
   add_fragment(make_fragments(1, {.size_bytes = 500})[1]);

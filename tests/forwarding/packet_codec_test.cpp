@@ -41,10 +41,24 @@ TEST(OverlayHeaderTest, CarriesASubtreeAndItsExcludedLinks) {
   EXPECT_THAT(header.route, ElementsAre(make_entry(3, 0, false), make_entry(4, 1, true)));
 }
 
+TEST(OverlayHeaderTest, CarriesAnAudienceRank) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  write_route_header(writer, tree, {});
+  insert_audience_rank(bytes, AudienceRank{200});
+
+  ByteReader reader(bytes);
+  const OverlayHeader header = read_overlay_header(reader);
+  EXPECT_TRUE(reader.is_valid());
+  EXPECT_EQ(header.audience_rank, AudienceRank{200});
+  EXPECT_EQ(header.route, tree);
+}
+
 TEST(OverlayHeaderTest, RejectsMalformedHeaders) {
   const std::vector<std::pair<std::string_view, Bytes>> cases = {
       {"empty", {}},
       {"other version", {0x20, 1, 0, 0}},
+      {"missing audience rank", {0x94}},
       {"unknown mode", {0x1c}},
       {"three detours", {0x13, 0, 1, 0, 2, 0, 3, 1, 0, 0}},
       {"empty route", {0x10, 0}},

@@ -1,60 +1,16 @@
 // A site's only link loses capacity without notice, in the simulator.
 
-#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "known_issue.h"
-#include "relay/simulated_workload.h"
+#include "relay/capacity_drop_workload.h"
 
 namespace zephyr {
 namespace {
 
-struct LinkShape {
-  int node_count = 0;
-  int delay_ms = 0;
-};
-
-/// 40 streams of 500 kbit/s cross the link from `src` to `dst`.
-class CapacityDropTest : public testing::TestWithParam<LinkShape> {
+class CapacityDropTest : public testing::TestWithParam<LinkShape>, public CapacityDropWorkload {
  protected:
-  void set_capacity(double capacity_mbps) {
-    workload.apply_event(parse_json_event(
-        fmt::format(R"({{"type": "set_link", "sites": ["src", "dst"], "capacity_mbps": {}}})",
-                    capacity_mbps),
-        workload.get_scenario()));
-  }
-
-  DeliveryCounts count_frames(Duration start_time, Duration end_time) {
-    workload.run_until(start_time);
-    const DeliveryCounts initial = workload.get_counts();
-    workload.run_until(end_time);
-    const DeliveryCounts& counts = workload.get_counts();
-    return {.on_time_count = counts.on_time_count - initial.on_time_count,
-            .missed_count = counts.missed_count - initial.missed_count,
-            .shed_count = counts.shed_count - initial.shed_count};
-  }
-
-  SimulatedWorkload workload{{.step_interval = 1ms},
-                             parse_scenario(fmt::format(R"(
-name = "capacity-drop"
-duration_s = 60
-sites = [
-  {{name = "src", region = "r", latitude = 0, longitude = 0, nodes = {0}}},
-  {{name = "b", region = "r", latitude = 0, longitude = 1}},
-  {{name = "c", region = "r", latitude = 1, longitude = 0}},
-  {{name = "dst", region = "r", latitude = 60, longitude = 0, nodes = {0}}},
-]
-links = [
-  {{sites = ["src", "b"], delay_ms = 5, capacity_mbps = 1000}},
-  {{sites = ["src", "c"], delay_ms = 5, capacity_mbps = 1000}},
-  {{sites = ["b", "c"], delay_ms = 5, capacity_mbps = 1000}},
-  {{sites = ["src", "dst"], delay_ms = {1}, jitter_ms = 2, capacity_mbps = 1000}},
-]
-publishers = [{{group = "s", count = 40, sites = ["src"], bitrate_kbps = 500, ramp_s = 2, record = false}}]
-viewers = [{{group = "s", count = 400, sites = ["dst"], zipf_exponent = 0, start_s = 2, ramp_s = 0.2}}]
-)",
-                                                        GetParam().node_count, GetParam().delay_ms),
-                                            "capacity-drop")};
+  CapacityDropTest() : CapacityDropWorkload(GetParam()) {}
 };
 
 TEST_P(CapacityDropTest, RestoresEveryStreamSoonAfterTheCapacityReturns) {
@@ -80,6 +36,16 @@ TEST_P(CapacityDropTest, KnownIssueLosesOnlyShedFramesWhenTheCapacityDrops) {
   ASSERT_GT(counts.shed_count, 0);
   expect_known_issue(
       [&] { EXPECT_LT(counts.missed_count - counts.shed_count, counts.on_time_count / 100); });
+}
+
+TEST_P(CapacityDropTest, StreamsThatAreNotShedLoseOnlyFramesOfTheFirstRoundTrip) {
+  workload.run_until(5s);
+  set_capacity(13);
+  workload.run_until(10s);
+  const KeptStreams kept = summarize_kept_streams();
+  EXPECT_GE(kept.count, 12);
+  // The link's buffer fills and is crossed, and the site measures for 50 ms.
+  EXPECT_LT(to_milliseconds(kept.last_miss_time - 5s), 2 * GetParam().delay_ms + 200);
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, CapacityDropTest,

@@ -293,7 +293,7 @@ viewers = [{group = "s", count = 240, sites = ["dst"], zipf_exponent = 0, start_
   workload->run_until(5500ms);
   const uint64_t missed_count = workload->get_counts().missed_count;
   workload->run_until(9s);
-  EXPECT_GT(workload->sum_metric("channel_capacity_reductions_total"), 0);
+  EXPECT_GT(workload->sum_metric("forwarding_queue_bypasses_total"), 0);
   EXPECT_EQ(workload->get_counts().missed_count, missed_count);
 }
 

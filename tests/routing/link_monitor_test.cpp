@@ -5,7 +5,7 @@
 namespace zephyr {
 namespace {
 
-TEST(LinkMonitorTest, ShedsUntilTheBacklogHasDrained) {
+TEST(LinkMonitorTest, ShedsOnlyWhileTheLoadExceedsTheCapacity) {
   constexpr double capacity_bps = 1e9;
   const RouterConfig config;
   const PriorityHistogram histogram;
@@ -23,8 +23,8 @@ TEST(LinkMonitorTest, ShedsUntilTheBacklogHasDrained) {
   };
   const float level = run_load(1.5, 1200ms);
   ASSERT_GT(level, 0);
-  // This load leaves the backlog for seconds.
-  EXPECT_GE(run_load(0.9, 2s), level);
+  // The channels shed their backlog themselves.
+  EXPECT_NEAR(run_load(0.9, 2s), level, 0.05);
   EXPECT_EQ(run_load(0.1, 3s), 0);
 }
 

@@ -179,16 +179,23 @@ void RouterNetwork::report_channels(Node& node) {
     }
     ChannelReport report{.is_up = now - node.last_contact[peer] < failure_detection_delay};
     if (peer.site != node.id.site) {
-      const Direction& direction = directions_.at({node.id.site, peer.site});
+      Direction& direction = directions_.at({node.id.site, peer.site});
       const double channel_count = std::ranges::count(peers, peer.site, &NodeId::site) *
                                    topology.find_site(node.id.site)->nodes.size();
       report.delay = direction.delay;
       report.min_round_trip = 2 * direction.delay;
       report.loss_ratio = direction.loss_ratio;
       report.load_bps = std::max(direction.load_bps, 0.0) / channel_count;
-      if (direction.bottleneck_bps && direction.load_bps > *direction.bottleneck_bps) {
-        report.bottleneck_bps = *direction.bottleneck_bps / channel_count;
-      }
+      constexpr Duration measurement_delay = 50ms;
+      direction.pacing_bps[now + 2 * direction.delay + measurement_delay] =
+          node.router->find_degraded_capacity_bps(peer.site).value_or(HUGE_VAL);
+      direction.pacing_bps.erase(direction.pacing_bps.begin(),
+                                 std::prev(direction.pacing_bps.upper_bound(now)));
+      const double pacing_bps = direction.pacing_bps.begin()->second;
+      const double bottleneck_bps = direction.bottleneck_bps.value_or(HUGE_VAL) / channel_count;
+      report.sent_bps = std::min(report.load_bps, pacing_bps / channel_count);
+      report.delivered_bps = std::min(report.sent_bps, bottleneck_bps) * (1 - direction.loss_ratio);
+      report.is_queued = report.sent_bps > bottleneck_bps;
     }
     node.router->handle_channel_report(peer, report, now);
   }

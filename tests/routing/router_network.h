@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <memory>
 #include <string>
@@ -34,6 +35,8 @@ class RouterNetwork {
     bool is_failed = false;
     double loss_ratio = 0;
     std::optional<double> bottleneck_bps;
+    /// The site's limit of the rate, by the time from which the reports show its effect.
+    std::map<TimePoint, double> pacing_bps{{TimePoint::min(), HUGE_VAL}};
     double load_bps = 0;
     double peak_load_bps = 0;
   };

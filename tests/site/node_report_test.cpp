@@ -5,12 +5,12 @@
 namespace zephyr {
 namespace {
 
-TEST(NodeReportTest, LinkIsBottleneckedOnlyIfMostOfItsLoadIs) {
+TEST(NodeReportTest, LinkIsQueuedOnlyIfMostOfItsLoadIs) {
   std::vector<LinkSample> samples(5, {.is_up = true, .load_bps = 50e6});
-  samples[0].is_bottlenecked = samples[1].is_bottlenecked = true;
-  EXPECT_FALSE(combine_samples(samples).is_bottlenecked);
-  samples[2].is_bottlenecked = true;
-  EXPECT_TRUE(combine_samples(samples).is_bottlenecked);
+  samples[0].is_queued = samples[1].is_queued = true;
+  EXPECT_FALSE(combine_samples(samples).is_queued);
+  samples[2].is_queued = true;
+  EXPECT_TRUE(combine_samples(samples).is_queued);
 }
 
 }  // namespace
