@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import tomllib
 
 from restartable_deployment import deployment  # noqa: F401
 
@@ -40,4 +41,5 @@ def test_isolated_founder_with_an_empty_or_restored_disk_runs_no_former_cell(
     assert not deployment.is_healthy("a")
     deployment.start_relays(["b", "c"])
     deployment.wait_for_topology()
-    assert 'members = ["a/0", "b/0", "c/0"]' in deployment.run_topology_command("a", "show").stdout
+    (cell,) = tomllib.loads(deployment.run_topology_command("a", "show").stdout)["cells"]
+    assert sorted(cell["members"]) == ["a/0", "b/0", "c/0"]
