@@ -67,6 +67,12 @@ P2 was accepted after that lease, and its record stays for 30 minutes of uptime,
 
 A lone relay that loses its disk still refuses every ticket. There, A and B differ only in what that disk held, without any partition, and we refuse.
 
+## A newcomer and one lost disk
+
+A simulation replaced `b` of {a, b, c} by `d`, rolled `a` back before `d` had recovered, and restarted all nodes. One lost disk is a minority, so the tickets stayed valid, but an entry of {a, b} was on no member.
+A member without a counter now counts as lost if another one is, and a member erases its counter when it leaves. The cell then resets, and the running broadcasts survive as above.
+Merging from removed members would avoid the reset, but only while they run, so this rule is needed in any case.
+
 ## Names of an added region
 
 They are the only names that change their cell. The survey used to hand over moved entries after a stop of every relay. `EntryImport` now runs the recovery's paged

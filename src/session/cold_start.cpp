@@ -54,6 +54,22 @@ std::vector<NodeId> ColdStart::list_lost_members(const Recovery& recovery) const
       members.push_back(peer.node);
     }
   }
+  // A newcomer that has never recovered lacks what it should have taken from a lost disk. No cell
+  // has one in version 1, where a disk without a counter may be from release 0.3.1.
+  if (members.empty() || context_.view.get_topology().version <= 1) {
+    return members;
+  }
+  const auto add_newcomer = [&](NodeId node, uint64_t counter) {
+    if (counter == 0 && std::ranges::count(members, node) == 0) {
+      members.push_back(node);
+    }
+  };
+  add_newcomer(context_.view.get_local_node(), disk_.counter);
+  for (const Recovery::Peer& peer : recovery.get_peers()) {
+    if (peer.status) {
+      add_newcomer(peer.node, peer.status->disk_counter());
+    }
+  }
   return members;
 }
 

@@ -159,6 +159,12 @@ void EntryTable::start_counter(uint64_t witnessed_counter) {
   is_counter_due_ = true;
 }
 
+void EntryTable::erase_counter() {
+  if (std::exchange(disk_counter_, 0) > 0) {
+    store_.commit_writes({{counter_key_, std::nullopt}}, [](const Result<void>&, TimePoint) {});
+  }
+}
+
 void EntryTable::advance_time(TimePoint now) {
   if (get_next_wakeup() > now) {
     return;
@@ -208,7 +214,7 @@ void EntryTable::handle_commit(const Result<void>& result, std::optional<uint64_
     next_commit_ = now + commit_retry_delay;
     return;
   }
-  disk_counter_ = counter.value_or(disk_counter_);
+  disk_counter_ = next_counter_ || disk_counter_ > 0 ? counter.value_or(disk_counter_) : 0;
   for (const EntryKey key : keys) {
     if (is_synced(key)) {
       handle_sync_(key);

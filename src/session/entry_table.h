@@ -104,6 +104,8 @@ class EntryTable {
   void start_counter(uint64_t witnessed_counter);
   /// During a recovery the counter stays, so that a further boot finds the same loss.
   void stop_counter() { next_counter_.reset(); }
+  /// A member that leaves its cell misses later entries, so it is a newcomer if it returns.
+  void erase_counter();
 
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const {

@@ -71,6 +71,9 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   if (!is_voting()) {
     table_.stop_counter();
   }
+  if (!is_member_ && is_cell_committed()) {
+    table_.erase_counter();
+  }
 }
 
 bool Registrar::can_finish_recovery() const {

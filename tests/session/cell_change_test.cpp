@@ -242,6 +242,28 @@ TEST_F(CellChangeTest, RemovesMembersOfOddCellsWithoutALapse) {
   expect_takeover(second_edge);
 }
 
+TEST_F(CellChangeTest, CountsANewcomerThatHasNotRecoveredAsALostDisk) {
+  const MemoryKeyValueStore::Entries backup = cluster_.get_disk(registrar_a).get_snapshot();
+  cluster_.set_delay_function([](size_t, size_t destination, const auto& message) {
+    return destination == registrar_c || message.has_state_reply() ? std::nullopt
+                                                                   : std::optional(10ms);
+  });
+  supersede_ticket();
+  const std::vector<size_t> members{registrar_a, third_edge, registrar_c};
+  ASSERT_EQ(apply_topology(first_edge, build_topology(first_edge, members)), "");
+  cluster_.run_for(3s);
+  expect_members(members);
+  cluster_.stop_node(registrar_a);
+  cluster_.get_disk(registrar_a).restore_snapshot(backup);
+  for (const size_t node : all_nodes_) {
+    cluster_.restart_node(node);
+  }
+  cluster_.set_delay_function({});
+  cluster_.run_for(5s);
+  EXPECT_EQ(claim_with_old_ticket(), CloseReason::rejected);
+  expect_takeover(second_edge);
+}
+
 class MergeTest : public CellChangeTest {
  protected:
   /// Removes `registrar_c` while `registrar_a` lacks the newest entry and gets no state.
