@@ -26,6 +26,10 @@ std::expected<std::shared_ptr<IngestSession>, PublisherClosed> IngestSession::st
 
 void IngestSession::handle_ticket(const TicketIssued& event) {
   ticket_ = event.ticket;
+  if (std::exchange(is_ticket_overdue_, false)) {
+    handle_overdue_ticket(event);
+    return;
+  }
   const std::optional<TimePoint> connection_time =
       callbacks_.get_connection_time ? callbacks_.get_connection_time() : std::nullopt;
   if (callbacks_.send_ping) {
@@ -36,6 +40,22 @@ void IngestSession::handle_ticket(const TicketIssued& event) {
     claim_before_start();
   } else {
     start_before_claim();
+  }
+}
+
+void IngestSession::start_without_registrars() {
+  is_ticket_overdue_ = !std::exchange(is_confirmation_pending_, false);
+  early_connection_time_ = callbacks_.get_connection_time();
+  callbacks_.confirm_start();
+}
+
+void IngestSession::handle_overdue_ticket(const TicketIssued& event) {
+  if (!pending_frames_.empty() && early_connection_time_ > event.last_contention_time) {
+    claim_stream();
+  } else if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
+    close_session(/*ends_stream=*/true, end->lost_frame_count);
+  } else {
+    confirmation_time_ = worker_.get_time();
   }
 }
 
@@ -130,7 +150,8 @@ void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
   lost_frame_count += std::exchange(unreported_frame_count_, 0);
   release_frames(never);
   confirmation_time_ = never;
-  if (std::exchange(is_claiming_, false) && ends_stream && !pending_frames_.empty()) {
+  if ((std::exchange(is_claiming_, false) || is_ticket_overdue_) && ends_stream &&
+      !pending_frames_.empty()) {
     pending_end_ = {shared_from_this(), lost_frame_count};
   } else if (!pending_end_) {
     // Without the round trip, a claim could take the stream from a newer publisher.
@@ -149,6 +170,7 @@ void IngestSession::discard_pending_frames(std::string_view reason) {
 
 void IngestSession::handle_closed(const PublisherClosed& event) {
   is_claiming_ = false;
+  is_ticket_overdue_ = false;
   confirmation_time_ = never;
   timeline_ = {};
   if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {

@@ -48,6 +48,10 @@ class IngestSession final : private PublicationListener,
   void handle_ping_reply();
   void handle_ping_timeout();
 
+  /// Tells a client that cannot wait any longer to start. Its frames wait for the acceptance.
+  /// Requires `Callbacks::get_connection_time`, and that `confirm_start` has not been called.
+  void start_without_registrars();
+
   /// Viewers get `frame.lost_frame_count` frames as a gap before it.
   Result<void> publish_frame(BuiltFrame frame, TimePoint ingest_time);
   /// Viewers get `frame_count` lost frames as a gap, without waiting for the next frame.
@@ -64,6 +68,7 @@ class IngestSession final : private PublicationListener,
     uint64_t lost_frame_count = 0;
   };
 
+  void handle_overdue_ticket(const TicketIssued& event);
   void start_before_claim();
   void claim_before_start();
   void claim_stream();
@@ -85,6 +90,10 @@ class IngestSession final : private PublicationListener,
   boost::asio::steady_timer hold_timer_;
   /// The ticket's round trip to the quorum predicts that of the claim.
   TimePoint ticket_request_time_ = worker_.get_time();
+  /// The client has started before the ticket, which has not arrived yet.
+  bool is_ticket_overdue_ = false;
+  /// The result of `Callbacks::get_connection_time` at that start.
+  std::optional<TimePoint> early_connection_time_;
   bool is_ping_outstanding_ = false;
   /// The client is told to start once the claim is accepted.
   bool is_confirmation_pending_ = false;

@@ -123,8 +123,10 @@ def test_file_that_is_sent_at_once_is_recorded(start_relay, wait_until, tmp_path
     wait_for_recording(wait_until, relay.binary, relay.get_address("native"), clip, path)
 
 
+# The second outage outlasts libsrt's connection timeout of 3 s.
+@pytest.mark.parametrize("outage_s", [2, 4])
 def test_caller_that_connects_without_a_quorum_is_recorded_once_it_returns(
-    dedicated_cores, deployment, wait_until, tmp_path  # noqa: F811
+    dedicated_cores, deployment, wait_until, tmp_path, outage_s  # noqa: F811
 ):
     clip = encode_clip(tmp_path / "clip.flv", 1)
     stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
@@ -136,8 +138,10 @@ def test_caller_that_connects_without_a_quorum_is_recorded_once_it_returns(
         for site in "bc":
             deployment.processes[site].send_signal(number)
 
+    # A registrar rules out other publishers only for the time since its boot, less 5%.
+    time.sleep(1)
     send_signal(signal.SIGSTOP)
-    resumption = threading.Timer(2, send_signal, [signal.SIGCONT])
+    resumption = threading.Timer(outage_s, send_signal, [signal.SIGCONT])
     resumption.start()
     # The caller sends the whole file and closes as soon as it is connected.
     with SrtPublisher(deployment.get_address("a", ports.RTMP_PORT), stream_id) as publisher:

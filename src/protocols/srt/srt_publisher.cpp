@@ -10,6 +10,8 @@ namespace {
 
 /// A caller that waits repeats its conclusion every 250 ms; this allows for two losses.
 constexpr Duration max_conclusion_interval = 800ms;
+/// libsrt gives up 3 s after its first packet.
+constexpr Duration max_handshake_duration = 2500ms;
 
 SrtRejectCode to_reject_code(CloseReason reason) {
   switch (reason) {
@@ -105,6 +107,8 @@ void SrtPublisher::run_timers(TimePoint now) {
     if (!is_accepted_) {
       if (now - last_conclusion_time_ > SrtReceiver::idle_timeout) {
         close_connection("the publisher left before the registrars answered");
+      } else if (now - handshake_.cookie_time >= max_handshake_duration) {
+        ingest_->start_without_registrars();
       }
       return;
     }

@@ -7,6 +7,8 @@ namespace zephyr {
 namespace {
 
 constexpr Duration keepalive_interval = 1s;
+/// Without retransmissions, a longer wait would only expire the frames behind a loss.
+constexpr Duration max_parity_latency = 400ms;
 constexpr Duration min_loss_report_interval = 20ms;
 /// Keeps a loss report within the smallest IPv4 MTU.
 constexpr size_t max_loss_report_ranges = 64;
@@ -26,16 +28,22 @@ std::expected<SrtReceiver, SrtRejection> SrtReceiver::create_receiver(
                                  ? "it has a passphrase, but srt.passphrase_file is not set"
                                  : "it has no passphrase, but srt.passphrase_file is set");
   }
-  SrtReceiver receiver(conclusion.initial_sequence,
-                       std::max(config.latency, conclusion.send_latency), std::move(send_packet),
-                       now);
+  std::optional<SrtFecConfig> fec_config;
   if (!conclusion.filter_config.empty()) {
-    const auto fec_config = parse_srt_fec_config(conclusion.filter_config);
-    if (!fec_config) {
-      return std::unexpected(fec_config.error());
+    const auto parsed = parse_srt_fec_config(conclusion.filter_config);
+    if (!parsed) {
+      return std::unexpected(parsed.error());
     }
+    fec_config = *parsed;
+  }
+  const bool uses_retransmissions = !fec_config || fec_config->uses_retransmissions;
+  const Duration latency =
+      uses_retransmissions ? config.latency : std::min(config.latency, max_parity_latency);
+  SrtReceiver receiver(conclusion.initial_sequence, std::max(latency, conclusion.send_latency),
+                       std::move(send_packet), now);
+  receiver.uses_retransmissions_ = uses_retransmissions;
+  if (fec_config) {
     receiver.parity_decoder_.emplace(*fec_config);
-    receiver.uses_retransmissions_ = fec_config->uses_retransmissions;
   }
   if (!config.passphrase.empty()) {
     const Result<void> result =

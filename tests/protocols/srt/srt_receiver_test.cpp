@@ -121,14 +121,14 @@ TEST_F(SrtReceiverTest, KeepsAgeOfPacketsThatWaitedInTheSocket) {
   receiver_->handle_packet({{}, make_data_packet(0)}, start_time, start_time + 2s);
   receiver_->handle_packet({{}, make_data_packet(2)}, start_time + 20ms, start_time + 2s);
   // The missing packet has not been requested before, so its wait starts now.
-  EXPECT_THAT(take_messages(2399ms), ElementsAre(0));
-  EXPECT_THAT(take_messages(2400ms), ElementsAre(2));
+  EXPECT_THAT(take_messages(2999ms), ElementsAre(0));
+  EXPECT_THAT(take_messages(3000ms), ElementsAre(2));
   EXPECT_EQ(get_arrival_time(0), 0ms);
   EXPECT_EQ(get_arrival_time(1), 20ms);
 }
 
 TEST_F(SrtReceiverTest, AbandonsMissingPacketsAfterTheLongerLatency) {
-  for (const auto& [requested, expected] : {std::pair{120ms, 400ms}, {2000ms, 2000ms}}) {
+  for (const auto& [requested, expected] : {std::pair{120ms, 1000ms}, {2000ms, 2000ms}}) {
     connect_caller({.send_latency = requested});
     receive_data(2, 0ms);
     EXPECT_THAT(take_messages(expected - 1ms), IsEmpty());
