@@ -25,6 +25,16 @@ would leave 125 ms of the 475 for a repair that takes 350, and for all other hop
 **What is minimized.** We assume that a link is symmetric at its shortest round trip, and that a delay which both directions have gained is not lost by one of them during a reboot.
 Every other excess of the round trip is [charged to the frame](clock-offset.md#keeping-the-uncertainty).
 The second assumption is a choice (`KnownIssueMakesNoFrameYoungerIfTheDelaysTradeDuringAReboot`). Without it, any reboot would charge a link that has ever become longer twice for that, until both sites restart together.
+Either choice breaks a part. Let a link have grown from 20 to 220 ms in each direction, let its receiver reboot, which moves its clock by an unknown amount, and let a frame enter the link at the age of 100 ms:
+
+| | Execution A | Execution B |
+| --- | --- | --- |
+| `f`, `r` after the reboot | 220 ms, 220 ms | 420 ms, 20 ms |
+| The new `θ` | Any `t` | `t` − 200 ms |
+| The frame's age | 320 ms: must be delivered | 520 ms: must be dropped |
+
+Refusing would drop every such frame of A, on a healthy path and until both sites restart. B needs both delays to change by opposite amounts during the reboot, so we deliver.
+
 Relays drop at 475 ms, which absorbs asymmetries of up to 50 ms along a path. The clients of the native protocol assume nothing, and charge the whole round trip of their last mile.
 
 **Why no timely frame expires.** A hop is charged at most its round trip less the base delay. So a path whose round trip is at most 350 ms is charged under 350 ms,

@@ -45,3 +45,11 @@ Let frame F arrive at time `t` with a presentation time 10 s after its decode ti
 
 F must be delivered before `t + 500 ms` or not at all, so no rule gives both viewers the right time. Between 250 and 500 ms it is a choice: we assume the first, the commoner case, after 250 ms, which leaves the other
 half of the deadline to the path. `test_timestamp_jump_is_removed_from_presentation_times_of_b_frames[0.5]` is the second publisher, and stays an expected failure.
+
+Three more rows of the known issues have two publishers with equal packets and arrival times up to the moment of the decision:
+
+| Test | Publisher 1 | Publisher 2 | We assume |
+| --- | --- | --- | --- |
+| `RemovesJumpOfEncoderThatHasFallenBehind` | It is 5 s behind, and discards its queue. The step of 5 s is real time, and must stay. | It is 5 s behind, and its clock jumps by 5 s. The step must go. | 1, because the timestamps then match the elapsed time. |
+| `KnownIssueRestoresAudioPauseWithinVideoPause` | Its audio pauses for 2 s while its RTP clock stands still. The pause must be inserted. | Its uplink holds the audio for 2 s, and then keeps that delay. Nothing may be inserted. | 2, until a sender report tells them apart. |
+| `KnownIssueCountsFramesAfterLastReceivedPacket` | It sends one more frame, which is lost, and no later sender report arrives. | It sends no further frame. | 2. RTP does not number frames, and has no end marker. |

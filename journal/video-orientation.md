@@ -25,6 +25,7 @@ Offering it to all would have turned their video sideways there.
   Such pictures state 1/65,536 of a turn.
 
 **Still open.** After a turn within a replay, Chromium's media source shows the picture upright, but stretched to the first one's size: it updates that only when the coded size changes.
+A check that expects `ffprobe` to report frames of 180x320 after the turn cannot pass either: `ffprobe` prints the coded size, and the publisher codes only 320x180, with or without the extension. Changing it means transcoding.
 
 **Cost.** 11 bytes and one copy for each WHIP picture after the first turn; 4 bytes less payload in each WHEP packet.
 

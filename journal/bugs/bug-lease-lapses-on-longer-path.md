@@ -10,4 +10,6 @@ but [delays takeovers](../session-leases.md#a-site-that-stops-receiving).
 
 **Cost.** One renewal and one heartbeat for each edge whose path grows by over 100 ms.
 
-**Test.** `ClaimTest.LeaseResumesWithinThreeOneWayDelaysOfALongerPath`. A path of 400 ms still stalls for 1.2 s, which `lease_lapses_on_longer_path` shows.
+A path of 400 ms still stalled for 1.2 s, so [a longer grant](../session-leases.md#a-path-that-grows) has replaced this fix.
+
+**Test.** `ClaimTest.LeaseResumesWithinOneRoundTripOfALongerPath`.

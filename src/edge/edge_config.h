@@ -68,6 +68,12 @@ struct EdgeStatus {
   bool is_isolated = false;
   /// With `is_draining`: when the remaining clients are disconnected.
   TimePoint drain_end_time;
+  /// The site is drained, and another edge has room. This one keeps serving those that stay.
+  bool is_site_drained = false;
+
+  [[nodiscard]] bool should_clients_move() const {
+    return is_draining || is_isolated || is_site_drained;
+  }
 };
 
 }  // namespace zephyr

@@ -90,6 +90,18 @@ void EdgeServer::start_drain(Duration timeout) {
   }
 }
 
+void EdgeServer::set_site_drained(bool is_drained) {
+  if (std::exchange(is_site_drained_, is_drained) == is_drained) {
+    return;
+  }
+  for (const auto& worker : workers_) {
+    boost::asio::post(worker->get_io_context(), [&target = *worker, is_drained] {
+      target.status_.is_site_drained = is_drained;
+      target.notify_status_change();
+    });
+  }
+}
+
 void EdgeServer::set_inline(bool is_inline) {
   if (std::exchange(is_inline_, is_inline) == is_inline) {
     return;

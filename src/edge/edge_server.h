@@ -61,6 +61,8 @@ class EdgeServer {
   /// Refuses new viewers and publishers, and asks clients that can change edges to do so
   /// within `timeout`.
   void start_drain(Duration timeout = {});
+  /// Sets `EdgeStatus::is_site_drained`.
+  void set_site_drained(bool is_drained);
   /// While set, new viewers and publishers are refused.
   void set_core_saturated(bool is_saturated);
   /// While set, new publishers are refused, and so are viewers if another edge accepts them.
@@ -126,6 +128,7 @@ class EdgeServer {
   std::vector<EdgeCommand> command_batch_;
   uint64_t message_count_ = 0;
   bool is_inline_ = false;
+  bool is_site_drained_ = false;
   uint64_t inline_iteration_count_ = 0;
   /// A pass over the inline workers starts where the previous one ended.
   size_t next_reader_ = 0;

@@ -513,7 +513,7 @@ void NativeSession::send_control(ChannelId channel, const EdgeMessage& message) 
 }
 
 bool NativeSession::is_edge_unavailable() const {
-  return worker_.get_status().is_draining || worker_.get_status().is_isolated;
+  return worker_.get_status().should_clients_move();
 }
 
 std::string NativeSession::find_alternate_address() const {
@@ -532,7 +532,9 @@ void NativeSession::send_status(proto::native::EdgeStatus status) {
     status.set_is_unavailable(true);
     status.set_alternate_address(find_alternate_address());
     if (const EdgeStatus& edge = worker_.get_status(); !edge.is_isolated) {
-      status.set_remaining_drain_us((edge.drain_end_time - worker_.get_time()).count());
+      // A drained site never disconnects its clients.
+      const Duration remaining = edge.is_draining ? edge.drain_end_time - worker_.get_time() : 1h;
+      status.set_remaining_drain_us(remaining.count());
     }
   }
   EdgeMessage message;

@@ -80,7 +80,7 @@ class RtmpConnection final : public ConnectionHandler {
   }
 
   void handle_status_change(const EdgeStatus& status) override {
-    if (!supports_reconnect_ || !(status.is_draining || status.is_isolated)) {
+    if (!supports_reconnect_ || !status.should_clients_move()) {
       return;
     }
     AmfObject request = make_rtmp_status("status", "NetConnection.Connect.ReconnectRequest",

@@ -1,0 +1,43 @@
+"""`zephyr site drain` moves the connected native clients of a site."""
+
+import subprocess
+
+from http_tools import read_metrics
+from restartable_deployment import encode_short_clip
+
+STREAM = "show"
+SCENARIO = """duration_s = 60
+sites = [{name = "fra", region = "europe", latitude = 50, longitude = 9},
+         {name = "lon", region = "europe", latitude = 51, longitude = 0}]
+links = [{sites = ["fra", "lon"], delay_ms = 5, capacity_mbps = 100}]
+"""
+
+
+def count_video_frames(path):
+    command = "ffprobe -v error -select_streams v -show_entries packet=size -of csv".split()
+    return subprocess.check_output([*command, path]).count(b"packet,")
+
+
+def test_native_clients_leave_a_drained_site_without_losing_a_frame(
+    dedicated_cores, start_cluster, start_process, wait_until, zephyr_binary, tmp_path
+):
+    (scenario_path := tmp_path / "scenario.toml").write_text(SCENARIO)
+    clip, output = encode_short_clip(tmp_path / "clip.flv", 10), tmp_path / "output.flv"
+    cluster = start_cluster(scenario_path)
+    node = cluster.get_node("lon")
+    edge_option = ["--edge", node["native_address"]]
+
+    def count_clients(site):
+        metrics = read_metrics(cluster.get_node(site)["admin_url"])
+        return metrics["edge_viewers"], metrics["edge_publishers"]
+
+    viewer = start_process([zephyr_binary, "watch", STREAM, "-o", output, *edge_option])
+    wait_until(lambda: count_clients("lon") == (1, 0))
+    token_option = ["--token", cluster.create_token(STREAM)]
+    publisher = start_process([zephyr_binary, "publish", STREAM, clip, *edge_option, *token_option])
+    wait_until(lambda: count_clients("lon") == (1, 1))
+    command = [zephyr_binary, "site", "drain", "lon", "--admin-url", node["admin_url"]]
+    subprocess.run(command, check=True)
+    wait_until(lambda: (count_clients("fra"), count_clients("lon")) == ((1, 1), (0, 0)))
+    assert (publisher.wait(30), viewer.wait(30)) == (0, 0)
+    assert count_video_frames(output) == count_video_frames(clip)
