@@ -50,6 +50,10 @@ class DownlinkBudget {
   void set_competing_load(const DownlinkLoad& load) { competing_load_ = load; }
   [[nodiscard]] const DownlinkLoad& get_competing_load() const { return competing_load_; }
 
+  /// The transport's subscriptions, including those whose load is not known yet.
+  void set_subscription_count(size_t count) { subscription_count_ = count; }
+  [[nodiscard]] size_t get_subscription_count() const { return subscription_count_; }
+
   /// True if the estimate states a capacity, and not only a lower bound.
   [[nodiscard]] bool has_capacity() const {
     return !estimate_.is_lower_bound && estimate_.bytes_per_second > 0;
@@ -121,6 +125,7 @@ class DownlinkBudget {
   TimePoint now_;
   size_t queued_bytes_;
   DownlinkLoad competing_load_;
+  size_t subscription_count_ = 1;
   bool has_paced_frames_ = false;
 };
 

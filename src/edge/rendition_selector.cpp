@@ -45,7 +45,12 @@ RenditionIndex RenditionSelector::select_first_rendition(const DownlinkBudget& b
   }
   DownlinkBudget first_budget(estimate, budget.get_time());
   first_budget.set_competing_load(budget.get_competing_load());
-  return find_best_rendition(first_budget, current, rendition_count, rate, rise_headroom);
+  // The other streams of a room join at the same time, before their loads are known.
+  const StreamRate total_rate{rate.bytes_per_second *
+                              static_cast<double>(budget.get_subscription_count())};
+  return std::max(find_best_rendition(first_budget, current, rendition_count, rate, rise_headroom),
+                  find_best_rendition(DownlinkBudget(estimate, budget.get_time()), current,
+                                      rendition_count, total_rate, rise_headroom));
 }
 
 RenditionIndex RenditionSelector::select_rendition(const DownlinkBudget& budget,

@@ -125,6 +125,7 @@ bool Subscription::try_end_prefetch(TimePoint now) {
 void Subscription::update_load(DownlinkBudget& budget) {
   target_.load.add_load(std::exchange(load_, {}), -1);
   budget.set_competing_load(target_.load);
+  budget.set_subscription_count(std::max<size_t>(target_.subscription_count, 1));
   if (target_.subscription_count > 1 && prefetch_ == PrefetchMode::none &&
       stream_->get_flow().get_state() == FlowState::flowing) {
     load_ = switcher_ ? switcher_->estimate_load(*stream_)
