@@ -39,6 +39,7 @@ struct Options {
   size_t viewer_count = 1000;
   size_t thread_count = 8;
   double ramp_s = 0;
+  double publish_delay_s = 0;
   double warmup_s = 5;
   double duration_s = 10;
   bool measures_joins = false;
@@ -78,6 +79,7 @@ void run_publishers(Load& load, size_t first_index, size_t index_step) {
   };
   boost::asio::io_context io_context;
   std::deque<Publisher> publishers;
+  std::this_thread::sleep_for(from_seconds(load.options.publish_delay_s));
   for (size_t index = first_index; index < load.options.stream_count; index += index_step) {
     RtmpClient client(io_context, load.rtmp_address, "live");
     if (const RtmpStatus status = client.start_publishing(get_stream_name(index));
@@ -290,6 +292,7 @@ int main(int argc, char** argv) {
   app.add_option("--viewers", options.viewer_count, "Over all streams");
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--ramp-s", options.ramp_s, "The least time in which the viewers join");
+  app.add_option("--publish-delay-s", options.publish_delay_s, "The viewers wait for this long");
   app.add_option("--warmup-s", options.warmup_s);
   app.add_option("--duration-s", options.duration_s);
   app.add_flag("--joins", options.measures_joins, "Also join and leave as fast as possible");

@@ -21,16 +21,23 @@ ViewerLimit::Reservation ViewerLimit::reserve_connection(double cost) {
 void ViewerLimit::record_sample(double utilization) {
   recent_costs_.push_back(*reserved_cost_);
   recent_utilizations_.push_back(utilization);
-  measured_cost_ = std::ranges::min(recent_costs_);
   mean_utilization_ = std::reduce(recent_utilizations_.begin(), recent_utilizations_.end()) /
                       static_cast<double>(recent_utilizations_.size());
+  const double measured_cost = std::ranges::min(recent_costs_);
+  measurements_.push_back({mean_utilization_, measured_cost});
+  // The utilization includes all other work, so its ratio to the cost is an upper bound.
+  const double utilization = std::max(mean_utilization_, min_measured_utilization);
+  cost_scale_ = measured_cost > utilization ? utilization / measured_cost : 1;
+  // So is the rest, which in the latest measurements includes the viewers that have just joined.
+  other_utilization_ = 1;
+  for (const Measurement& measurement : measurements_) {
+    other_utilization_ = std::clamp(measurement.utilization - cost_scale_ * measurement.cost, 0.0,
+                                    other_utilization_);
+  }
 }
 
 bool ViewerLimit::is_reached(bool is_resuming) const {
-  // The utilization includes all other work, so its ratio to the cost is an upper bound.
-  const double utilization = std::max(mean_utilization_, min_measured_utilization);
-  const double scale = measured_cost_ > utilization ? utilization / measured_cost_ : 1;
-  return mean_utilization_ + scale * (*reserved_cost_ - measured_cost_) >=
+  return std::max(mean_utilization_, other_utilization_ + cost_scale_ * *reserved_cost_) >=
          (is_resuming ? max_utilization_for_resumed_viewers : max_utilization_for_new_viewers);
 }
 

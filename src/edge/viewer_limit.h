@@ -39,14 +39,23 @@ class ViewerLimit {
   /// Adds the wait for a first keyframe, and the smoothing of the `LoopMonitor`.
   static constexpr Duration measurement_delay = averaging_time + 2250ms;
 
+  struct Measurement {
+    double utilization = 0;
+    /// Of the connections that are older than `measurement_delay`.
+    double cost = 0;
+  };
+
   /// The sum over the reservations.
   std::shared_ptr<double> reserved_cost_ = std::make_shared<double>();
   boost::circular_buffer<double> recent_costs_ =
       boost::circular_buffer<double>(measurement_delay / LoopMonitor::sample_interval, 0.0);
   boost::circular_buffer<double> recent_utilizations_ =
       boost::circular_buffer<double>(averaging_time / LoopMonitor::sample_interval, 0.0);
-  double measured_cost_ = 0;
+  boost::circular_buffer<Measurement> measurements_{recent_costs_.capacity()};
   double mean_utilization_ = 0;
+  /// The utilization for each unit of assumed cost, and that which no reservation explains.
+  double cost_scale_ = 1;
+  double other_utilization_ = 0;
 };
 
 }  // namespace zephyr

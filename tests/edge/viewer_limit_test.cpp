@@ -48,6 +48,19 @@ TEST(ViewerLimitTest, AdmitsNoMoreViewersBetweenKeyframeBursts) {
   EXPECT_LE(count_admitted_viewers(12'000, 50'000, 0.15), 12'000 * 90 / 100);
 }
 
+TEST(ViewerLimitTest, CountsViewersThatCostAtOnceOnlyOnce) {
+  ViewerLimit limit;
+  std::vector<ViewerLimit::Reservation> reservations;
+  limit.record_sample(0);
+  for (int sample = 0; sample < 3s / LoopMonitor::sample_interval; ++sample) {
+    for (int count = 0; count < 80; ++count) {
+      ASSERT_FALSE(limit.is_reached()) << reservations.size() << " viewers";
+      reservations.push_back(limit.reserve_connection(viewer_cost::tcp));
+    }
+    limit.record_sample(static_cast<double>(reservations.size()) * viewer_cost::tcp);
+  }
+}
+
 TEST(ViewerLimitTest, KeepsReserveForResumedViewersAndReleasesClosedConnections) {
   ViewerLimit limit;
   std::vector<ViewerLimit::Reservation> reservations;
