@@ -58,6 +58,10 @@ class Client {
     acquire_connection(address, now).request_reply(now);
   }
 
+  /// See `EdgeConnection::widen_tcp_window`.
+  void widen_tcp_window(const std::string& address, TimePoint now) {
+    acquire_connection(address, now).widen_tcp_window(now);
+  }
   /// Sends `message` on channel 0, over a new connection if necessary.
   void send_connection_control(const std::string& address,
                                const proto::native::ClientMessage& message, TimePoint now) {

@@ -19,6 +19,13 @@ constexpr Duration ping_margin = 40ms;
 constexpr Duration probe_interval = 80ms;
 /// After another edge's reply, a live edge gets the round trip plus this time for its own.
 constexpr Duration reply_margin = 20ms;
+/// A publisher of 15 or more frames per second gets the edge's status this often. Its absence shows
+/// a round trip earlier than that of a pong.
+constexpr Duration max_heartbeat_interval = 100ms;
+/// Just under 10 segments, so that the pings behind it fit too.
+constexpr size_t initial_tcp_window_bytes = 12'000;
+/// An uplink of 1 Mbit/s sends `initial_tcp_window_bytes` in this time.
+constexpr Duration min_padded_round_trip = 100ms;
 /// A probe that takes no longer than the round trip plus this time has not waited out a stall.
 constexpr Duration prompt_probe_margin = 50ms;
 
@@ -119,6 +126,9 @@ void EdgeConnection::advance_time(TimePoint now) {
   }
   const Duration ping_delay =
       is_media_flowing_ ? config_.media_ping_delay : config_.idle_ping_delay;
+  if (now >= heartbeat_deadline_ && !is_reading_paused_ && !stream_->has_pending_input()) {
+    handle_silence(now);
+  }
   if (!is_reading_paused_ && unanswered_ping_time_ && check_silence(ping_delay, now)) {
     handle_disconnect(
         {fmt::format("silent for {:.0f} ms", to_milliseconds(now - last_receive_time_))}, now);
@@ -204,6 +214,20 @@ void EdgeConnection::request_reply(TimePoint now) {
   }
 }
 
+void EdgeConnection::widen_tcp_window(TimePoint now) {
+  needs_wider_window_ = !handshake_duration_;
+  if (handshake_duration_ < min_padded_round_trip || padded_window_count_ == 2 || uplink_ ||
+      stream_->estimate_path(now)) {
+    return;
+  }
+  proto::native::ClientMessage message;
+  message.mutable_padding()->resize(initial_tcp_window_bytes);
+  ++padded_window_count_;
+  for (uint32_t count = 0; count < padded_window_count_; ++count) {
+    append_control_message(stream_->prepare_output(), connection_channel, message);
+  }
+}
+
 void EdgeConnection::set_reading_paused(bool is_paused, TimePoint now) {
   is_reading_paused_ = is_paused;
   last_receive_time_ = now;
@@ -223,10 +247,14 @@ void EdgeConnection::handle_connect(TimePoint now) {
   // The ping of the constructor has waited for the handshake, so its age says nothing of the edge.
   unanswered_ping_time_.reset();
   send_ping(now);
+  if (needs_wider_window_) {
+    widen_tcp_window(now);
+  }
 }
 
 void EdgeConnection::handle_activity(TimePoint now) {
   health_.last_receive_time = last_receive_time_ = now;
+  heartbeat_deadline_ = never;
   unanswered_ping_time_.reset();
   suspicion_.reset();
 }
@@ -311,6 +339,9 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
   } else if (message.has_edge_status()) {
     edge_status_ = message.edge_status();
     store_ticket(edge_status_.resumption_ticket());
+    if (std::exchange(last_heartbeat_time_, now) >= now - max_heartbeat_interval && uplink_) {
+      heartbeat_deadline_ = now + max_heartbeat_interval + ping_margin;
+    }
   }
   if (edge_status_.is_unavailable()) {
     health_.failure_time = now;

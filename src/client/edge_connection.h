@@ -82,6 +82,10 @@ class EdgeConnection final : private ByteStreamListener {
   /// Sends a ping unless one is unanswered.
   void request_reply(TimePoint now);
 
+  /// Sends one window of padding on a new TCP connection with a long round trip, at most twice. Its
+  /// acknowledgement doubles the window, which saves the first keyframe a round trip of slow start.
+  void widen_tcp_window(TimePoint now);
+
   /// A paused connection does not judge silence.
   void set_reading_paused(bool is_paused, TimePoint now);
 
@@ -149,12 +153,16 @@ class EdgeConnection final : private ByteStreamListener {
   absl::flat_hash_map<ChannelId, ChannelListener*> channels_;
   uint32_t last_channel_id_ = 0;
   uint32_t pong_count_ = 0;
+  uint32_t padded_window_count_ = 0;
 
   TimePoint open_time_;
   TimePoint last_use_time_;
   TimePoint last_receive_time_;
   TimePoint last_transfer_time_ = TimePoint::min();
   TimePoint last_ping_time_;
+  TimePoint last_heartbeat_time_ = TimePoint::min();
+  /// Set while the last input is a heartbeat of a regular series: when the next ones are overdue.
+  TimePoint heartbeat_deadline_ = never;
   /// The first ping since `last_receive_time_`.
   std::optional<TimePoint> unanswered_ping_time_;
   std::optional<Suspicion> suspicion_;
@@ -163,6 +171,8 @@ class EdgeConnection final : private ByteStreamListener {
   bool is_media_flowing_ = false;
   /// A channel was opened since the last tick, although it may be closed again.
   bool has_new_channel_ = false;
+  /// `widen_tcp_window` waits for the handshake.
+  bool needs_wider_window_ = false;
   bool is_reading_paused_ = false;
   bool has_failed_ = false;
 };

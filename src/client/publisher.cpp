@@ -90,6 +90,7 @@ void Publisher::start_session(const std::string& address, TimePoint now) {
   }
   if (!ticket_.empty()) {
     send_claim(*current_);
+    current_->channel.get_connection().widen_tcp_window(now);
     return;
   }
   proto::native::ClientMessage message;

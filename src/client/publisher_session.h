@@ -18,6 +18,12 @@ struct Publisher::Session final : ChannelListener {
   void handle_frame_drop(const MessageTraits& traits, TimePoint now) override {
     publisher.handle_frame_drop(*this, traits, now);
   }
+  void handle_edge_silence(TimePoint start_time, TimePoint now) override {
+    const std::string* address = publisher.selector_.find_responsive_edge(start_time, now);
+    if (address != nullptr && this == publisher.current_) {
+      publisher.client_.widen_tcp_window(*address, now);
+    }
+  }
   void handle_edge_failure(const Error& error, TimePoint now) override {
     publisher.handle_session_failure(*this, error, now);
   }

@@ -53,7 +53,7 @@ constexpr Description summed_statistics[] = {
     {&S::refused_viewers, "edge_refused_viewers_total",
      "Viewers refused because of their token, or because the edge was full or draining."},
     {&S::evicted_viewers, "edge_evicted_viewers_total",
-     "Viewers of the largest clients that were closed to admit others at a limit."},
+     "Viewers that were closed to admit others at a limit, or to end an overload."},
     {&S::prepared_streams, "edge_prepared_streams_total",
      "Streams fetched for viewers whose edge was silent, before they resumed."},
     {&S::unprepared_streams, "edge_unprepared_streams_total",

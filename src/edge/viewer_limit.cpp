@@ -7,7 +7,10 @@ namespace zephyr {
 namespace {
 
 constexpr double max_utilization_for_new_viewers = 0.85;
-constexpr double max_utilization_for_resumed_viewers = 1;
+constexpr double max_utilization_for_resumed_viewers = 0.92;
+/// Beyond this, feedback comes too late to spare parity and retransmissions, and clients probe and
+/// open tunnels, so the overload sustains itself.
+constexpr Duration max_datagram_delay = 120ms;
 /// Bounds the growth of the limit.
 constexpr double min_measured_utilization = 0.1;
 
@@ -18,7 +21,9 @@ ViewerLimit::Reservation ViewerLimit::reserve_connection(double cost) {
   return {reserved_cost_.get(), [sum = reserved_cost_, cost](void* /*pointer*/) { *sum -= cost; }};
 }
 
-void ViewerLimit::record_sample(double utilization) {
+void ViewerLimit::record_sample(double utilization, Duration datagram_delay) {
+  is_exceeded_ = datagram_delay_ > max_datagram_delay && datagram_delay >= datagram_delay_;
+  datagram_delay_ = datagram_delay;
   recent_costs_.push_back(*reserved_cost_);
   recent_utilizations_.push_back(utilization);
   mean_utilization_ = std::reduce(recent_utilizations_.begin(), recent_utilizations_.end()) /
@@ -26,8 +31,8 @@ void ViewerLimit::record_sample(double utilization) {
   const double measured_cost = std::ranges::min(recent_costs_);
   measurements_.push_back({mean_utilization_, measured_cost});
   // The utilization includes all other work, so its ratio to the cost is an upper bound.
-  const double utilization = std::max(mean_utilization_, min_measured_utilization);
-  cost_scale_ = measured_cost > utilization ? utilization / measured_cost : 1;
+  const double total = std::max(mean_utilization_, min_measured_utilization);
+  cost_scale_ = measured_cost > total ? total / measured_cost : 1;
   // So is the rest, which in the latest measurements includes the viewers that have just joined.
   other_utilization_ = 1;
   for (const Measurement& measurement : measurements_) {

@@ -12,7 +12,7 @@ namespace zephyr {
 namespace viewer_cost {
 inline constexpr double tcp = 1.0 / 5900;
 inline constexpr double webrtc = 1.0 / 1800;
-inline constexpr double native_udp = 1.0 / 1250;
+inline constexpr double native_udp = 1.0 / 1400;
 inline constexpr double web_transport = 1.0 / 550;
 }  // namespace viewer_cost
 
@@ -27,11 +27,16 @@ class ViewerLimit {
   /// `cost` is one of `viewer_cost`.
   [[nodiscard]] Reservation reserve_connection(double cost);
 
-  /// Call it for each sample of the worker's `LoopMonitor`.
-  void record_sample(double utilization);
+  /// Call it for each sample of the worker's `LoopMonitor`. `datagram_delay` is the longest wait of
+  /// unread datagrams in that sample.
+  void record_sample(double utilization, Duration datagram_delay = {});
 
   /// New viewers leave a reserve for those that come from a failed edge.
   [[nodiscard]] bool is_reached(bool is_resuming = false) const;
+  /// Datagrams of clients queue ever longer, so the viewers cost more than was predicted: their
+  /// stream has started, or its bitrate has risen. A keyframe's burst delays only writes, and the
+  /// queue after a pause shrinks.
+  [[nodiscard]] bool is_exceeded() const { return is_exceeded_; }
 
  private:
   /// Covers a keyframe interval, in which the utilization varies widely.
@@ -56,6 +61,8 @@ class ViewerLimit {
   /// The utilization for each unit of assumed cost, and that which no reservation explains.
   double cost_scale_ = 1;
   double other_utilization_ = 0;
+  Duration datagram_delay_{};
+  bool is_exceeded_ = false;
 };
 
 }  // namespace zephyr

@@ -70,6 +70,9 @@ std::unique_ptr<Subscription> ViewerQuota::create_subscription(
   if (is_bulk) {
     bulk_viewers_.add_item(*viewer, get_owner(target));
   }
+  if (viewer->evict && target.get_viewer_cost() > viewer_cost::tcp) {
+    udp_viewers_.push_back(*viewer);
+  }
   if (!has_publisher(stream.get_state().state)) {
     update_audience(get_main_name(stream), [&](Audience& audience) {
       audience.insert(is_bulk ? audience.end() : audience.begin(), *viewer);
@@ -81,6 +84,9 @@ std::unique_ptr<Subscription> ViewerQuota::create_subscription(
 void ViewerQuota::remove_viewer(Viewer& viewer) {
   if (viewer.BulkHook::is_linked()) {
     bulk_viewers_.remove_item(viewer, get_owner(viewer.target));
+  }
+  if (viewer.UdpHook::is_linked()) {
+    udp_viewers_.erase(udp_viewers_.iterator_to(viewer));
   }
   if (viewer.AudienceHook::is_linked()) {
     update_audience(get_main_name(viewer.get_stream()),
@@ -95,6 +101,19 @@ void ViewerQuota::evict_viewer(Viewer& viewer, const std::string& reason) {
     evict(reason);
   } else {
     viewer.target.close_target(reason);
+  }
+}
+
+void ViewerQuota::evict_newest_udp_viewers(const std::string& reason) {
+  constexpr size_t eviction_divisor = 10;
+  const size_t kept_count =
+      std::max(udp_viewers_.size() - udp_viewers_.size() / eviction_divisor, min_udp_viewer_count);
+  while (udp_viewers_.size() > kept_count) {
+    WriteTarget& target = udp_viewers_.back().target;
+    evict_viewer(udp_viewers_.back(), reason);
+    if (target.subscription_count == 0) {
+      target.reservation.reset();
+    }
   }
 }
 

@@ -21,6 +21,8 @@ class ViewerQuota {
   static constexpr size_t max_player_subscription_count = 4;
   /// A waiting stream with this many viewers is charged to no client, and is never evicted.
   static constexpr size_t min_audience_size = 8;
+  /// This many take a tenth of a core, so their eviction would end no overload.
+  static constexpr size_t min_udp_viewer_count = 128;
 
   /// `edge_waiting_count` is shared by the workers. The references outlive this object.
   ViewerQuota(const EdgeConfig& config, EdgeStatistics& statistics,
@@ -39,6 +41,10 @@ class ViewerQuota {
   bool try_reserve_viewer(const WriteTarget& target);
   [[nodiscard]] bool has_evictable_viewer() { return find_evictable_viewer() != nullptr; }
 
+  /// Evicts a tenth of the native viewers on UDP beyond `min_udp_viewer_count`. They resume at
+  /// another edge, and unlike viewers on TCP they cost no less when the worker is late.
+  void evict_newest_udp_viewers(const std::string& reason);
+
   /// The viewers of `name` no longer wait.
   void handle_stream_start(const StreamName& name);
   /// True if a viewer that is not a bulk subscription waits for `name`.
@@ -50,11 +56,13 @@ class ViewerQuota {
   using AudienceHook = Hook<struct AudienceTag>;
   using WaitingHook = Hook<struct WaitingTag>;
   using BulkHook = Hook<struct BulkTag>;
+  using UdpHook = Hook<struct UdpTag>;
 
   class Viewer final : public Subscription,
                        public AudienceHook,
                        public WaitingHook,
-                       public BulkHook {
+                       public BulkHook,
+                       public UdpHook {
    public:
     Viewer(ViewerQuota& owner, LiveStream& stream, WriteTarget& write_target,
            ViewerEncoder& encoder, const SubscriptionOptions& options, EvictionHandler handler,
@@ -82,6 +90,8 @@ class ViewerQuota {
   /// One viewer for each waiting stream that is charged to a client.
   FairShareIndex<Viewer, WaitingHook> waiting_streams_;
   FairShareIndex<Viewer, BulkHook> bulk_viewers_;
+  /// Oldest first.
+  boost::intrusive::list<Viewer, boost::intrusive::base_hook<UdpHook>> udp_viewers_;
 };
 
 }  // namespace zephyr

@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/arithmetic.h"
+#include "base/overload_thresholds.h"
 #include "base/prefetch.h"
 #include "edge/exception_guard.h"
 #include "edge/pipe_signal.h"
@@ -29,6 +30,7 @@ constexpr size_t max_queued_event_count = 500'000;
 
 /// The maintenance timer keeps an idle worker active, so a longer inactivity is a pause.
 constexpr Duration maintenance_interval = LoopMonitor::sample_interval;
+constexpr Duration max_maintenance_delay = 10ms;
 constexpr Duration eviction_interval = 5s;
 /// The core reads `input_time_` in each iteration, and each change costs it a cache miss.
 constexpr Duration input_time_resolution = 10ms;
@@ -198,6 +200,10 @@ bool Worker::write_output() {
   send_buffered_commands();
   const TimePoint now = get_time();
   monitor_.record_iteration(start_time, now);
+  // In an overload, the timer's handler waits behind all others.
+  if (now >= monitor_.get_sample_time() + maintenance_interval + max_maintenance_delay) {
+    sample_utilization(now);
+  }
   return !has_unread_input_ && scheduler_.get_next_wakeup() > now;
 }
 
@@ -561,7 +567,9 @@ void Worker::complete_request(RequestId request, CoreEvent& event) {
 
 void Worker::run_maintenance() {
   const TimePoint now = record_activity();
-  sample_utilization(now);
+  if (now >= monitor_.get_sample_time() + maintenance_interval / 2) {
+    sample_utilization(now);
+  }
   prepared_streams_.release_expired_streams(now);
   if (now >= next_eviction_time_) {
     next_eviction_time_ = now + eviction_interval;
@@ -578,6 +586,8 @@ void Worker::run_maintenance() {
 void Worker::sample_utilization(TimePoint now) {
   const double elapsed_s =
       to_seconds(std::max(now - monitor_.get_sample_time(), maintenance_interval));
+  const Duration datagram_delay = std::exchange(datagram_delay_, {});
+  monitor_.record_backlog(datagram_delay);
   monitor_.take_sample(scheduler_clock_.read_times(), now);
   const LoopLoad load = monitor_.get_load();
   scheduler_.record_utilization(
@@ -588,7 +598,11 @@ void Worker::sample_utilization(TimePoint now) {
   if (is_core_saturated_ || is_core_shedding_) {
     slow_start_.record_overload(now);
   }
-  viewer_limit_.record_sample(load.utilization);
+  viewer_limit_.record_sample(load.utilization, datagram_delay);
+  // The node sheds streams instead if the worker competes for its CPU.
+  if (viewer_limit_.is_exceeded() && load.cpu_wait_ratio < overload::competition_cpu_wait_ratio) {
+    viewer_quota_.evict_newest_udp_viewers(make_cpu_limit_error().error().message);
+  }
   statistics_.utilization_permille.set(static_cast<int64_t>(load.utilization * 1000));
   statistics_.write_delay_us.set(scheduler_.get_delay().count());
   statistics_.read_interval_us.set(read_coalescer_.get_interval().count());

@@ -75,6 +75,11 @@ class Worker {
   /// The same for a node of this site that has `stream`; empty if this worker has it.
   [[nodiscard]] NodeSpec find_stream_edge(const StreamName& name, bool is_tls) const;
 
+  /// A socket of native sessions has unread datagrams that have waited for up to `delay`.
+  void record_datagram_backlog(Duration delay) {
+    datagram_delay_ = std::max(datagram_delay_, delay);
+  }
+
   [[nodiscard]] WorkerIndex get_index() const { return index_; }
   [[nodiscard]] TimePoint get_time() const { return clock_.get_time(); }
   [[nodiscard]] const Clock& get_clock() const { return clock_; }
@@ -191,6 +196,8 @@ class Worker {
   Duration input_duration_{};
   /// Commands and events since the last sample, nearly all of them frames.
   size_t exchanged_message_count_ = 0;
+  /// The maximum since the last sample.
+  Duration datagram_delay_{};
   TimePoint next_eviction_time_;
   ViewerLimit viewer_limit_;
   SlowStart slow_start_;

@@ -61,6 +61,16 @@ TEST(ViewerLimitTest, CountsViewersThatCostAtOnceOnlyOnce) {
   }
 }
 
+TEST(ViewerLimitTest, IsExceededByGrowingDatagramQueueButNotAfterAPause) {
+  ViewerLimit limit;
+  for (const Duration delay : {3000ms, 1500ms, 400ms, 0ms, 60ms, 100ms, 140ms}) {
+    limit.record_sample(1, delay);
+    EXPECT_FALSE(limit.is_exceeded()) << to_milliseconds(delay) << " ms";
+  }
+  limit.record_sample(1, 160ms);
+  EXPECT_TRUE(limit.is_exceeded());
+}
+
 TEST(ViewerLimitTest, KeepsReserveForResumedViewersAndReleasesClosedConnections) {
   ViewerLimit limit;
   std::vector<ViewerLimit::Reservation> reservations;
@@ -68,7 +78,7 @@ TEST(ViewerLimitTest, KeepsReserveForResumedViewersAndReleasesClosedConnections)
     while (!limit.is_reached(is_resuming)) {
       reservations.push_back(limit.reserve_connection(viewer_cost::native_udp));
     }
-    EXPECT_NEAR(reservations.size(), is_resuming ? 1250 : 1063, 1);
+    EXPECT_NEAR(reservations.size(), is_resuming ? 1288 : 1190, 1);
   }
   reservations.resize(1000);
   EXPECT_FALSE(limit.is_reached());

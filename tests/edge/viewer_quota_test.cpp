@@ -16,7 +16,9 @@ class Client final : public WriteTarget, public ViewerEncoder {
   void write_frame(const StreamFrame& /*frame*/, OutputBatch& /*output*/) override {}
   void write_gap(const Gap& /*gap*/, OutputBatch& /*output*/) override {}
   ClientKey get_client_key() override { return key_; }
+  [[nodiscard]] double get_viewer_cost() const override { return cost; }
 
+  double cost = viewer_cost::tcp;
   std::map<int, std::unique_ptr<Subscription>> subscriptions;
 
  private:
@@ -67,6 +69,26 @@ TEST_F(ViewerQuotaTest, SharesWaitingStreamsAmongAddressesAndThenConnections) {
   EXPECT_NEAR(second.subscriptions.size(), 25, 1);
   EXPECT_NEAR(other_address.subscriptions.size(), 50, 1);
   EXPECT_EQ(waiting_count_, 100);
+}
+
+TEST_F(ViewerQuotaTest, OverloadEvictsOnlyTheNewestViewersOnUdpAndEndsTheirAdmission) {
+  ViewerLimit limit;
+  for (size_t index = 0; index < 400; ++index) {
+    Client& client = add_client(index);
+    client.cost = index % 2 == 0 ? viewer_cost::native_udp : viewer_cost::tcp;
+    client.reservation = limit.reserve_connection(client.cost);
+    ASSERT_TRUE(try_subscribe(client, "show"));
+  }
+  quota_.evict_newest_udp_viewers("overload");
+  EXPECT_EQ(worker_.statistics.evicted_viewers.get(), 20);
+  for (int count = 0; count < 100; ++count) {
+    quota_.evict_newest_udp_viewers("overload");
+  }
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    const bool is_kept = index % 2 == 1 || index / 2 < ViewerQuota::min_udp_viewer_count;
+    EXPECT_EQ(clients_[index].subscriptions.size(), is_kept ? 1 : 0) << "client " << index;
+    EXPECT_EQ(clients_[index].reservation != nullptr, is_kept) << "client " << index;
+  }
 }
 
 TEST_F(ViewerQuotaTest, AdmitsViewerWhileAnotherWaitsForACollidingName) {

@@ -26,6 +26,8 @@ constexpr Duration max_handshake_debt = 100 * handshake_cost;
 constexpr Duration resumption_cost = 250us;
 constexpr size_t max_resuming_session_count = 4096;
 constexpr Duration max_resumption_debt = max_resuming_session_count * resumption_cost;
+/// Below the silence after which clients probe.
+constexpr Duration max_unadmitted_datagram_delay = 50ms;
 constexpr size_t session_secret_bytes = 16;
 /// Timers that are this close share a wake-up.
 constexpr Duration timer_resolution = 1ms;
@@ -92,6 +94,7 @@ void QuicEndpoint::receive_datagrams(QuicPort& port) {
     sessions.clear();
     if (now >= start_time + max_handler_time) {
       port.backlog_time = time;
+      worker_.record_datagram_backlog(now - time);
       return;
     }
   }
@@ -106,13 +109,18 @@ QuicSession* QuicEndpoint::route_datagram(QuicPort& port, const QuicPath& path, 
     return nullptr;
   }
   const auto entry = sessions_by_id_.find(*id);
-  QuicSession* session = nullptr;
-  if (entry != sessions_by_id_.end()) {
-    session = entry->second;
-  } else if (last_mile::is_resume_request(bytes)) {
-    session = resume_connection(port, path, bytes, *id, arrival_time);
-  } else {
-    session = accept_connection(port, path, bytes, *id);
+  QuicSession* session = entry != sessions_by_id_.end() ? entry->second : nullptr;
+  // Late replies make clients send more, so the queue of a full worker would never drain.
+  if ((session == nullptr || !session->has_admission()) &&
+      worker_.get_statistics().is_full.get() != 0 &&
+      worker_.get_time() - arrival_time > max_unadmitted_datagram_delay) {
+    statistics_.discarded_datagrams.add();
+    return nullptr;
+  }
+  if (session == nullptr) {
+    session = last_mile::is_resume_request(bytes)
+                  ? resume_connection(port, path, bytes, *id, arrival_time)
+                  : accept_connection(port, path, bytes, *id);
   }
   if (session != nullptr) {
     session->receive_datagram(path, bytes, arrival_time);

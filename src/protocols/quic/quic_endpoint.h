@@ -28,6 +28,7 @@ struct QuicStatistics {
   Statistic retries;
   Statistic declined_handshakes;
   Statistic invalid_datagrams;
+  Statistic discarded_datagrams;
   Statistic resumptions;
   Statistic rejected_resumptions;
 };

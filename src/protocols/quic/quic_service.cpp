@@ -34,6 +34,9 @@ constexpr QuicCounterDescription quic_counter_descriptions[] = {
      "Initial packets that got no answer because of load or limits."},
     {&QuicStatistics::invalid_datagrams, "quic_invalid_datagrams_total",
      "Datagrams of no connection."},
+    {&QuicStatistics::discarded_datagrams, "quic_discarded_datagrams_total",
+     "Late datagrams of clients without a viewer or a publisher, which a full worker did not "
+     "handle."},
     {&QuicStatistics::resumptions, "quic_resumptions_total",
      "Sessions that a ticket opened without a handshake."},
     {&QuicStatistics::rejected_resumptions, "quic_rejected_resumptions_total",

@@ -469,7 +469,7 @@ void QuicSession::remove_admission() {
 }
 
 void QuicSession::update_idle_index() {
-  const bool is_idle = media_ && !is_closed_ && admission_count_ == 0 && !accepts_media_;
+  const bool is_idle = media_ && !is_closed_ && !has_admission();
   if (is_idle && !IdleSessionHook::is_linked()) {
     endpoint_.get_idle_sessions().add_item(*this, {client_key_, this});
   } else if (!is_idle && IdleSessionHook::is_linked()) {

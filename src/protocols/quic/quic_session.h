@@ -50,6 +50,7 @@ class QuicSession final : public WriteTarget,
                : viewer_cost::web_transport;
   }
 
+  [[nodiscard]] bool has_admission() const { return admission_count_ > 0 || accepts_media_; }
   [[nodiscard]] const std::string& get_token() const { return token_; }
   [[nodiscard]] bool is_tls() const override { return port_.is_tls; }
 
