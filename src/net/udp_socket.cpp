@@ -114,9 +114,7 @@ FileDescriptor bind_udp_socket(const SocketAddress& address, PortBinding binding
 
 UdpSocket::UdpSocket(const SocketAddress& address) : UdpSocket(bind_udp_socket(address)) {}
 
-UdpSocket::UdpSocket(FileDescriptor descriptor)
-    : descriptor_(std::move(descriptor)),
-      send_buffer_(std::make_unique_for_overwrite<uint8_t[]>(send_queue_bytes)) {
+UdpSocket::UdpSocket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {
   set_option(get_descriptor(), SOL_SOCKET, SO_RCVBUF, kernel_buffer_bytes);
   // Fails harmlessly in an unprivileged process.
   setsockopt(get_descriptor(), SOL_SOCKET, SO_RCVBUFFORCE, &kernel_buffer_bytes, sizeof(int));
@@ -226,6 +224,9 @@ MutableByteSpan UdpSocket::allocate_datagram(const SocketAddress& destination, s
   trains_.back().size += size;
   ++trains_.back().segment_count;
   queued_bytes_ += size;
+  if (queued_bytes_ > send_buffer_.size()) {
+    send_buffer_.resize(std::min(2 * queued_bytes_, send_queue_bytes));
+  }
   return {&send_buffer_[queued_bytes_ - size], size};
 }
 

@@ -108,7 +108,8 @@ class UdpSocket {
   void send_separately(const QueuedTrain& train);
 
   FileDescriptor descriptor_;
-  std::unique_ptr<uint8_t[]> send_buffer_;
+  /// Grows on demand, since the socket of a viewer sends only small batches.
+  Bytes send_buffer_;
   size_t queued_bytes_ = 0;
   std::vector<QueuedTrain> trains_;
   /// A moving average over the received trains; never 0.
