@@ -1,5 +1,6 @@
 #include "storage/broadcast_writer.h"
 
+#include "storage/position_assigner.h"
 #include "wire/segment_format.h"
 #include "wire/segment_timeline.h"
 
@@ -20,6 +21,23 @@ CatalogEntry create_entry(const OutgoingSegment& segment) {
     entry.media_info = compute_media_info(std::move(parsed->frames));
   }
   return entry;
+}
+
+void commit_seals(StorageContext& context, const StreamName& name, const CatalogRecord& delta,
+                  CatalogClient::WriteCallback callback, TimePoint now) {
+  // A store that misses the request learns of the seal at its next verification.
+  auto tell_stores = [&context, stream = name.get_id(), callback = std::move(callback)](
+                         const CatalogWrite& result, TimePoint time) {
+    for (const auto& [generation, broadcast] : result.record.broadcasts) {
+      pb::Request request;
+      to_proto(get_first_id(stream, generation), request.mutable_apply_seal()->mutable_first());
+      for (const NodeId node : result.is_visible ? broadcast.nodes : HolderSet()) {
+        context.rpc.start_call(node, request, {}, {}, [](const Reply&, TimePoint) {}, time);
+      }
+    }
+    callback(result, time);
+  };
+  context.catalog.merge_record(name, delta, std::move(tell_stores), now);
 }
 
 void BroadcastWriter::announce_nodes(const OutgoingSegment& segment, const FencePtr& fence,
@@ -129,14 +147,14 @@ void BroadcastWriter::list_pending_ids(StreamId stream, pb::Response& page) cons
 }
 
 void BroadcastWriter::commit_gap(const StreamName& name, const SegmentId& id, Duration duration,
-                                 std::function<void(bool, TimePoint)> callback, TimePoint now) {
+                                 CatalogClient::WriteCallback callback, TimePoint now) {
   CatalogRecord delta;
   delta.entries[id].duration = duration;
   add_pending_segment(id);
   auto handle_result = [this, id, callback = std::move(callback)](const CatalogWrite& result,
                                                                   TimePoint time) {
     remove_pending_segment(id, time);
-    callback(result.has_quorum, time);
+    callback(result, time);
   };
   context_.catalog.merge_record(name, delta, std::move(handle_result), now);
 }
@@ -157,9 +175,11 @@ void BroadcastWriter::try_commit_seal(const SegmentId& id, TimePoint now) {
   CatalogRecord delta;
   delta.broadcasts[id.generation] = {.end_time = seal->second.end_time, .is_sealed = true};
   ++active_seal_count_;
-  context_.catalog.merge_record(
-      seal->second.name, delta, [this](const CatalogWrite&, TimePoint) { --active_seal_count_; },
-      now);
+  const auto handle_result = [this, name = seal->second.name, id](const CatalogWrite&, TimePoint) {
+    --active_seal_count_;
+    positions_.schedule_seal(name, id.generation);
+  };
+  commit_seals(context_, seal->second.name, delta, handle_result, now);
   seals_.erase(seal);
 }
 

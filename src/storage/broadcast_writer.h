@@ -7,6 +7,8 @@
 
 namespace zephyr::storage {
 
+class PositionAssigner;
+
 /// What one session may write to the catalog without asking it first.
 struct SessionFence {
   /// The session owns it for the indexes from `first_unused_index` on.
@@ -31,7 +33,8 @@ class BroadcastWriter {
   using AdmissionCallback = std::function<void(const Admission& admission, TimePoint now)>;
   using FencePtr = std::shared_ptr<SessionFence>;
 
-  explicit BroadcastWriter(StorageContext& context) : context_(context) {}
+  BroadcastWriter(StorageContext& context, PositionAssigner& positions)
+      : context_(context), positions_(positions) {}
 
   /// Adds this node and `stores` to the broadcast of `segment`, so that listings ask them.
   void announce_nodes(const OutgoingSegment& segment, const FencePtr& fence, HolderSet stores,
@@ -52,7 +55,7 @@ class BroadcastWriter {
 
   /// States that the segment `id` is lost, unless it has an entry with bytes.
   void commit_gap(const StreamName& name, const SegmentId& id, Duration duration,
-                  std::function<void(bool is_committed, TimePoint)> callback, TimePoint now);
+                  CatalogClient::WriteCallback callback, TimePoint now);
   /// Commits the seal once the generation has no pending segment. If that fails, the next listing
   /// seals the broadcast.
   void seal_broadcast(const StreamName& name, uint64_t generation, TimePoint now);
@@ -69,6 +72,7 @@ class BroadcastWriter {
   [[nodiscard]] Duration get_wall_time(TimePoint now) const;
 
   StorageContext& context_;
+  PositionAssigner& positions_;
   absl::btree_multiset<SegmentId> pending_ids_;
   absl::btree_set<SegmentId> uncommitted_gap_ids_;
   /// By the first id of the generation. Each waits for a pending segment.
@@ -78,6 +82,10 @@ class BroadcastWriter {
   absl::flat_hash_map<const SessionFence*, std::vector<std::function<void(TimePoint)>>>
       fence_waiters_;
 };
+
+/// Merges the sealed broadcasts of `delta`. Once they are visible, it tells their stores.
+void commit_seals(StorageContext& context, const StreamName& name, const CatalogRecord& delta,
+                  CatalogClient::WriteCallback callback, TimePoint now);
 
 /// The entry of `segment`, without ballot and holders.
 CatalogEntry create_entry(const OutgoingSegment& segment);

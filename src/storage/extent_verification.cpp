@@ -40,12 +40,19 @@ class Verification : public std::enable_shared_from_this<Verification> {
   void query_holders(CatalogRead read, TimePoint now) {
     record_ = std::move(read.record);
     status_.has_quorum = read.has_quorum;
+    const SegmentId& first_id = request_.id.first_segment;
+    if (const auto broadcast = record_.broadcasts.find(first_id.generation);
+        broadcast != record_.broadcasts.end() && broadcast->second.is_sealed &&
+        store_.find_extent(request_.id) != nullptr) {
+      context_.seals.insert_seal(first_id);
+    }
     status_.holders = request_.holders;
     for (const auto& [id, entry] : record_.entries) {
       status_.holders.insert_all(entry.holders);
     }
     pb::Request request = create_inventory_request(store_, request_.id, now);
     request.mutable_get_inventory()->set_has_lost_segments(request_.has_lost_segments);
+    request.mutable_get_inventory()->set_is_sealed(context_.seals.has_seal(first_id));
     for (const NodeId holder : status_.holders) {
       if (holder == context_.view.get_local_node() || !context_.find_region(holder) ||
           store_.find_extent(request_.id) == nullptr) {
@@ -184,7 +191,8 @@ class Verification : public std::enable_shared_from_this<Verification> {
     const bool is_committed = entry != nullptr && is_match(*entry, segment);
     const bool is_conflict = entry != nullptr && entry->conflicts_with(local);
     if (record_.is_trimmed(id) || is_conflict ||
-        (!is_committed && (segment.is_salvaged || (has_other_bytes && !local.is_durable)))) {
+        (!is_committed && (segment.is_salvaged || name_ == StreamName() ||
+                           (has_other_bytes && !local.is_durable)))) {
       status_.rejected_segments.set(offset);
       superseded_segments_.set(offset, is_conflict && status_.has_quorum && entry->is_durable &&
                                            has_committed_bytes && !local.is_durable);

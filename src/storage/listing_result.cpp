@@ -51,7 +51,8 @@ class ResultBuilder {
     event_.is_partial = listing_.is_partial;
     event_.trim_cursor = record_.order.trim_cursor;
     event_.timeline = build_timeline(record_);
-    finished_generation_end_ = find_finished_generation_end();
+    finished_generation_end_ =
+        std::min(find_finished_generation_end(), listing_.sealed_generation_end);
     add_broadcasts();
     add_segments();
     add_uncommitted_gaps();
@@ -122,11 +123,6 @@ class ResultBuilder {
         // Otherwise the publisher of the open session will upload the complete segment.
         SegmentInfo& info = event_.segments->emplace_back(describe_entry(stored_id, entry));
         info.is_durable = copy != nullptr ? copy->is_durable && id == stored_id : info.is_durable;
-        info.is_stream_recording = !event_.is_finished;
-        info.is_generation_finished = is_finished(id.generation);
-        if (id >= record_.order.next_id) {
-          info.follows_awaited_upload = !std::exchange(info.is_incomplete, true);
-        }
       }
     }
   }
@@ -156,16 +152,25 @@ class ResultBuilder {
     }
   }
 
-  /// The catalog cannot accept a gap while its own disks are full.
+  /// The catalog cannot accept a gap while its own disks are full, and gets none for a doubtful id.
   void add_uncommitted_gaps() {
-    std::vector<SegmentId>& ids = event_.missing_segments;
-    const auto committed_count = std::ssize(ids);
-    for (const SegmentId& id : listing_.answers.uncommitted_gap_ids) {
-      if (!is_incomplete_id(id) && !record_.entries.contains(id) && !record_.is_trimmed(id)) {
-        ids.push_back(id);
-      }
+    std::vector<SegmentId> gap_ids = list_doubtful_ids(listing_);
+    if (!gap_ids.empty()) {
+      event_.unavailability = Error{fmt::format(
+          "stream {} has {} segments from a damaged log file that the catalog cannot verify; "
+          "replay them with --allow-partial or partial=1",
+          listing_.request.name.get_text(), gap_ids.size())};
     }
-    std::inplace_merge(ids.begin(), ids.begin() + committed_count, ids.end());
+    const auto& refused_ids = listing_.answers.uncommitted_gap_ids;
+    gap_ids.insert(gap_ids.end(), refused_ids.begin(), refused_ids.end());
+    std::erase_if(gap_ids, [this](const SegmentId& id) {
+      return is_incomplete_id(id) || record_.entries.contains(id) || record_.is_trimmed(id);
+    });
+    if (std::vector<SegmentId>& ids = event_.missing_segments; !gap_ids.empty()) {
+      ids.insert(ids.end(), gap_ids.begin(), gap_ids.end());
+      std::ranges::sort(ids);
+      ids.erase(std::ranges::unique(ids).begin(), ids.end());
+    }
   }
 
   void add_timeline() {
@@ -175,8 +180,6 @@ class ResultBuilder {
       if (entry.state != SegmentState::deleted && lost_ids_.contains(id)) {
         entry.state = SegmentState::lost;
       }
-      entry.info.is_stream_recording = !event_.is_finished;
-      entry.info.is_generation_finished = is_finished(id.generation);
     }
   }
 
@@ -208,8 +211,7 @@ OrderHints derive_order_hints(const StorageContext& context, const ListingState&
   const auto& broadcasts = listing.catalog.record.broadcasts;
   for (const auto& [generation, broadcast] : broadcasts) {
     const bool is_denied = generation != listing.session.live_generation &&
-                           (listing.session.has_quorum || listing.is_partial ||
-                            generation != broadcasts.rbegin()->first);
+                           (listing.session.has_quorum || generation != broadcasts.rbegin()->first);
     // An f418d12 node reports segments that it cannot register as being recorded until its upgrade.
     const bool is_superseded =
         listing.catalog.has_older_release && generation != broadcasts.rbegin()->first;
@@ -229,8 +231,9 @@ SegmentsListed build_listing_result(const StorageContext& context, const Listing
 HolderSet find_hiding_stores(const StorageContext& context, const ListingState& listing) {
   const CatalogRecord& record = listing.catalog.record;
   const HolderSet& silent_nodes = listing.answers.silent_nodes;
-  HolderSet stores =
-      listing.is_provisional ? find_pair_of_regions(context, silent_nodes) : HolderSet();
+  HolderSet stores = listing.is_provisional || listing.catalog.has_older_release
+                         ? find_pair_of_regions(context, silent_nodes)
+                         : HolderSet();
   for (auto broadcast = record.broadcasts.lower_bound(record.trim_point.generation);
        broadcast != record.broadcasts.end() && stores.empty(); ++broadcast) {
     const HolderSet& holders = broadcast->second.unverified_holders;
@@ -251,6 +254,22 @@ HolderSet find_hiding_stores(const StorageContext& context, const ListingState& 
     }
   }
   return stores;
+}
+
+std::vector<SegmentId> list_doubtful_ids(const ListingState& listing) {
+  std::vector<SegmentId> ids;
+  if (listing.is_provisional) {
+    return ids;
+  }
+  const auto& broadcasts = listing.catalog.record.broadcasts;
+  const auto first_announced = std::ranges::find_if(
+      broadcasts, [](const auto& broadcast) { return !broadcast.second.nodes.empty(); });
+  for (const SegmentId& id : listing.answers.unverified_ids) {
+    if (first_announced == broadcasts.end() || id.generation < first_announced->first) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 Error describe_silent_nodes(const StorageContext& context, const StreamName& name,

@@ -14,15 +14,17 @@ struct ListingState {
   StoreAnswers answers;
   /// The entries that were read after `answers`, which may therefore lack their copies.
   absl::btree_set<SegmentId> later_ids;
-  /// The catalog is not the only source, because it has no quorum or because an older release
-  /// records beside it. The stores' copies then count as entries, and nothing is committed.
+  /// The catalog is not the only source, because it has no quorum or because a store has copies
+  /// that it cannot verify. The stores' copies then count as entries, and no position is committed.
   bool is_provisional = false;
   /// The entries are not known to be all that were acknowledged.
   bool is_partial = false;
+  /// No broadcast from this generation on is finished, whatever the order says.
+  uint64_t sealed_generation_end = UINT64_MAX;
 };
 
 /// A broadcast has ended once no ingest node records it and it is sealed, has a successor, or is
-/// denied by a quorum of the registrars. A partial listing needs only the first.
+/// denied by a quorum of the registrars.
 OrderHints derive_order_hints(const StorageContext& context, const ListingState& listing);
 
 /// Turns `listing.catalog.record` and its order into the answer.
@@ -31,6 +33,10 @@ SegmentsListed build_listing_result(const StorageContext& context, const Listing
 
 /// The silent stores that may have segments of an older release of which the catalog knows nothing.
 HolderSet find_hiding_stores(const StorageContext& context, const ListingState& listing);
+
+/// The salvaged copies that may be segments or parts of a payload: the catalog was rebuilt from the
+/// stores since their generation, so it can neither confirm nor refute them.
+std::vector<SegmentId> list_doubtful_ids(const ListingState& listing);
 
 Error describe_silent_nodes(const StorageContext& context, const StreamName& name,
                             const HolderSet& nodes);

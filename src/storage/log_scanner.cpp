@@ -93,6 +93,8 @@ class LogScanner {
   void scan_blocks() {
     uint64_t offset = log_block_bytes;
     uint64_t last_record_end = offset;
+    // Reached from the start of the file or from a valid tag, through whole records.
+    uint64_t proven_offset = offset;
     const std::map<uint64_t, uint64_t> synced_ranges = read_synced_ranges(path_);
     const auto is_inside_record = [&](uint64_t position) {
       const auto next = synced_ranges.lower_bound(position);
@@ -112,7 +114,15 @@ class LogScanner {
       auto record = read_record(
           offset, offset == last_record_end || (!is_salt_known_ && !is_inside_record(offset)));
       if (record) {
+        for (auto erasure = erasures_.lower_bound(proven_offset);
+             erasure != erasures_.end() && erasure->first == proven_offset &&
+             proven_offset < offset;
+             ++erasure) {
+          proven_offset += erasure->second;
+        }
         last_record_end = offset + get_log_record_size(record->size_bytes);
+        record->is_salvaged &= offset != proven_offset && !synced_ranges.contains(offset);
+        proven_offset = record->is_salvaged ? proven_offset : last_record_end;
         scan_.records.emplace_back(std::move(*record), std::exchange(offset, last_record_end));
       } else {
         scan_.remainder = std::max(scan_.remainder, LogRemainder::damaged);
@@ -145,17 +155,19 @@ class LogScanner {
 
   /// Rebuilds a damaged `header` from its segment, which has an id and a checksum of its own.
   std::optional<SegmentRecord> salvage_record(uint64_t offset, ByteSpan header) {
-    const Bytes segment = read_segment_of_unknown_size(offset);
-    const auto verified = verify_segment(segment);
-    if (!verified) {
+    const SharedBytes segment(read_segment_of_unknown_size(offset));
+    // A payload can imitate the CRC of a shorter segment, but not the lengths of the frames.
+    const Result<Segment> parsed = parse_segment(segment);
+    if (!parsed) {
       return std::nullopt;
     }
+    const SegmentHeader& verified = parsed->header;
     ++salvaged_count_;
-    return SegmentRecord{.name = salvage_stream_name(header, verified->id.stream),
-                         .id = verified->id,
+    return SegmentRecord{.name = salvage_stream_name(header, verified.id.stream),
+                         .id = verified.id,
                          .size_bytes = static_cast<uint32_t>(segment.size()),
-                         .checksum = verified->checksum,
-                         .duration = verified->duration,
+                         .checksum = verified.checksum,
+                         .duration = verified.duration,
                          .recorded_uptime = unknown_uptime,
                          .is_salvaged = true};
   }

@@ -1,14 +1,17 @@
 #include "storage/recorder.h"
 
 #include "storage/newest_generation.h"
+#include "storage/position_assigner.h"
 
 namespace zephyr::storage {
 
 Recorder::Recorder(StorageContext& context, Replicator& replicator, BroadcastWriter& broadcasts,
-                   Spool& spool, StorageListener& listener, TimePoint now)
+                   PositionAssigner& positions, Spool& spool, StorageListener& listener,
+                   TimePoint now)
     : context_(context),
       replicator_(replicator),
       broadcasts_(broadcasts),
+      positions_(positions),
       spool_(spool),
       listener_(listener) {
   restore_spooled_files(now);
@@ -255,6 +258,9 @@ SubmissionQueue::Submission Recorder::create_submission(const Session& session) 
     const SegmentId reported_id = session.get_segment_id(index);
     if (session.has_incomplete_segments) {
       return;
+    }
+    if (outcome == SegmentOutcome::acknowledged || outcome == SegmentOutcome::stored) {
+      positions_.schedule_extent(session.name, get_extent_id(reported_id));
     }
     const auto recording = recordings_.find(session.publisher);
     if (outcome == SegmentOutcome::deleted) {

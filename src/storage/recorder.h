@@ -15,7 +15,7 @@ class Recorder {
  public:
   /// Submits the proven segments that earlier boots have left in `spool` and its journal.
   Recorder(StorageContext& context, Replicator& replicator, BroadcastWriter& broadcasts,
-           Spool& spool, StorageListener& listener, TimePoint now);
+           PositionAssigner& positions, Spool& spool, StorageListener& listener, TimePoint now);
 
   [[nodiscard]] const std::vector<HeldSession>& get_restored_sessions() const {
     return restored_sessions_;
@@ -94,6 +94,7 @@ class Recorder {
   StorageContext& context_;
   Replicator& replicator_;
   BroadcastWriter& broadcasts_;
+  PositionAssigner& positions_;
   Spool& spool_;
   StorageListener& listener_;
   SubmissionQueue submissions_{context_.timers, spool_, replicator_, broadcasts_};

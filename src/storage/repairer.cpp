@@ -1,5 +1,7 @@
 #include "storage/repairer.h"
 
+#include "storage/position_assigner.h"
+
 namespace zephyr::storage {
 namespace {
 
@@ -16,10 +18,11 @@ constexpr uint32_t max_retry_doubling_count = 4;
 }  // namespace
 
 Repairer::Repairer(StorageContext& context, SegmentStore& store, StoreSelector& selector,
-                   TimePoint now)
+                   PositionAssigner& positions, TimePoint now)
     : context_(context),
       store_(store),
       selector_(selector),
+      positions_(positions),
       scheduler_(context.timers, max_active_passes, std::bind_front(&Repairer::start_pass, this)) {
   schedule_all_verifications(now + startup_delay);
   for (auto& [id, state] : states_) {
@@ -185,6 +188,9 @@ void Repairer::record_status(Pass pass, const ExtentStatus& status, TimePoint no
   pass.is_unfinished = !try_acknowledge_segments(pass, status, now);
   if (status.has_recent_segments) {
     scheduler_.schedule_task(pass.id, now + write_verification_delay);
+  }
+  if (const StoredExtent* extent = store_.find_extent(pass.id)) {
+    positions_.schedule_extent(extent->name, pass.id);
   }
   start_repair(pass, status, context_.has_two_regions() ? missing_segments : SegmentSet(), now);
 }

@@ -5,6 +5,8 @@
 
 namespace zephyr::storage {
 
+class PositionAssigner;
+
 /// Keeps a copy of each local segment in another region, and its holders in the catalog. Every
 /// store does this for its own segments, so a store that lost its disk is refilled without knowing
 /// what it had.
@@ -12,7 +14,8 @@ class Repairer {
  public:
   using DurableCallback = std::function<void(uint32_t segment_index)>;
 
-  Repairer(StorageContext& context, SegmentStore& store, StoreSelector& selector, TimePoint now);
+  Repairer(StorageContext& context, SegmentStore& store, StoreSelector& selector,
+           PositionAssigner& positions, TimePoint now);
 
   void handle_extent_change(const ExtentId& id, ExtentChange change, TimePoint now);
   void handle_peer_changes(const PeerTracker::Changes& changes, TimePoint now);
@@ -95,6 +98,7 @@ class Repairer {
   StorageContext& context_;
   SegmentStore& store_;
   StoreSelector& selector_;
+  PositionAssigner& positions_;
   /// The state of an erased extent stays until its pass has finished.
   absl::btree_map<ExtentId, ExtentState> states_;
   ExtentScheduler scheduler_;

@@ -36,7 +36,7 @@ Replayer::Replayer(StorageContext& context, StorageListener& listener)
     : context_(context),
       listener_(listener),
       extent_cache_(context),
-      lister_(context, listener),
+      lister_(context, std::bind_front(&StorageListener::handle_segments_listed, &listener)),
       segment_cache_(context.timers, segment_cache_lifetime) {}
 
 void Replayer::fetch_segment(const FetchSegment& request, TimePoint now) {
@@ -118,7 +118,8 @@ void Replayer::start_round(const FetchPtr& fetch, const ExtentRead& read, TimePo
   }
   if (read->record.is_trimmed(fetch->id)) {
     fetch->holders.clear();
-  } else if (read->has_older_release || (!read->has_quorum && fetch->allows_partial)) {
+  } else if (read->has_older_release ||
+             (fetch->allows_partial && (!read->has_quorum || entry == nullptr))) {
     fetch->holders = view.get_topology().list_nodes();
   } else if (!read->has_quorum) {
     fetch->is_proof_of_absence = false;

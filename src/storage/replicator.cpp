@@ -405,7 +405,8 @@ void Replicator::set_unstored(PendingSegment& pending, bool is_unstored, TimePoi
 
 void Replicator::state_unstored_segment(const OutgoingSegment& segment, TimePoint now) {
   broadcasts_.commit_gap(
-      segment.name, segment.id, create_entry(segment).duration, [](bool, TimePoint) {}, now);
+      segment.name, segment.id, create_entry(segment).duration,
+      [](const CatalogWrite&, TimePoint) {}, now);
 }
 
 void Replicator::schedule_retry(const PendingPtr& pending, Duration delay, TimePoint now) {

@@ -30,7 +30,8 @@ struct SegmentRecord {
   std::optional<MediaInfo> media_info;
   /// When the segment was recorded, on the node's `RecordingClock`. Older releases omit it.
   std::optional<Duration> recording_time;
-  /// Not stored: the header was damaged, so the bytes may be part of another segment's payload.
+  /// Not stored: the header was damaged and no record is known to start there, so the bytes may be
+  /// part of another segment's payload.
   bool is_salvaged = false;
   /// Not stored: a scan found the segment's bytes torn, corrupt or unreadable.
   bool is_suspect = false;

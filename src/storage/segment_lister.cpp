@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "storage/broadcast_writer.h"
+
 namespace zephyr::storage {
 namespace {
 
@@ -71,15 +73,35 @@ CatalogEntries list_unread_entries(const CatalogRecord& record) {
   return gaps;
 }
 
+/// The seals that `record` lacks for the broadcasts that have ended.
+CatalogRecord list_missing_seals(const CatalogRecord& record, const OrderHints& hints) {
+  CatalogRecord seals;
+  for (const uint64_t generation : hints.ended_generations) {
+    if (!record.broadcasts.at(generation).is_sealed &&
+        seals.broadcasts.size() < max_page_value_count) {
+      seals.broadcasts[generation].is_sealed = true;
+    }
+  }
+  return seals;
+}
+
+/// A seal also ends the earlier broadcasts, and so does a position.
+uint64_t find_sealed_generation_end(const CatalogRecord& record) {
+  uint64_t end = record.order.next_id.generation;
+  for (const auto& [generation, broadcast] : record.broadcasts) {
+    end = broadcast.is_sealed ? std::max(end, generation + 1) : end;
+  }
+  return end;
+}
+
 }  // namespace
 
 void SegmentLister::list_segments(const ListSegments& request, TimePoint now) {
   if (listings_.size() >= max_active_listings) {
     ++overflow_count_;
-    listener_.handle_segments_listed(
-        {request.request,
-         make_error("this edge is serving its limit of {} segment listings; retry later",
-                    max_active_listings)});
+    sink_({request.request,
+           make_error("this edge is serving its limit of {} segment listings; retry later",
+                      max_active_listings)});
     return;
   }
   const ListingPtr listing = listings_[request.request] = std::make_shared<Listing>();
@@ -149,14 +171,18 @@ void SegmentLister::start_probe(const ListingPtr& listing, TimePoint now) {
   }
   const CatalogRead& catalog = listing->catalog;
   missing_quorum_count_ += catalog.has_quorum ? 0 : 1;
-  listing->is_provisional = !catalog.has_quorum || catalog.has_older_release;
+  const size_t member_count =
+      context_.catalog.get_shard_map().get_members(listing->request.name).size();
+  listing->is_provisional =
+      !catalog.has_quorum ||
+      (catalog.has_older_release && catalog.voters.size() < get_write_quorum_size(member_count));
   listing->is_partial = !catalog.has_quorum && !catalog.has_older_release;
   if (listing->is_partial && !listing->request.allows_partial) {
     send_result({listing->request.request, std::unexpected(describe_missing_quorum(*listing))});
     return;
   }
   HolderSet nodes = list_known_nodes(catalog.record);
-  if (listing->is_provisional) {
+  if (listing->is_provisional || catalog.has_older_release) {
     nodes.insert_all(context_.view.get_topology().list_nodes());
   }
   const auto should_continue = [this, weak = std::weak_ptr(listing)](const StoreAnswers& answers) {
@@ -192,26 +218,81 @@ void SegmentLister::handle_answers(const ListingPtr& listing, StoreAnswers answe
     }
     listing->is_partial = listing->is_provisional = true;
   }
+  const bool has_older_release = listing->catalog.has_older_release;
+  // An f418d12 store reports no checksums, so its sole copies wait for repair to commit them.
+  listing->is_provisional |= has_older_release && !listing->answers.unverified_ids.empty();
+  if (listing->request.allows_partial && !list_doubtful_ids(*listing).empty()) {
+    listing->is_partial = listing->is_provisional = true;
+  }
   if (listing->is_provisional) {
-    CatalogRecord copies;
-    copies.entries = listing->answers.uncommitted_copies;
-    record.merge_record(copies);
+    finish_provisional_listing(listing, now);
+    return;
   }
   listing->hints = derive_order_hints(context_, *listing);
-  if (listing->is_provisional) {
-    finish_without_commit(*listing, now);
-  } else if (const auto id =
-                 extend_order(name.get_id(), record, listing->hints).first_excluded_id) {
-    listing->first_excluded_id = *id;
+  if (const std::optional<NodeId> proposer = context_.find_sole_proposer(name);
+      proposer && !listing->catalog.voters.contains(*proposer)) {
+    finish_without_proposer(*listing, now);
+    return;
+  }
+  std::optional<SegmentId> first_id =
+      extend_order(name.get_id(), record, listing->hints).first_excluded_id;
+  // An f418d12 ingest node commits no entries.
+  if (const CatalogEntries& copies = listing->answers.uncommitted_copies;
+      has_older_release && !copies.empty()) {
+    first_id = std::min(first_id.value_or(copies.begin()->first), copies.begin()->first);
+  }
+  if (first_id) {
+    listing->first_excluded_id = *first_id;
     recover_broadcasts(listing, now);
   } else {
     commit_order(listing, now);
   }
 }
 
+void SegmentLister::finish_provisional_listing(const ListingPtr& listing, TimePoint now) {
+  CatalogRecord& record = listing->catalog.record;
+  CatalogRecord values;
+  values.entries = listing->answers.uncommitted_copies;
+  for (const SegmentId& id : listing->answers.suspect_ids) {
+    values.entries.try_emplace(id);
+  }
+  for (const uint64_t generation : listing->answers.sealed_generations) {
+    values.broadcasts[generation].is_sealed = true;
+  }
+  record.merge_record(values);
+  listing->hints = derive_order_hints(context_, *listing);
+  const CatalogRecord seals = list_missing_seals(record, listing->hints);
+  if (!listing->catalog.has_quorum || seals.broadcasts.empty()) {
+    finish_without_commit(*listing, now);
+    return;
+  }
+  const auto finish = [this, seals](const ListingPtr& current, const CatalogWrite& result,
+                                    TimePoint time) {
+    if (result.is_visible) {
+      current->catalog.record.merge_record(seals);
+    }
+    finish_without_commit(*current, time);
+  };
+  commit_seals(context_, listing->request.name, seals, guard_callback(listing, finish), now);
+}
+
+void SegmentLister::finish_without_proposer(Listing& listing, TimePoint now) {
+  const CatalogRecord& record = listing.catalog.record;
+  const SegmentOrder order =
+      extend_order(listing.request.name.get_id(), record, listing.hints).order;
+  const bool is_current = order == record.order;
+  if (!list_unread_entries(record).empty() ||
+      (!is_current && (listing.request.allows_partial || record.order.runs.empty()))) {
+    finish_without_commit(listing, now);
+    return;
+  }
+  SegmentsListed event = build_listing_result(context_, listing, now);
+  event.is_finished &= is_current;
+  send_result(std::move(event));
+}
+
 void SegmentLister::recover_broadcasts(const ListingPtr& listing, TimePoint now) {
   const StreamName& name = listing->request.name;
-  const CatalogRecord& record = listing->catalog.record;
   // After a failure, repair commits the copies.
   const auto finish_step = guard_callback(
       listing, [this](const ListingPtr& current, const CatalogWrite&, TimePoint time) {
@@ -219,23 +300,14 @@ void SegmentLister::recover_broadcasts(const ListingPtr& listing, TimePoint now)
           reread_catalog(current, time);
         }
       });
-  CatalogRecord seals;
-  for (const uint64_t generation : listing->hints.ended_generations) {
-    if (!record.broadcasts.at(generation).is_sealed &&
-        seals.broadcasts.size() < max_page_value_count) {
-      seals.broadcasts[generation].is_sealed = true;
-    }
-  }
-  if (!seals.broadcasts.empty()) {
+  if (const CatalogRecord seals = list_missing_seals(listing->catalog.record, listing->hints);
+      !seals.broadcasts.empty()) {
     // The order implies these seals, so the listing does not wait for them.
-    context_.catalog.merge_record(name, seals, [](const CatalogWrite&, TimePoint) {}, now);
+    commit_seals(context_, name, seals, [](const CatalogWrite&, TimePoint) {}, now);
   }
-  // A catalog that was rebuilt from the stores has nothing with which to refute a salvaged copy.
-  const bool is_rebuilt = std::ranges::all_of(
-      record.broadcasts, [](const auto& broadcast) { return broadcast.second.nodes.empty(); });
   std::vector<CatalogEntries> batches;
   for (const auto& [id, copy] : listing->answers.uncommitted_copies) {
-    if (is_rebuilt || !listing->answers.unverified_ids.contains(id)) {
+    if (!listing->answers.unverified_ids.contains(id)) {
       if (batches.empty() || batches.back().size() == max_page_value_count) {
         batches.emplace_back();
       }
@@ -375,12 +447,17 @@ void SegmentLister::finish_without_commit(Listing& listing, TimePoint now) {
   const StreamName& name = listing.request.name;
   CatalogRecord& record = listing.catalog.record;
   ++uncommitted_order_count_;
+  // Until a quorum has been upgraded, broadcasts end as in release f418d12: by the registrars'
+  // word.
+  if (listing.catalog.has_quorum || !listing.catalog.has_older_release) {
+    listing.sealed_generation_end = find_sealed_generation_end(record);
+  }
   CatalogRecord gaps;
   gaps.entries = extend_order(name.get_id(), record, listing.hints).missing_gaps;
   record.merge_record(gaps);
   record.order = extend_order(name.get_id(), record, listing.hints).order;
   SegmentsListed event = build_listing_result(context_, listing, now);
-  if (!listing.is_provisional && context_.catalog.get_shard_map().get_members(name).size() > 2) {
+  if (!listing.is_provisional) {
     event.is_order_provisional = true;
     event.unavailability = Error{fmt::format(
         "the catalog of stream {} could not commit the order of its segments; retry later",
@@ -398,11 +475,10 @@ bool SegmentLister::try_refuse_size(const Listing& listing, size_t segment_count
                               ? segment_count + segments_per_extent
                               : 2 * segment_count;
   listings_.erase(listing.request.request);
-  listener_.handle_segments_listed(
-      {.request = listing.request.request,
-       .segments = make_error("stream {} has more than {} segments",
-                              listing.request.name.get_text(), listing.request.max_segment_count),
-       .required_segment_count = estimate});
+  sink_({.request = listing.request.request,
+         .segments = make_error("stream {} has more than {} segments",
+                                listing.request.name.get_text(), listing.request.max_segment_count),
+         .required_segment_count = estimate});
   return true;
 }
 
@@ -424,7 +500,7 @@ Error SegmentLister::describe_missing_quorum(const Listing& listing) const {
 void SegmentLister::send_result(SegmentsListed event) {
   failed_count_ += event.segments ? 0 : 1;
   listings_.erase(event.request);
-  listener_.handle_segments_listed(std::move(event));
+  sink_(std::move(event));
 }
 
 }  // namespace zephyr::storage

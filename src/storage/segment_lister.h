@@ -10,8 +10,11 @@ namespace zephyr::storage {
 /// positions of new entries before it serves them.
 class SegmentLister {
  public:
-  SegmentLister(StorageContext& context, StorageListener& listener)
-      : context_(context), listener_(listener) {}
+  /// Gets the result of each request that is not cancelled.
+  using ResultSink = std::function<void(SegmentsListed event)>;
+
+  SegmentLister(StorageContext& context, ResultSink sink)
+      : context_(context), sink_(std::move(sink)) {}
 
   void list_segments(const ListSegments& request, TimePoint now);
   /// Does nothing if `request` is not a listing in progress.
@@ -77,7 +80,11 @@ class SegmentLister {
   void reread_catalog(const ListingPtr& listing, TimePoint now);
   void commit_order(const ListingPtr& listing, TimePoint now);
 
-  /// Serves positions that are not committed. Only a shard that has no majority to lose may.
+  /// Takes the stores' answers for entries and seals, and commits only further seals.
+  void finish_provisional_listing(const ListingPtr& listing, TimePoint now);
+  /// Serves the order of the member of two that cannot propose, which is a prefix of the other's.
+  void finish_without_proposer(Listing& listing, TimePoint now);
+  /// Serves positions that are not committed.
   void finish_without_commit(Listing& listing, TimePoint now);
   /// Ends `listing` and returns true if `segment_count` exceeds the limit of its request.
   bool try_refuse_size(const Listing& listing, size_t segment_count);
@@ -85,7 +92,7 @@ class SegmentLister {
   void send_result(SegmentsListed event);
 
   StorageContext& context_;
-  StorageListener& listener_;
+  ResultSink sink_;
   /// Callbacks hold weak references, so erasing a listing ends its work.
   absl::btree_map<RequestId, ListingPtr> listings_;
   /// By name; only streams with a lookup in progress.

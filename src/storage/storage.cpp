@@ -6,6 +6,7 @@
 #include "storage/obsolete_metadata.h"
 #include "storage/orphan_sweeper.h"
 #include "storage/page_scheduler.h"
+#include "storage/position_assigner.h"
 #include "storage/recorder.h"
 #include "storage/repairer.h"
 #include "storage/replayer.h"
@@ -34,7 +35,7 @@ struct Storage::Components {
         service(context, store, now),
         media_info_loader(context, store),
         page_scheduler(context, store, std::bind_front(&Components::handle_list, this)),
-        repairer(context, store, selector, now),
+        repairer(context, store, selector, positions, now),
         policies(context, now),
         trimmer(context, store, policies),
         evictor(context, store, selector, trimmer, now),
@@ -44,7 +45,7 @@ struct Storage::Components {
         spool(context.config, spool_disk, context.timers, broadcasts, now),
         recovered_deleter(context, spool_disk),
         unclaimed_media(context.config, context.timers, spool, boot_id, now),
-        recorder(context, replicator, broadcasts, spool, listener, now),
+        recorder(context, replicator, broadcasts, positions, spool, listener, now),
         replayer(context, listener) {
     erase_obsolete_metadata(metadata);
     count_unreachable_cells(now);
@@ -62,6 +63,7 @@ struct Storage::Components {
   void handle_extent_change(const ExtentId& id, ExtentChange change, TimePoint now) {
     repairer.handle_extent_change(id, change, now);
     evictor.handle_extent_change(id, now);
+    service.handle_extent_change(id);
   }
 
   void reload_topology(TimePoint now) {
@@ -125,6 +127,8 @@ struct Storage::Components {
         return policies.handle_request(caller, now);
       case pb::Request::kApplyTrim:
         return trimmer.handle_trim(caller, request.apply_trim(), now);
+      case pb::Request::kApplySeal:
+        return service.handle_seal(caller, request.apply_seal(), now);
       case pb::Request::kDeleteRecovered:
         return recovered_deleter.handle_request(caller, request.delete_recovered(), now);
       case pb::Request::kGetInventory:
@@ -149,13 +153,14 @@ struct Storage::Components {
   StoreService service;
   MediaInfoLoader media_info_loader;
   PageScheduler page_scheduler;
+  PositionAssigner positions{context};
   Repairer repairer;
   RetentionPolicies policies;
   Trimmer trimmer;
   Evictor evictor;
   OrphanSweeper orphan_sweeper;
   UnreachableSegmentCounter unreachable_segments;
-  BroadcastWriter broadcasts{context};
+  BroadcastWriter broadcasts{context, positions};
   Replicator replicator;
   Spool spool;
   RecoveredDeleter recovered_deleter;
@@ -319,6 +324,7 @@ void Storage::collect_metrics(MetricsSink& sink) const {
   components_->store.collect_metrics(sink);
   components_->service.collect_metrics(sink);
   components_->repairer.collect_metrics(sink);
+  components_->positions.collect_metrics(sink);
   components_->evictor.collect_metrics(sink);
   components_->replicator.collect_metrics(sink);
   components_->recorder.collect_metrics(sink);

@@ -3,6 +3,7 @@
 #include "storage/catalog/catalog_client.h"
 #include "storage/recording_mode.h"
 #include "storage/rpc_endpoint.h"
+#include "storage/seal_cache.h"
 #include "storage/storage_config.h"
 #include "storage/uptime_clock.h"
 #include "topology/cell_map.h"
@@ -52,6 +53,17 @@ struct StorageContext {
     return storage::has_two_regions(view.get_topology());
   }
 
+  /// For a shard of two members: the only one that proposes orders, which it also does alone. It is
+  /// the registrar, whose side of a partition has the new broadcasts.
+  [[nodiscard]] std::optional<NodeId> find_sole_proposer(const StreamName& name) const {
+    const HolderSet& members = catalog.get_shard_map().get_members(name);
+    if (members.size() != 2) {
+      return std::nullopt;
+    }
+    const NodeId registrar = cells.get_home_cell(name).members.front();
+    return members.contains(registrar) ? registrar : *members.begin();
+  }
+
   const StorageConfig config;
   const NetworkView& view;
   KeyValueStore& metadata;
@@ -61,6 +73,7 @@ struct StorageContext {
   UptimeClock uptime;
   RpcEndpoint rpc;
   CatalogClient catalog;
+  SealCache seals{metadata};
 };
 
 }  // namespace zephyr::storage

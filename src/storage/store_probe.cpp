@@ -87,6 +87,11 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
     for (const pb::ListedSegment& segment : page.segments()) {
       add_copy(*record, range.node, segment);
     }
+    for (const pb::SegmentId& id : page.suspect_ids()) {
+      answers_.suspect_ids.insert(from_proto(id));
+    }
+    answers_.sealed_generations.insert(page.sealed_generations().begin(),
+                                       page.sealed_generations().end());
     add_ingest_state(page);
     answers_.trim_point = std::max(answers_.trim_point, from_proto(page.trim_point()));
     if (!should_continue_(answers_)) {

@@ -16,6 +16,10 @@ struct StoreAnswers {
   /// Those of `uncommitted_copies` that no entry may be made of: the store has salvaged them, or
   /// runs a release that reports no checksum.
   absl::btree_set<SegmentId> unverified_ids;
+  /// Corrupt or unreadable copies.
+  absl::btree_set<SegmentId> suspect_ids;
+  /// See `SealCache`.
+  absl::btree_set<uint64_t> sealed_generations;
   HolderSet silent_nodes;
   /// The highest committed trim point below which a node has erased copies.
   SegmentId trim_point;

@@ -201,7 +201,7 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   }
   for (auto extent = extents.lower_bound(get_extent_id(first));
        extent != extents.end() && extent->first.first_segment.stream == first.stream; ++extent) {
-    if (response.segments_size() >= page_segment_count) {
+    if (response.segments_size() + response.suspect_ids_size() >= page_segment_count) {
       to_proto(extent->first.first_segment, response.mutable_next());
       break;
     }
@@ -209,6 +209,8 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
       response.set_has_other_name(true);
       continue;
     }
+    add_seal(extent->first, response);
+    add_suspect_ids(extent->first, response);
     const int64_t age_us = (context_.uptime.get_uptime(now) - extent->second.newest_uptime).count();
     if (!response.has_newest_age_us() || age_us < response.newest_age_us()) {
       response.set_newest_age_us(age_us);
@@ -236,6 +238,42 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   context_.rpc.send_response(caller, std::move(response), {}, now);
 }
 
+void StoreService::add_suspect_ids(const ExtentId& id, pb::Response& page) const {
+  const SegmentSet suspects = store_.get_suspect_segments(id);
+  for (uint32_t offset = 0; suspects.any() && offset < segments_per_extent; ++offset) {
+    if (suspects.test(offset)) {
+      to_proto(id.get_segment_id(id.first_segment.index + offset), page.add_suspect_ids());
+    }
+  }
+}
+
+void StoreService::add_seal(const ExtentId& id, pb::Response& response) const {
+  const auto& generations = response.sealed_generations();
+  if (context_.seals.has_seal(id.first_segment) &&
+      (generations.empty() || *generations.rbegin() != id.first_segment.generation)) {
+    response.add_sealed_generations(id.first_segment.generation);
+  }
+}
+
+bool StoreService::has_broadcast(const SegmentId& id) const {
+  const auto extent = store_.get_extents().lower_bound({get_first_id(id.stream, id.generation)});
+  return extent != store_.get_extents().end() && extent->first.first_segment.stream == id.stream &&
+         extent->first.first_segment.generation == id.generation;
+}
+
+void StoreService::handle_seal(const Caller& caller, const pb::ApplySeal& request, TimePoint now) {
+  if (const SegmentId id = from_proto(request.first()); has_broadcast(id)) {
+    context_.seals.insert_seal(id);
+  }
+  context_.rpc.send_status(caller, pb::STATUS_OK, now);
+}
+
+void StoreService::handle_extent_change(const ExtentId& id) {
+  if (!has_broadcast(id.first_segment)) {
+    context_.seals.erase_seal(id.first_segment);
+  }
+}
+
 void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory& request,
                                     TimePoint now) const {
   pb::Response response;
@@ -249,6 +287,9 @@ void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory
                           ? pb::STATUS_OK
                           : pb::STATUS_EXPIRED);
   store_.add_trim_point(request.stream_name(), response);
+  if (extent != nullptr && request.is_sealed()) {
+    context_.seals.insert_seal(id.first_segment);
+  }
   if (extent != nullptr) {
     response.set_estimated_age_us(store_.get_age(*extent, now).estimate.count());
     response.set_has_unreadable_copies(!store_.is_readable() ||

@@ -178,7 +178,7 @@ TEST_F(StorageActorTest, ResumableBroadcastStillRunsAfterItsRegistrarsRestart) {
   simulation.run_for(5s);
   simulation.submit_command(viewer_node, ListSegments{RequestId{0}, name});
   simulation.run_for(2s);
-  EXPECT_TRUE(get_events<SegmentsListed>().at(0).segments.value().at(0).is_stream_recording);
+  EXPECT_FALSE(get_events<SegmentsListed>().at(0).broadcasts.at(0).is_finished);
 }
 
 TEST_F(StorageActorTest, BroadcastWithoutTicketEndsWithTheBootOfItsIngestNode) {
@@ -193,7 +193,8 @@ TEST_F(StorageActorTest, BroadcastWithoutTicketEndsWithTheBootOfItsIngestNode) {
     simulation.run_for(1s);
     const SegmentsListed listing = get_events<SegmentsListed>().back();
     ASSERT_EQ(listing.request, RequestId{nodes.size()});
-    EXPECT_FALSE(listing.segments.value().at(0).is_stream_recording) << nodes.size();
+    EXPECT_THAT(listing.segments.value(), testing::Not(SizeIs(0)));
+    EXPECT_TRUE(listing.is_finished) << nodes.size();
   }
 }
 
@@ -208,7 +209,8 @@ TEST_F(StorageActorTest, BroadcastWithoutTicketRunsWhileItsPausedIngestNodeCanRe
     simulation.run_for(1s);
     const SegmentsListed listing = get_events<SegmentsListed>().back();
     ASSERT_EQ(listing.request, request);
-    EXPECT_EQ(listing.segments.value().at(0).is_stream_recording, delay == 4s);
+    EXPECT_THAT(listing.segments.value(), testing::Not(SizeIs(0)));
+    EXPECT_EQ(listing.is_finished, delay != 4s);
   }
 }
 
@@ -224,9 +226,9 @@ TEST_F(StorageActorTest, ListingTellsOfLaterBroadcastThatHasNoSegmentYet) {
   simulation.run_for(3s);
   simulation.submit_command(viewer_node, ListSegments{RequestId{0}, name});
   simulation.run_for(2s);
-  const SegmentInfo last = get_events<SegmentsListed>().at(0).segments.value().back();
-  EXPECT_TRUE(last.is_stream_recording);
-  EXPECT_TRUE(last.is_generation_finished);
+  const SegmentsListed listing = get_events<SegmentsListed>().at(0);
+  EXPECT_FALSE(listing.is_finished);
+  EXPECT_TRUE(listing.broadcasts.at(0).is_finished);
 }
 
 TEST_F(StorageActorTest, CancelledRequestGetsNoAnswer) {

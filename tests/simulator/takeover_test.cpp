@@ -126,6 +126,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
     if (const auto* listed = std::get_if<SegmentsListed>(&event)) {
       listed_segments_ = listed->segments.value();
       listed_timeline_ = listed->timeline;
+      is_listing_finished_ = listed->is_finished;
     } else if (const auto* fetched = std::get_if<SegmentFetched>(&event)) {
       fetched_frame_count_ += parse_segment(fetched->bytes.value()).value().frames.size();
       add_sequences(*fetched->bytes, fetched_sequences_);
@@ -158,6 +159,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
   MediaFrame media_{.payload = SharedBytes(Bytes(100))};
   std::vector<SegmentInfo> listed_segments_;
   std::vector<TimelineEntry> listed_timeline_;
+  bool is_listing_finished_ = false;
   uint64_t fetched_frame_count_ = 0;
   std::set<uint64_t> fetched_sequences_;
   size_t configuration_count_ = 0;
@@ -366,12 +368,12 @@ TEST_F(TakeoverTest, FinishedBroadcastGainsOnlyALatePartWhenItsEdgeReturns) {
   send_frames_for(2s);
   simulation_.run_for(20s);
   const uint64_t finished_count = count_recorded_frames();
-  ASSERT_FALSE(listed_segments_.at(0).is_stream_recording);
+  ASSERT_TRUE(is_listing_finished_ && !listed_segments_.empty());
   const std::vector<TimelineEntry> sealed_timeline = listed_timeline_;
   simulation_.set_node_isolated(edge, false);
   simulation_.run_for(10s);
   EXPECT_GT(count_recorded_frames(), finished_count);
-  EXPECT_FALSE(listed_segments_.at(0).is_stream_recording);
+  EXPECT_TRUE(is_listing_finished_);
   ASSERT_GT(listed_timeline_.size(), sealed_timeline.size());
   for (size_t index = 0; index < listed_timeline_.size(); ++index) {
     const TimelineEntry& entry = listed_timeline_[index];

@@ -8,6 +8,15 @@ namespace zephyr {
 
 inline constexpr std::array<size_t, 3> member_sites = {6, 7, 8};
 
+/// Requires a listing with a segment, and without a missing one.
+inline bool is_recording_running(StorageCluster& cluster, size_t site, const StreamName& name) {
+  const SegmentsListed listing =
+      cluster.request_listing(site, {.name = name, .allows_partial = cluster.allows_partial});
+  EXPECT_FALSE(listing.segments.value().empty());
+  EXPECT_TRUE(listing.missing_segments.empty());
+  return !listing.is_finished;
+}
+
 /// The stream's cell is `member_sites`; publishing at site 0 stores at site 0 and in region r1.
 class ListingTest : public testing::Test {
  protected:

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "storage/listing_fixture.h"
 #include "storage/log_record.h"
-#include "storage/storage_cluster.h"
 #include "wire/segment_timeline.h"
 
 namespace zephyr {
@@ -52,9 +52,9 @@ TEST_F(MediaInfoTest, ListingTellsWhetherIngestNodeWithoutCopyStillRecords) {
   const SegmentId id = cluster.upload_segment(0, name, 0);
   cluster.run_for(1s);
   ASSERT_EQ(std::ranges::count(cluster.find_holders(id), 0), 0);
-  EXPECT_TRUE(cluster.list_segments(8, name).value().at(0).is_stream_recording);
+  EXPECT_TRUE(is_recording_running(cluster, 8, name));
   cluster.kill_node(0);
-  EXPECT_FALSE(cluster.list_segments(8, name).value().at(0).is_stream_recording);
+  EXPECT_FALSE(is_recording_running(cluster, 8, name));
 }
 
 TEST_F(MediaInfoTest, PendingWriteKeepsStreamRecordingOnlyUntilAnotherStoreHasTheSegment) {
@@ -66,12 +66,13 @@ TEST_F(MediaInfoTest, PendingWriteKeepsStreamRecordingOnlyUntilAnotherStoreHasTh
   cluster.upload_segment(0, name, 1);
   cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
   cluster.run_for(100ms);
-  EXPECT_TRUE(cluster.list_segments(8, name).value().at(0).is_stream_recording);
+  EXPECT_TRUE(is_recording_running(cluster, 8, name));
   for (size_t site = 1; site < cluster.get_site_count(); ++site) {
     cluster.get_node(site).is_disk_stalled = false;
   }
   cluster.run_for(10s);
-  EXPECT_FALSE(cluster.list_segments(8, name).value().at(1).is_stream_recording);
+  EXPECT_FALSE(is_recording_running(cluster, 8, name));
+  EXPECT_EQ(cluster.list_segments(8, name).value().size(), 2);
 }
 
 TEST(LogHeaderTest, HoldsMediaInfoBesideLongestName) {

@@ -1,4 +1,3 @@
-#include "known_issue.h"
 #include "storage/listing_fixture.h"
 
 // A recording is finished only by a committed seal, which no fault revokes.
@@ -57,7 +56,7 @@ class SealTest : public ListingTest {
   bool is_broadcast_running(bool allows_partial = false) {
     const SegmentsListed listing =
         cluster.request_listing(1, {.name = name, .allows_partial = allows_partial});
-    EXPECT_EQ(listing.segments.value().at(0).is_stream_recording, !listing.is_finished);
+    EXPECT_FALSE(listing.segments.value().empty());
     return !listing.is_finished;
   }
 
@@ -230,12 +229,15 @@ TEST_F(SealTest, LossOfTheCellReopensNoBroadcastThatHasJustEnded) {
   EXPECT_FALSE(is_broadcast_running(/*allows_partial=*/true));
 }
 
-TEST_F(SealTest, PartialListingEndsBroadcastWhoseIngestNodeIsTheSecondLostMember) {
+TEST_F(SealTest, PartialListingEndsNoBroadcastWhoseIngestNodeIsTheSecondLostMember) {
   lose_sites(std::array<size_t, 1>{7});
   record_segment(6, 0);
   lose_sites(std::array<size_t, 1>{6});
   expect_failed_listing(1);
-  EXPECT_FALSE(is_broadcast_running(/*allows_partial=*/true));
+  EXPECT_TRUE(is_broadcast_running(/*allows_partial=*/true));
+  cluster.start_node(6);
+  cluster.start_node(7);
+  EXPECT_FALSE(is_broadcast_running());
 }
 
 TEST_F(SealTest, RunningBroadcastOutlastsRestartOfBothHoldersWithoutAQuorum) {
@@ -274,14 +276,14 @@ TEST_F(SealTest, RestartOfEveryStoreReopensNoBroadcastWhoseEndOneMissed) {
   EXPECT_FALSE(is_broadcast_running());
 }
 
-TEST_F(SealTest, LossOfTheCellBeforeTheSealReopensNoBroadcast) {
+TEST_F(SealTest, LossOfTheCellBeforeTheSealEndsNoBroadcast) {
   start_resumable_session(6);
   record_segment(6, 0);
   stop_session(6);
   cluster.run_for(500ms);
   set_cell_isolated(true);
   cluster.run_for(40s);
-  EXPECT_FALSE(is_broadcast_running(/*allows_partial=*/true));
+  EXPECT_TRUE(is_broadcast_running(/*allows_partial=*/true));
   expect_failure_until_the_cell_returns(10s);
   EXPECT_FALSE(is_broadcast_running());
 }
@@ -297,7 +299,7 @@ TEST_F(SealTest, BroadcastThatAnOlderReleaseNeverEndsHidesNoLaterOne) {
   EXPECT_EQ(cluster.request_listing(1, {.name = name}).timeline.size(), 2);
 }
 
-TEST_F(SealTest, KnownIssueOlderReleaseRewritesNoPosition) {
+TEST_F(SealTest, OlderReleaseRewritesNoPosition) {
   emulate_older_release(5);
   record_segment(0, 0);
   const SegmentId served_id = record_segment(0, 2);
@@ -308,7 +310,32 @@ TEST_F(SealTest, KnownIssueOlderReleaseRewritesNoPosition) {
   stop_session(2);
   const SegmentsListed listing = cluster.request_listing(1, {.name = name});
   ASSERT_EQ(listing.segments.value().size(), 3);
-  expect_known_issue([&] { EXPECT_EQ(listing.timeline.at(1).state, SegmentState::lost); });
+  EXPECT_EQ(listing.timeline.at(1).state, SegmentState::lost);
+}
+
+TEST_F(SealTest, SealFollowsTheRepairCopies) {
+  const std::vector<size_t> holder_sites = cluster.find_holders(record_segment(0, 0));
+  stop_session(0);
+  cluster.run_for(1s);
+  lose_catalog();
+  lose_sites(holder_sites);
+  EXPECT_FALSE(is_recording_running(cluster, 2, name));
+}
+
+TEST_F(SealTest, StoreForgetsTheSealOfADeletedBroadcast) {
+  const auto count_seals = [&] {
+    return std::ranges::count_if(
+        cluster.get_node(0).metadata.get_snapshot(),
+        [](const auto& entry) { return entry.first.starts_with("storage/1/seal/"); });
+  };
+  record_segment(0, 0);
+  stop_session(0);
+  cluster.run_for(1s);
+  ASSERT_EQ(count_seals(), 1);
+  cluster.get_node(1).storage->delete_recordings(
+      name, 1, [](const Result<void>&, TimePoint) {}, cluster.now);
+  cluster.run_for(5s);
+  EXPECT_EQ(count_seals(), 0);
 }
 
 TEST_F(SealTest, StaleRegistrarsReopenNoBroadcast) {
@@ -324,7 +351,7 @@ class TwoSiteSealTest : public testing::Test {
   bool is_broadcast_running() {
     const SegmentsListed listing = cluster.request_listing(1, {.name = name});
     EXPECT_EQ(listing.timeline.size(), 1);
-    return listing.segments.value().at(0).is_stream_recording;
+    return !listing.is_finished;
   }
 
   StorageCluster cluster{{}, /*region_count=*/2, /*sites_per_region=*/1};
@@ -348,23 +375,50 @@ TEST_F(TwoSiteSealTest, SurvivorThatRestartsAloneAnswersOnlyPartialListings) {
   cluster.start_node(1);
   EXPECT_FALSE(cluster.list_segments(1, name));
   cluster.allows_partial = true;
-  EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+  EXPECT_TRUE(is_recording_running(cluster, 1, name)) << "no seal is committed";
 }
 
-TEST_F(TwoSiteSealTest, KnownIssuePartitionRewritesNoPosition) {
+TEST_F(TwoSiteSealTest, PartitionRewritesNoPosition) {
+  const auto list_indexes = [&](size_t site) {
+    const SegmentsListed listing = cluster.request_listing(site, {.name = name});
+    EXPECT_FALSE(listing.unavailability);
+    std::vector<uint32_t> indexes;
+    indexes.reserve(listing.timeline.size());
+    for (const TimelineEntry& entry : listing.timeline) {
+      indexes.push_back(entry.info.id.index);
+    }
+    return indexes;
+  };
   cluster.run_for(1s);
   cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
   cluster.run_for(1s);
   cluster.set_isolated(0, true);
   // Each side gets a late segment that the other lacks.
-  std::array<SegmentId, 2> served_ids;
   for (const size_t site : {0, 1}) {
     ASSERT_TRUE(cluster.list_segments(site, name));
-    cluster.upload_segment(site, name, 1 + site, 100);
+    cluster.upload_segment(site, name, 2 - site, 100);
     cluster.run_for(5s);
-    served_ids.at(site) = cluster.request_listing(site, {.name = name}).timeline.at(1).info.id;
+    EXPECT_EQ(cluster.list_segments(site, name).value().size(), 2);
   }
-  expect_known_issue([&] { EXPECT_EQ(served_ids[0], served_ids[1]); });
+  EXPECT_THAT(list_indexes(0), ElementsAre(0, 2));
+  EXPECT_THAT(list_indexes(1), ElementsAre(0));
+  cluster.set_isolated(0, false);
+  cluster.run_for(5s);
+  // No reader has asked for these positions.
+  cluster.kill_node(0);
+  EXPECT_THAT(list_indexes(1), ElementsAre(0, 2, 1));
+}
+
+TEST_F(TwoSiteSealTest, SurvivorHasThePositionsOfAnUnwatchedBroadcast) {
+  for (uint32_t index = 1; index < 300; ++index) {
+    cluster.run_for(200ms);
+    cluster.upload_segment(0, name, index, 100);
+  }
+  cluster.run_for(200ms);
+  cluster.kill_node(0);
+  const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  EXPECT_FALSE(listing.unavailability);
+  EXPECT_EQ(listing.timeline.size(), 300);
 }
 
 TEST_F(TwoSiteSealTest, LossOfTheSoleRegistrarReopensNoBroadcast) {

@@ -213,8 +213,21 @@ TEST_F(SegmentLogTest, MarksASegmentFromAPayloadAsSalvagedWithoutAnyCopyOfTheSal
   std::filesystem::remove(directory / "manifest");
   reopen_log();
   ASSERT_TRUE(ranges.contains(1));
+  EXPECT_TRUE(salvaged_indexes.contains(1));
   // The catalog decides whether such a segment is listed.
   EXPECT_EQ(salvaged_indexes.contains(forged_index), ranges.contains(forged_index));
+}
+
+TEST_F(SegmentLogTest, TrustsAnUnbrokenChainOfRecordsWithoutAnyCopyOfTheSalt) {
+  write_three_segments();
+  log->erase_segments({{ranges.at(1)}});
+  log.reset();
+  overwrite_bytes(0, std::string(storage::log_block_bytes, '\0'));
+  std::filesystem::remove(summary_file);
+  std::filesystem::remove(directory / "manifest");
+  reopen_log();
+  EXPECT_THAT(ranges, ElementsAre(Key(0), Key(2)));
+  EXPECT_THAT(salvaged_indexes, testing::IsEmpty());
 }
 
 TEST_F(SegmentLogTest, ReportsNewestFileThatIsCutAtARecordBoundary) {

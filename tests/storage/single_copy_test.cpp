@@ -1,10 +1,22 @@
 #include <gmock/gmock.h>
 
-#include "storage/storage_cluster.h"
+#include "storage/listing_fixture.h"
 
 // Segments that cannot get their second copy at once, or any copy.
 namespace zephyr {
 namespace {
+
+/// For each segment that site 2 lists: whether it waits for its position.
+std::vector<bool> list_waiting_flags(StorageCluster& cluster, const StreamName& name) {
+  const SegmentsListed listing = cluster.request_listing(2, {.name = name});
+  EXPECT_THAT(listing.missing_segments, testing::IsEmpty());
+  std::vector<bool> flags;
+  for (const SegmentInfo& segment : listing.segments.value()) {
+    flags.push_back(std::ranges::none_of(
+        listing.timeline, [&](const TimelineEntry& entry) { return entry.info.id == segment.id; }));
+  }
+  return flags;
+}
 
 using testing::ElementsAre;
 using testing::HasSubstr;
@@ -171,9 +183,7 @@ TEST_F(SingleCopyTest, ReportsLastSegmentAfterSessionHasEnded) {
 }
 
 TEST_F(SingleCopyTest, BroadcastRunsUntilItsHeldFramesAreRecordedOrTheReplacementDelayEnds) {
-  const auto is_running = [&] {
-    return cluster.list_segments(0, name)->back().is_stream_recording;
-  };
+  const auto is_running = [&] { return is_recording_running(cluster, 0, name); };
   uint64_t generation = 0;
   for (const Duration delay : {Duration(1s), StorageConfig().replacement_delay + 1s}) {
     const PublisherId publisher{++generation};
@@ -333,31 +343,26 @@ TEST_F(StoredSegmentTest, EdgeCrashLosesOnlyTheOpenSegment) {
 }
 
 TEST_F(StoredSegmentTest, MarksLaterSegmentsUntilAnIncompleteOneIsUploaded) {
-  const auto is_incomplete = [](bool value) {
-    return testing::Field(&SegmentInfo::is_incomplete, value);
-  };
   send_frames({0, 1, 2, 3, 5, 6, 7, 8, 9});
-  EXPECT_THAT(cluster.list_segments(2, name).value(),
-              ElementsAre(is_incomplete(false), is_incomplete(true)));
+  EXPECT_THAT(list_waiting_flags(cluster, name), ElementsAre(false, true));
   ASSERT_TRUE(get_storage(0).upload_segment({{}, 1, encode_segment({3, 4, 5})}, cluster.now));
   cluster.run_for(1s);
-  EXPECT_THAT(cluster.list_segments(2, name).value(), testing::Each(is_incomplete(false)));
+  EXPECT_THAT(list_waiting_flags(cluster, name), ElementsAre(false, false, false));
+  EXPECT_FALSE(cluster.list_segments(2, name).value().at(1).is_incomplete);
 }
 
 TEST_F(StoredSegmentTest, MarksLaterSegmentsUntilAnAbsentOneIsUploaded) {
   send_frames({0, 1, 2, 6, 7, 8, 9});
   ASSERT_TRUE(get_storage(0).upload_segment({{}, 0, encode_segment({0, 1, 2})}, cluster.now));
   cluster.run_for(1s);
-  const auto segments = cluster.list_segments(2, name).value();
-  ASSERT_EQ(segments.size(), 2);
-  EXPECT_TRUE(segments.back().is_incomplete);
-  EXPECT_TRUE(segments.back().follows_awaited_upload);
+  EXPECT_THAT(list_waiting_flags(cluster, name), ElementsAre(false, true));
+  EXPECT_FALSE(cluster.list_segments(2, name).value().back().is_incomplete);
   stop_session();
   start_session(0, 2);
-  EXPECT_TRUE(cluster.list_segments(2, name).value().back().is_incomplete);
+  EXPECT_TRUE(list_waiting_flags(cluster, name).back());
   ASSERT_TRUE(get_storage(0).upload_segment({{}, 1, encode_segment({3, 4, 5})}, cluster.now));
   cluster.run_for(1s);
-  EXPECT_FALSE(cluster.list_segments(2, name).value().back().is_incomplete);
+  EXPECT_THAT(list_waiting_flags(cluster, name), ElementsAre(false, false, false));
 }
 
 TEST_F(StoredSegmentTest, MarksNoLaterSegmentOnceThePublisherHasDiscardedAnIncompleteOne) {
@@ -367,6 +372,7 @@ TEST_F(StoredSegmentTest, MarksNoLaterSegmentOnceThePublisherHasDiscardedAnIncom
   const SegmentInfo last = cluster.list_segments(2, name).value().back();
   EXPECT_EQ(last.id.index, 2);
   EXPECT_FALSE(last.is_incomplete);
+  EXPECT_FALSE(cluster.request_listing(2, {.name = name}).timeline.at(2).is_late);
 }
 
 TEST_F(StoredSegmentTest, MarksTheSuccessorsOfAnIncompleteSegmentAfterARestart) {
@@ -375,7 +381,7 @@ TEST_F(StoredSegmentTest, MarksTheSuccessorsOfAnIncompleteSegmentAfterARestart) 
   cluster.start_node(0);
   cluster.run_for(5s);
   start_session(0, 2);
-  EXPECT_TRUE(cluster.list_segments(2, name).value().back().is_incomplete);
+  EXPECT_TRUE(list_waiting_flags(cluster, name).back());
 }
 
 TEST_F(StoredSegmentTest, StoresIncompleteSegmentsAfter24Days) {
@@ -498,14 +504,10 @@ TEST(OneRegionListingTest, MarksTheSuccessorsOfASegmentThatWaitsForAHungDisk) {
   record_keyframe();
   cluster.set_full(0, true);
   record_keyframe();
-  std::vector<SegmentInfo> segments = cluster.list_segments(2, name).value();
-  ASSERT_EQ(segments.size(), 2);
-  EXPECT_TRUE(segments.back().is_incomplete);
+  EXPECT_THAT(list_waiting_flags(cluster, name), ElementsAre(false, true));
 
   cluster.run_for(10s);
-  segments = cluster.list_segments(2, name).value();
-  ASSERT_EQ(segments.size(), 3);
-  EXPECT_FALSE(segments.back().is_incomplete);
+  EXPECT_THAT(list_waiting_flags(cluster, name), ElementsAre(false, false, false));
 }
 
 TEST(OneRegionListingTest, MarksALaterBroadcastWhileASegmentWaitsForAHungDisk) {
@@ -519,10 +521,7 @@ TEST(OneRegionListingTest, MarksALaterBroadcastWhileASegmentWaitsForAHungDisk) {
     storage.record_frame({.media = make_keyframe(2s, 50, 0)}, cluster.now);
     cluster.run_for(1s);
   }
-  const std::vector<SegmentInfo> segments = cluster.list_segments(2, name).value();
-  ASSERT_EQ(segments.size(), 1);
-  EXPECT_TRUE(segments.back().is_incomplete);
-  EXPECT_TRUE(segments.back().follows_awaited_upload);
+  EXPECT_THAT(list_waiting_flags(cluster, name), ElementsAre(true));
 
   cluster.run_for(10s);
   EXPECT_EQ(cluster.list_segments(2, name).value().size(), 2);
@@ -542,16 +541,15 @@ TEST(OneRegionListingTest, MarksAFinishedBroadcastOnlyIfItWasNotListedBeforeTheP
       cluster.run_for(1s);
       ASSERT_TRUE(cluster.list_segments(2, name));
     }
-    std::vector<SegmentInfo> segments = cluster.list_segments(2, name).value();
-    ASSERT_EQ(segments.size(), 1);
-    EXPECT_EQ(segments.back().is_incomplete, is_stored_later);
-    EXPECT_EQ(segments.back().is_generation_finished, !is_stored_later);
+    EXPECT_THAT(list_waiting_flags(cluster, name), ElementsAre(is_stored_later));
+    const SegmentsListed listing = cluster.request_listing(2, {.name = name});
+    const auto broadcast = std::ranges::find(listing.broadcasts, 2, &BroadcastInfo::generation);
+    ASSERT_NE(broadcast, listing.broadcasts.end());
+    EXPECT_EQ(broadcast->is_finished, !is_stored_later);
 
     cluster.run_for(10s);
-    segments = cluster.list_segments(2, name).value();
-    ASSERT_EQ(segments.size(), 2);
-    EXPECT_FALSE(segments.back().is_incomplete);
-    EXPECT_FALSE(segments.back().is_stream_recording);
+    EXPECT_THAT(list_waiting_flags(cluster, name), ElementsAre(false, false));
+    EXPECT_FALSE(is_recording_running(cluster, 2, name));
   }
 }
 

@@ -4,7 +4,6 @@
 
 #include <numeric>
 
-#include "known_issue.h"
 #include "storage/spool/frame_journal.h"
 #include "storage/spool/ledger_format.h"
 #include "storage/storage_cluster.h"
@@ -196,13 +195,26 @@ TEST_F(RefusedUploadTest, UploadsOfTheResumedPublisherReplaceTheGaps) {
   EXPECT_THAT(list_positions(), ElementsAre(Key(0), Key(1), Key(2), Key(3)));
 }
 
-TEST_F(RefusedUploadTest, KnownIssueUploadAtAnotherEdgeIsNotCountedAsLost) {
+TEST_F(RefusedUploadTest, UploadAtAnotherEdgeIsNotCountedAsLost) {
   upload_segment(1, 1);
   upload_segment(1, 2);
   cluster.start_node(0);
   cluster.run_for(10s);
   ASSERT_THAT(cluster.list_segments(0, name).value(), SizeIs(3));
-  expect_known_issue([&] { EXPECT_EQ(get_storage().get_status().lost_segment_count, 0); });
+  EXPECT_EQ(get_storage().get_status().lost_segment_count, 0);
+}
+
+TEST_F(RefusedUploadTest, LaterUploadTakesBackOnlyItsOwnLoss) {
+  cluster.start_node(0);
+  cluster.run_for(10s);
+  ASSERT_EQ(get_storage().get_status().lost_segment_count, 2);
+  upload_segment(1, 1);
+  cluster.run_for(40s);
+  for (int boot = 0; boot < 2; ++boot) {
+    EXPECT_EQ(get_storage().get_status().lost_segment_count, 1);
+    restart_edge();
+    cluster.run_for(5s);
+  }
 }
 
 TEST_F(RefusedUploadTest, GapsWithoutUploadAreLostOnceTheBroadcastEnds) {
@@ -369,12 +381,12 @@ INSTANTIATE_TEST_SUITE_P(Seeds, HeldFrameTest, testing::Range<uint64_t>(0, 20));
 TEST(LedgerFormatTest, OmitsTheGapsThatExceedASlotAndKeepsTheCount) {
   const StreamName name = make_stream_name(std::string(StreamName::max_length, 'a'));
   storage::LedgerContent content{.version = 3, .lost_count = 5000};
-  content.uncommitted_gaps.assign(5000, {name, {name.get_id(), 1, 2, 3}, 2s});
+  content.gaps.assign(5000, {name, {name.get_id(), 1, 2, 3}, 2s});
   Bytes bytes = storage::encode_ledger(content);
   EXPECT_LE(bytes.size(), SpoolDisk::ledger_slot_bytes);
   const storage::LedgerContent parsed = storage::parse_ledger(bytes).value();
-  ASSERT_GT(parsed.uncommitted_gaps.size(), 1000);
-  content.uncommitted_gaps.resize(parsed.uncommitted_gaps.size());
+  ASSERT_GT(parsed.gaps.size(), 1000);
+  content.gaps.resize(parsed.gaps.size());
   EXPECT_EQ(parsed, content);
   bytes[100] ^= 1;
   EXPECT_FALSE(storage::parse_ledger(bytes));

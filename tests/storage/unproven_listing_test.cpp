@@ -1,4 +1,3 @@
-#include "known_issue.h"
 #include "storage/listing_fixture.h"
 
 // What a listing says about a recording that no quorum of the catalog describes.
@@ -26,8 +25,9 @@ class PartialListingTest : public ListingTest {
   }
 
   void expect_running_broadcast() {
-    const bool is_finished = request_partial_listing(1).is_finished;
-    expect_known_issue([&] { EXPECT_FALSE(is_finished); });
+    const SegmentsListed listing = request_partial_listing(1);
+    EXPECT_FALSE(listing.is_finished);
+    EXPECT_FALSE(listing.broadcasts.at(0).is_finished);
   }
 };
 
@@ -41,14 +41,14 @@ TEST_F(PartialListingTest, ReopensNoBroadcastThatEndedBeforeAPartition) {
   EXPECT_TRUE(request_partial_listing(1).is_finished);
 }
 
-TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningDuringLongPartition) {
+TEST_F(PartialListingTest, KeepsBroadcastRunningDuringLongPartition) {
   record_segment(6, 0);
   set_cell_isolated(true);
   cluster.run_for(40s);
   expect_running_broadcast();
 }
 
-TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningThatCanResumeBeyondAPartition) {
+TEST_F(PartialListingTest, KeepsBroadcastRunningThatCanResumeBeyondAPartition) {
   ASSERT_TRUE(cluster.get_node(0).storage->start_recording(
       static_cast<PublisherId>(name.get_id()), name,
       {.generation = 1, .start_nonce = 7, .attempt = 1}, {.has_client_segments = true}));
@@ -60,7 +60,7 @@ TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningThatCanResumeBeyondAPa
   expect_running_broadcast();
 }
 
-TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningAfterRestartDuringPartition) {
+TEST_F(PartialListingTest, KeepsBroadcastRunningAfterRestartDuringPartition) {
   const size_t holder_site = cluster.find_holders(record_segment(6, 0)).front();
   set_cell_isolated(true);
   restart_node(holder_site);
@@ -68,7 +68,7 @@ TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningAfterRestartDuringPart
   expect_running_broadcast();
 }
 
-TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningAfterRestartOfBothHolders) {
+TEST_F(PartialListingTest, KeepsBroadcastRunningAfterRestartOfBothHolders) {
   const std::vector<size_t> holder_sites = cluster.find_holders(record_segment(0, 0));
   set_cell_isolated(true);
   for (const size_t site : holder_sites) {
@@ -78,7 +78,7 @@ TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningAfterRestartOfBothHold
   expect_running_broadcast();
 }
 
-TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningAcrossShortReturnsOfTheCell) {
+TEST_F(PartialListingTest, KeepsBroadcastRunningAcrossShortReturnsOfTheCell) {
   for (const size_t site : member_sites) {
     cluster.get_node(site).live_generation = 1;
   }
@@ -92,7 +92,7 @@ TEST_F(PartialListingTest, KnownIssueKeepsBroadcastRunningAcrossShortReturnsOfTh
   }
 }
 
-TEST_F(PartialListingTest, KnownIssueStatesSegmentWhileOneCopyIsCorruptAndTheOtherIsDown) {
+TEST_F(PartialListingTest, StatesSegmentWhileOneCopyIsCorruptAndTheOtherIsDown) {
   const SegmentId id = record_on_two_pairs();
   lose_catalog();
   cluster.kill_node(remote_site);
@@ -101,7 +101,7 @@ TEST_F(PartialListingTest, KnownIssueStatesSegmentWhileOneCopyIsCorruptAndTheOth
   for (const Duration duration : {0s, 40s}) {
     cluster.run_for(duration);
     const std::vector<SegmentId> missing_ids = request_partial_listing(2).missing_segments;
-    expect_known_issue([&] { EXPECT_THAT(missing_ids, testing::ElementsAre(id)); });
+    EXPECT_THAT(missing_ids, testing::ElementsAre(id));
   }
 }
 
@@ -123,10 +123,12 @@ TEST(RebuiltCatalogTest, OmitsNoSalvagedSegment) {
   const SegmentsListed listing = cluster.request_listing(0, {.name = name});
   const size_t entry_count = listing.segments.value().size() + listing.missing_segments.size();
   EXPECT_EQ(entry_count, 3);
+  cluster.allows_partial = true;
+  EXPECT_TRUE(cluster.fetch_segment(0, name, cluster.list_segments(0, name).value().at(2).id));
 }
 
 /// Without the log's salt, the scanner has taken a part of a payload for a segment.
-TEST(RebuiltCatalogTest, KnownIssueListsNoSegmentFromAPayload) {
+TEST(RebuiltCatalogTest, ListsNoSegmentFromAPayload) {
   StorageCluster cluster({}, /*region_count=*/1, /*sites_per_region=*/1);
   const StreamName name = make_stream_name("show");
   cluster.upload_segment(0, name, 0, 100);
@@ -145,9 +147,13 @@ TEST(RebuiltCatalogTest, KnownIssueListsNoSegmentFromAPayload) {
   node.metadata.restore_snapshot({});
   cluster.start_node(0);
   cluster.run_for(60s);
-  const size_t segment_count = cluster.list_segments(0, name).value().size();
-  ASSERT_GE(segment_count, 1);
-  expect_known_issue([&] { EXPECT_EQ(segment_count, 1); });
+  const SegmentsListed listing = cluster.request_listing(0, {.name = name});
+  EXPECT_EQ(listing.segments.value().size(), 1);
+  EXPECT_EQ(listing.timeline.size(), 1);
+  EXPECT_FALSE(cluster.fetch_segment(0, name, forged.record.id));
+  // It could as well be a segment, so no listing omits it silently.
+  EXPECT_THAT(listing.missing_segments, testing::ElementsAre(forged.record.id));
+  EXPECT_THAT(listing.unavailability.value().message, testing::HasSubstr("damaged log file"));
 }
 
 }  // namespace

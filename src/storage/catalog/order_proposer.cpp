@@ -10,6 +10,11 @@ constexpr size_t max_batch_size = 256;
 
 void OrderProposer::handle_request(const Caller& caller, const StreamName& name,
                                    const catalog_pb::ReplaceOrder& request, TimePoint now) {
+  if (const NodeId local_node = context_.view.get_local_node();
+      context_.find_sole_proposer(name).value_or(local_node) != local_node) {
+    send_result(caller, name, nullptr, now);
+    return;
+  }
   const auto [queue, is_idle] = queues_.try_emplace(get_record_key(name));
   if (queue->second.size() < max_batch_size) {
     queue->second.push_back(
@@ -38,27 +43,50 @@ void OrderProposer::start_round(const StreamName& name, TimePoint now) {
         digest = compute_order_digest(delta.order);
       }
     }
-    const auto send_result = [this, name, batch, delta](const CatalogWrite& result,
-                                                        TimePoint end_time) {
-      finish_round(name, batch, result.is_visible ? &delta : nullptr, end_time);
-    };
-    context_.catalog.merge_record(name, delta, send_result, time);
+    accept_order(name, batch, delta, time);
   };
   const CatalogTable::Row* row = table_.find_row(key, now);
   context_.catalog.prepare_order(name, row == nullptr ? Ballot::none : row->record.order_promise,
                                  std::move(propose_order), now);
 }
 
-void OrderProposer::finish_round(const StreamName& name, const Batch& batch,
-                                 const CatalogRecord* committed, TimePoint now) {
+void OrderProposer::accept_order(const StreamName& name, const Batch& batch,
+                                 const CatalogRecord& delta, TimePoint now) {
+  const auto send_accept = [this, name, batch, delta](bool is_synced, TimePoint time) {
+    if (!is_synced) {
+      finish_round(name, batch, nullptr, time);
+      return;
+    }
+    const auto handle_result = [this, name, batch, delta](const CatalogWrite& result,
+                                                          TimePoint end_time) {
+      finish_round(name, batch, result.is_visible ? &delta : nullptr, end_time);
+    };
+    context_.catalog.merge_record(name, delta, handle_result, time);
+  };
+  if (!context_.find_sole_proposer(name)) {
+    send_accept(/*is_synced=*/true, now);
+    return;
+  }
+  // The other member serves what it has accepted, so a later round without it must find that here.
+  table_.merge_record(get_record_key(name), delta, now);
+  table_.wait_for_sync(get_record_key(name), send_accept, now);
+}
+
+void OrderProposer::send_result(const Caller& caller, const StreamName& name,
+                                const CatalogRecord* committed, TimePoint now) {
   pb::Response response;
   catalog_pb::Response& result = *response.mutable_catalog();
   if (committed != nullptr) {
     response.set_status(pb::STATUS_OK);
     encode_record(name.get_id(), *committed, result.add_records());
   }
+  context_.rpc.send_response(caller, std::move(response), {}, now);
+}
+
+void OrderProposer::finish_round(const StreamName& name, const Batch& batch,
+                                 const CatalogRecord* committed, TimePoint now) {
   for (const Proposal& proposal : batch) {
-    context_.rpc.send_response(proposal.caller, response, {}, now);
+    send_result(proposal.caller, name, committed, now);
   }
   if (const auto queue = queues_.find(get_record_key(name)); queue->second.empty()) {
     queues_.erase(queue);

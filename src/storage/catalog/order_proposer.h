@@ -22,6 +22,11 @@ class OrderProposer {
   using Batch = std::vector<Proposal>;
 
   void start_round(const StreamName& name, TimePoint now);
+  void accept_order(const StreamName& name, const Batch& batch, const CatalogRecord& delta,
+                    TimePoint now);
+  /// `committed` is null after a failure.
+  void send_result(const Caller& caller, const StreamName& name, const CatalogRecord* committed,
+                   TimePoint now);
   void finish_round(const StreamName& name, const Batch& batch, const CatalogRecord* committed,
                     TimePoint now);
 

@@ -51,8 +51,10 @@ absl::btree_map<SegmentId, SegmentId> list_unpositioned_ids(const CatalogRecord&
   auto ids = list_current_versions(record);
   absl::erase_if(ids, [&](const auto& version) {
     const auto& [id, stored_id] = version;
-    return id < record.order.trim_point ||
-           positions.contains(stored_id, !record.entries.at(stored_id).has_bytes());
+    // The order can be newer than the entry, whose gap has been filled since.
+    return id < record.order.trim_point || positions.contains(stored_id, /*is_gap=*/false) ||
+           (!record.entries.at(stored_id).has_bytes() &&
+            positions.contains(stored_id, /*is_gap=*/true));
   });
   return ids;
 }
@@ -191,6 +193,20 @@ OrderExtension extend_order(StreamId stream, const CatalogRecord& record, const 
     append_late_entries();
   }
   return extension;
+}
+
+std::optional<SegmentOrder> continue_order(const CatalogRecord& record) {
+  OrderExtension extension{record.order};
+  SegmentId& next_id = extension.order.next_id;
+  for (; next_id.index != 0 && has_bytes(record, next_id); ++next_id.index) {
+    append_entry(extension, next_id, record.entries.at(next_id), /*is_late=*/false);
+  }
+  const bool has_unapplied_seal =
+      std::any_of(record.broadcasts.lower_bound(next_id.generation), record.broadcasts.end(),
+                  [](const auto& broadcast) { return broadcast.second.is_sealed; });
+  return has_unapplied_seal || !list_unpositioned_ids(record, extension.order).empty()
+             ? std::nullopt
+             : std::optional(std::move(extension.order));
 }
 
 SegmentOrder trim_order(const CatalogRecord& record, const SegmentId& trim_point) {

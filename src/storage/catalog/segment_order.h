@@ -40,6 +40,10 @@ absl::btree_map<SegmentId, SegmentId> list_current_versions(const CatalogRecord&
 /// awaited, and late entries between broadcasts.
 OrderExtension extend_order(StreamId stream, const CatalogRecord& record, const OrderHints& hints);
 
+/// For a part of a record: appends the entries with bytes that directly follow the last position.
+/// Returns nothing if another entry or a seal of `record` then needs `extend_order`.
+std::optional<SegmentOrder> continue_order(const CatalogRecord& record);
+
 /// Removes the leading positions whose ids are below `trim_point`. `record` has their entries.
 SegmentOrder trim_order(const CatalogRecord& record, const SegmentId& trim_point);
 

@@ -19,7 +19,7 @@ Bytes encode_ledger(const LedgerContent& content) {
   ByteWriter writer(body);
   writer.write_varint(content.version);
   writer.write_varint(content.lost_count);
-  for (const LostSegment& gap : content.uncommitted_gaps) {
+  for (const LostSegment& gap : content.gaps) {
     if (body.size() > max_ledger_body_bytes) {
       break;
     }
@@ -50,7 +50,7 @@ Result<LedgerContent> parse_ledger(ByteSpan bytes) {
     if (!name) {
       return std::unexpected(name.error());
     }
-    content.uncommitted_gaps.push_back(
+    content.gaps.push_back(
         {std::move(*name), read_segment_id(reader), Duration(reader.read_signed_varint())});
   }
   if (!reader.is_valid()) {

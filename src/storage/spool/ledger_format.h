@@ -22,7 +22,7 @@ struct LedgerContent {
   /// Rises with each write.
   uint64_t version = 0;
   uint64_t lost_count = 0;
-  std::vector<LostSegment> uncommitted_gaps;
+  std::vector<LostSegment> gaps;
 
   bool operator==(const LedgerContent&) const = default;
 };

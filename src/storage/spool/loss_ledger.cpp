@@ -8,6 +8,8 @@ namespace zephyr::storage {
 namespace {
 
 constexpr Duration ledger_retry_delay = 1s;
+/// A publisher that resumes at another edge can upload a lost segment until the seal.
+constexpr Duration gap_review_interval = 30s;
 /// Beyond this many records a loss is counted, but its gap is not retried.
 constexpr size_t max_ledger_record_count = 16'384;
 
@@ -26,7 +28,7 @@ LossLedger::LossLedger(SpoolDisk& disk, TimerQueue& timers, BroadcastWriter& bro
   version_ = newest.version;
   lost_count_ = newest.lost_count;
   bool is_outdated = false;
-  for (const LostSegment& gap : newest.uncommitted_gaps) {
+  for (const LostSegment& gap : newest.gaps) {
     // The process has ended between the write of the segment and that of the ledger.
     if (std::ranges::binary_search(spooled_files, SpoolKey{gap.id}, {}, &SpoolFile::key)) {
       lost_count_ -= std::min<uint64_t>(lost_count_, 1);
@@ -79,7 +81,7 @@ void LossLedger::record_loss(const LostSegment& segment, bool is_proven, TimePoi
     ++lost_count_;
     --at_risk_count_;
   }
-  if (!record.awaits_commit() || records_.size() > max_ledger_record_count) {
+  if (!record.is_proven || record.is_final || records_.size() > max_ledger_record_count) {
     overflow_count_ += record.awaits_commit() ? 1 : 0;
     erase_record(segment.id, now);
   }
@@ -91,27 +93,40 @@ void LossLedger::start_commit(const SegmentId& id, TimePoint now) {
 }
 
 void LossLedger::commit_record(const SegmentId& id, TimePoint now) {
-  const auto handle_result = [this, id](bool is_committed, TimePoint time) {
-    const auto record = records_.find(id);
-    if (record == records_.end() || !record->second.awaits_commit()) {
-      return;
-    }
-    if (!is_committed) {
-      timers_.schedule_timer(time + ledger_retry_delay,
-                             std::bind_front(&LossLedger::commit_record, this, id));
-      return;
-    }
-    record->second.is_committed = true;
-    broadcasts_.remove_uncommitted_gap(id, time);
-    if (record->second.is_lost) {
-      records_.erase(record);
-    }
-    write_ledger();
-  };
-  if (const auto record = records_.find(id);
-      record != records_.end() && record->second.awaits_commit()) {
+  if (const auto record = records_.find(id); record != records_.end()) {
     const LostSegment& gap = record->second.segment;
-    broadcasts_.commit_gap(gap.name, id, gap.duration, handle_result, now);
+    broadcasts_.commit_gap(gap.name, id, gap.duration,
+                           std::bind_front(&LossLedger::handle_commit, this, id), now);
+  }
+}
+
+void LossLedger::handle_commit(const SegmentId& id, const CatalogWrite& result, TimePoint now) {
+  const auto entry = records_.find(id);
+  if (entry == records_.end() || !entry->second.is_proven) {
+    return;
+  }
+  Record& record = entry->second;
+  if (result.has_quorum && !std::exchange(record.is_committed, true)) {
+    broadcasts_.remove_uncommitted_gap(id, now);
+  }
+  const CatalogEntry* committed = result.record.find_entry(id);
+  // A shorter segment is a prefix from the journal.
+  const bool is_replaced = committed != nullptr && committed->has_bytes() &&
+                           committed->duration >= record.segment.duration;
+  const auto broadcast = result.record.broadcasts.find(id.generation);
+  record.is_final = result.has_quorum &&
+                    (committed == nullptr ||
+                     (broadcast != result.record.broadcasts.end() && broadcast->second.is_sealed));
+  if (record.is_lost && record.is_committed && (is_replaced || record.is_final)) {
+    if (is_replaced && lost_count_ != 0) {
+      --lost_count_;
+      ++replaced_count_;
+    }
+    records_.erase(entry);
+    write_ledger();
+  } else {
+    timers_.schedule_timer(now + (record.is_committed ? gap_review_interval : ledger_retry_delay),
+                           std::bind_front(&LossLedger::commit_record, this, id));
   }
 }
 
@@ -121,9 +136,12 @@ void LossLedger::write_ledger() {
     return;
   }
   LedgerContent content{version_ + 1, lost_count_ + at_risk_count_};
-  for (const auto& [id, record] : records_) {
-    if (record.awaits_commit()) {
-      content.uncommitted_gaps.push_back(record.segment);
+  // A full slot omits the last ones.
+  for (const bool is_committed : {false, true}) {
+    for (const auto& [id, record] : records_) {
+      if (record.is_proven && record.is_committed == is_committed) {
+        content.gaps.push_back(record.segment);
+      }
     }
   }
   const auto handle_result = [this, count = content.lost_count](const Result<void>& result,
@@ -147,7 +165,8 @@ void LossLedger::write_ledger() {
 
 void LossLedger::collect_metrics(MetricsSink& sink) const {
   sink.add_counter("storage_dropped_segments_total",
-                   "Segments lost because no disk had room, over all boots.", lost_count_);
+                   "Segments lost because no disk had room, over all boots.",
+                   lost_count_ + replaced_count_);
   sink.add_counter("storage_unrecorded_gaps_total",
                    "Lost segments whose gap was not committed because the ledger was full.",
                    overflow_count_);

@@ -12,7 +12,8 @@ namespace zephyr::storage {
 
 /// Counts lost segments across restarts, and commits those of a broadcast as gaps. A segment that
 /// only memory holds is *at risk*: the disk counts it as lost already, so a crash needs no write.
-/// A gap that is not committed yet delays the seal of its broadcast.
+/// A gap that is not committed yet delays the seal of its broadcast. A loss is taken back if the
+/// publisher uploads the segment at another edge.
 class LossLedger {
  public:
   /// `spooled_files` are those of `SpoolDisk::list_files`.
@@ -39,6 +40,8 @@ class LossLedger {
     bool is_proven = false;
     bool is_committed = false;
     bool is_lost = false;
+    /// The broadcast is sealed or trimmed, so no upload will replace the gap.
+    bool is_final = false;
 
     [[nodiscard]] bool awaits_commit() const { return is_proven && !is_committed; }
   };
@@ -46,14 +49,17 @@ class LossLedger {
   void start_commit(const SegmentId& id, TimePoint now);
   void erase_record(const SegmentId& id, TimePoint now);
   void commit_record(const SegmentId& id, TimePoint now);
+  void handle_commit(const SegmentId& id, const CatalogWrite& result, TimePoint now);
   void write_ledger();
 
   SpoolDisk& disk_;
   TimerQueue& timers_;
   BroadcastWriter& broadcasts_;
-  /// The segments at risk, and the lost ones whose gap is not committed.
+  /// The segments at risk, and the lost ones whose gap is not committed or not final.
   std::map<SegmentId, Record> records_;
   uint64_t lost_count_ = 0;
+  /// Lost segments that have been stored after all, since the boot.
+  uint64_t replaced_count_ = 0;
   uint64_t at_risk_count_ = 0;
   /// The sum of both in the last write that has ended.
   uint64_t written_count_ = 0;

@@ -16,8 +16,16 @@ struct Shape {
 
 /// Shards of 3, 3, 5, 3, 2 and 1 members.
 constexpr std::array<Shape, 6> shapes{{{3, 1}, {2, 3}, {2, 5}, {1, 3}, {2, 1}, {1, 1}}};
+
+/// What deletes segments.
+enum class Deletion : uint8_t { none, by_age, by_size, on_request };
+constexpr size_t deletion_count = 4;
+constexpr Duration retention_age = 20s;
+/// About 20 segments.
+constexpr uint64_t retention_bytes = 1500;
+
 constexpr int step_count = 1200;
-/// The remainder selects the shape and the retention, so a failed seed can become a parameter.
+/// The remainder selects the shape and the deletion, so a failed seed can become a parameter.
 constexpr uint64_t seeds_per_shuffle = 1000;
 
 uint64_t get_seed(uint64_t parameter) {
@@ -33,6 +41,10 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
     std::set<SegmentId> acknowledged_ids;
     uint64_t end_position = 0;
     std::set<uint64_t> finished_generations;
+    /// The segments below it are deleted.
+    SegmentId trim_point;
+    /// The positions have been lost since the request.
+    bool is_obsolete = false;
   };
 
   struct Session {
@@ -94,6 +106,7 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
         draw(0.7) ? next_index++ : next_index - cluster.random() % std::min(4U, next_index + 1));
     const SegmentId id{name.get_id(), session.epoch.generation, 7, index};
     if (Storage* storage = find_storage(session)) {
+      upload_times.try_emplace(id, cluster.now);
       ASSERT_TRUE(storage->upload_segment(
           {session.publisher, index, create_bytes(session.site, id)}, cluster.now));
     }
@@ -101,6 +114,52 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
 
   static SharedBytes create_bytes(size_t site, const SegmentId& id) {
     return make_segment(id, 10 + site % 2, 0);
+  }
+
+  void request_deletion(size_t site) {
+    if (const auto& storage = cluster.get_node(site).storage) {
+      const uint64_t generation = epoch.generation - cluster.random() % 2;
+      requested_generation = std::max(requested_generation, generation);
+      // A running broadcast keeps the segments that follow the request.
+      const auto end = knowledge.acknowledged_ids.lower_bound({name.get_id(), generation + 1});
+      SegmentId point = end == knowledge.acknowledged_ids.begin() ? SegmentId() : *std::prev(end);
+      point.index += point == SegmentId() ? 0 : 1;
+      const auto handle_result = [this, point](const Result<void>& result, TimePoint) {
+        knowledge.trim_point = std::max(knowledge.trim_point, result ? point : SegmentId());
+      };
+      storage->delete_recordings(name, generation, handle_result, cluster.now);
+    }
+  }
+
+  /// Whether the deletion of `id` is justified. A trim also deletes all lower ids.
+  [[nodiscard]] bool may_be_deleted(const SegmentId& id) const {
+    if (deletion == Deletion::by_age) {
+      return cluster.now - upload_times.at(id) >= retention_age;
+    }
+    if (deletion == Deletion::by_size) {
+      return id <= last_excess_id;
+    }
+    return id.generation <= requested_generation;
+  }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end_time = cluster.now + duration; cluster.now < end_time;) {
+      cluster.run_for(5ms);
+      update_last_excess_id();
+    }
+  }
+
+  void update_last_excess_id() {
+    for (size_t site = 0; site < cluster.get_site_count() && deletion == Deletion::by_size;
+         ++site) {
+      size_t size_bytes = 0;
+      SegmentId last_id = last_excess_id;
+      for (const auto& [location, entry] : cluster.get_node(site).disk.get_snapshot()) {
+        size_bytes += entry.bytes.size();
+        last_id = std::max(last_id, entry.record.id);
+      }
+      last_excess_id = size_bytes > retention_bytes ? last_id : last_excess_id;
+    }
   }
 
   /// At most one node at a time loses its state, and only while the others have recovered.
@@ -114,6 +173,15 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
       const Backup backup = draw(0.5) ? backups[site] : Backup();
       node.metadata.restore_snapshot(backup.metadata);
       node.disk.restore_snapshot(backup.segments);
+      // The proposer of two members had the only copy of the positions that it committed alone.
+      if (cluster.get_site_count() == 2 && site == 0) {
+        positions.clear();
+        knowledge.end_position = 0;
+        knowledge.finished_generations.clear();
+        for (auto& [other, earlier] : requests) {
+          earlier.is_obsolete = true;
+        }
+      }
     }
     cluster.start_node(site);
   }
@@ -186,17 +254,34 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
         ASSERT_EQ(info.size_bytes, acknowledged_sizes.at(info.id));
       }
     }
+    ASSERT_TRUE(ids.empty() || *ids.begin() >= earlier.trim_point)
+        << "deleted segment " << format_segment_id(*ids.begin());
     for (const SegmentId& id : earlier.acknowledged_ids) {
-      const bool may_be_trimmed = has_retention && (ids.empty() || id < *ids.begin());
-      ASSERT_TRUE(ids.contains(id) || may_be_trimmed) << format_segment_id(id);
+      if (!ids.contains(id)) {
+        ASSERT_TRUE((ids.empty() || id < *ids.begin()) && may_be_deleted(id))
+            << format_segment_id(id);
+      }
+    }
+  }
+
+  /// An id has a second position only as the late fill of a gap.
+  static void check_duplicates(std::span<const TimelineEntry> timeline) {
+    std::map<SegmentId, const TimelineEntry*> previous_entries;
+    for (const TimelineEntry& entry : timeline) {
+      if (const TimelineEntry* previous = std::exchange(previous_entries[entry.info.id], &entry)) {
+        ASSERT_TRUE(previous->info.size_bytes == 0 && entry.is_late && entry.info.size_bytes != 0)
+            << fmt::format("segment {} at positions {} ({} bytes) and {} ({} bytes)",
+                           format_segment_id(entry.info.id), previous->position,
+                           previous->info.size_bytes, entry.position, entry.info.size_bytes);
+      }
     }
   }
 
   void check_positions(const SegmentsListed& listing, const Knowledge& earlier) {
-    // A shard of one or two members also serves positions that it could not commit.
-    if (listing.unavailability || cluster.get_site_count() <= 2) {
+    if (listing.is_order_provisional || earlier.is_obsolete) {
       return;
     }
+    check_duplicates(listing.timeline);
     ++checked_listing_count;
     for (const TimelineEntry& entry : listing.timeline) {
       const auto value = std::pair(entry.info.id, entry.is_late);
@@ -206,7 +291,10 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
                    earlier.finished_generations.contains(entry.info.id.generation));
       knowledge.end_position = std::max(knowledge.end_position, entry.position + 1);
     }
-    if (!listing.timeline.empty() || !has_retention) {
+    if (cluster.get_site_count() == 2) {
+      return;
+    }
+    if (!listing.timeline.empty() || deletion == Deletion::none) {
       ASSERT_GE(listing.timeline.empty() ? 0 : listing.timeline.back().position + 1,
                 earlier.end_position);
     }
@@ -233,14 +321,20 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
     if (draw(0.02 * static_cast<double>(cluster.get_site_count()))) {
       heal_node(draw_site());
     }
+    if (deletion == Deletion::on_request && draw(0.005)) {
+      request_deletion(draw_site());
+    }
     request_listing(draw_site());
-    cluster.run_for(5ms * (1 + cluster.random() % 30));
+    run_for(5ms * (1 + cluster.random() % 30));
     collect_results();
   }
 
   const Shape shape = shapes[GetParam() % seeds_per_shuffle % shapes.size()];
-  const bool has_retention = GetParam() % seeds_per_shuffle / shapes.size() % 2 == 1;
-  StorageCluster cluster{{.retention_age = has_retention ? 20s : 0s, .replacement_delay = 2s},
+  const Deletion deletion =
+      static_cast<Deletion>(GetParam() % seeds_per_shuffle / shapes.size() % deletion_count);
+  StorageCluster cluster{{.retention_age = deletion == Deletion::by_age ? retention_age : 0s,
+                          .retention_bytes = deletion == Deletion::by_size ? retention_bytes : 0,
+                          .replacement_delay = 2s},
                          shape.region_count,
                          shape.sites_per_region,
                          get_seed(GetParam())};
@@ -255,6 +349,11 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
   std::map<size_t, Knowledge> requests;
   std::map<SegmentId, size_t> acknowledged_sizes;
   std::map<uint64_t, std::pair<SegmentId, bool>> positions;
+  std::map<SegmentId, TimePoint> upload_times;
+  /// The highest one of a deletion request.
+  uint64_t requested_generation = 0;
+  /// The highest id that a store has had while it exceeded `retention_bytes`.
+  SegmentId last_excess_id;
   size_t checked_listing_count = 0;
 };
 
@@ -277,14 +376,13 @@ TEST_P(CatalogProtocolTest, ListsEveryAcknowledgedSegmentAtOnePosition) {
   while (!sessions.empty()) {
     stop_oldest_session();
   }
-  cluster.run_for(15s);
+  run_for(15s);
   collect_results();
   const SegmentsListed listing = cluster.request_listing(0, {.name = name, .allows_partial = true});
   check_entries(listing, knowledge);
   check_positions(listing, knowledge);
   EXPECT_TRUE(listing.is_finished);
-  if (!has_retention) {
-    // A segment that fills its gap late has two positions.
+  if (deletion == Deletion::none) {
     std::set<SegmentId> positioned_ids;
     for (const TimelineEntry& entry : listing.timeline) {
       positioned_ids.insert(entry.info.id);
@@ -296,13 +394,23 @@ TEST_P(CatalogProtocolTest, ListsEveryAcknowledgedSegmentAtOnePosition) {
     EXPECT_EQ(positioned_ids, ids);
   }
   EXPECT_EQ(acknowledged_sizes.empty(), shape.region_count == 1);
-  EXPECT_EQ(checked_listing_count > 0, cluster.get_site_count() > 2);
+  EXPECT_GT(checked_listing_count, 0);
+  // A crash of a lone node loses up to 60 s of the ages.
+  if ((deletion == Deletion::by_age && cluster.get_site_count() > 1) ||
+      deletion == Deletion::by_size) {
+    EXPECT_TRUE(listing.segments->empty() ||
+                listing.segments->front().id > upload_times.begin()->first)
+        << "nothing was deleted";
+  }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CatalogProtocolTest, testing::Range<uint64_t>(0, 12));
+INSTANTIATE_TEST_SUITE_P(Seeds, CatalogProtocolTest,
+                         testing::Range<uint64_t>(0, shapes.size() * deletion_count));
 // A lone member loses an entry; a member has a gap where another has bytes; an order misses a trim.
 INSTANTIATE_TEST_SUITE_P(PositionsWithoutEntries, CatalogProtocolTest,
                          testing::Values(11008004, 31013003, 31011010));
+// A listing adopts an order with the bytes of an entry that it has read as a gap.
+INSTANTIATE_TEST_SUITE_P(FilledGap, CatalogProtocolTest, testing::Values(57018));
 
 }  // namespace
 }  // namespace zephyr

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "known_issue.h"
 #include "storage/extent.h"
 #include "storage/storage_cluster.h"
 #include "wire/common_codec.h"
@@ -74,6 +73,14 @@ class MigrationTest : public testing::Test {
     return cluster.request_listing(0, {.name = name, .allows_partial = allows_partial});
   }
 
+  void expect_only_partial_listing() {
+    EXPECT_THAT(request_listing().segments.error().message, HasSubstr("could be incomplete"));
+    const SegmentsListed listing = request_listing(/*allows_partial=*/true);
+    EXPECT_TRUE(listing.is_partial);
+    EXPECT_EQ(listing.segments.value().size(), 1);
+    EXPECT_TRUE(listing.is_finished);
+  }
+
   StorageCluster cluster{{}, /*region_count=*/1, /*sites_per_region=*/6};
   StreamName name = make_stream_name("show");
   /// The segment of each site.
@@ -126,14 +133,23 @@ TEST_F(MigrationTest, StatesNoLossOfAStoreThatIsRenumberedAfterTheUpgrade) {
   EXPECT_EQ(cluster.list_segments(0, name).value().size(), 2);
 }
 
-TEST_F(MigrationTest, KnownIssueStatesNoLossOfAStoreThatWasRenumberedBeforeTheUpgrade) {
+/// The next test leaves the same disks and the same topology, and has lost a segment.
+TEST_F(MigrationTest, StoreThatWasRenumberedBeforeTheUpgradeAllowsOnlyAPartialListing) {
   record_segment(5, 0);
   stop_as_older_release(/*has_marks=*/false);
   renumber_last_site(3);
   start_nodes(5);
-  ASSERT_EQ(request_listing(/*allows_partial=*/true).segments.value().size(), 1);
-  const auto segments = cluster.list_segments(0, name);
-  expect_known_issue([&] { EXPECT_TRUE(segments) << segments.error().message; });
+  expect_only_partial_listing();
+}
+
+TEST_F(MigrationTest, UnregisteredStoreDoesNotPassForARemovedOne) {
+  record_segment(3, 0);
+  record_segment(5, 1);
+  holders.erase(3);
+  stop_as_older_release(/*has_marks=*/false);
+  cluster.topology.sites.pop_back();
+  start_nodes(5);
+  expect_only_partial_listing();
 }
 
 TEST_F(MigrationTest, StatesMarkedLossOfAStoreThatWasRemovedBeforeTheUpgrade) {
@@ -151,10 +167,7 @@ TEST_F(MigrationTest, UnmarkedExtentOfARemovedStoreAllowsOnlyAPartialListing) {
   stop_as_older_release(/*has_marks=*/false);
   cluster.topology.sites.pop_back();
   start_nodes(5);
-  EXPECT_THAT(request_listing().segments.error().message, HasSubstr("could be incomplete"));
-  const SegmentsListed listing = request_listing(/*allows_partial=*/true);
-  EXPECT_TRUE(listing.is_partial);
-  EXPECT_EQ(listing.segments.value().size(), 1);
+  expect_only_partial_listing();
 }
 
 TEST_F(MigrationTest, UnmarkedExtentAwaitsAStoreThatIsDownDuringTheUpgrade) {

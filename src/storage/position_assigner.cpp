@@ -1,0 +1,139 @@
+#include "storage/position_assigner.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// Further streams get their positions at the next verification of their extents.
+constexpr size_t max_assigned_stream_count = 65'536;
+constexpr size_t max_assigning_listing_count = 16;
+/// A listing reads the whole record, and each segment behind a hole would start one.
+constexpr Duration assigning_listing_interval = 1s;
+constexpr Duration assignment_retry_delay = 2s;
+
+}  // namespace
+
+void PositionAssigner::schedule_extent(const StreamName& name, const ExtentId& id) {
+  // A salvaged extent can lack its name.
+  if (name.get_id() == id.first_segment.stream && get_members(name).size() == 2) {
+    insert_extent(name, id);
+  }
+}
+
+void PositionAssigner::schedule_seal(const StreamName& name, uint64_t generation) {
+  if (get_members(name).size() <= 2) {
+    insert_extent(name, {get_first_id(name.get_id(), generation)});
+  }
+}
+
+void PositionAssigner::insert_extent(const StreamName& name, const ExtentId& id) {
+  if (const auto stream = streams_.find(name.get_text()); stream != streams_.end()) {
+    stream->second->waiting_ids.insert(id);
+  } else if (streams_.size() >= max_assigned_stream_count) {
+    ++overflow_count_;
+  } else {
+    const StreamPtr added = streams_[name.get_text()] =
+        std::make_shared<Stream>(Stream{name, {id}});
+    context_.timers.schedule_timer(
+        TimePoint::min(), std::bind_front(&PositionAssigner::read_next_extent, this, added));
+  }
+}
+
+void PositionAssigner::read_next_extent(const StreamPtr& stream, TimePoint now) {
+  if (stream->waiting_ids.empty() || get_members(stream->name).size() > 2) {
+    streams_.erase(stream->name.get_text());
+    return;
+  }
+  stream->active_id = stream->waiting_ids.extract(stream->waiting_ids.begin()).value();
+  const auto is_reachable = [this](NodeId member) {
+    return context_.view.find_node_status(member).has_value();
+  };
+  if (!std::ranges::all_of(get_members(stream->name), is_reachable)) {
+    finish_extent(stream, /*is_committed=*/false, 0s, now);
+    return;
+  }
+  CatalogRange range = get_extent_range(stream->active_id);
+  range.includes_order = true;
+  context_.catalog.read_range(stream->name, std::move(range),
+                              std::bind_front(&PositionAssigner::spread_entries, this, stream),
+                              now);
+}
+
+void PositionAssigner::spread_entries(const StreamPtr& stream, CatalogRead read, TimePoint now) {
+  if (!read.has_quorum || read.voters != get_members(stream->name)) {
+    finish_extent(stream, /*is_committed=*/false, 0s, now);
+  } else if (read.are_entries_committed) {
+    commit_positions(stream, read, now);
+  } else {
+    CatalogEntries entries = read.record.entries;
+    auto handle_result = [this, stream, read = std::move(read)](bool is_visible, TimePoint time) {
+      if (is_visible) {
+        commit_positions(stream, read, time);
+      } else {
+        finish_extent(stream, /*is_committed=*/false, 0s, time);
+      }
+    };
+    context_.catalog.merge_entries(stream->name, std::move(entries), std::move(handle_result), now);
+  }
+}
+
+void PositionAssigner::commit_positions(const StreamPtr& stream, const CatalogRead& read,
+                                        TimePoint now) {
+  const std::optional<SegmentOrder> order = continue_order(read.record);
+  if (!order) {
+    waiting_listings_.push_back(stream);
+    start_listings(now);
+  } else if (*order == read.record.order && (read.is_order_committed || *order == SegmentOrder())) {
+    finish_extent(stream, /*is_committed=*/true, 0s, now);
+  } else {
+    const auto handle_order = [this, stream, order](const std::optional<SegmentOrder>& committed,
+                                                    TimePoint time) {
+      // Another proposal has preceded this one, and may lack its entries.
+      if (committed && committed != order) {
+        stream->waiting_ids.insert(stream->active_id);
+      }
+      finish_extent(stream, committed.has_value(), 0s, time);
+    };
+    context_.catalog.replace_order(stream->name, read.record.order, *order, read.voters,
+                                   handle_order, now);
+  }
+}
+
+void PositionAssigner::start_listings(TimePoint now) {
+  while (!waiting_listings_.empty() && active_listings_.size() < max_assigning_listing_count) {
+    const RequestId request{++listing_count_};
+    const StreamPtr stream = active_listings_[request] = std::move(waiting_listings_.front());
+    waiting_listings_.pop_front();
+    lister_.list_segments({request, stream->name}, now);
+  }
+}
+
+void PositionAssigner::handle_listing(const SegmentsListed& listing) {
+  const bool is_committed =
+      listing.segments && !listing.is_order_provisional;
+  // The timer supplies the current time.
+  context_.timers.schedule_timer(TimePoint::min(),
+                                 [this, request = listing.request, is_committed](TimePoint now) {
+                                   finish_extent(active_listings_.extract(request).mapped(),
+                                                 is_committed, assigning_listing_interval, now);
+                                   start_listings(now);
+                                 });
+}
+
+void PositionAssigner::finish_extent(const StreamPtr& stream, bool is_committed, Duration delay,
+                                     TimePoint now) {
+  if (!is_committed) {
+    stream->waiting_ids.insert(stream->active_id);
+  }
+  context_.timers.schedule_timer(
+      now + (is_committed ? delay : assignment_retry_delay),
+      std::bind_front(&PositionAssigner::read_next_extent, this, stream));
+}
+
+void PositionAssigner::collect_metrics(MetricsSink& sink) const {
+  sink.add_counter("storage_deferred_positions_total",
+                   "Extents whose positions were left to a later verification, at the limit of "
+                   "waiting streams.",
+                   overflow_count_);
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/segment_lister.h"
+
+namespace zephyr::storage {
+
+/// Commits the positions of a shard of two members before a reader asks for them, because only one
+/// of those members can commit any while it is alone. A sole member commits those of a
+/// sealed broadcast, which then replays from a full disk. Does nothing for larger shards.
+class PositionAssigner {
+ public:
+  explicit PositionAssigner(StorageContext& context)
+      : context_(context),
+        lister_(context, std::bind_front(&PositionAssigner::handle_listing, this)) {}
+
+  /// The extent `id` may have entries without positions.
+  void schedule_extent(const StreamName& name, const ExtentId& id);
+  void schedule_seal(const StreamName& name, uint64_t generation);
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  /// Exists while one step of the stream is scheduled or in progress.
+  struct Stream {
+    StreamName name;
+    absl::btree_set<ExtentId> waiting_ids;
+    /// Of the step in progress.
+    ExtentId active_id;
+  };
+  using StreamPtr = std::shared_ptr<Stream>;
+
+  void insert_extent(const StreamName& name, const ExtentId& id);
+  [[nodiscard]] const HolderSet& get_members(const StreamName& name) const {
+    return context_.catalog.get_shard_map().get_members(name);
+  }
+
+  // The steps for one extent, in order.
+  void read_next_extent(const StreamPtr& stream, TimePoint now);
+  void spread_entries(const StreamPtr& stream, CatalogRead read, TimePoint now);
+  /// Appends the entries that continue the order. Any other change needs a listing.
+  void commit_positions(const StreamPtr& stream, const CatalogRead& read, TimePoint now);
+  void start_listings(TimePoint now);
+  void handle_listing(const SegmentsListed& listing);
+  /// Repeats the active extent later unless `is_committed`.
+  void finish_extent(const StreamPtr& stream, bool is_committed, Duration delay, TimePoint now);
+
+  StorageContext& context_;
+  SegmentLister lister_;
+  /// By name.
+  std::map<std::string, StreamPtr> streams_;
+  std::deque<StreamPtr> waiting_listings_;
+  std::map<RequestId, StreamPtr> active_listings_;
+  uint64_t listing_count_ = 0;
+  uint64_t overflow_count_ = 0;
+};
+
+}  // namespace zephyr::storage
