@@ -41,13 +41,13 @@ and a listing that flags its order as provisional promises no positions.
 One retention seed left a native publisher uploading a segment below the trim point for ever. Acknowledging it fixed the seed, but an acknowledgement must mean
 two synced copies, so that was undone; the protocol needs a message that releases a segment.
 
-**Not spooled.** The open segment of a session with a lease, which would double every write, and the frames of a native publisher that keeps its own segments, which would make a recovered duplicate at each failover.
+**Not spooled.** The frames of a native publisher that keeps its own segments, which would make a recovered duplicate at each failover.
 
 ## Gaps of a publisher that resumes
 
 A chaos run (all disks full, then the ingest site killed) listed segments as `EXT-X-GAP` and again after the end, although the resumed publisher had uploaded them.
 The gap, committed at the refusal, got its position as soon as the edge that awaited the segment was gone. Committing no gap for a native publisher would hide
-the loss when the publisher fails too. The gap stays, and waits for its position as a missing upload does. The dead edge's count of lost segments still includes it.
+the loss when the publisher fails too. The gap stays, and waits for its position as a missing upload does. The dead edge's count of lost segments included it, until the ledger kept its committed gaps and compared them with the catalog: at each boot, and every 30 s until the seal.
 
 ## Uploads below the trim point
 

@@ -447,9 +447,8 @@ void SegmentLister::finish_without_commit(Listing& listing, TimePoint now) {
   const StreamName& name = listing.request.name;
   CatalogRecord& record = listing.catalog.record;
   ++uncommitted_order_count_;
-  // Until a quorum has been upgraded, broadcasts end as in release f418d12: by the registrars'
-  // word.
-  if (listing.catalog.has_quorum || !listing.catalog.has_older_release) {
+  // The registrars can have a quorum while the catalog has none. They then have committed the end.
+  if (listing.catalog.has_quorum || !listing.session.has_quorum) {
     listing.sealed_generation_end = find_sealed_generation_end(record);
   }
   CatalogRecord gaps;

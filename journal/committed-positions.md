@@ -1,0 +1,64 @@
+# Serving only committed positions and seals
+
+[The catalog](catalog.md) had four exceptions to "playlists only append, and end only at a seal". Each had an expected failure, or was excluded from `CatalogProtocolTest`.
+
+## Two sites
+
+Either member committed positions alone, so a partition gave two orders, and the higher ballot won afterwards. The survivor of either site must still replay without an option.
+Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Both sides append only what is forced: the next index | The registrar's side must also end a broadcast and start the next. If it ends one at index k while the other side has k + 1, they differ. |
+| The other side appends only acknowledged entries, without a commit | It cannot know what was acknowledged. The registrar can also have unacknowledged late parts or whole broadcasts that sort before them. |
+| Put the served order into the playlist's URL, and refuse a reload after a fork | Detects the fork instead of preventing it, and only for one player. |
+| Commit the position before the acknowledgement | Three more round trips and syncs in each acknowledgement, and a segment behind a hole would wait. |
+| **One proposer, which commits positions before a reader asks** | The other member never has an order of its own. Acknowledgements do not wait. |
+
+The proposer syncs its own accept before it sends it. Otherwise the other member could serve an order that the proposer's next round, alone, would not find.
+`PositionAssigner` reads one extent and appends what directly follows; a start, an end, a hole or a late part takes a whole listing. The cost is two more commits for each segment, in deployments of two sites.
+
+What remains: the other member's playlist is shorter during a partition, and lacks the segments of the last three round trips if the registrar dies; `zephyr replay` has them.
+Positions that the registrar committed alone are lost with its disk, which is a second failure.
+
+## A sole member
+
+With the checks of positions enabled for one and two sites, 7 of 240 runs with one node failed: after a stalled disk had timed out the commit, the listing served the positions anyway.
+It now refuses, as larger shards do. So that a lone relay still plays its finished recordings from a disk without a free byte, it commits their positions at the seal.
+
+## Partial listings
+
+A partial listing ended a broadcast unless a reachable node knew that it ran. Reversing that default alone would have left every recording without an end once its catalog was lost, and ffmpeg would reload for ever.
+The stores now keep the seal. The first version let a repair target read it from the catalog or the other holders at its own verification, 15 s later, and `SealFollowsTheRepairCopies`
+lost both holders before that. The source now states it in the inventory request that follows the copy.
+
+Requiring a seal without exception made ffmpeg reload for ever in `test_upgrade_reveals_recording_that_oldest_release_hides`: data of 0.2.0 has no seals, and the catalog there never has a quorum.
+A quorum of the registrars that has no session is the proof from which a listing makes a seal, so it counts as one where none can be committed.
+
+## An upgrade
+
+No position was committed while any node ran f418d12, although only the quorum and the checksums matter. A listing now commits the copies that it finds, and then the order.
+
+## Salvage
+
+Without a salt, any block could start a record, so all salvaged segments were equally doubtful, and a rebuilt catalog had to accept all or none. But a record that follows the file header, a valid
+tag or another such record is no payload, if its length is that of its frames: a payload can imitate the CRC of a shorter segment, and not those lengths. Only the segments after a break in that
+chain stay doubtful. A rebuilt catalog states them as missing, without committing anything, since a gap in a forged generation would make every later broadcast late.
+
+## What the stricter test found
+
+It now allows a second position only for the late fill of a gap, and checks each deletion against its cause: the age, a store above its size, or a request. In 2 of 1,440 runs a segment got
+a second position as a late gap. The listing had read the gap, lost the race for the order, and adopted one that had the bytes. Two further failures were the test's own: it sampled no sizes in its last phase.
+
+## What cannot be decided
+
+In each case two executions look the same to the node that must answer.
+
+| Case | The two executions | What the product does |
+| --- | --- | --- |
+| One of two sites is cut off and replaced | The other site has failed, or it has replaced this one and acknowledged more. No message arrives in either. A lease would end both alike, and with it the replay after a site's failure. | Answers, as the durability promise demands for the first. |
+| One member of three is down, and another restarts | The restarted disk is intact, or it is a snapshot from before a commit that only it and the absent member had. The third member saw that commit in neither. 0.3.1 answered both, the second wrongly. | Refuses without the partial option. Members could avoid this for a long absence by excluding the absent one from their quorums; that is not built. |
+| A store of 0.3.0 was renumbered before the upgrade | Store 5 became store 3; or store 5 was removed with a segment, and store 3 has one that it could not register. That index marks no segments, and a disk does not have its node's id. | Refuses without the partial option. Two tests build both histories. |
+| A salvaged segment after a break, without salt and catalog | A short damaged record precedes an intact one, or a long one has these bytes in its payload. | States it as missing, and serves it only with the partial option. |
+| A playlist before the shard's majority is upgraded, or at an f418d12 edge | Not an ambiguity: no quorum can store a position, and that release reads none. | Orders it as that release does. Refusing would end HLS during each upgrade. |
+| A damaged value in a database of 0.2.0 | The value was written so, or changed into another valid one. That release stored nothing redundant. | Adopts it, and has a checksum from then on. |

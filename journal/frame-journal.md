@@ -1,0 +1,25 @@
+# A journal for open segments
+
+**Problem.** A kill of the edge lost the open segment of an RTMP, SRT or WHIP publisher, up to 6 s, and each complete one that no store had synced, up to 5 s more.
+Those publishers keep nothing, so the frames were irreplaceable. [The spool](spool.md) had left them out because they double the disk writes.
+
+Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Rewrite a spool file every 500 ms, as for held frames | 2.5 times the bytes, and two syncs for each stream and rewrite: 4,000 syncs a second for 1,000 streams. |
+| Shorter segments | Changes every playlist, and multiplies the catalog's entries. |
+| Records in the segment log | No second thread, but older releases read that format, and a hole would be punched for each record. |
+| One log that is rewritten with the live frames at each rotation | No bookkeeping for files, but the frames of all pending segments stay in memory twice. |
+| **One append-only log, whose files are deleted when their segments are released** | Five syncs a second for any number of streams, and the bytes once. Frames are passed by reference, and encoded on the spool's thread. |
+
+**Which id a restored prefix gets.** The incomplete id of a native publisher's truncated segment could never conflict, but such a segment is never durable, and there is no
+such id from attempt 64 on. The edge chooses these boundaries, so any prefix is a valid segment, and it gets the segment's own id. If the whole one was stored, the store or the catalog refuses the prefix.
+So a release record is only an optimization and needs no sync, and files can be deleted in any order: an idle publisher keeps its own file, and no later one.
+
+**A prefix must not hide a loss.** If the disk fills inside a segment, that segment becomes a gap, and its prefix would fill the gap after a crash. The journal therefore
+releases a segment when the spool has tried to write it, whatever the result. A crash between the two can still store the prefix; the ledger then keeps its count, since the duration is shorter.
+
+**Result.** `CrashLosesOnlyTheFramesSinceTheLastSync` kills the edge at a random frame, after lapses, with full or unreachable stores and with a seal in between. In 20 seeds it loses at most the frames of the last
+200 ms. The control thread adds up to 250 ms before that. `test_killed_edge_replays_its_open_segment` compares every picture after a SIGKILL. Frames that arrived since the last sync remain
+exposed: these protocols have no acknowledgement that an encoder would wait for, so no interval closes that window.
