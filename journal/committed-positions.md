@@ -33,7 +33,8 @@ The stores now keep the seal. The first version let a repair target read it from
 lost both holders before that. The source now states it in the inventory request that follows the copy.
 
 Requiring a seal without exception made ffmpeg reload for ever in `test_upgrade_reveals_recording_that_oldest_release_hides`: data of 0.2.0 has no seals, and the catalog there never has a quorum.
-A quorum of the registrars that has no session is the proof from which a listing makes a seal, so it counts as one where none can be committed.
+A quorum of the registrars that has no session is the proof from which a listing makes a seal, so it counts as one where none can be committed. That did not help this test.
+A broadcast that the members know only from an older release's data now counts as ended too, once no relay of that release answers.
 
 ## An upgrade
 

@@ -52,7 +52,7 @@ struct PublishOptions {
   bool accepts_keyframe_requests = false;
   /// A co-host feed: links prefer parity to retransmission.
   bool prefers_low_delay = false;
-  /// The publisher can keep its segments until `SegmentAcknowledged::has_single_copy`.
+  /// The publisher can keep its segments until a `SegmentAcknowledged` that is not durable.
   bool accepts_stored_segments = false;
   /// The frames have passed a `PublisherTimeline`; otherwise the core has one for the session.
   bool has_timeline = false;
@@ -219,8 +219,9 @@ struct KeyframeRequested {
 struct SegmentAcknowledged {
   PublisherId publisher{};
   SegmentId id;
-  /// One store has synced it instead, so it is not durable. Needs `confirms_stored_segments`.
-  bool has_single_copy = false;
+  /// If false, the publisher may only release it: it has the one copy of a deployment with one
+  /// region, or its id is deleted.
+  bool is_durable = true;
 };
 
 struct SegmentInfo {
@@ -229,16 +230,10 @@ struct SegmentInfo {
   uint32_t size_bytes = 0;
   /// Stores in two regions reported a copy.
   bool is_durable = false;
-  /// This generation or a later one is being recorded, so more segments will follow.
-  bool is_stream_recording = false;
-  /// No more segments of this generation will follow.
-  bool is_generation_finished = false;
   /// Empty if no holder has reported it.
   std::optional<MediaInfo> media_info;
-  /// It lacks frames, or its running generation awaits the upload of an earlier segment.
+  /// It lacks frames.
   bool is_incomplete = false;
-  /// `is_incomplete` is set only because of an earlier segment.
-  bool follows_awaited_upload = false;
 };
 
 enum class SegmentState : uint8_t {
@@ -280,8 +275,8 @@ struct SegmentsListed {
   std::optional<Error> unavailability;
   /// If not 0, `segments` exceeded `max_segment_count`, and this is the value for a new request.
   size_t required_segment_count = 0;
-  /// If false, the index may not have named every segment whose copy a disk has lost.
-  bool has_index_quorum = false;
+  /// If false, the segments are those that the reachable stores and members know.
+  bool has_catalog_quorum = false;
   /// A silent store may have the only copy of unexpired segments that the listing omits.
   bool is_partial = false;
   /// Consecutive positions. Every edge has the same ones, and later listings only append entries or
@@ -290,6 +285,8 @@ struct SegmentsListed {
   /// Another edge may commit other positions, so no playlist may use `timeline`. Sets
   /// `unavailability`.
   bool is_order_provisional = false;
+  /// One of two members has answered alone, and the other may have committed further positions.
+  bool is_order_stale = false;
   /// The result of `advance_replay_cursor` for the entries before `timeline`.
   std::string trim_cursor;
   /// Ascending.

@@ -179,7 +179,7 @@ void SimulatedPublisher::handle_session_event(const PublisherClosed& event, Sess
 
 void SimulatedPublisher::handle_session_event(const SegmentAcknowledged& event, Session& session) {
   const auto segment = session.start->unacknowledged_segments.extract(event.id.index);
-  if (!event.has_single_copy) {
+  if (event.is_durable) {
     checker_.check_acknowledgement(event.id, segment ? segment.mapped().bytes : SharedBytes(),
                                    simulation_.get_time());
   } else if (segment && !checker_.get_listing_checker(name_.get_id())

@@ -47,7 +47,7 @@ class ResultBuilder {
       : context_(context), listing_(listing), record_(listing.catalog.record), now_(now) {}
 
   SegmentsListed build_result() && {
-    event_.has_index_quorum = listing_.catalog.has_quorum;
+    event_.has_catalog_quorum = listing_.catalog.has_quorum;
     event_.is_partial = listing_.is_partial;
     event_.trim_cursor = record_.order.trim_cursor;
     event_.timeline = build_timeline(record_);

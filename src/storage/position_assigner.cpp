@@ -109,7 +109,7 @@ void PositionAssigner::start_listings(TimePoint now) {
 
 void PositionAssigner::handle_listing(const SegmentsListed& listing) {
   const bool is_committed =
-      listing.segments && !listing.is_order_provisional;
+      listing.segments && !listing.is_order_provisional && !listing.is_order_stale;
   // The timer supplies the current time.
   context_.timers.schedule_timer(TimePoint::min(),
                                  [this, request = listing.request, is_committed](TimePoint now) {

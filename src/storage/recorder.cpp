@@ -267,7 +267,7 @@ SubmissionQueue::Submission Recorder::create_submission(const Session& session) 
       // No upload can succeed, so the publisher may release the segment.
       if (recording != recordings_.end() && recording->second.spooling_segmenter == nullptr) {
         listener_.handle_segment_acknowledged(
-            {session.publisher, reported_id, /*has_single_copy=*/true});
+            {session.publisher, reported_id, /*is_durable=*/false});
       }
     } else if (outcome != SegmentOutcome::stored) {
       if (outcome == SegmentOutcome::acknowledged && recording != recordings_.end()) {
@@ -276,8 +276,7 @@ SubmissionQueue::Submission Recorder::create_submission(const Session& session) 
       listener_.handle_segment_outcome(session.name, session.epoch, index, outcome);
     } else if (session.confirms_stored_segments && recording != recordings_.end()) {
       recording->second.stored_index = std::max(recording->second.stored_index.value_or(0), index);
-      listener_.handle_segment_acknowledged(
-          {session.publisher, reported_id, /*has_single_copy=*/true});
+      listener_.handle_segment_acknowledged({session.publisher, reported_id, /*is_durable=*/false});
     }
   };
   return {session.name, session.epoch, session.placement, report_outcome};

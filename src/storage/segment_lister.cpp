@@ -85,6 +85,15 @@ CatalogRecord list_missing_seals(const CatalogRecord& record, const OrderHints& 
   return seals;
 }
 
+/// Whether the members know `generation` only from the data of an older release, which has no
+/// seals.
+bool is_imported_broadcast(const CatalogRecord& record, StreamId stream, uint64_t generation) {
+  return record.broadcasts.at(generation).nodes.empty() &&
+         std::all_of(record.entries.lower_bound(get_first_id(stream, generation)),
+                     record.entries.lower_bound(get_first_id(stream, generation + 1)),
+                     [](const auto& entry) { return entry.second.ballot == Ballot::none; });
+}
+
 /// A seal also ends the earlier broadcasts, and so does a position.
 uint64_t find_sealed_generation_end(const CatalogRecord& record) {
   uint64_t end = record.order.next_id.generation;
@@ -259,6 +268,14 @@ void SegmentLister::finish_provisional_listing(const ListingPtr& listing, TimePo
   for (const uint64_t generation : listing->answers.sealed_generations) {
     values.broadcasts[generation].is_sealed = true;
   }
+  // No relay of that release runs, so the upgrade has ended those broadcasts.
+  for (const auto& [generation, broadcast] : record.broadcasts) {
+    if (listing->is_partial && !listing->catalog.has_quorum &&
+        generation != listing->session.live_generation &&
+        is_imported_broadcast(record, listing->request.name.get_id(), generation)) {
+      values.broadcasts[generation].is_sealed = true;
+    }
+  }
   record.merge_record(values);
   listing->hints = derive_order_hints(context_, *listing);
   const CatalogRecord seals = list_missing_seals(record, listing->hints);
@@ -287,6 +304,7 @@ void SegmentLister::finish_without_proposer(Listing& listing, TimePoint now) {
     return;
   }
   SegmentsListed event = build_listing_result(context_, listing, now);
+  event.is_order_stale = true;
   event.is_finished &= is_current;
   send_result(std::move(event));
 }

@@ -140,7 +140,7 @@ TEST_F(StaggeredReloadTest, AcknowledgesAtAnIngestNodeAndMembersThatMissedTheRel
     simulation.submit_command(get_node('a'), ListSegments{RequestId{++request_count}, name});
     simulation.run_for(1s);
     ASSERT_TRUE(listing && listing->segments);
-    EXPECT_TRUE(listing->has_index_quorum);
+    EXPECT_TRUE(listing->has_catalog_quorum);
     for (const SegmentId& id : expected_ids) {
       EXPECT_EQ(std::ranges::count(*listing->segments, id, &SegmentInfo::id), 1);
       fetched_bytes.reset();

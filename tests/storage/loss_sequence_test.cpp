@@ -321,7 +321,7 @@ class RandomLossSequenceTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
-  bool has_index_quorum(const StreamName& name) {
+  bool has_catalog_quorum(const StreamName& name) {
     const storage::ShardMap shards(cluster.topology);
     const storage::HolderSet& members = shards.get_members(name);
     const auto is_voter = [&](NodeId member) {
@@ -335,7 +335,7 @@ class RandomLossSequenceTest : public testing::TestWithParam<uint64_t> {
   void check_replay() {
     for (const StreamName& name : names) {
       if (std::ranges::count(cluster.acknowledged_ids, name.get_id(), &SegmentId::stream) != 0) {
-        cluster.allows_partial = !has_index_quorum(name);
+        cluster.allows_partial = !has_catalog_quorum(name);
         ASSERT_TRUE(cluster.check_replay(choose_site(list_running_sites(cluster)), name));
       }
     }

@@ -151,7 +151,7 @@ TEST_F(ListingTest, OmitsNoSegmentOfAStaleAndADownHolderWithoutQuorum) {
   cluster.get_node(0).disk.restore_snapshot(backup);
   cluster.start_node(0);
   const SegmentsListed event = cluster.request_listing(2, {.name = name});
-  ASSERT_FALSE(event.has_index_quorum);
+  ASSERT_FALSE(event.has_catalog_quorum);
   const bool is_omitted = event.segments &&
                           std::ranges::count(*event.segments, id, &SegmentInfo::id) == 0 &&
                           std::ranges::count(event.missing_segments, id) == 0;
@@ -242,7 +242,7 @@ TEST_F(ListingTest, IsPartialWhileStoresRecordBeyondAPartition) {
 TEST_F(ListingTest, OmitsNoSegmentOfStoresThatReturnBeyondAPartition) {
   const SegmentId id = record_beyond_partition();
   const SegmentsListed event = cluster.request_listing(2, {.name = name});
-  ASSERT_FALSE(event.has_index_quorum);
+  ASSERT_FALSE(event.has_catalog_quorum);
   const bool is_omitted = event.segments &&
                           std::ranges::count(*event.segments, id, &SegmentInfo::id) == 0 &&
                           std::ranges::count(event.missing_segments, id) == 0;

@@ -37,8 +37,8 @@ class StorageCluster {
     void send_message(NodeId destination, Service service, Bytes payload,
                       const SendOptions& options, TimePoint now) override;
     void handle_segment_acknowledged(const SegmentAcknowledged& event) override {
-      (event.has_single_copy ? cluster.stored_ids : cluster.acknowledged_ids).insert(event.id);
-      if (!event.has_single_copy) {
+      (event.is_durable ? cluster.acknowledged_ids : cluster.stored_ids).insert(event.id);
+      if (event.is_durable) {
         acknowledged_ids.push_back(event.id);
       }
     }

@@ -91,8 +91,8 @@ class NativeSession::PublisherChannel final : public PublicationListener {
 
   void handle_segment_acknowledged(const SegmentAcknowledged& event) override {
     EdgeMessage message;
-    to_proto(event.id, event.has_single_copy ? message.mutable_segment_stored()
-                                             : message.mutable_segment_acknowledged());
+    to_proto(event.id, event.is_durable ? message.mutable_segment_acknowledged()
+                                        : message.mutable_segment_stored());
     session_.send_control(channel_, message);
   }
 

@@ -291,7 +291,7 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
                    earlier.finished_generations.contains(entry.info.id.generation));
       knowledge.end_position = std::max(knowledge.end_position, entry.position + 1);
     }
-    if (cluster.get_site_count() == 2) {
+    if (listing.is_order_stale) {
       return;
     }
     if (!listing.timeline.empty() || deletion == Deletion::none) {

@@ -152,6 +152,18 @@ TEST_F(MigrationTest, UnregisteredStoreDoesNotPassForARemovedOne) {
   expect_only_partial_listing();
 }
 
+TEST_F(MigrationTest, PartialListingEndsAnImportedBroadcastWithoutAQuorum) {
+  record_segment(3, 0);
+  stop_as_older_release(/*has_marks=*/false);
+  for (const size_t site : {0, 3}) {
+    cluster.start_node(site);
+  }
+  const SegmentsListed listing = request_listing(/*allows_partial=*/true);
+  EXPECT_FALSE(listing.has_catalog_quorum);
+  EXPECT_EQ(listing.timeline.size(), 1);
+  EXPECT_TRUE(listing.is_finished);
+}
+
 TEST_F(MigrationTest, StatesMarkedLossOfAStoreThatWasRemovedBeforeTheUpgrade) {
   record_segment(3, 0);
   const SegmentId id = record_segment(5, 1);
