@@ -224,6 +224,9 @@ def test_full_disks_state_their_loss(
     assert run_replay(deployment, "other", tmp_path / "full.flv").returncode == 1
     status, playlist = fetch_replay_playlist(deployment, "other")
     assert status != 200 or "#EXT-X-ENDLIST" not in playlist
+    listing = fetch_json(f"{deployment.get_admin_url('other')}/v1/streams/{STREAM}/segments")
+    assert [segment["index"] for segment in listing["segments"]] == [0]
+    assert [segment["index"] for segment in listing["lost_segments"]] == [1, 2, 3]
 
     restart_with_free_space(deployment, disks, signal_number)
     assert "segments: 3 lost, 0 only in memory" in read_status(deployment, "edge")
