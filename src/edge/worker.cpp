@@ -373,18 +373,18 @@ void Worker::notify_status_change() {
   }
 }
 
-Result<void> Worker::check_availability() const {
+Result<void> Worker::check_availability(bool is_running) const {
   if (status_.is_draining) {
     return make_error("this edge is draining; connect to another edge");
   }
-  if (is_core_saturated_ || is_saturated_) {
+  if (is_core_saturated_ || (is_saturated_ && !is_running)) {
     return make_cpu_limit_error();
   }
   return {};
 }
 
-Result<void> Worker::admit_client(bool is_viewer) {
-  if (Result<void> availability = check_availability(); !availability) {
+Result<void> Worker::admit_client(bool is_viewer, bool is_running) {
+  if (Result<void> availability = check_availability(is_running); !availability) {
     return availability;
   }
   // Shedding bounds the cost of viewers, but not that of reading a publisher.
@@ -410,7 +410,7 @@ Result<void> Worker::admit_viewer(WriteTarget& target, const StreamName& name, b
   if (!is_admitted && !status_.is_draining && viewer_limit_.is_reached(is_resuming)) {
     return make_cpu_limit_error();
   }
-  if (Result<void> availability = admit_client(true); !availability) {
+  if (Result<void> availability = admit_client(true, is_resuming || is_admitted); !availability) {
     return availability;
   }
   if (Result<void> limit = check_limit(statistics_.viewers, config_.max_viewer_count);
@@ -439,7 +439,7 @@ Result<std::unique_ptr<Subscription>> Worker::open_subscription(WriteTarget& tar
 }
 
 void Worker::prepare_stream(const StreamName& name) {
-  if (check_availability() && !viewer_limit_.is_reached(/*is_resuming=*/true)) {
+  if (check_availability(/*is_running=*/true) && !viewer_limit_.is_reached(/*is_resuming=*/true)) {
     prepared_streams_.prepare_stream(name, get_time());
   }
 }

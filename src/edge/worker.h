@@ -134,9 +134,11 @@ class Worker {
   void run_maintenance();
   void sample_utilization(TimePoint now);
   /// These explain why a client is refused, if it is.
-  [[nodiscard]] Result<void> check_availability() const;
+  /// `is_running` marks a viewer that resumes or changes streams. A failover or a keyframe
+  /// saturates a worker briefly, so `viewer_limit_` judges its load for those.
+  [[nodiscard]] Result<void> check_availability(bool is_running = false) const;
   /// `check_availability`, and the limits that follow an overload.
-  Result<void> admit_client(bool is_viewer);
+  Result<void> admit_client(bool is_viewer, bool is_running = false);
   [[nodiscard]] Result<void> check_limit(const Statistic& count, size_t edge_limit) const;
   Result<void> admit_viewer(WriteTarget& target, const StreamName& name, bool is_resuming);
   void handle_stream_state(LiveStream& stream, const StreamStateChanged& state, TimePoint now);

@@ -1,4 +1,4 @@
-"""Runs each executable script of the subdirectories as an expected failure.
+"""Runs each executable script of the subdirectories, as an expected failure unless it is fixed.
 
 A script exits with 0 if the promise holds, with 1 after a line "BUG: ..." if it shows its bug, and
 with 2 after a harness error. With --control, it leaves out the bug's trigger.
@@ -21,6 +21,13 @@ DETERMINISTIC_SCRIPTS = {
     "key_removal_ends_running_clients",
     "seek_beyond_timestamp_wrap",
 }
+# Their bugs are fixed, so a run that shows one fails the test.
+FIXED_SCRIPTS = {
+    "distant_client_failover_stalls",
+    "drain_stalls_slow_quic_viewer",
+    "edge_pause_misses_deadline",
+    "rate_limited_udp_stalls_viewer",
+}
 
 
 class KnownIssueError(Exception):
@@ -33,7 +40,10 @@ def list_script_parameters():
             path,
             id=path.stem,
             marks=pytest.mark.xfail(
-                raises=KnownIssueError, strict=path.stem in DETERMINISTIC_SCRIPTS
+                path.stem not in FIXED_SCRIPTS,
+                reason="known issue",
+                raises=KnownIssueError,
+                strict=path.stem in DETERMINISTIC_SCRIPTS,
             ),
         )
         for path in sorted(DIRECTORY.glob("*/*.py"))

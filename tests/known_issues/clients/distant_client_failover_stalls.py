@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The failure of an edge stalls viewers for over 1 s if their publisher's round trip is 150 ms.
+"""The failure of an edge stalls viewers for at most 1 s if their publisher's round trip is 150 ms.
 
 --control has a round trip of 50 ms.
 """

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""At a planned drain, a QUIC viewer of a lower rendition can get no frame for over 1 s.
+"""At a planned drain, a QUIC viewer of a lower rendition waits at most 1 s for a frame.
 
-Six viewers have downlinks of 0.7 to 1.2 Mbit/s, and get 0.5 of a stream's 3 Mbit/s. Only some runs
-show the stall. With --control, the downlinks carry the top rendition.
+Six viewers have downlinks of 0.7 to 1.2 Mbit/s, and get 0.5 of a stream's 3 Mbit/s.
+With --control, the downlinks carry the top rendition.
 """
 
 import itertools

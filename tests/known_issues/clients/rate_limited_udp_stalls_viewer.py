@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A native viewer stays on UDP that is limited to 30 packets per second, although TCP is free.
+"""A native viewer leaves UDP that is limited to 30 packets per second, since TCP is free.
 
 --control leaves out the limit.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""With a fifth of its clients, scenarios/edge-pause.toml has under 99% of a site's frames on time.
+"""With a fifth of its clients, scenarios/edge-pause.toml has 99% of each site's frames on time.
 
 --control leaves out the pauses.
 """
