@@ -431,9 +431,7 @@ Result<std::unique_ptr<Subscription>> Worker::open_subscription(WriteTarget& tar
     statistics_.refused_viewers.add();
     return std::unexpected(admission.error());
   }
-  if (!target.reservation) {
-    target.reservation = viewer_limit_.reserve_connection(target.get_viewer_cost());
-  }
+  target.reserve_viewer_cost(viewer_limit_);
   return viewer_quota_.create_subscription(streams_.open_stream(name), target, encoder, options,
                                            std::move(evict), get_time());
 }
@@ -446,6 +444,7 @@ void Worker::prepare_stream(const StreamName& name) {
 
 void Worker::restart_subscription(std::unique_ptr<Subscription>& subscription, WriteTarget& target,
                                   ViewerEncoder& encoder, const SubscriptionOptions& options) {
+  target.reserve_viewer_cost(viewer_limit_);
   subscription = viewer_quota_.create_subscription(subscription->get_stream(), target, encoder,
                                                    options, nullptr, get_time());
 }

@@ -33,8 +33,14 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   /// Never changes.
   [[nodiscard]] virtual ClientKey get_client_key() { return {}; }
 
-  /// One of `viewer_cost`.
+  /// One of `viewer_cost`, or 0 while the transport takes no frames.
   [[nodiscard]] virtual double get_viewer_cost() const { return viewer_cost::tcp; }
+  /// Sets `reservation`, once.
+  void reserve_viewer_cost(ViewerLimit& limit) {
+    if (!reservation && get_viewer_cost() > 0) {
+      reservation = limit.reserve_connection(get_viewer_cost());
+    }
+  }
 
   /// Queues `subscription` for the next flush, which occurs no later than `time`.
   void add_ready_subscription(Subscription& subscription, TimePoint time);

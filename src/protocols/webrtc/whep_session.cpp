@@ -31,7 +31,9 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
         sender_(transmitter_, get_request().prefers_low_delay),
         pacing_timer_(get_worker().get_io_context()) {}
 
-  [[nodiscard]] double get_viewer_cost() const override { return viewer_cost::webrtc; }
+  [[nodiscard]] double get_viewer_cost() const override {
+    return has_connected_ ? viewer_cost::webrtc : 0;
+  }
 
   Result<void> subscribe_to_stream() {
     auto subscription = get_worker().open_subscription(*this, get_request().name, sender_);
@@ -47,6 +49,7 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
 
  private:
   void handle_connected() override {
+    has_connected_ = true;
     get_worker().restart_subscription(subscription_, *this, sender_,
                                       {.prefers_low_delay = get_request().prefers_low_delay});
   }
@@ -195,6 +198,7 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
   RtpSender sender_;
   boost::asio::steady_timer pacing_timer_;
   TimePoint pacing_time_ = never;
+  bool has_connected_ = false;
   std::unique_ptr<Subscription> subscription_;
   RevocationWatch revocation_watch_;
 };
