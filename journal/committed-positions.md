@@ -26,6 +26,9 @@ Positions that the registrar committed alone are lost with its disk, which is a 
 With the checks of positions enabled for one and two sites, 7 of 240 runs with one node failed: after a stalled disk had timed out the commit, the listing served the positions anyway.
 It now refuses, as larger shards do. So that a lone relay still plays its finished recordings from a disk without a free byte, it commits their positions at the seal.
 
+A backup of a one-node deployment that had since grown listed its old records until a peer's datagram arrived. Waiting for the local registrar would not help, since the
+record is read beside the session. A sole member with earlier state now waits out the discovery that larger shards have, which delays a lone relay's first replay by up to 2 s.
+
 ## Partial listings
 
 A partial listing ended a broadcast unless a reachable node knew that it ran. Reversing that default alone would have left every recording without an end once its catalog was lost, and ffmpeg would reload for ever.
@@ -58,7 +61,7 @@ In each case two executions look the same to the node that must answer.
 | Case | The two executions | What the product does |
 | --- | --- | --- |
 | One of two sites is cut off and replaced | The other site has failed, or it has replaced this one and acknowledged more. No message arrives in either. A lease would end both alike, and with it the replay after a site's failure. | Answers, as the durability promise demands for the first. |
-| One member of three is down, and another restarts | The restarted disk is intact, or it is a snapshot from before a commit that only it and the absent member had. The third member saw that commit in neither. 0.3.1 answered both, the second wrongly. | Refuses without the partial option. Members could avoid this for a long absence by excluding the absent one from their quorums; that is not built. |
+| One member of three is down, and another restarts | The restarted disk is intact, or it is a snapshot from before a commit that only it and the absent member had. The third member saw that commit in neither. 0.3.1 answered both, the second wrongly. | Refuses without the partial option. For a long absence, the two could promise each other to count no vote of the third, so that either has every commit. That is not built: if one of them then fails, the other and the returned third commit nothing. |
 | A store of 0.3.0 was renumbered before the upgrade | Store 5 became store 3; or store 5 was removed with a segment, and store 3 has one that it could not register. That index marks no segments, and a disk does not have its node's id. | Refuses without the partial option. Two tests build both histories. |
 | A salvaged segment after a break, without salt and catalog | A short damaged record precedes an intact one, or a long one has these bytes in its payload. | States it as missing, and serves it only with the partial option. |
 | A playlist before the shard's majority is upgraded, or at an f418d12 edge | Not an ambiguity: no quorum can store a position, and that release reads none. | Orders it as that release does. Refusing would end HLS during each upgrade. |

@@ -302,6 +302,29 @@ TEST(StaleMemberReplayTest, KnownIssueOneOfTwoSitesThatMissesItsReplacementOmits
   expect_known_issue([&] { EXPECT_TRUE(!segments || segments->size() == 2); });
 }
 
+TEST(StaleMemberReplayTest, BackupOfASoleMemberAnswersNoListingBeforeItsPeersCanFindIt) {
+  StorageCluster cluster({}, 1, 3);
+  const StreamName name = make_stream_name("show");
+  cluster.upload_segment(1, name, 0);
+  cluster.run_for(1s);
+  // The node's former document has only itself, and its disk has no entry.
+  StorageCluster::Node& node = cluster.get_node(0);
+  node.topology = cluster.topology;
+  node.topology->sites.resize(1);
+  cluster.wipe_node(0);
+  cluster.run_for(3s);
+  cluster.kill_node(0);
+  cluster.start_node(0);
+  node.storage->list_segments({.name = name}, cluster.now);
+  cluster.run_for(1s);
+  node.topology.reset();
+  cluster.announce_change();
+  cluster.run_for(10s);
+  const SegmentsListed listing = std::exchange(node.listing, {}).value();
+  EXPECT_TRUE(!listing.segments || listing.segments->size() == 1);
+  EXPECT_EQ(cluster.list_segments(0, name).value().size(), 1);
+}
+
 TEST(AddedRegionReplayTest, CopiesTheSegmentsOfOneRegionAtOnce) {
   StorageCluster cluster({}, 2, 3);
   const StreamName name = make_stream_name("r0.show");

@@ -321,6 +321,10 @@ bool ShardRecovery::is_starting(const ShardId& id) const {
   const auto is_awaited = [&](const auto& source) {
     return source.second.is_answering() && (shard.is_recovered || !source.second.has_records);
   };
+  // A sole member's disk may be a backup from before its peers were added, which then find it.
+  if (shard.members.size() == 1 && has_earlier_state_ && is_discovering_) {
+    return true;
+  }
   return !shard.is_settled && (is_discovering_ || std::ranges::any_of(sources_, is_awaited));
 }
 
