@@ -272,7 +272,7 @@ def print_results(name: str, workload: Workload, results: dict[str, list[Figures
             f" | {sum(columns['missing_frames'])} / {sum(columns['corrupt_frames'])} |",
             flush=True,
         )
-    if workload.protocol == "phones":
+    if workload.protocol in ("phones", "quic"):
         print("\n| Server | Viewers that got a frame | Decodable from then on | Gbit/s |")
         print("| --- " * 4 + "|")
         for label, runs in results.items():
