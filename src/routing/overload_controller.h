@@ -46,6 +46,8 @@ class OverloadController {
   ShedController shed_controller_;
   std::optional<TimePoint> sample_time_;
   double lag_ratio_ = 0;
+  /// Until `NodeHealth::has_recent_lag` ends.
+  Duration recent_lag_time_left_{};
   /// Since the last sample with lag, so that overlapping delays count once.
   Duration uncounted_time_{};
   NodeHealth health_;

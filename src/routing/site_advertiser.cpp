@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/overload_thresholds.h"
 #include "site/capacity_share.h"
 
 namespace zephyr {
@@ -307,7 +308,14 @@ bool SiteAdvertiser::is_unconfirmed_minority(TimePoint now) const {
 
 bool SiteAdvertiser::is_delayed_in_site() const {
   const auto channel = channels_.find({local_node_.site, advertiser_.value_or(local_node_.index)});
-  return channel != channels_.end() && channel->second.round_trip > max_gateway_excess_delay &&
+  const bool has_queue =
+      channel != channels_.end() && channel->second.round_trip > max_gateway_excess_delay;
+  // The clients of a busy node would take its lag to the next one.
+  const bool has_slow_host =
+      local_health_.has_recent_lag &&
+      local_health_.lag_percent >= SlowNodeSelector::min_lag_percent &&
+      local_health_.core_load_percent < 100 * overload::recovered_utilization;
+  return (has_queue || has_slow_host) &&
          collect_nodes(database_.find_advertisement(local_node_.site),
                        &NodeStatus::is_slow)[local_node_.index];
 }

@@ -4,12 +4,14 @@
 
 namespace zephyr {
 
-/// How well the worst of a node's control and backbone threads keeps up. Both values are 0 to 100.
+/// How well the worst of a node's control and backbone threads keeps up. Percents are 0 to 100.
 struct NodeHealth {
   /// The share of the last seconds in which input waited longer than `overload::lag_delay`.
   uint8_t lag_percent = 0;
   /// The share of time in which the thread does not wait for work.
   uint8_t core_load_percent = 0;
+  /// Input has lagged within the last second. Reports omit it.
+  bool has_recent_lag = false;
 };
 
 }  // namespace zephyr

@@ -18,7 +18,7 @@ struct LagThreshold {
   }
 };
 
-constexpr LagThreshold lag_threshold{10, 3};
+constexpr LagThreshold lag_threshold{SlowNodeSelector::min_lag_percent, 3};
 /// A slow node has no streams, so it lags less than it would as an owner.
 constexpr LagThreshold exit_threshold{4, 1.5};
 

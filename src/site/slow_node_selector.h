@@ -11,6 +11,8 @@ namespace zephyr {
 /// only in comparison with the rest of its site; journal/slow-nodes.md has the reasons.
 class SlowNodeSelector {
  public:
+  static constexpr int min_lag_percent = 10;
+
   /// `advertised_nodes` are slow in the current advertisement, which may be a predecessor's.
   /// `path_loss_percents` has the loss between the advertiser and each other node.
   /// `delayed_node` is the only other node, if the round trip to it is long.

@@ -228,6 +228,22 @@ TEST_P(SlowNodeTest, LosesItsTransitUntilItHasRecovered) {
   EXPECT_EQ(workload->get_counts().missed_count, 0);
 }
 
+TEST_P(SlowNodeTest, TellsItsClientsToMoveWhileItKeepsLagging) {
+  start_workload(long_tail);
+  const NodeId slow_node{get_site("hub"), GetParam()};
+  for (Duration time = 2s; time < 7s; time += 250ms) {
+    get_simulation().schedule_action(SimulatedWorkload::start_delay + time,
+                                     [&] { get_simulation().pause_node(slow_node, 130ms); });
+  }
+  const std::pair<Duration, bool> expected_health[] = {
+      {3900ms, true}, {5900ms, false}, {8500ms, true}};
+  for (const auto& [time, is_healthy] : expected_health) {
+    workload->run_until(time);
+    EXPECT_EQ(get_simulation().find_core(slow_node)->is_healthy(), is_healthy) << to_seconds(time);
+    EXPECT_TRUE(get_simulation().find_core({slow_node.site, 1})->is_healthy());
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(AdvertiserOrNot, SlowNodeTest, testing::Values(0, 2));
 
 TEST_F(OverlayTest, BypassesOnlyTheNodeWhoseHostQueuesDatagrams) {
