@@ -11,3 +11,7 @@ After the first run, the question for the second cluster: which violations remai
 path, and the clients' machines stay below their network's limit? Eight of the 62 machines had lost over 40% of their time to steal, so the cluster has
 eight spares, and runs the scenario once on the machines with the least steal and once with the worst ones. That separates the faults of the
 system from those that a slow machine causes.
+
+The second cluster's first run left violations to trace, so it was given back without the other. The question for the third: with slow nodes that
+move their clients, and the other changes since, do two seeds keep the promises on machines that nobody has selected? A fourth, of 8 machines, gives the
+cost at 12 nodes for the same build and rates.
