@@ -54,6 +54,10 @@ chain stay doubtful. A rebuilt catalog states them as missing, without committin
 It now allows a second position only for the late fill of a gap, and checks each deletion against its cause: the age, a store above its size, or a request. In 2 of 1,440 runs a segment got
 a second position as a late gap. The listing had read the gap, lost the race for the order, and adopted one that had the bytes. Two further failures were the test's own: it sampled no sizes in its last phase.
 
+The next 10,080 runs had nine failures. Five were one bug of the new rule for two sites: while the proposer's disk was stalled, the other member's promise alone was a read quorum, and the round
+restored that member's shorter order. A round now needs the proposer's own promise. In three, a segment that was uploaded after an expired successor was deleted with it, as a trim point demands, and
+the test now dates it by that successor. One expired nothing.
+
 ## What cannot be decided
 
 In each case two executions look the same to the node that must answer.

@@ -52,6 +52,7 @@ struct MergeRound {
       // A node that was paused reads replies after the deadline and before its timers fire.
       if (is_accepted && response.is_recovered() && response.is_synced() && now <= deadline) {
         votes[member] = reply.boot_id;
+        result.voters.insert(member);
       }
       for (const catalog_pb::Boot& boot : response.recent_boots()) {
         recent_boots.emplace(unpack_node_id(boot.node()), BootId{boot.id()});

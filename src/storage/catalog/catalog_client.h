@@ -63,6 +63,8 @@ struct CatalogWrite {
   Ballot ballot{};
   /// Of `commit_entries`: the entries that were left out because their ids have other bytes.
   std::vector<SegmentId> conflicting_ids;
+  /// The members that have synced the change and accepted its ballots.
+  HolderSet voters;
 };
 
 /// The quorum operations on the catalog, for any node. Each callback runs once, after its function

@@ -29,7 +29,9 @@ void OrderProposer::start_round(const StreamName& name, TimePoint now) {
   const RecordKey key = get_record_key(name);
   auto propose_order = [this, name, batch = std::exchange(queues_.at(key), {})](
                            const CatalogWrite& promise, TimePoint time) {
-    if (!promise.has_read_quorum) {
+    // Only the sole proposer has the orders that it has committed alone.
+    const std::optional<NodeId> proposer = context_.find_sole_proposer(name);
+    if (!promise.has_read_quorum || (proposer && !promise.voters.contains(*proposer))) {
       finish_round(name, batch, nullptr, time);
       return;
     }
