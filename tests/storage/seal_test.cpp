@@ -1,3 +1,4 @@
+#include "known_issue.h"
 #include "storage/listing_fixture.h"
 
 // A recording is finished only by a committed seal, which no fault revokes.
@@ -30,11 +31,13 @@ class SealTest : public ListingTest {
     cluster.get_node(site).storage->stop_recording(get_publisher(), cluster.now, ends_stream);
   }
 
-  void emulate_older_release(size_t older_site) {
+  void emulate_older_release(const std::vector<size_t>& older_sites) {
     // Release f418d12 answers a catalog request with a bare status.
-    cluster.edit_envelope = [this, older_site](proto::storage::Envelope& envelope) {
-      if (BootId{envelope.boot_id()} == cluster.get_node(older_site).boot_id &&
-          envelope.response().has_catalog()) {
+    cluster.edit_envelope = [this, older_sites](proto::storage::Envelope& envelope) {
+      const auto is_sender = [&](size_t site) {
+        return BootId{envelope.boot_id()} == cluster.get_node(site).boot_id;
+      };
+      if (std::ranges::any_of(older_sites, is_sender) && envelope.response().has_catalog()) {
         envelope.mutable_response()->Clear();
       }
     };
@@ -289,7 +292,7 @@ TEST_F(SealTest, LossOfTheCellBeforeTheSealEndsNoBroadcast) {
 }
 
 TEST_F(SealTest, BroadcastThatAnOlderReleaseNeverEndsHidesNoLaterOne) {
-  emulate_older_release(5);
+  emulate_older_release({5});
   record_segment(5, 0);
   Storage& storage = *cluster.get_node(0).storage;
   ASSERT_TRUE(storage.start_recording({}, name, {2, 1}, {}));
@@ -300,7 +303,7 @@ TEST_F(SealTest, BroadcastThatAnOlderReleaseNeverEndsHidesNoLaterOne) {
 }
 
 TEST_F(SealTest, OlderReleaseRewritesNoPosition) {
-  emulate_older_release(5);
+  emulate_older_release({5});
   record_segment(0, 0);
   const SegmentId served_id = record_segment(0, 2);
   stop_session(0);
@@ -311,6 +314,22 @@ TEST_F(SealTest, OlderReleaseRewritesNoPosition) {
   const SegmentsListed listing = cluster.request_listing(1, {.name = name});
   ASSERT_EQ(listing.segments.value().size(), 3);
   EXPECT_EQ(listing.timeline.at(1).state, SegmentState::lost);
+}
+
+// No quorum can store a position; see journal/committed-positions.md.
+TEST_F(SealTest, KnownIssueOlderMajorityOfTheShardRewritesNoPosition) {
+  emulate_older_release({7, 8});
+  const auto upload_and_list = [&](size_t site, uint32_t index) {
+    cluster.upload_segment(site, name, index, 100);
+    stop_session(site);
+    cluster.run_for(10s);
+    return cluster.request_listing(1, {.name = name}).timeline;
+  };
+  upload_and_list(0, 0);
+  ASSERT_EQ(upload_and_list(1, 2).back().info.id.index, 2);
+  const std::vector<TimelineEntry> timeline = upload_and_list(2, 1);
+  ASSERT_GE(timeline.size(), 3);
+  expect_known_issue([&] { EXPECT_TRUE(timeline.back().is_late); });
 }
 
 TEST_F(SealTest, SealFollowsTheRepairCopies) {
