@@ -57,6 +57,7 @@ a second position as a late gap. The listing had read the gap, lost the race for
 The next 10,080 runs had nine failures. Five were one bug of the new rule for two sites: while the proposer's disk was stalled, the other member's promise alone was a read quorum, and the round
 restored that member's shorter order. A round now needs the proposer's own promise. In three, a segment that was uploaded after an expired successor was deleted with it, as a trim point demands, and
 the test now dates it by that successor. One expired nothing.
+Another 10,080 runs broke no rule. In one, the last listing did not end a broadcast that was first committed between its two reads, which it must not; the test now lists twice.
 
 ## What cannot be decided
 

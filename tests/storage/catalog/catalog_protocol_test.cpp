@@ -382,9 +382,13 @@ TEST_P(CatalogProtocolTest, ListsEveryAcknowledgedSegmentAtOnePosition) {
   }
   run_for(15s);
   collect_results();
-  const SegmentsListed listing = cluster.request_listing(0, {.name = name, .allows_partial = true});
-  check_entries(listing, knowledge);
-  check_positions(listing, knowledge);
+  // A listing ends no broadcast that repair has first committed during that listing.
+  SegmentsListed listing;
+  for (int count = 0; count < 2; ++count) {
+    listing = cluster.request_listing(0, {.name = name, .allows_partial = true});
+    check_entries(listing, knowledge);
+    check_positions(listing, knowledge);
+  }
   EXPECT_TRUE(listing.is_finished);
   if (deletion == Deletion::none) {
     std::set<SegmentId> positioned_ids;
