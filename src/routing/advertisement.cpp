@@ -108,6 +108,14 @@ bool has_structural_difference(const Advertisement& first, const Advertisement& 
                             });
 }
 
+bool has_reachability_difference(const Advertisement& first, const Advertisement& second) {
+  return has_liveness_difference(first, second) ||
+         !is_equivalent_map(first.links, second.links,
+                            [](const AdvertisedLink& left, const AdvertisedLink& right) {
+                              return left.is_up == right.is_up;
+                            });
+}
+
 bool has_link_state_difference(const Advertisement& first, const Advertisement& second) {
   return !is_equivalent_map(first.links, second.links,
                             [](const AdvertisedLink& left, const AdvertisedLink& right) {

@@ -92,6 +92,8 @@ bool has_membership_difference(const Advertisement& first, const Advertisement& 
 /// True if the difference changes what a `NetworkView` reports under one version.
 bool has_structural_difference(const Advertisement& first, const Advertisement& second);
 
+/// True if the live nodes or a link's up/down state differ.
+bool has_reachability_difference(const Advertisement& first, const Advertisement& second);
 /// True if a link's up/down or lossy state differs.
 bool has_link_state_difference(const Advertisement& first, const Advertisement& second);
 

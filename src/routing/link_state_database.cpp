@@ -218,12 +218,16 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
 
 DatabaseChange LinkStateDatabase::store_advertisement(Advertisement advertisement) {
   Advertisement& stored = advertisements_[advertisement.site];
-  const bool is_structural = has_structural_difference(stored, advertisement);
+  DatabaseChange change = DatabaseChange::measurements;
+  if (has_structural_difference(stored, advertisement)) {
+    change = has_reachability_difference(stored, advertisement) ? DatabaseChange::structure
+                                                                : DatabaseChange::status;
+  }
   priority_histogram_.add_histogram(stored.priority_histogram, -1);
   priority_histogram_.add_histogram(advertisement.priority_histogram);
   changed_sites_.insert(advertisement.site);
   stored = std::move(advertisement);
-  return is_structural ? DatabaseChange::structure : DatabaseChange::measurements;
+  return change;
 }
 
 SiteSet LinkStateDatabase::collect_delegated_sites(NodeIndex source) const {

@@ -12,7 +12,14 @@
 namespace zephyr {
 
 /// How the database changed, in increasing order of consequence.
-enum class DatabaseChange : uint8_t { none, measurements, structure };
+enum class DatabaseChange : uint8_t {
+  none,
+  measurements,
+  /// The status of a live node, or a base delay. Overload changes both repeatedly.
+  status,
+  /// The live nodes, or a link's up/down state.
+  structure,
+};
 
 /// Holds the newest advertisement of each site and floods it. The node that originates an
 /// advertisement, or receives it from another site, passes it to the rest of its own site and to

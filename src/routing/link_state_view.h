@@ -15,11 +15,12 @@ class LinkStateView {
       : config_(config), database_(database) {}
 
   void set_topology(const Topology& topology);
-  void record_change(DatabaseChange change) { pending_change_ = std::max(pending_change_, change); }
+  void record_change(DatabaseChange change);
 
   /// When the budget allows `update_advertisements`; `never` without a recorded change.
   [[nodiscard]] TimePoint get_update_time() const;
-  /// Copies the changed advertisements, and returns the largest change since the previous call.
+  /// Copies the changed advertisements. Returns `structure` if the view's version must rise, and
+  /// otherwise `measurements`.
   DatabaseChange update_advertisements(TimePoint now);
 
   [[nodiscard]] const AdvertisementMap& get_advertisements() const { return advertisements_; }
@@ -31,15 +32,22 @@ class LinkStateView {
     TokenBucket bucket;
     Duration interval{};
     uint64_t update_count = 0;
+
+    [[nodiscard]] TimePoint get_ready_time() const;
   };
+
+  [[nodiscard]] TimePoint get_structural_update_time() const;
 
   const RouterConfig& config_;
   LinkStateDatabase& database_;
   AdvertisementMap advertisements_;
-  DatabaseChange pending_change_ = DatabaseChange::none;
-  /// Separate, so that changing loads do not delay the reaction to a failure.
+  bool has_new_measurements_ = false;
+  /// `none`, or the largest change since the last structural update.
+  DatabaseChange structural_change_ = DatabaseChange::none;
+  /// Separate, so that changing loads and statuses do not delay the reaction to a failure.
   Budget measurement_budget_;
   Budget structure_budget_;
+  Budget status_budget_;
 };
 
 }  // namespace zephyr

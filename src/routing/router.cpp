@@ -24,11 +24,11 @@ struct Router::Components {
         keyframe_pacer(graph),
         detours(graph) {}
 
-  /// A change of the local site's structure does not wait for the budget of `link_state`, because
-  /// the site's nodes must agree on the owners of streams.
+  /// A change of the local site's nodes or links does not wait for the budget of `link_state`,
+  /// because the site's nodes must agree on the owners of streams.
   void apply_change(DatabaseChange change, bool is_local, TimePoint now) {
     link_state.record_change(change);
-    bool is_urgent = is_local && change == DatabaseChange::structure;
+    bool is_urgent = is_local && change >= DatabaseChange::status;
     is_urgent |= std::exchange(is_excluded, advertiser.is_excluded()) != advertiser.is_excluded();
     is_urgent |= std::exchange(is_delayed, advertiser.is_delayed()) != advertiser.is_delayed();
     if (is_urgent) {
@@ -133,7 +133,7 @@ void Router::handle_message(NodeId source, Service service, ByteSpan payload, Ti
   const AdvertisementStamp previous_stamp = get_local_stamp();
   const DatabaseChange change = self.database.handle_message(source, payload, now);
   if (get_local_stamp().boot_id != previous_stamp.boot_id ||
-      (change == DatabaseChange::structure && self.advertiser.find_advertiser() == std::nullopt)) {
+      (change >= DatabaseChange::status && self.advertiser.find_advertiser() == std::nullopt)) {
     self.advertiser.schedule_update(now);
   }
   self.apply_change(change, /*is_local=*/get_local_stamp() != previous_stamp, now);
