@@ -1,4 +1,4 @@
-# Parity sustains congestion behind a short queue (open)
+# Parity sustains congestion behind a short queue
 
 **Found by** independent testing of capacity estimates. 0.3.0 has it too.
 
@@ -9,4 +9,6 @@
 **Tried.** With 12 ms in place of 40, the reproduction lost 0 and 0.3% of its frames instead of 3.3%. But jitter has as much excess delay: a simulated link with 15 ms of it and
 5% random loss then lost 1,977 of 48,000 packets instead of 15. A fix must test whether less parity lowers the loss.
 
-**Test.** `parity_sustains_congestion`, expected to fail.
+**Fix.** A channel whose losses coincide with a queue sends no parity; see [the link budget](../link-budget.md).
+
+**Test.** `parity_sustains_congestion`.

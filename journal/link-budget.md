@@ -1,0 +1,59 @@
+# One budget for each link, and shedding in the queue
+
+Target: after a link at 80% load silently loses half its capacity, the streams that are not shed lose nothing after 300 ms.
+**Met on a short link, and up to a round trip plus 220 ms otherwise**; the figures are in [docs/overload.md](../docs/overload.md#a-link-that-loses-capacity).
+
+## Problem
+
+Three things took seconds. Each channel needed two intervals of 100 ms and 50 kB to measure a bottleneck, by itself. Its queue then sent by due time,
+so every stream was late. And the sources shed only after a second, in steps that overshot.
+
+## Steps
+
+`capacity_drop --streams 400`, seed 1, two nodes per site and 78 ms unless stated. At best about 220 of the 400 streams fit. The second figure is the viewer-frames
+that were missed without being shed, in the first 5 s and in the next 15.
+
+| Change, cumulative | Streams never shed | Missed |
+| --- | --- | --- |
+| Packets carry the audience, and an overloaded queue sends by priority | 52 | 9,238; 4,184 |
+| The site estimates the capacity from sums; the link monitor's model of the backlog is deleted | 78 | 29,797; 3,208 |
+| The estimate follows the measurement for one round trip; no choice of gateways by loss on a degraded link | 165 | 6,236; 0 |
+| No source repair across a full link; a second reduction is no longer taken for a transient. With four nodes and 20 ms: | from 45 to 151 | from 5,299 to 3,518; 0 |
+
+The version before the first row was not run with this benchmark.
+
+**Estimates of single channels.** With several channels, one that slowed down left its room to the others. Its loss stayed the same, so it concluded that the
+loss was random, took the queue for its base delay, and sent at the configured rate for good. Thin channels also needed 600 ms for their evidence.
+
+**The first sum was 40% too high**, because it included a node's report from before the congestion. That is the regression in the second row.
+
+**Two repair loops** appeared only once the estimate held. The channels' loss estimates decayed at different times, so one looked three times as lossy as its sibling, and its
+whole queue was replayed over the same link: 1,950 Mbit/s offered to a link of 134. And egress nodes requested queued frames from their sources, which doubled the offered load.
+
+**The rank on the wire.** An earlier attempt found no bit in the body that 0.3.1 ignores. The overlay header is rewritten at each hop, so a hop adds the byte only if its neighbor's hello allows it.
+
+**When to order by priority.** Entering at any backlog of 40 ms with excess demand was a wrong guess. When the trunk of `herd.toml` fails (simulated at a fifth of the load,
+detours 75% full), the detours are overloaded for some hundred milliseconds, and the order of due times just gets everything through:
+
+| Viewer-frames lost at the failure | Seeds 1 to 3 |
+| --- | --- |
+| Before | 0, 0, 18 |
+| By priority from 40 ms | 2,749, 2,891, 2,666 |
+| By priority only on a degraded link, or once an original has under 30 ms of slack; chosen | 0, 0, 0 |
+
+The price: when the configured capacity is exceeded, the order changes late, and the lower half of the streams that fit is shed once, for up to half a second.
+Moore and Hodgson's rule, which drops the fewest, was not built: it keeps the surviving packets at their deadline, without time for a retransmission.
+
+**Parity behind a short queue.** Bursts that overflow a buffer of 20 ms leave no standing queue, and a lower threshold had failed on jitter. Overflow loses only datagrams that
+meet a queue, whereas jitter is independent of loss, so the channel compares the two loss rates. `parity_sustains_congestion` lost 1.7 and 1.3% before, and 0% in three runs after.
+The test never fired in 30 simulated seconds of `steady` and `bursts`.
+
+## Limits
+
+- **The first round trip.** The sender learns of a drop one buffer (50 ms), one round trip and 50 ms of measurement after it, and a queue of 15 ms must form first. A datagram that is lost until then
+  arrives again after 1.5 round trips and two buffers: 475 ms at a round trip of 250 ms. No sender can meet 300 ms there.
+- **Replay on a link that has silently lost capacity** is the same case: live media alone does not reveal the loss, so the first round trip of the replay overflows the buffer. It cost 120 to 130 viewer-frames
+  instead of 138 to 148, once. This is a choice and no physical limit. Storage that may exceed the proven rate by a quarter per round trip would avoid it with a buffer of 85 ms,
+  but would take 10 round trips to grow ninefold on every healthy link; an [earlier slow start](bugs/bug-open-backbone-issues.md) made fetches fail.
+- A channel orders only its own streams. With 2.5 streams per channel, 5 to 13 of 40 streams were never shed, instead of 15 to 20.
+- A node that lacks CPU time still sheds only through the sources. Its neighbors could pace to the rate at which it reads, but a delay that they do not cause would then starve them all.
