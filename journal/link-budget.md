@@ -55,5 +55,7 @@ The test never fired in 30 simulated seconds of `steady` and `bursts`.
 - **Replay on a link that has silently lost capacity** is the same case: live media alone does not reveal the loss, so the first round trip of the replay overflows the buffer. It cost 120 to 130 viewer-frames
   instead of 138 to 148, once. This is a choice and no physical limit. Storage that may exceed the proven rate by a quarter per round trip would avoid it with a buffer of 85 ms,
   but would take 10 round trips to grow ninefold on every healthy link; an [earlier slow start](bugs/bug-open-backbone-issues.md) made fetches fail.
+- **A backlog of segments with 1 Mbit/s per node** still does not drain. One cause is that a chunk is on one channel, which has an equal part of its node's headroom. Sending all of a node's storage on one channel
+  left 5.1 segments per stream instead of 17.8 (the limit is 5), and giving a sole backlogged channel all the headroom 14.6. Neither was kept.
 - A channel orders only its own streams. With 2.5 streams per channel, 5 to 13 of 40 streams were never shed, instead of 15 to 20.
 - A node that lacks CPU time still sheds only through the sources. Its neighbors could pace to the rate at which it reads, but a delay that they do not cause would then starve them all.

@@ -19,7 +19,13 @@ delays, which costs all N nodes O(N) each, which keeps them short of CPU. The bo
 | --- | --- |
 | A: a token bucket for view updates, as OSPF has for its path computation, and one for a site's advertisements of statuses. Not measured apart. | On a Zen 5 machine with little other load, one run: 100% on time before the pause instead of 0%, with 20.7 cores for the relays instead of 24.7. Recovery took 7 s. |
 | Rejected: links that return share an advertisement, and a burst of 10 updates instead of 20 | Three runs each on a machine that A saturated: no better. |
-RESULTS_B
+| B: remote statuses and base delays raise the view's version at an eighth of that rate; the batch interval grows to 16 ms on a saturated host. Not measured apart. | With A, such changes still caused 5 to 13 reviews per second without any fault. One run each on the Zen 5 machine, all 100% on time before the pause: recovery in 6 s with B, 11 s with A alone, and 4 s with 0.2.0. |
+
+On another machine, which needed 78 ms of CPU time per relay and second instead of 56, A alone saturated all 32 cores and had 1 to 98% on time before the pause, in three runs.
+Neither B nor 0.2.0 was run there.
+
+**The 2 s are missed.** The relays use 22 cores and the link emulator 5 without any fault, so 5 are left for the recovery. The clients add to it: the run with B had 45,000
+viewer-frames in `failover` gaps and 0.2.0 had 4,700, since nodes that seem isolated now make their clients move.
 
 The simulator, which has no CPU limit, has every frame on time 0.5 s after the same outage of 360 nodes. The first half second then costs each node
 110 ms of CPU time, seven times its usual rate: every site has become unreachable and returns, so watches, trees and routes are all built again.
