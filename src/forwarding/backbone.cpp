@@ -268,6 +268,10 @@ std::optional<NodeId> Backbone::find_ingest_node(StreamId stream) const {
   return implementation_->egress.find_ingest_node(stream);
 }
 
+void Backbone::end_join(StreamId stream) {
+  implementation_->egress.end_join(stream);
+}
+
 bool Backbone::try_add_graft(StreamId stream, SiteId child, TimePoint now) {
   return implementation_->egress.try_add_graft(stream, child, now);
 }

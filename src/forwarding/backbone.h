@@ -136,6 +136,8 @@ class Backbone final : public MessageSender {
   /// enough to reach `child` within the deadline.
   bool try_add_graft(StreamId stream, SiteId child, TimePoint now);
   void remove_graft(StreamId stream, SiteId child);
+  /// See `FrameOrderer::end_join`.
+  void end_join(StreamId stream);
 
   [[nodiscard]] const NetworkView& get_network_view() const;
   [[nodiscard]] const Router& get_router() const;

@@ -41,6 +41,11 @@ void EgressClient::stop_receiving(StreamId stream, const StreamName& name) {
   }
 }
 
+void EgressClient::end_join(StreamId stream) {
+  post_command(stream,
+               [stream](MediaEgress& egress, TimePoint /*now*/) { egress.end_join(stream); });
+}
+
 bool EgressClient::try_add_graft(StreamId stream, SiteId child, TimePoint now) {
   const StreamSource* const source = find_source(stream);
   const std::optional<Duration> delay = context_.routes->find_path_delay(child);

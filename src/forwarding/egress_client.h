@@ -17,6 +17,7 @@ class EgressClient {
   /// Returns false if the node was already receiving the stream.
   bool start_receiving(StreamId stream, const StreamName& name);
   void stop_receiving(StreamId stream, const StreamName& name);
+  void end_join(StreamId stream);
   bool try_add_graft(StreamId stream, SiteId child, TimePoint now);
   void remove_graft(StreamId stream, SiteId child);
   [[nodiscard]] std::optional<NodeId> find_ingest_node(StreamId stream) const;

@@ -61,6 +61,9 @@ class FrameOrderer {
   /// The ingest node issued `watermark` at `time`.
   void add_watermark(const Watermark& watermark, TimePoint time, TimePoint now);
 
+  /// The first keyframe then waits for earlier frames too, since viewers may already decode them.
+  void end_join() { is_joining_ = false; }
+
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 

@@ -63,6 +63,12 @@ void MediaEgress::stop_receiving(StreamId stream, const StreamName& name) {
   }
 }
 
+void MediaEgress::end_join(StreamId stream) {
+  if (const Stream* const state = find_stream(stream); state != nullptr && state->orderer) {
+    state->orderer->end_join();
+  }
+}
+
 void MediaEgress::add_graft(StreamId stream, SiteId child) {
   Stream& state = streams_[stream];
   state.graft_children.try_emplace(child, JoinFilter{state.newest_deadline});

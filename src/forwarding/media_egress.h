@@ -33,6 +33,7 @@ class MediaEgress {
   void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes);
   void start_receiving(StreamId stream, const StreamName& name);
   void stop_receiving(StreamId stream, const StreamName& name);
+  void end_join(StreamId stream);
   void add_graft(StreamId stream, SiteId child);
   void remove_graft(StreamId stream, SiteId child);
 

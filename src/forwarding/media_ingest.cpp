@@ -228,7 +228,16 @@ TimePoint MediaIngest::get_next_wakeup() const {
 void MediaIngest::set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
                                    TimePoint now, const SiteSet& fetching_sites) {
   Stream& state = find_or_add_stream(stream);
-  const SiteSet added_sites = sites - state.demand.destinations - fetching_sites;
+  if (state.removal_time < now - relay_frame_deadline) {
+    state.removed_sites = {};
+  }
+  // A site that returns at once has started at the frames that were still on their way to it.
+  const SiteSet added_sites =
+      sites - state.demand.destinations - (fetching_sites - state.removed_sites);
+  if (const SiteSet removed_sites = state.demand.destinations - sites; !removed_sites.empty()) {
+    state.removed_sites |= removed_sites;
+    state.removal_time = now;
+  }
   state.demand.destinations = sites;
   state.demand.audience = audience;
   if (!state.session && sites.empty()) {

@@ -81,6 +81,9 @@ class MediaIngest {
 
     StreamDemand demand;
     Placement placement;
+    /// The destinations that were removed within a deadline of `removal_time`, the last such time.
+    SiteSet removed_sites;
+    TimePoint removal_time = TimePoint::min();
     /// Empty before the first session, and after the last watermark of a finished one.
     std::optional<Session> session;
     /// When a watermark is due, unless a frame is sent first.

@@ -234,6 +234,14 @@ TEST_F(FrameOrdererTest, JoinWaitsForAnIncompleteFirstKeyframe) {
   EXPECT_THAT(take_events(), ElementsAre("0:25", "0:26"));
 }
 
+TEST_F(FrameOrdererTest, FirstKeyframeSkipsNothingAfterTheEndOfTheJoin) {
+  orderer.end_join();
+  add_frame(25);
+  add_frame(27, {.is_keyframe = true});
+  add_frame(26);
+  EXPECT_THAT(take_events(), ElementsAre("0:25", "0:26", "0:27"));
+}
+
 TEST_F(FrameOrdererTest, OnlyTheFirstKeyframeSkipsMissingFrames) {
   add_fragment(make_fragments(25, {.size_bytes = 300})[1]);
   add_frame(27, {.is_keyframe = true});

@@ -36,6 +36,8 @@ class ReferenceFrameFetchTest : public testing::TestWithParam<std::pair<std::str
       publish_frame();
     } else if (const auto* delivered = std::get_if<FrameDelivered>(&event)) {
       last_delivered_frame = delivered->frame;
+    } else if (holds_alternative<GapReported>(event)) {
+      ++gap_count;
     } else if (const auto* fetched = std::get_if<ReferenceFramesFetched>(&event)) {
       fetched_frames = fetched->frames;
       EXPECT_EQ(fetched_frames.back(), last_delivered_frame);
@@ -65,6 +67,7 @@ class ReferenceFrameFetchTest : public testing::TestWithParam<std::pair<std::str
   const NodeId ingest_node{*scenario.find_site("src"), 0};
   Simulation simulation{{}, scenario, 1, *this};
   uint64_t frame_count = 0;
+  int gap_count = 0;
   FramePtr last_delivered_frame;
   std::vector<FramePtr> fetched_frames;
 };
@@ -109,6 +112,21 @@ TEST_P(ReferenceFrameFetchTest, ArrivesWithTheFirstLiveFramesOfAColdJoin) {
   simulation.run_for(ReferenceFrameCache::request_interval - 10ms);
   ASSERT_FALSE(fetched_frames.empty());
   EXPECT_EQ(fetched_frames.front()->sequence.value, 0);
+}
+
+TEST_P(ReferenceFrameFetchTest, JoinJustAfterTheEndOfAWatchHasNoGap) {
+  const NodeId viewer_node{*scenario.find_site(GetParam().first), GetParam().second};
+  simulation.run_until(5s);
+  simulation.submit_command(ingest_node, RequestTicket{publisher, name});
+  simulation.run_for(1s);
+  for (const Duration pause : {240ms, 280ms, 320ms}) {
+    simulation.submit_command(viewer_node, SetViewerCount{name, 1});
+    simulation.submit_command(viewer_node, FetchReferenceFrames{name});
+    simulation.run_for(2500ms);
+    simulation.submit_command(viewer_node, SetViewerCount{name, 0});
+    simulation.run_for(pause);
+  }
+  EXPECT_EQ(gap_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(ViewerNodes, ReferenceFrameFetchTest,
