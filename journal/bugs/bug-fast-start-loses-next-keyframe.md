@@ -7,6 +7,6 @@ Its first picture comes after 2.27 s with fast start, and after 0.30 s without.
 
 **Cause.** `DownlinkBudget::admits_burst` admits any burst on an unshared path of unknown capacity. The next keyframe expires behind 680 kB of decode-only frames.
 
-**Open.** No fix has been tried. Refusing the burst on every unmeasured path would disable fast start for new connections, its main use.
+**Fix.** The burst is [paced by the queue](../group-of-pictures.md#the-last-mile), and ends at a new keyframe.
 
-**Test.** `FastStartTest.KnownIssueKeepsTheNextKeyframeOnAnUnmeasuredPath` is the expected failure.
+**Test.** `FastStartTest.KeepsTheNextKeyframeOnAnUnmeasuredPath`.
