@@ -7,6 +7,7 @@ Each entry records a design decision: the problem, the options with their number
 
 - [Backbone addresses](backbone-addresses.md)
 - [A clock offset that errs toward older](clock-offset.md)
+- [One budget for each link](link-budget.md)
 - [Long bursts on a busy link](long-bursts.md)
 - [Loss recovery on one hop](loss-recovery.md)
 - [Lost reports postponed failure detection](lost-reports.md)
@@ -33,6 +34,7 @@ Each entry records a design decision: the problem, the options with their number
 - [A host whose network queues](stalled-hosts.md)
 - [Stream affinity](stream-affinity.md)
 - [Which node of a site owns a stream](stream-ownership.md)
+- [Bounding the control plane's work](view-updates.md)
 
 ## Directory and sessions
 
@@ -41,6 +43,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Watches that cannot wait for the report budget](expedited-watches.md)
 - [Epochs across a change of regions or cells](generation-floor.md)
 - [Incarnations: lost and restored registrar disks](incarnations.md)
+- [How long a site keeps an unwatched stream](lingers.md)
 - [Session bugs that remain open](open-session-bugs.md)
 - [When an RTMP publisher is told to start](rtmp-claim.md)
 - [How long a lease lasts](session-leases.md)
@@ -58,9 +61,18 @@ Each entry records a design decision: the problem, the options with their number
 - [Stopping a relay in order](orderly-stop.md)
 - [Site ids without `id` keys](site-ids.md)
 
+## Control API
+
+- [Routes and validation from one document](control-api.md)
+- [The list of live streams](live-list.md)
+- [Revocations](revocations.md)
+- [Stops and bans](stops-and-bans.md)
+
 ## Recordings
 
 - [One committed catalog](catalog.md)
+- [Committing every served position](committed-positions.md)
+- [A journal for open segments](frame-journal.md)
 - [Damaged data files](damaged-files.md)
 - [HLS replay of irregular broadcasts](hls-timeline.md)
 - [A playlist as a function of the catalog](playlist-from-catalog.md)
@@ -80,6 +92,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Fast start](fast-start.md)
 - [Decode-only frames for FLV viewers, and the library's interface](flv-decode-only-frames.md)
 - [Choosing the frames that a downlink can deliver](frame-selection.md)
+- [One group of pictures for joins and repairs](group-of-pictures.md)
 - [An RTMP publisher's backlog after a pause](publisher-backlog.md)
 - [One owner for a session's timestamps](publisher-timeline.md)
 - [Starting at a recovery point](recovery-points.md)
@@ -131,6 +144,7 @@ Each entry records a design decision: the problem, the options with their number
 - [The whole-stack fault campaign](fault-campaign.md)
 - [Fuzzing the parsers](fuzzing.md)
 - [Judging a run](history-checker.md)
+- [100 nodes on separate machines](hundred-machines.md)
 - [Independent check of the catalog, the spool and the shared configuration](independent-check-catalog.md)
 - [Tests of open bugs](known-issue-tests.md)
 - [The last mile in the testbed](last-mile-testbed.md)
