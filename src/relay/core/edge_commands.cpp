@@ -68,6 +68,8 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const FetchReferenceFrame
       reference_frames_.request_frames(command.name, command.is_urgent, now);
   if (!frames.empty()) {
     fan_out_.deliver_reference_frames({frames.begin(), frames.end()});
+  } else if (!command.is_urgent) {
+    backbone_.end_join(command.name.get_id());
   }
 }
 
