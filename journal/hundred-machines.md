@@ -79,4 +79,4 @@ of 100 ms. Its echoes probably pass the queues of its busy peers. The second ver
 
 We suspected huge pages, and ran the soak test on `d6f291a` with and without them. Without, the heap grew steadily, by 3 to 15 MiB from the second quarter to the last, so they are not the cause. The
 four relays that grew most also had the largest metadata databases, 7 to 15 MB, mostly catalog records; we infer state for each finished stream, without a trace. The run with huge pages ended after 15 minutes, when a relay aborted with
-"pure virtual method called".
+"pure virtual method called", which [is fixed](bugs/bug-closed-socket-stays-polled.md).

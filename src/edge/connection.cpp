@@ -471,6 +471,7 @@ void Connection::close_socket() {
   update_idle_index();
   ++timer_generation_;
   timer_.cancel();
+  worker_.poller_.remove_socket(socket_.get_value());
   socket_ = FileDescriptor();
   boost::asio::post(worker_.io_context_, [self = shared_from_this()] {
     self->handler_.reset();

@@ -19,6 +19,10 @@ bool SocketPoller::add_socket(int descriptor, SocketListener& listener) {
   return epoll_ctl(epoll_.native_handle(), EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
+void SocketPoller::remove_socket(int descriptor) {
+  epoll_ctl(epoll_.native_handle(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
 void SocketPoller::select_events(int descriptor, SocketListener& listener, bool reports_readability,
                                  bool reports_writability) {
   epoll_event event{

@@ -19,9 +19,12 @@ class SocketPoller {
  public:
   explicit SocketPoller(boost::asio::io_context& io_context);
 
-  /// Reports readability. Closing the socket removes it. `listener` must not be destroyed during
+  /// Reports readability until `remove_socket`. `listener` must not be destroyed during
   /// `dispatch_events`. Returns false if the kernel's limit on watched sockets is reached.
   [[nodiscard]] bool add_socket(int descriptor, SocketListener& listener);
+  /// Call it before closing `descriptor`. The kernel reports a socket until its last reference is
+  /// gone, and a process that reads /proc/PID/fd holds one for a moment.
+  void remove_socket(int descriptor);
   void select_events(int descriptor, SocketListener& listener, bool reports_readability,
                      bool reports_writability);
 
