@@ -19,7 +19,8 @@ delays, which costs all N nodes O(N) each, which keeps them short of CPU. The bo
 | --- | --- |
 | A: a token bucket for view updates, as OSPF has for its path computation, and one for a site's advertisements of statuses. Not measured apart. | On a Zen 5 machine with little other load, one run: 100% on time before the pause instead of 0%, with 20.7 cores for the relays instead of 24.7. Recovery took 7 s. |
 | Rejected: links that return share an advertisement, and a burst of 10 updates instead of 20 | Three runs each on a machine that A saturated: no better. |
-| B: remote statuses and base delays raise the view's version at an eighth of that rate; the batch interval grows to 16 ms on a saturated host. Not measured apart. | With A, such changes still caused 5 to 13 reviews per second without any fault. One run each on the Zen 5 machine, all 100% on time before the pause: recovery in 6 s with B, 11 s with A alone, and 4 s with 0.2.0. |
+| B: remote statuses and base delays raise the view's version at an eighth of that rate | With A, such changes still caused 5 to 13 reviews per second without any fault. One run each on the Zen 5 machine, all 100% on time before the pause: recovery in 6 s with B, 11 s without, and 4 s with 0.2.0. The first two runs also had the next row. |
+| Rejected: a batch interval of 16 ms for a thread that waits for a CPU 30% of the time | It halved the goodput of a starved transit node (`overload.py transit 1350`, two seeds): 15,800 and 16,000 frames per second instead of 34,400 and 29,900, and 62% of the kept frames were decodable instead of 99.2 to 100%. The 360 relays were not run with B alone. |
 
 On another machine, which needed 78 ms of CPU time per relay and second instead of 56, A alone saturated all 32 cores and had 1 to 98% on time before the pause, in three runs.
 Neither B nor 0.2.0 was run there.

@@ -14,10 +14,6 @@ constexpr double low_flushes_per_second = 800;
 constexpr double thin_interval_step = 1.12;
 /// Below the burst of a channel's pacer.
 constexpr Duration max_thin_interval = 8ms;
-/// Between these shares of time spent waiting for a CPU, the interval doubles once more. Such a
-/// thread is late by several intervals anyway; see journal/view-updates.md.
-constexpr double min_saturated_wait_ratio = 0.15;
-constexpr double max_saturated_wait_ratio = 0.3;
 
 }  // namespace
 
@@ -36,11 +32,8 @@ Duration BatchInterval::update_interval(double utilization, double small_flushes
       std::min((cpu_wait_ratio - overload::min_batch_cpu_wait_ratio) /
                    (overload::max_batch_cpu_wait_ratio - overload::min_batch_cpu_wait_ratio),
                1.0);
-  const double saturation = std::clamp((cpu_wait_ratio - min_saturated_wait_ratio) /
-                                           (max_saturated_wait_ratio - min_saturated_wait_ratio),
-                                       0.0, 1.0);
   return std::max({min_interval_ * factor, thin_interval_,
-                   from_seconds((contention + saturation) * to_seconds(max_thin_interval))});
+                   from_seconds(contention * to_seconds(max_thin_interval))});
 }
 
 }  // namespace zephyr

@@ -36,8 +36,7 @@ TEST_F(BatchIntervalTest, GrowsWithUtilization) {
 TEST_F(BatchIntervalTest, GrowsOnlyWhileTheThreadWaitsForACpu) {
   EXPECT_EQ(batching.update_interval(0.05, 0, 0.02), 500us);
   EXPECT_NEAR(to_milliseconds(batching.update_interval(0.08, 0, 0.05)), 4, 0.1);
-  EXPECT_EQ(batching.update_interval(0.2, 0, 0.15), 8ms);
-  EXPECT_EQ(batching.update_interval(0.45, 0, 0.4), 16ms);
+  EXPECT_EQ(batching.update_interval(0.45, 0, 0.4), 8ms);
   EXPECT_EQ(batching.update_interval(0.05, 0, 0), 500us);
 }
 
