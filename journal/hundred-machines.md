@@ -59,7 +59,7 @@ network device each stop for random times of up to 160 ms, about half of the tim
 | Keeps its clients | 1.43% | 4.3% | 6,638 |
 | Tells them to move | 0.51% | 1.3% | 17 |
 
-The first version used only the lag's 4 s average, so a node stayed unhealthy for 4 s after a queue had ended, which an existing test caught. A node whose own load explains its lag keeps its
+The first version used only the lag's 4 s average, so a node stayed unhealthy for 4 s after a queue had ended, which an existing test caught. So it did again later, through the smoothed round trip; now only a thread's wait counts as recent lag, which we did not measure again. A node whose own load explains its lag keeps its
 clients, since they would take it along. The same comparison with 260 QUIC clients saturated the four cores, and gave no result.
 
 **The probe misses a machine that is slow throughout.** In run 4 a client machine lost 55 to 78% of every second to steal, and its viewers' frames waited for up to 700 ms, but it had only 12 stalls

@@ -23,6 +23,11 @@ void OverloadController::record_load(const NodeLoad& load, Duration site_round_t
   update_lag(std::max(load.core.max_queue_delay,
                       site_round_trip > 2 * overload::lag_delay ? site_round_trip : 0us),
              elapsed);
+  // `site_round_trip` is smoothed, so it stays high for seconds after a queue has ended.
+  recent_lag_time_left_ = load.core.max_queue_delay > overload::lag_delay
+                              ? 1s
+                              : std::max(recent_lag_time_left_ - elapsed, Duration::zero());
+  health_.has_recent_lag = recent_lag_time_left_ > Duration::zero();
   health_.core_load_percent = static_cast<uint8_t>(100 * load.core.utilization);
   is_core_saturated_ = load.core.is_saturated;
   LoopLoad worst_load = load.core;
@@ -41,14 +46,11 @@ void OverloadController::record_load(const NodeLoad& load, Duration site_round_t
 void OverloadController::update_lag(Duration delay, Duration elapsed) {
   lag_ratio_ *= std::exp(-to_seconds(elapsed) / to_seconds(lag_time_constant));
   uncounted_time_ = std::min(uncounted_time_ + elapsed, max_lag_sample);
-  recent_lag_time_left_ = std::max(recent_lag_time_left_ - elapsed, Duration::zero());
   if (delay > overload::lag_delay) {
-    recent_lag_time_left_ = 1s;
     lag_ratio_ += to_seconds(std::min(delay, std::exchange(uncounted_time_, {}))) /
                   to_seconds(lag_time_constant);
   }
   health_.lag_percent = static_cast<uint8_t>(100 * std::min(lag_ratio_, 1.0));
-  health_.has_recent_lag = recent_lag_time_left_ > Duration::zero();
 }
 
 ResourceDemand OverloadController::estimate_demand(const LoopLoad& load, Duration elapsed) {
