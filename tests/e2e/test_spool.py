@@ -256,3 +256,49 @@ def test_killed_edge_replays_its_open_segment(deployment, wait_until, clip):  # 
     wait_for_whole_replay(deployment, wait_until, clip, "cell")
     wait_until(lambda: not any(journal_directory.iterdir()))
     assert run_recovered(deployment, "list").stdout == ""
+
+
+class UnreportedLossError(Exception):
+    """Synced frames are missing from a replay, and nothing but the log states it."""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnreportedLossError, reason="a damaged journal record is taken as torn"
+)
+def test_damaged_journal_record_loses_no_later_frame_unreported(
+    deployment, wait_until, clip, tmp_path  # noqa: F811
+):
+    deployment.write_topology({"home": ["cell"], "away": ["edge"]}, {"home": ["cell"]})
+    deployment.start_relays()
+    publisher = connect_publisher(deployment, "edge")
+    publisher.send_packets(select_packets(clip, 0, 6.1))
+    wait_until(lambda: deployment.read_metrics("edge")["storage_durable_segments_total"] == 3)
+    journal_directory = deployment.get_data_directory("edge") / "spool/journal"
+
+    def find_journal_file(packet):
+        with contextlib.suppress(FileNotFoundError):
+            paths = journal_directory.iterdir()
+            return next((path for path in paths if packet.payload in path.read_bytes()), None)
+
+    damaged_packet = select_packets(clip, 0, 6.1)[-1]
+    path = wait_until(lambda: find_journal_file(damaged_packet))
+    publisher.send_packets(select_packets(clip, 6.1))
+    wait_until(lambda: find_journal_file(clip.packets[-1]))
+    deployment.kill_relays(["edge"])
+    publisher.socket.close()
+    content = bytearray(path.read_bytes())
+    content[content.rindex(damaged_packet.payload)] ^= 1
+    path.write_bytes(content)
+    deployment.start_relays(["edge"])
+
+    wait_until(lambda: "#EXT-X-ENDLIST" in fetch_replay_playlist(deployment, "cell")[1])
+    result = run_replay(deployment, "cell", tmp_path / "replay.flv")
+    missing_count = len(clip.checksums) - len(decode_video(tmp_path / "replay.flv"))
+    is_reported = (
+        result.returncode == 1
+        or run_recovered(deployment, "list").stdout
+        or deployment.list_damaged_files("edge")
+        or deployment.read_metrics("edge")["storage_dropped_segments_total"]
+    )
+    if missing_count and not is_reported:
+        raise UnreportedLossError(f"the replay lacks {missing_count} synced frames")
