@@ -19,7 +19,7 @@ include(CTest)
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
-foreach(module base net wire last_mile client)
+foreach(module base net wire media last_mile client)
   add_subdirectory(src/${module})
 endforeach()
 add_library(zephyr::client ALIAS zephyr_client)
@@ -31,7 +31,7 @@ if(ZEPHYR_CLIENT_ONLY)
 endif()
 
 add_subdirectory(web)
-foreach(module auth topology media link routing site forwarding directory session configuration
+foreach(module auth topology link routing site forwarding directory session configuration
                revocation storage edge protocols relay testbed simulator cli)
   add_subdirectory(src/${module})
 endforeach()

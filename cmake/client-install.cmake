@@ -10,7 +10,7 @@ install(TARGETS ${client_libraries} EXPORT zephyr-targets INCLUDES DESTINATION $
 install(TARGETS zephyr_client_c EXPORT zephyr-targets
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 target_compile_features(zephyr_client INTERFACE cxx_std_23)
-install(DIRECTORY src/base src/net src/wire src/last_mile src/client
+install(DIRECTORY src/base src/net src/wire src/media src/last_mile src/client
                   ${PROJECT_BINARY_DIR}/generated/wire
         DESTINATION ${include_directory} FILES_MATCHING PATTERN *.h PATTERN c_api EXCLUDE)
 install(EXPORT zephyr-targets NAMESPACE zephyr:: DESTINATION ${package_directory})

@@ -11,5 +11,6 @@ export type {
   UnknownGap,
 } from "./client/messages";
 export { Viewer, type ViewerOptions } from "./client/viewer";
+export { MetadataReader, type MetadataItem } from "./player/metadata_reader";
 export { WebSocketPlayer, type PlayerOptions } from "./player/websocket_player";
 export { publishWhip, playWhep, type WebRtcSession } from "./client/webrtc_session";

@@ -10,6 +10,7 @@
 #include "base/media_info.h"
 #include "base/revocation_key.h"
 #include "base/stream_name.h"
+#include "base/timed_metadata.h"
 #include "base/watermark.h"
 
 /// The messages between a relay's edge workers, which serve clients, and its core. Both
@@ -56,6 +57,8 @@ struct PublishOptions {
   bool accepts_stored_segments = false;
   /// The frames have passed a `PublisherTimeline`; otherwise the core has one for the session.
   bool has_timeline = false;
+  /// The publisher handles `MetadataSubmitted`.
+  bool accepts_metadata = false;
 };
 
 /// Answered by `ClaimAccepted` or `PublisherClosed`. The edge has verified the publish token.
@@ -215,6 +218,12 @@ struct KeyframeRequested {
   PublisherId publisher{};
 };
 
+/// The publisher adds `item` to its frames.
+struct MetadataSubmitted {
+  PublisherId publisher{};
+  MetadataItem item;
+};
+
 /// The segment is synced in two regions and its extent is registered at a quorum.
 struct SegmentAcknowledged {
   PublisherId publisher{};
@@ -314,6 +323,6 @@ using CoreEvent =
     std::variant<FrameDelivered, GapReported, WatermarkReached, ReferenceFramesFetched,
                  StreamStateChanged, TicketIssued, ClaimAccepted, PublisherClosed,
                  KeyframeRequested, SegmentAcknowledged, SegmentsListed, SegmentFetched,
-                 ConnectivityChanged, TokensRevoked>;
+                 ConnectivityChanged, TokensRevoked, MetadataSubmitted>;
 
 }  // namespace zephyr

@@ -111,6 +111,7 @@ void Publisher::send_claim(Session& session) {
   claim.set_prefers_low_delay(config_.prefers_low_delay);
   claim.set_accepts_stored_segments(true);
   claim.set_has_timeline(true);
+  claim.set_accepts_metadata(true);
   session.channel.send_control(message);
 }
 
@@ -131,6 +132,11 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
     listener_.handle_segment_acknowledged(session.attempt, session.get_segment_id(index), now);
     if (is_ending_) {
       advance_backfill(now);
+    }
+  } else if (message.has_metadata()) {
+    const proto::native::Metadata& item = message.metadata();
+    if (!metadata_.add_admitted_item({item.name(), item.data(), item.id()})) {
+      ++status_.dropped_metadata_count;
     }
   } else if (message.has_segment_stored()) {
     if (release_segment(message.segment_stored().index(), now)) {

@@ -5,6 +5,7 @@
 #include "client/publisher_status.h"
 #include "client/segment_backlog.h"
 #include "client/send_policy.h"
+#include "media/metadata_writer.h"
 
 namespace zephyr {
 
@@ -101,6 +102,12 @@ class Publisher {
   /// Jumps and resets of the timestamps are removed, for which B-frames before one can be held for
   /// up to 250 ms; see `PublisherTimeline`.
   Result<void> send_frame(MediaFrame frame, TimePoint now, bool is_last_frame = false);
+
+  /// Adds `item` to the next video frame, where viewers find it with a `MetadataReader`. Fails for
+  /// an invalid item or beyond 20 per second. A callback may call it.
+  Result<void> send_metadata(const MetadataItem& item, TimePoint now) {
+    return metadata_.add_item(item, now);
+  }
 
   /// Starts a session at the best of `edges`, as after a change of network.
   void switch_edge(EdgeList edges, HandoverMode mode, TimePoint now);
@@ -211,6 +218,7 @@ class Publisher {
   std::vector<InputFrame> held_frames_;
   SegmentBacklog backlog_;
   PublisherTimeline timeline_;
+  MetadataWriter metadata_;
   SendPolicy policy_;
   PublisherStatus status_;
   TimePoint last_drop_time_ = TimePoint::min();

@@ -73,6 +73,9 @@ void Publisher::release_timeline_frames(TimePoint now, TimelineRelease release) 
 void Publisher::process_frame(InputFrame input, TimePoint now) {
   MediaFrame& frame = input.media;
   // Before the backlog, because a segment's live frames must equal its upload.
+  if (was_accepted_) {
+    metadata_.write_items(frame);
+  }
   attach_configuration(frame);
   attach_rendition_count(frame);
   Session* const sending_session = find_sending_session();

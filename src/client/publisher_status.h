@@ -30,6 +30,8 @@ struct PublisherStatus {
   PublisherState state = PublisherState::connecting;
   TrackCounters video;
   TrackCounters audio;
+  /// Items of the control API that exceeded `MetadataWriter::max_pending_bytes`.
+  uint64_t dropped_metadata_count = 0;
   /// The average of the last seconds.
   double source_bitrate_bps = 0;
   /// As of the last frame.

@@ -65,7 +65,8 @@ constexpr Description summed_statistics[] = {
     {&S::protocol_errors, "edge_protocol_errors_total",
      "Connections closed because of invalid input or a handshake timeout."},
     {&S::skipped_messages, "edge_skipped_messages_total",
-     "Media messages with an unsupported codec, packet type or track."},
+     "Media messages with an unsupported codec, packet type or track, and metadata items beyond a "
+     "limit."},
     {&S::backlog_overflows, "edge_backlog_overflows_total",
      "Connections closed because they did not read their replies."},
     {&S::stalled_replays, "edge_stalled_replays_total",

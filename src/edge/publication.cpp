@@ -92,6 +92,8 @@ void Publication::handle_event(const CoreEvent& event) {
     listener_.handle_closed(*closed);
   } else if (const auto* request = std::get_if<KeyframeRequested>(&event)) {
     listener_.handle_keyframe_request(*request);
+  } else if (const auto* metadata = std::get_if<MetadataSubmitted>(&event)) {
+    listener_.handle_metadata(*metadata);
   } else {
     listener_.handle_segment_acknowledged(std::get<SegmentAcknowledged>(event));
   }

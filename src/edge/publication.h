@@ -17,6 +17,7 @@ class PublicationListener {
   /// The last call. The publication ignores whatever it is given afterwards.
   virtual void handle_closed(const PublisherClosed& event) = 0;
   virtual void handle_keyframe_request(const KeyframeRequested& /*event*/) {}
+  virtual void handle_metadata(const MetadataSubmitted& /*event*/) {}
   virtual void handle_segment_acknowledged(const SegmentAcknowledged& /*event*/) {}
 };
 

@@ -11,6 +11,8 @@ namespace zephyr {
 enum class WireFormat : uint8_t { native, rtmp, flv };
 inline constexpr size_t wire_format_count = 3;
 
+struct FlvMetadataTags;
+
 /// A frame as one worker holds it for all its viewers of the stream.
 struct StreamFrame {
   FramePtr frame;
@@ -20,6 +22,8 @@ struct StreamFrame {
   std::shared_ptr<const CodecConfiguration> configuration;
   mutable std::array<Bytes, wire_format_count> headers;
   mutable FramePtr join_point;
+  /// Set by the first FLV viewer; null if the frame has no timed metadata.
+  mutable std::optional<std::shared_ptr<const FlvMetadataTags>> metadata_tags;
 
   /// Returns this audio frame as a join point with `configuration`, for a viewer that has missed
   /// the frame that carried it. Its payload lives as long as this object.

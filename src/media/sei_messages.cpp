@@ -5,9 +5,6 @@
 namespace zephyr {
 namespace {
 
-constexpr uint8_t hevc_last_slice_type = 31;
-constexpr uint8_t hevc_prefix_sei_unit_type = 39;
-
 Bytes remove_emulation_prevention(ByteSpan bytes) {
   Bytes output;
   output.reserve(bytes.size());
@@ -19,15 +16,6 @@ Bytes remove_emulation_prevention(ByteSpan bytes) {
     zero_count = byte == 0 ? zero_count + 1 : 0;
   }
   return output;
-}
-
-/// Reads an SEI message's type or size: a sum of bytes, of which all but the last are 255.
-uint64_t read_sei_number(ByteReader& reader) {
-  uint64_t sum = 0;
-  for (uint64_t part = 0xff; part == 0xff; sum += part) {
-    part = reader.read_uint<1>();
-  }
-  return sum;
 }
 
 std::optional<Bytes> find_message_in_unit(ByteSpan unit_body, uint64_t message_type) {
@@ -43,6 +31,14 @@ std::optional<Bytes> find_message_in_unit(ByteSpan unit_body, uint64_t message_t
 }
 
 }  // namespace
+
+uint64_t read_sei_number(ByteReader& reader) {
+  uint64_t sum = 0;
+  for (uint64_t part = 0xff; part == 0xff; sum += part) {
+    part = reader.read_uint<1>();
+  }
+  return sum;
+}
 
 std::optional<Bytes> find_sei_message(Codec codec, ByteSpan record, ByteSpan payload,
                                       uint64_t message_type, SeiPosition position) {

@@ -2,12 +2,18 @@
 
 #include <optional>
 
+#include "base/byte_codec.h"
 #include "base/frame.h"
 
 namespace zephyr {
 
 inline constexpr uint8_t h264_sei_unit_type = 6;
 inline constexpr uint8_t h264_last_slice_type = 5;
+inline constexpr uint8_t hevc_last_slice_type = 31;
+inline constexpr uint8_t hevc_prefix_sei_unit_type = 39;
+
+/// Reads an SEI message's type or size: a sum of bytes, of which all but the last are 255.
+uint64_t read_sei_number(ByteReader& reader);
 
 /// The standards put a message before the slices. ffmpeg's bitstream filters may append it.
 enum class SeiPosition : uint8_t { before_slices, any };

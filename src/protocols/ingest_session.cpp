@@ -84,9 +84,10 @@ void IngestSession::claim_before_start() {
 void IngestSession::claim_stream() {
   confirmation_time_ = never;
   is_claiming_ = true;
-  publication_->claim_stream(
-      std::move(ticket_), 0,
-      {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr, .has_timeline = true});
+  publication_->claim_stream(std::move(ticket_), 0,
+                             {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr,
+                              .has_timeline = true,
+                              .accepts_metadata = true});
 }
 
 Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_time) {
@@ -114,6 +115,18 @@ Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_tim
   return {};
 }
 
+void IngestSession::publish_metadata(const MetadataItem& item) {
+  if (!metadata_.add_item(item, worker_.get_time())) {
+    worker_.get_statistics().skipped_messages.add();
+  }
+}
+
+void IngestSession::handle_metadata(const MetadataSubmitted& event) {
+  if (!metadata_.add_admitted_item(event.item)) {
+    worker_.get_statistics().skipped_messages.add();
+  }
+}
+
 void IngestSession::skip_frames(uint64_t frame_count) {
   unreported_frame_count_ += frame_count;
   if (unreported_frame_count_ > 0 && publication_->is_accepted() && !timeline_.get_release_time()) {
@@ -124,6 +137,7 @@ void IngestSession::skip_frames(uint64_t frame_count) {
 
 void IngestSession::release_frames(TimePoint now) {
   while (std::optional<TimelineFrame> frame = timeline_.take_frame(now)) {
+    metadata_.write_items(frame->media);
     if (publication_->is_accepted()) {
       forward_frame(std::move(*frame));
     } else {

@@ -7,6 +7,7 @@
 #include "base/publisher_timeline.h"
 #include "edge/worker.h"
 #include "media/frame_builder.h"
+#include "media/metadata_writer.h"
 
 namespace zephyr {
 
@@ -54,6 +55,8 @@ class IngestSession final : private PublicationListener,
 
   /// Viewers get `frame.lost_frame_count` frames as a gap before it.
   Result<void> publish_frame(BuiltFrame frame, TimePoint ingest_time);
+  /// Adds `item` to the next video frame, or counts it as skipped.
+  void publish_metadata(const MetadataItem& item);
   /// Viewers get `frame_count` lost frames as a gap, without waiting for the next frame.
   void skip_frames(uint64_t frame_count);
   /// See `ClosePublisher`. Only the first call has an effect, and no callback follows. If a
@@ -81,12 +84,14 @@ class IngestSession final : private PublicationListener,
   void handle_claim_accepted(const ClaimAccepted& event) override;
   void handle_closed(const PublisherClosed& event) override;
   void handle_keyframe_request(const KeyframeRequested& event) override;
+  void handle_metadata(const MetadataSubmitted& event) override;
 
   Worker& worker_;
   Callbacks callbacks_;
   std::unique_ptr<Publication> publication_;
   Bytes ticket_;
   PublisherTimeline timeline_;
+  MetadataWriter metadata_;
   boost::asio::steady_timer hold_timer_;
   /// The ticket's round trip to the quorum predicts that of the claim.
   TimePoint ticket_request_time_ = worker_.get_time();

@@ -351,7 +351,8 @@ void Claimant::try_decide_request(Request& request, TimePoint now) {
   if (request.stage == Stage::querying) {
     // The quorum that accepts a higher epoch shares a member with this one.
     release_request(request, false, now);
-    context_.listener.handle_epoch_confirmed(request.publisher, request.superseded_time, now);
+    context_.listener.handle_epoch_confirmed(request.publisher, request.superseded_time,
+                                             request.is_superseded_by_stop, now);
     return;
   }
   if (request.stage == Stage::claiming) {

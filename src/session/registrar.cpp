@@ -268,7 +268,8 @@ void Registrar::handle_epoch_query(const Requester& requester, RegistrarEntry& e
     answer.set_superseded_time_us(query.query_time_us() - age.count());
     answer.set_is_superseded_by_stop(entry.is_previous_epoch_stopped);
   } else {
-    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_SUPERSEDED);
+    leases_.add_refusal(requester.edge, requester.request_id,
+                        get_supersession_reason(entry.record.epoch));
   }
 }
 

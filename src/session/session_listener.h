@@ -16,8 +16,9 @@ class SessionListener {
   virtual void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint now) = 0;
 
   /// No higher epoch was accepted before both `end_time` and the call of `Sessions::query_epoch`.
+  /// With `is_stopped`, the next epoch was a stop.
   virtual void handle_epoch_confirmed(PublisherId /*publisher*/, TimePoint /*end_time*/,
-                                      TimePoint /*now*/) {}
+                                      bool /*is_stopped*/, TimePoint /*now*/) {}
 
   /// The sequence number after the last frame of a publisher whose claim is being released.
   [[nodiscard]] virtual FrameSequence get_end_sequence(PublisherId publisher) const = 0;

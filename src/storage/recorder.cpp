@@ -151,9 +151,10 @@ void Recorder::hold_frame(const PublishFrame& frame, TimePoint arrival_time, Tim
   }
 }
 
-void Recorder::resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now) {
+void Recorder::resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now,
+                                   bool discards_rest) {
   if (const auto entry = recordings_.find(publisher); entry != recordings_.end()) {
-    entry->second.spooling_segmenter->resolve_held_frames(end_time, now);
+    entry->second.spooling_segmenter->resolve_held_frames(end_time, now, discards_rest);
   }
 }
 

@@ -25,7 +25,8 @@ class Recorder {
                        const PublishOptions& options);
   void record_frame(const PublishFrame& frame, TimePoint now);
   void hold_frame(const PublishFrame& frame, TimePoint arrival_time, TimePoint now);
-  void resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now);
+  void resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now,
+                           bool discards_rest);
   Result<void> upload_segment(const UploadSegment& upload, TimePoint now);
   /// Seals the broadcast unless its publisher can resume.
   void stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames, TimePoint now);

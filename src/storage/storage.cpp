@@ -191,8 +191,9 @@ void Storage::hold_frame(const PublishFrame& frame, TimePoint arrival_time, Time
   components_->recorder.hold_frame(frame, arrival_time, now);
 }
 
-void Storage::resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now) {
-  components_->recorder.resolve_held_frames(publisher, end_time, now);
+void Storage::resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now,
+                                  bool discards_rest) {
+  components_->recorder.resolve_held_frames(publisher, end_time, now, discards_rest);
 }
 
 const std::vector<HeldSession>& Storage::get_restored_sessions() const {

@@ -103,8 +103,10 @@ class Storage {
   /// `resolve_held_frames` must precede the next `record_frame`.
   void hold_frame(const PublishFrame& frame, TimePoint arrival_time, TimePoint now);
   /// Records the held frames that arrived before `end_time`, and keeps the others as a recovered
-  /// recording. `end_time` is `never` unless `stop_recording` has been called.
-  void resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now);
+  /// recording unless `discards_rest`. `end_time` is `never` unless `stop_recording` has been
+  /// called.
+  void resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now,
+                           bool discards_rest = false);
   /// Of earlier boots. Each needs `resolve_held_frames` and then `stop_recording`.
   [[nodiscard]] const std::vector<HeldSession>& get_restored_sessions() const;
 

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <future>
+#include <span>
 #include <thread>
 #include <utility>
 
@@ -98,6 +99,37 @@ TEST_F(CApiTest, RefusesInvalidFrames) {
   EXPECT_TRUE(zephyr_get_publisher_status(publisher, &status, &error));
   EXPECT_EQ(status.state, ZEPHYR_PUBLISHER_CONNECTING);
   zephyr_destroy_publisher(publisher);
+}
+
+TEST_F(CApiTest, ChecksSentMetadata) {
+  const ZephyrPublisherConfig config{.stream = "show"};
+  ZephyrPublisher* publisher = zephyr_create_publisher(client, edges, &config, &error);
+  EXPECT_TRUE(zephyr_send_metadata(publisher, "score", {}, &error));
+  EXPECT_FALSE(zephyr_send_metadata(publisher, "a b", {}, &error));
+  EXPECT_THAT(error.message, HasSubstr("name must have"));
+  EXPECT_FALSE(zephyr_send_metadata(publisher, "score", {nullptr, 4097}, &error));
+  EXPECT_THAT(error.message, HasSubstr("the limit is 4096"));
+  zephyr_destroy_publisher(publisher);
+}
+
+TEST_F(CApiTest, ReadsEachMetadataItemOnce) {
+  using namespace std::string_view_literals;
+  constexpr auto payload = "\0\0\0\x24\x06\x05\x20zephyr.metadata17 1 0 score Mjox\x80"sv;
+  const ZephyrCodecConfiguration configuration{.video_codec = ZEPHYR_CODEC_H264};
+  const ZephyrMediaFrame frame{
+      .is_keyframe = true,
+      .configuration = &configuration,
+      .payload = {reinterpret_cast<const uint8_t*>(payload.data()), payload.size()}};
+  ZephyrMetadataReader* reader = zephyr_create_metadata_reader(&error);
+  ZephyrMetadataList list{};
+  ASSERT_TRUE(zephyr_read_metadata(reader, &frame, &list, &error));
+  ASSERT_EQ(list.item_count, 1);
+  EXPECT_STREQ(list.items->name, "score");
+  EXPECT_THAT(std::span(list.items->data.data, list.items->data.size),
+              testing::ElementsAre('2', ':', '1'));
+  ASSERT_TRUE(zephyr_read_metadata(reader, &frame, &list, &error));
+  EXPECT_EQ(list.item_count, 0);
+  zephyr_destroy_metadata_reader(reader);
 }
 
 TEST_F(CApiTest, DestructionWaitsForRunningCallback) {

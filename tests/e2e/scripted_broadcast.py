@@ -99,7 +99,7 @@ def encode_tag_body(packet, is_record):
 
 
 def encode_amf_string(text):
-    return struct.pack(">BH", 2, len(text)) + text.encode()
+    return struct.pack(">BH", 2, len(text.encode())) + text.encode()
 
 
 class ScriptedPublisher:

@@ -161,6 +161,7 @@ def test_isolated_edge_records_nothing_after_the_stop(
     wait_until(lambda: b"#EXT-X-ENDLIST" in fetch_url(replay_url)[1])
     assert FRAME_RATE < len(decode_track(replay_url, "v")) <= max_frame_count
     wait_until(lambda: read_metrics(ingest["admin_url"])["storage_spooled_segments"] == 0)
+    assert read_metrics(ingest["admin_url"])["storage_recovered_recordings"] == 0
 
 
 def test_commands_stop_a_stream_and_its_ban_survives_a_restart(

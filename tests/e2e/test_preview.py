@@ -42,8 +42,7 @@ def test_preview_at_another_site_is_the_latest_keyframe(
 
     ControlClient(edge["admin_url"]).call_operation("POST", f"/v1/streams/{STREAM}/stop")
     wait_until(lambda: fetch_status(url) == 404, timeout_s=2)
-    metrics = read_metrics(edge["admin_url"])
-    assert sum(value for name, value in metrics.items() if name.startswith("edge_viewers{")) == 0
+    wait_until(lambda: read_metrics(edge["admin_url"])["edge_viewers"] == 0)
 
 
 @pytest.mark.parametrize(

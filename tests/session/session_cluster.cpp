@@ -73,7 +73,7 @@ class SessionCluster::Node final : public NetworkView,
     uint64_t& highest = cluster_.highest_generations_[history.name.get_text()];
     highest = std::max(highest, generation);
   }
-  void handle_epoch_confirmed(PublisherId publisher, TimePoint end_time, TimePoint) override {
+  void handle_epoch_confirmed(PublisherId publisher, TimePoint end_time, bool, TimePoint) override {
     cluster_.histories_[std::to_underlying(publisher)].confirmed_end_time = end_time;
   }
   void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint) override {

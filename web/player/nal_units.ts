@@ -4,7 +4,7 @@ import { BitReader } from "./h264/bitstream";
 
 export type NalCodec = "h264" | "hevc";
 
-const SEI_UNIT_TYPES = { h264: 6, hevc: 39 };
+export const SEI_UNIT_TYPES = { h264: 6, hevc: 39 };
 /** Of the byte of an avcC or an hvcC that holds the size of a NAL unit's length field. */
 const LENGTH_SIZE_OFFSETS = { h264: 4, hevc: 21 };
 

@@ -2,6 +2,7 @@ import type { CodecConfiguration, Frame } from "../client/messages";
 import { SleepDetector } from "../client/sleep_detector";
 import { Viewer, type ViewerOptions } from "../client/viewer";
 import { AudioOutput } from "./audio_output";
+import { MetadataReader, type MetadataItem } from "./metadata_reader";
 import { PlayoutClock } from "./playout_clock";
 import { PlayoutDelayLimiter } from "./playout_delay_limiter";
 import { NEVER_PRESENTED, VideoOutput } from "./video_output";
@@ -17,6 +18,8 @@ export interface PlayerOptions extends Omit<ViewerOptions, "onDecodeOnlyFrame"> 
   playoutDelayMs?: number;
   /** The canvas shows the frame that reached the ingest edge at `ingestTimeMs`. */
   onPicture?: (ingestTimeMs: number) => void;
+  /** Called once for each item of timed metadata, in order, when its frame is due. */
+  onMetadata?: (item: MetadataItem) => void;
   /**
    * The other track continues, and this one is tried again at its next keyframe. Also reports audio
    * that keeps arriving too late for `playoutDelayMs`.
@@ -35,12 +38,16 @@ export class WebSocketPlayer {
   private readonly viewer: Viewer;
   private configuration?: CodecConfiguration;
   private animationRequest = 0;
+  private readonly metadataReader = new MetadataReader();
+  private readonly onMetadata: PlayerOptions["onMetadata"];
+  private readonly queuedMetadata: MetadataItem[] = [];
 
   constructor(canvas: HTMLCanvasElement, options: PlayerOptions) {
     if (!("VideoDecoder" in window)) {
       throw new Error("WebCodecs is unavailable; browsers offer it only on HTTPS and localhost");
     }
     this.playoutDelayMs = options.playoutDelayMs ?? DEFAULT_PLAYOUT_DELAY_MS;
+    this.onMetadata = options.onMetadata;
     this.video = new VideoOutput(canvas, {
       onPicture: (ingestTimeMs) => options.onPicture?.(ingestTimeMs),
       onError: (detail) => options.onDecodeError?.(detail, "video"),
@@ -77,6 +84,7 @@ export class WebSocketPlayer {
   }
 
   close(): void {
+    this.queuedMetadata.length = 0;
     cancelAnimationFrame(this.animationRequest);
     this.viewer.close();
     this.video.close();
@@ -90,6 +98,7 @@ export class WebSocketPlayer {
     const timeMs = this.clock.mapFrame(frame);
     this.delayLimiter.addFrame(frame, timeMs, performance.now());
     const dueTimeMs = timeMs + this.delayLimiter.limitDelay(this.playoutDelayMs);
+    this.queueMetadata(frame, dueTimeMs);
     if (track && frame.track === "audio") {
       this.audio.queueFrame(frame, track, dueTimeMs);
     } else if (track && isDecodable) {
@@ -97,7 +106,24 @@ export class WebSocketPlayer {
     }
   }
 
+  /** Each timer reports the oldest item, since frames are not presented in their decode order. */
+  private queueMetadata(frame: Frame, dueTimeMs: number): void {
+    for (const item of this.onMetadata ? this.metadataReader.readFrame(frame) : []) {
+      this.queuedMetadata.push(item);
+      setTimeout(
+        () => {
+          const oldestItem = this.queuedMetadata.shift();
+          if (oldestItem) {
+            this.onMetadata?.(oldestItem);
+          }
+        },
+        dueTimeMs - item.delayMs - performance.now(),
+      );
+    }
+  }
+
   private queueDecodeOnlyFrame(frame: Frame): void {
+    this.metadataReader.readFrame(frame);
     this.configuration = frame.configuration ?? this.configuration;
     if (this.configuration && frame.track === "video") {
       this.video.queueFrame(frame, this.configuration.video, NEVER_PRESENTED);

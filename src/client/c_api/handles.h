@@ -99,6 +99,11 @@ class AdapterHandle {
     thread_->run_task([&] { function(std::as_const(*adapter_)); });
   }
 
+  /// The same for a `function(Adapter&, TimePoint now)` that is valid within a callback.
+  void run_call(const auto& function) {
+    thread_->run_task([&] { function(*adapter_, thread_->get_time()); });
+  }
+
   /// Implements the zephyr_destroy_* function of `Handle`, a class derived from this one.
   template <typename Handle>
   static void destroy_handle(Handle* handle) {

@@ -15,16 +15,6 @@ ZephyrBytes to_c_bytes(ByteSpan bytes) {
   return {bytes.data(), bytes.size()};
 }
 
-Bytes copy_c_bytes(ZephyrBytes bytes, std::string_view name, size_t max_size) {
-  if (bytes.size > max_size) {
-    throw_error("{} has {} bytes; the limit is {}", name, bytes.size, max_size);
-  }
-  if (bytes.data == nullptr && bytes.size > 0) {
-    throw_error("{}.data is NULL, but {}.size is {}", name, name, bytes.size);
-  }
-  return to_bytes({bytes.data, bytes.size});
-}
-
 Duration convert_c_timestamp(int64_t value_us, std::string_view name) {
   get_value_or_throw(check_timestamp(value_us, name));
   return Duration(value_us);
@@ -52,6 +42,16 @@ MediaFrame copy_rendition(const ZephyrMediaFrame& frame) {
 }
 
 }  // namespace
+
+Bytes copy_c_bytes(ZephyrBytes bytes, std::string_view name, size_t max_size) {
+  if (bytes.size > max_size) {
+    throw_error("{} has {} bytes; the limit is {}", name, bytes.size, max_size);
+  }
+  if (bytes.data == nullptr && bytes.size > 0) {
+    throw_error("{}.data is NULL, but {}.size is {}", name, name, bytes.size);
+  }
+  return to_bytes({bytes.data, bytes.size});
+}
 
 ZephyrEpoch to_c_epoch(const Epoch& epoch) {
   return {epoch.generation, epoch.start_nonce, epoch.attempt, epoch.connection_id};

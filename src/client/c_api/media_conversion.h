@@ -16,6 +16,9 @@ Enum convert_c_enum(uint8_t value, std::string_view name, Enum max_value) {
   return static_cast<Enum>(value);
 }
 
+/// Throws if `bytes`, the field `name`, is invalid or exceeds `max_size`.
+Bytes copy_c_bytes(ZephyrBytes bytes, std::string_view name, size_t max_size);
+
 ZephyrEpoch to_c_epoch(const Epoch& epoch);
 
 /// The result points into `frame` and, if `frame` has a configuration, to `configuration`.

@@ -121,6 +121,20 @@ bool zephyr_send_frame(ZephyrPublisher* publisher, const ZephyrMediaFrame* frame
   });
 }
 
+bool zephyr_send_metadata(ZephyrPublisher* publisher, const char* name, ZephyrBytes data,
+                          ZephyrError* error) {
+  return catch_exceptions(error, [&] {
+    const MetadataItem item{
+        .name = require_pointer(name, "name"),
+        .data =
+            std::string(to_string_view(copy_c_bytes(data, "data", MetadataItem::max_data_bytes)))};
+    require_pointer(publisher, "publisher")->run_call([&](auto& adapter, TimePoint now) {
+      get_value_or_throw(adapter.publisher.send_metadata(item, now));
+    });
+    return true;
+  });
+}
+
 bool zephyr_switch_edge(ZephyrPublisher* publisher, const ZephyrEdgeList* edges,
                         ZephyrError* error) {
   return post_publisher_call(publisher, error, [&] {

@@ -282,6 +282,11 @@ ZephyrPublisher* zephyr_create_publisher(ZephyrClient* client, const ZephyrEdgeL
 /* Copies `frame` and returns without waiting for the network. Fails for an invalid frame. */
 bool zephyr_send_frame(ZephyrPublisher* publisher, const ZephyrMediaFrame* frame,
                        ZephyrError* error);
+/* Adds timed metadata to the next video frame. `name` has up to 64 letters, digits and characters
+ * of "_.-", and `data` up to 4,096 bytes. Fails beyond 20 items per second. Waits for the client's
+ * thread. */
+bool zephyr_send_metadata(ZephyrPublisher* publisher, const char* name, ZephyrBytes data,
+                          ZephyrError* error);
 /* Starts a session at the best of `edges`, as after a change of network. The current session
  * carries frames until the new one supersedes it. */
 bool zephyr_switch_edge(ZephyrPublisher* publisher, const ZephyrEdgeList* edges,
@@ -337,6 +342,33 @@ ZephyrReplayReader* zephyr_create_partial_replay_reader(ZephyrClient* client,
  * that did not answer may have further segments. */
 bool zephyr_is_replay_partial(const ZephyrReplayReader* reader);
 void zephyr_destroy_replay_reader(ZephyrReplayReader* reader);
+
+/* ---- Timed metadata ---- */
+
+/* Reads the items of one viewer's or one replay's frames, on one thread at a time. */
+typedef struct ZephyrMetadataReader ZephyrMetadataReader;
+
+typedef struct {
+  const char* name;
+  ZephyrBytes data;
+  /* How much earlier the frame is that the item belongs to; not 0 if that was lost or disposable.
+   */
+  int64_t delay_us;
+} ZephyrMetadata;
+
+typedef struct {
+  /* Valid until the reader's next call. */
+  const ZephyrMetadata* items;
+  size_t item_count;
+  /* All items so far that a gap has cost, because no keyframe repeated them. */
+  uint64_t lost_count;
+} ZephyrMetadataList;
+
+ZephyrMetadataReader* zephyr_create_metadata_reader(ZephyrError* error);
+/* Takes every frame in order, and fills `list` with its new items. */
+bool zephyr_read_metadata(ZephyrMetadataReader* reader, const ZephyrMediaFrame* frame,
+                          ZephyrMetadataList* list, ZephyrError* error);
+void zephyr_destroy_metadata_reader(ZephyrMetadataReader* reader);
 
 /* NOLINTEND(modernize-use-using, readability-identifier-naming) */
 

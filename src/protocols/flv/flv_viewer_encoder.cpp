@@ -2,6 +2,7 @@
 
 #include "base/stop_epoch.h"
 #include "edge/connection.h"
+#include "protocols/flv/flv_metadata.h"
 
 namespace zephyr {
 namespace {
@@ -40,6 +41,9 @@ void FlvViewerEncoder::write_frame(const StreamFrame& frame, OutputBatch& output
     write_configuration(frame, output);
   }
   const MediaFrame& media = frame.frame->media;
+  if (media.track == Track::video) {
+    write_metadata(frame, output);
+  }
   if (media.is_keyframe) {
     interruption_reason_.reset();
   }
@@ -51,6 +55,27 @@ void FlvViewerEncoder::write_frame(const StreamFrame& frame, OutputBatch& output
               output);
   } else if (media.track == Track::video ? tracks_.has_video : tracks_.has_audio) {
     write_media_tag(frame, timestamp_ms_, output);
+  }
+}
+
+void FlvViewerEncoder::write_metadata(const StreamFrame& frame, OutputBatch& output) {
+  const MediaFrame& media = frame.frame->media;
+  if (!frame.metadata_tags) {
+    frame.metadata_tags = create_metadata_tags(*frame.configuration, media.payload.get_span());
+  }
+  metadata_selector_.start_frame(media.is_keyframe);
+  if (*frame.metadata_tags == nullptr) {
+    return;
+  }
+  for (const FlvMetadataTags::Tag& tag : (*frame.metadata_tags)->tags) {
+    if (!metadata_selector_.select_record(tag.record)) {
+      continue;
+    }
+    if (player_.reads_custom_script_tags) {
+      write_tag(FlvTagType::script, timestamp_ms_, tag.body, output);
+    } else {
+      write_event(tag.name, {}, output);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/subscription.h"
+#include "media/metadata_reader.h"
 #include "protocols/flv/amf0.h"
 #include "protocols/flv/flv_tag.h"
 
@@ -12,7 +13,7 @@ class Connection;
 struct FlvPlayerCapabilities {
   /// Otherwise Opus audio is omitted.
   bool plays_opus = true;
-  /// Otherwise `onGap` and `onFlowState` are only the names of `onCuePoint` tags.
+  /// Otherwise `onGap`, `onFlowState` and timed metadata are only the names of `onCuePoint` tags.
   bool reads_custom_script_tags = true;
 };
 
@@ -58,6 +59,7 @@ class FlvViewerEncoder : public ViewerEncoder {
 
  private:
   void write_configuration(const StreamFrame& frame, OutputBatch& output);
+  void write_metadata(const StreamFrame& frame, OutputBatch& output);
   void write_event(const std::string& name, const AmfObject& properties, OutputBatch& output);
   void write_cue_point(AmfObject properties, size_t padding_bytes, OutputBatch& output);
 
@@ -74,6 +76,7 @@ class FlvViewerEncoder : public ViewerEncoder {
   /// Set from a gap to the next keyframe. Players would decode the video between them with errors.
   std::optional<GapReason> interruption_reason_;
   FlvTracks tracks_;
+  MetadataSelector metadata_selector_;
 };
 
 }  // namespace zephyr

@@ -89,6 +89,14 @@ class NativeSession::PublisherChannel final : public PublicationListener {
     session_.send_control(channel_, message);
   }
 
+  void handle_metadata(const MetadataSubmitted& event) override {
+    EdgeMessage message;
+    message.mutable_metadata()->set_name(event.item.name);
+    message.mutable_metadata()->set_data(event.item.data);
+    message.mutable_metadata()->set_id(event.item.id);
+    session_.send_control(channel_, message);
+  }
+
   void handle_segment_acknowledged(const SegmentAcknowledged& event) override {
     EdgeMessage message;
     to_proto(event.id, event.is_durable ? message.mutable_segment_acknowledged()
@@ -258,7 +266,8 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
                           .accepts_keyframe_requests = claim.accepts_keyframe_requests(),
                           .prefers_low_delay = claim.prefers_low_delay(),
                           .accepts_stored_segments = claim.accepts_stored_segments(),
-                          .has_timeline = claim.has_timeline()});
+                          .has_timeline = claim.has_timeline(),
+                          .accepts_metadata = claim.accepts_metadata()});
       return {};
     }
     case ClientMessage::kListSegments:

@@ -6,6 +6,7 @@
 
 #include "edge/client_log.h"
 #include "protocols/flv/flv_demuxer.h"
+#include "protocols/flv/flv_metadata.h"
 #include "protocols/ingest_session.h"
 #include "protocols/ingest_time_estimator.h"
 #include "protocols/rtmp/rtmp_handshake.h"
@@ -147,6 +148,9 @@ class RtmpConnection final : public ConnectionHandler {
   Result<void> handle_media(FlvTagType type, uint32_t timestamp_ms, const SharedBytes& body) {
     if (ingest_ && type == FlvTagType::script) {
       demuxer_->parse_script_tag(body.get_span());
+      if (const std::optional<MetadataItem> item = parse_metadata_tag(body.get_span())) {
+        ingest_->publish_metadata(*item);
+      }
     }
     if (!ingest_ || (type != FlvTagType::audio && type != FlvTagType::video)) {
       return {};

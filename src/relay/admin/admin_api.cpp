@@ -2,6 +2,7 @@
 
 #include "edge/exception_guard.h"
 #include "relay/admin/admin_json.h"
+#include "relay/admin/metadata_api.h"
 #include "relay/admin/topology_api.h"
 
 namespace zephyr {
@@ -46,6 +47,7 @@ void AdminApi::set_handlers(AdminRouter& router) {
     };
     tracer_.trace_stream(request.get_stream_name(), send_trace, now);
   });
+  set_handler("postMetadata", std::bind_front(post_metadata, std::ref(tracer_)));
   set_handler("listSegments", [this](const auto& request, const auto& respond, TimePoint now) {
     segment_lists_.handle_request(request.get_stream_name(), respond, now,
                                   request.fields.at("partial") == 1);

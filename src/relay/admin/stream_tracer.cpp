@@ -1,6 +1,7 @@
 #include "relay/admin/stream_tracer.h"
 
 #include "relay/admin/admin_json.h"
+#include "relay/admin/metadata_api.h"
 #include "wire/admin.pb.h"
 #include "wire/common_codec.h"
 
@@ -31,63 +32,79 @@ struct StreamTracer::Trace {
   Callback callback;
   json document;
   int open_destination_count = 0;
-  size_t open_registrar_count = 0;
-  size_t record_count = 0;
 };
 
 void StreamTracer::trace_stream(const StreamName& name, Callback callback, TimePoint now) {
   const Topology& topology = get_view().get_topology();
-  const CellMap cells(topology);
-  const std::optional<NodeId> root = cells.find_root(name, get_view());
-  if (!root || queries_.size() >= max_query_count) {
-    callback(root ? make_error("{} queries are open; retry later", queries_.size())
-                  : make_error("no registrar of stream {} is reachable", name.get_text()));
-    return;
-  }
+  const std::optional<NodeId> root = CellMap(topology).find_root(name, get_view());
   const auto trace = std::make_shared<Trace>(name, std::move(callback));
   trace->document = {{"stream", name.get_text()},
-                     {"root", topology.format_node(*root)},
-                     {"record", nullptr},
+                     {"root", root ? topology.format_node(*root) : ""},
                      {"hops", json::array()},
                      {"deliveries", json::object()}};
-  // The root may have missed a broadcast, but every quorum has the newest record.
-  const CellSpec& cell = cells.get_home_cell(name);
-  const auto handle_reply = [this, trace, quorum_size = get_quorum_size(cell)](
-                                json reply, TimePoint reply_time) {
-    --trace->open_registrar_count;
-    if (trace->record_count == quorum_size) {
-      return;
-    }
-    json& record = trace->document["record"];
-    if (!reply.is_null()) {
-      ++trace->record_count;
-      if (get_record_order(record) < get_record_order(reply["registrar"])) {
-        record = reply["registrar"];
-      }
-    }
-    if (trace->record_count < quorum_size && trace->open_registrar_count > 0) {
-      return;
-    }
-    if (trace->record_count == 0) {
-      trace->callback(make_error("root {} did not answer", trace->document["root"].dump()));
-      return;
-    }
-    const Result<NodeId> ingest_node = get_view().get_topology().parse_node(
-        record.is_object() && record["state"] != "ended" ? record.value("ingest_node", "") : "");
-    if (ingest_node) {
+  const auto handle_record = [this, trace](const Result<json>& record, TimePoint reply_time) {
+    trace->document["record"] = record.value_or(json());
+    if (!record) {
+      trace->callback(record);
+    } else if (const Result<NodeId> ingest_node = get_ingest_node(*record)) {
       query_ingest(trace, *ingest_node, reply_time);
     } else {
       trace->callback(trace->document);
     }
   };
+  find_record(name, handle_record, now);
+}
+
+void StreamTracer::find_record(const StreamName& name, RecordCallback callback, TimePoint now) {
+  const Topology& topology = get_view().get_topology();
+  const CellMap cells(topology);
+  const std::optional<NodeId> root = cells.find_root(name, get_view());
+  if (!root || queries_.size() >= max_query_count) {
+    callback(root ? make_error("{} queries are open; retry later", queries_.size())
+                  : make_error("no registrar of stream {} is reachable", name.get_text()),
+             now);
+    return;
+  }
+  // The root may have missed a broadcast, but every quorum has the newest record.
+  const CellSpec& cell = cells.get_home_cell(name);
   std::vector<NodeId> registrars = cell.members;
   std::erase_if(registrars, [&](NodeId member) {
     return !cells.is_member_recovered(cell, member, get_view());
   });
-  trace->open_registrar_count = registrars.size();
+  struct Search {
+    RecordCallback callback;
+    size_t open_count = 0;
+    size_t reply_count = 0;
+    json record;
+  };
+  const auto handle_reply =
+      [search = std::make_shared<Search>(std::move(callback), registrars.size()),
+       quorum_size = get_quorum_size(cell),
+       root_name = topology.format_node(*root)](json reply, TimePoint reply_time) {
+        --search->open_count;
+        if (search->reply_count == quorum_size) {
+          return;
+        }
+        if (!reply.is_null()) {
+          ++search->reply_count;
+          if (get_record_order(search->record) < get_record_order(reply["registrar"])) {
+            search->record = reply["registrar"];
+          }
+        }
+        if (search->reply_count == 0 && search->open_count == 0) {
+          search->callback(make_error("root \"{}\" did not answer", root_name), reply_time);
+        } else if (search->reply_count == quorum_size || search->open_count == 0) {
+          search->callback(search->record, reply_time);
+        }
+      };
   for (const NodeId registrar : registrars) {
     query_node(registrar, name, handle_reply, now);
   }
+}
+
+Result<NodeId> StreamTracer::get_ingest_node(const json& record) const {
+  const bool is_running = record.is_object() && record.value("state", "") != "ended";
+  return get_view().get_topology().parse_node(is_running ? record.value("ingest_node", "") : "");
 }
 
 void StreamTracer::query_ingest(const TracePtr& trace, NodeId ingest_node, TimePoint now) {
@@ -136,10 +153,15 @@ void StreamTracer::query_destination(const TracePtr& trace, NodeId node, bool is
 }
 
 void StreamTracer::query_node(NodeId node, const StreamName& name, ReplyHandler handler,
-                              TimePoint now) {
+                              TimePoint now, const MetadataItem* item) {
   proto::admin::StreamQuery query;
   query.set_query_id(next_query_id_++);
   query.set_stream_name(name.get_text());
+  if (item != nullptr) {
+    query.mutable_metadata()->set_name(item->name);
+    query.mutable_metadata()->set_data(item->data);
+    query.mutable_metadata()->set_id(item->id);
+  }
   queries_[query.query_id()] = {now + query_timeout, std::move(handler)};
   core_.send_admin_message(node, serialize_message(query), now);
 }
@@ -155,7 +177,13 @@ void StreamTracer::handle_message(NodeId source, ByteSpan payload, TimePoint now
       query.mapped().handler(reply.is_object() ? std::move(reply) : json(), now);
     }
   } else if (const Result<StreamName> name = StreamName::parse(message->stream_name())) {
-    message->set_reply_json(describe_stream(core_, *name).dump());
+    const proto::admin::Metadata& item = message->metadata();
+    const json reply =
+        message->has_metadata()
+            ? apply_metadata(core_, *name, {item.name(), item.data(), item.id()}, now)
+            : describe_stream(core_, *name);
+    message->clear_metadata();
+    message->set_reply_json(reply.dump());
     core_.send_admin_message(source, serialize_message(*message), now);
   }
 }

@@ -19,6 +19,18 @@ class StreamTracer {
   /// Calls `callback` once, with the document of `GET /v1/streams/STREAM/trace`.
   void trace_stream(const StreamName& name, Callback callback, TimePoint now);
 
+  /// Calls `callback` once, with the record of the stream's latest session, or null.
+  using RecordCallback = std::function<void(const Result<nlohmann::json>&, TimePoint now)>;
+  void find_record(const StreamName& name, RecordCallback callback, TimePoint now);
+  /// The ingest node of a result of `find_record`, unless the session has ended.
+  [[nodiscard]] Result<NodeId> get_ingest_node(const nlohmann::json& record) const;
+
+  /// `reply` is null after a timeout.
+  using ReplyHandler = std::function<void(nlohmann::json reply, TimePoint now)>;
+  /// The reply describes the stream at `node` or, with `item`, is that of `apply_metadata`.
+  void query_node(NodeId node, const StreamName& name, ReplyHandler handler, TimePoint now,
+                  const MetadataItem* item = nullptr);
+
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);
   /// Fails the queries that have timed out.
   void advance_time(TimePoint now);
@@ -26,15 +38,12 @@ class StreamTracer {
  private:
   struct Trace;
   using TracePtr = std::shared_ptr<Trace>;
-  /// `reply` is null after a timeout.
-  using ReplyHandler = std::function<void(nlohmann::json reply, TimePoint now)>;
 
   struct Query {
     TimePoint deadline;
     ReplyHandler handler;
   };
 
-  void query_node(NodeId node, const StreamName& name, ReplyHandler handler, TimePoint now);
   void query_ingest(const TracePtr& trace, NodeId ingest_node, TimePoint now);
   void query_destination(const TracePtr& trace, NodeId node, bool is_owner, TimePoint now);
   [[nodiscard]] const NetworkView& get_view() const {

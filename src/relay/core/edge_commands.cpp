@@ -167,9 +167,10 @@ void NodeCore::query_closed_epochs(TimePoint now) {
   }
 }
 
-void NodeCore::handle_epoch_confirmed(PublisherId id, TimePoint end_time, TimePoint /*now*/) {
+void NodeCore::handle_epoch_confirmed(PublisherId id, TimePoint end_time, bool is_stopped,
+                                      TimePoint /*now*/) {
   queried_publishers_.erase(id);
-  storage_.resolve_held_frames(id, end_time);
+  storage_.resolve_held_frames(id, end_time, /*discards_rest=*/is_stopped);
   storage_.stop_recording(id, /*ends_stream=*/false);
 }
 
@@ -368,7 +369,8 @@ void NodeCore::start_stream(PublisherId id, StreamId stream, TimePoint now) {
 void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
   const PublisherId publisher = event.publisher;
   if (queried_publishers_.contains(publisher)) {
-    handle_epoch_confirmed(publisher, /*end_time=*/TimePoint::min(), now);
+    handle_epoch_confirmed(publisher, /*end_time=*/TimePoint::min(),
+                           event.reason == CloseReason::stopped, now);
     return;
   }
   const PublicationEventType cause =
@@ -384,7 +386,8 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
   std::optional<PublisherEntry> publisher = publishers_.remove_publisher(id);
   if (!publisher || publisher->state == PublisherEntryState::claiming) {
     if (publisher && publisher->has_unclaimed_frames) {
-      storage_.finish_unclaimed_frames(id, /*is_accepted=*/false);
+      // As after an acceptance, nothing of a stopped stream is kept for the operator.
+      storage_.finish_unclaimed_frames(id, /*is_accepted=*/cause == PublicationEventType::stopped);
     }
     return;
   }

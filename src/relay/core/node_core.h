@@ -36,6 +36,13 @@ struct NodeIdentity {
   Bytes cluster_secret;
 };
 
+struct MetadataRefusal {
+  enum class Cause : uint8_t { no_session, unsupported, excess_rate };
+
+  Cause cause = Cause::no_session;
+  std::string message;
+};
+
 /// A node's outputs. They outlive the core, and no store runs a callback after its destruction.
 struct NodeDevices {
   ShardHost& shards;
@@ -84,6 +91,9 @@ class NodeCore final : BackboneListener,
   void moderate_stream(const ModerateStream& command, ModerationCallback callback, TimePoint now) {
     sessions_.moderate_stream(command, std::move(callback), now);
   }
+  /// Passes a valid `item` to this node's publisher of `name`.
+  std::expected<void, MetadataRefusal> submit_metadata(const StreamName& name, MetadataItem item,
+                                                       TimePoint now);
   [[nodiscard]] RevocationService& get_revocations() { return revocations_; }
   [[nodiscard]] const RevocationService& get_revocations() const { return revocations_; }
   void set_edge_status(bool is_accepting_clients, uint8_t load_percent,
@@ -201,7 +211,8 @@ class NodeCore final : BackboneListener,
   [[nodiscard]] uint64_t get_highest_recorded_generation() const override {
     return storage_.get_highest_generation();
   }
-  void handle_epoch_confirmed(PublisherId publisher, TimePoint end_time, TimePoint now) override;
+  void handle_epoch_confirmed(PublisherId publisher, TimePoint end_time, bool is_stopped,
+                              TimePoint now) override;
   void handle_publisher_closed(PublisherClosed event, TimePoint now) override;
   void handle_record_change(const StreamName& name, const StreamRecord& record,
                             TimePoint now) override;

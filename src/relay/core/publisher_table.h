@@ -8,6 +8,7 @@
 
 #include "base/edge_messages.h"
 #include "base/publisher_timeline.h"
+#include "media/metadata_writer.h"
 #include "relay/core/configuration_repeater.h"
 #include "relay/core/ingest_meter.h"
 #include "relay/core/rendition_splitter.h"
@@ -57,6 +58,8 @@ struct PublisherEntry {
   /// Of the broadcast, in seconds since 1970.
   uint64_t start_time_s = 0;
   IngestMeter meter;
+  /// Of the control API's items.
+  MetadataRateLimit metadata_rate;
   /// Null until a frame has had lower renditions.
   std::unique_ptr<RenditionSplitter> splitter;
 

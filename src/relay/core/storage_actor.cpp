@@ -123,7 +123,7 @@ void StorageActor::execute_command(const HoldFrame& command, TimePoint now) {
 }
 
 void StorageActor::execute_command(const ResolveHeldFrames& command, TimePoint now) {
-  storage_.resolve_held_frames(command.publisher, command.end_time, now);
+  storage_.resolve_held_frames(command.publisher, command.end_time, now, command.discards_rest);
 }
 
 void StorageActor::execute_command(const SpoolUnclaimedFrame& command, TimePoint now) {

@@ -53,8 +53,9 @@ void StorageClient::hold_frame(const PublishFrame& frame, TimePoint now) {
   queue_recording_command(HoldFrame{frame, now}, frame.media.payload.size(), now + max_frame_delay);
 }
 
-void StorageClient::resolve_held_frames(PublisherId publisher, TimePoint end_time) {
-  queue_recording_command(ResolveHeldFrames{publisher, end_time});
+void StorageClient::resolve_held_frames(PublisherId publisher, TimePoint end_time,
+                                        bool discards_rest) {
+  queue_recording_command(ResolveHeldFrames{publisher, end_time, discards_rest});
 }
 
 void StorageClient::spool_unclaimed_frame(const StreamName& name, PublishFrame frame,

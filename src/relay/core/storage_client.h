@@ -34,7 +34,7 @@ class StorageClient {
   /// Call the five functions below only for a publisher that is recorded.
   void record_frame(const PublishFrame& frame, TimePoint now);
   void hold_frame(const PublishFrame& frame, TimePoint now);
-  void resolve_held_frames(PublisherId publisher, TimePoint end_time);
+  void resolve_held_frames(PublisherId publisher, TimePoint end_time, bool discards_rest = false);
   void upload_segment(const UploadSegment& upload);
   void stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames = false);
 

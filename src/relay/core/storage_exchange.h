@@ -22,6 +22,7 @@ struct HoldFrame {
 struct ResolveHeldFrames {
   PublisherId publisher{};
   TimePoint end_time;
+  bool discards_rest = false;
 };
 
 struct SpoolUnclaimedFrame {

@@ -179,9 +179,16 @@ void Spool::prove_segment(const SpoolKey& key, TimePoint now) {
   }
 }
 
+void Spool::forbid_recovery(const SpoolKey& key) {
+  if (const EntryPtr entry = find_entry(key)) {
+    entry->is_recoverable = false;
+  }
+}
+
 void Spool::recover_segment(const SpoolKey& key, TimePoint now) {
   const EntryPtr entry = find_entry(key);
-  if (!entry) {
+  if (!entry || !entry->is_recoverable) {
+    remove_segment(key, now);
     return;
   }
   entry->file.state = SpoolState::recovered;

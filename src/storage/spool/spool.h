@@ -34,6 +34,8 @@ class Spool {
   void prove_segment(const SpoolKey& key, TimePoint now);
   void recover_segment(const SpoolKey& key, TimePoint now);
   void remove_segment(const SpoolKey& key, TimePoint now);
+  /// Makes `recover_segment` remove the segment.
+  void forbid_recovery(const SpoolKey& key);
   /// Removes the segment and records its loss.
   void abandon_segment(const SpoolKey& key, TimePoint now);
 
@@ -57,6 +59,7 @@ class Spool {
     /// Set while `location` is `writing` or `memory`.
     SharedBytes bytes;
     bool has_failed_write = false;
+    bool is_recoverable = true;
   };
   using EntryPtr = std::shared_ptr<Entry>;
 

@@ -112,7 +112,7 @@ void SpoolingSegmenter::restore_segment(const SpoolKey& key, TimePoint boot_time
   }
 }
 
-void SpoolingSegmenter::resolve_held_frames(TimePoint end_time, TimePoint now) {
+void SpoolingSegmenter::resolve_held_frames(TimePoint end_time, TimePoint now, bool discards_rest) {
   timers_.cancel_timer(std::exchange(spool_timer_, {}));
   // The file of the open segment stays until a store has the complete one.
   is_spooling_ = false;
@@ -122,7 +122,8 @@ void SpoolingSegmenter::resolve_held_frames(TimePoint end_time, TimePoint now) {
     add_frame(frame, now);
   }
   if (const std::optional<SpoolKey> key = std::exchange(context_key_, std::nullopt)) {
-    if (!held_segments_.empty() && held_segments_.front().arrival_times.back() >= end_time) {
+    if (!discards_rest && !held_segments_.empty() &&
+        held_segments_.front().arrival_times.back() >= end_time) {
       spool_.recover_segment(*key, now);
     } else {
       spool_.remove_segment(*key, now);
@@ -130,6 +131,9 @@ void SpoolingSegmenter::resolve_held_frames(TimePoint end_time, TimePoint now) {
   }
   for (const auto& [index, times] : std::exchange(held_segments_, {})) {
     const size_t proven_count = std::ranges::lower_bound(times, end_time) - times.begin();
+    if (discards_rest && proven_count < times.size()) {
+      spool_.forbid_recovery(get_key(index));
+    }
     if (proven_count == 0) {
       spool_.recover_segment(get_key(index), now);
     } else {

@@ -32,9 +32,10 @@ class SpoolingSegmenter final : public Segmenter {
   void hold_frame(const PublishFrame& frame, TimePoint arrival_time, TimePoint now);
   /// Takes over a held file of an earlier boot, whose frames arrived before `boot_time`.
   void restore_segment(const SpoolKey& key, TimePoint boot_time);
-  /// The held frames that arrived before `end_time` are proven, and the others are recovered.
+  /// The held frames that arrived before `end_time` are proven, and the others are recovered
+  /// or, with `discards_rest`, removed.
   /// Unless `end_time` is `never`, call `finish_session` first.
-  void resolve_held_frames(TimePoint end_time, TimePoint now);
+  void resolve_held_frames(TimePoint end_time, TimePoint now, bool discards_rest = false);
   /// Removes the held frames from the spool. No frame may follow.
   void discard_held_frames(TimePoint now);
 
