@@ -14,7 +14,8 @@ SHAPED_VIEWER_COUNT = 40
 
 
 def create_scenario(case: str, seed: int) -> Table:
-    scenario = tomllib.loads(SCENARIO_PATH.read_text()) | {"seed": seed}
+    scenario: Table = tomllib.loads(SCENARIO_PATH.read_text())
+    scenario["seed"] = seed
     if case.startswith("hang"):
         scenario["events"][0] |= {"type": "pause_site", "duration_s": 10.0}
     if case.endswith("4g"):

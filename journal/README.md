@@ -67,10 +67,12 @@ Each entry records a design decision: the problem, the options with their number
 - [The list of live streams](live-list.md)
 - [Revocations](revocations.md)
 - [Stops and bans](stops-and-bans.md)
+- [Timed metadata](timed-metadata.md)
 
 ## Recordings
 
 - [One committed catalog](catalog.md)
+- [The catalog on disk](catalog-on-disk.md)
 - [Committing every served position](committed-positions.md)
 - [A journal for open segments](frame-journal.md)
 - [Damaged data files](damaged-files.md)
@@ -115,6 +117,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Client failover and rolling restarts](client-failover.md)
 - [A client library that a phone can link](client-portability.md)
 - [Congestion control of client connections](congestion-control.md)
+- [Resuming sessions at any edge](resumption.md)
 - [Connecting on ordinary networks](connection-setup.md)
 - [The last-mile transport](last-mile-transport.md)
 - [What the pages may claim](page-status.md)
@@ -146,6 +149,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Judging a run](history-checker.md)
 - [100 nodes on separate machines](hundred-machines.md)
 - [Independent check of the catalog, the spool and the shared configuration](independent-check-catalog.md)
+- [Independent check of failures at peak and the control API](independent-check-peak-and-control.md)
 - [Tests of open bugs](known-issue-tests.md)
 - [The last mile in the testbed](last-mile-testbed.md)
 - [Measuring the link cost and the latency of each pair](link-cost.md)

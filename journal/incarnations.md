@@ -73,6 +73,9 @@ A simulation replaced `b` of {a, b, c} by `d`, rolled `a` back before `d` had re
 A member without a counter now counts as lost if another one is, and a member erases its counter when it leaves. The cell then resets, and the running broadcasts survive as above.
 Merging from removed members would avoid the reset, but only while they run, so this rule is needed in any case.
 
+The price showed in seed 6 of `zephyr simulate --topology-changes`: a full disk delays the newcomer, one other disk is erased, and the reset refuses the ticket of a broadcast that does not survive it,
+although the removed member still runs. That seed passed before this rule, and is now the expected failure `KnownIssueKeepsTicketsIfADiskIsLostDuringAReplacement`. The merge would fix it, and is not built.
+
 ## Names of an added region
 
 They are the only names that change their cell. The survey used to hand over moved entries after a stop of every relay. `EntryImport` now runs the recovery's paged
