@@ -119,9 +119,23 @@ Video frames of 1,200 at a viewer at the ingest site, at one 175 ms away, and in
 
 The recording equals the near viewer, give or take one frame. The far viewer of the second uplink missed its first group of pictures in every run of every variant; we did not trace that.
 With libsrt, each far frame was about 600 ms old, and so late. The honest deadline costs the far viewer up to 15% at 5% loss, and up to 32% on the longest uplink.
-250 ms is better only for that last viewer, and loses up to 22% more of the recording, so the default stays 400 ms.
+250 ms is better only for that last viewer, and loses up to 22% more of the recording, so the default stayed 400 ms at first.
 
 Dating a video frame by its last packet, and not by the start of the next one, would expire all video below about 3 frames per second. A frame that ends with stuffing is therefore
 complete after 100 ms without a video packet. One frame in 184 has no stuffing, and still waits.
 
 WHIP had the same kind of error, found by reading: a frame that waited for an earlier frame's retransmission was dated by the newest packet of any track, up to 300 ms too late.
+
+## Recording what is too late for viewers
+
+At 400 ms the receiver abandoned packets that libsrt keeps for 1 s, so it recorded less than 0.3.1. The default wait is now 1 s. Frames of 1,200 at the near viewer, the far viewer and in the recording; seeds 1 to 3, alternating, on a busy machine:
+
+| Round trip, loss | 1,000 ms | 400 ms |
+| --- | --- | --- |
+| 100 ms, 5% | 1200/951/1200, 1200/1036/1200, 1200/1158/1200 | 1147/1061/1147, 1200/1174/1200, 1200/1174/1200 |
+| 200 ms, 2% | 1200/871/1200, 1170/814/1200, 1095/831/1200 | 1093/952/1093, 1090/812/1090, 1065/941/1065 |
+
+The other three uplinks were equal. Every recording is complete, and the near viewer loses nothing by it. The far viewer got up to 12% fewer frames, which we did not trace.
+A second demuxer for the recording could keep both, but needs a second timeline and segmenter, and was not built.
+
+**No quorum.** A caller gave up after 3 s while the handshake waited for the ticket. The relay now answers after 2.5 s, and the frames wait for the claim. Answering at once would expire the first keyframe at a relay that is starting.
