@@ -99,6 +99,7 @@ Each entry records a design decision: the problem, the options with their number
 - [One owner for a session's timestamps](publisher-timeline.md)
 - [Starting at a recovery point](recovery-points.md)
 - [A lost first keyframe](reference-frames.md)
+- [Admission by predicted utilization](predicted-admission.md)
 - [Renditions as derived streams with shared sequence numbers](renditions.md)
 - [Sharing an edge with a flooding client](request-floods.md)
 - [SRT ingest](srt-ingest.md)
@@ -117,7 +118,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Client failover and rolling restarts](client-failover.md)
 - [A client library that a phone can link](client-portability.md)
 - [Congestion control of client connections](congestion-control.md)
-- [Resuming sessions at any edge](resumption.md)
+- [Resuming sessions at any edge](session-resumption.md)
 - [Connecting on ordinary networks](connection-setup.md)
 - [The last-mile transport](last-mile-transport.md)
 - [What the pages may claim](page-status.md)

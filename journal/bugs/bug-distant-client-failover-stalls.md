@@ -11,3 +11,5 @@ an ended stall of the access link, the claim, and the keyframe's slow start.
 would end a session after a stall of the access link whenever another edge answers first, so we did not keep it.
 
 **Test.** `distant_client_failover_stalls`, expected to fail.
+
+**Fixed** by [session resumption](../session-resumption.md) and the changes beside it. Its script is now a plain assertion.

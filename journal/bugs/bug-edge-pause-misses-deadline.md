@@ -18,3 +18,5 @@ were undecodable. We did not keep it, since new viewers would start at keyframes
 stream on the downlink after each false alarm.
 
 **Test.** `tests/known_issues/operations/edge_pause_misses_deadline.py`.
+
+**Fixed** by [session resumption](../session-resumption.md) and the changes beside it. Its script is now a plain assertion.

@@ -14,3 +14,5 @@ expired frames without ever being silent: viewers decoded 24 to 76% of the next 
 A fix must also return to UDP when frames expire in the tunnel. `--transport tcp` avoids the bug.
 
 **Test.** `rate_limited_udp_stalls_viewer`, expected to fail.
+
+**Fixed** by [session resumption](../session-resumption.md) and the changes beside it. Its script is now a plain assertion.
