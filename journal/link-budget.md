@@ -46,6 +46,7 @@ Moore and Hodgson's rule, which drops the fewest, was not built: it keeps the su
 
 **Parity behind a short queue.** Bursts that overflow a buffer of 20 ms leave no standing queue, and a lower threshold had failed on jitter. Overflow loses only datagrams that
 meet a queue, whereas jitter is independent of loss, so the channel compares the two loss rates. `parity_sustains_congestion` lost 1.7 and 1.3% before, and 0% in three runs after.
+With other timing tests on the same machine, a fourth run had 3.8% of its frames in gaps. The cause is not traced, so the bug stays open and its script is an expected failure.
 The test never fired in 30 simulated seconds of `steady` and `bursts`.
 
 ## Limits

@@ -12,3 +12,5 @@
 **Fix.** A channel whose losses coincide with a queue sends no parity; see [the link budget](../link-budget.md).
 
 **Test.** `parity_sustains_congestion`.
+
+**Open again.** With other timing tests on the same machine, a fourth run had 3.8% of its frames in gaps. The cause is not traced, so the bug stays open and its script is an expected failure.
