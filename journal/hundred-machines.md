@@ -80,3 +80,11 @@ of 100 ms. Its echoes probably pass the queues of its busy peers. The second ver
 We suspected huge pages, and ran the soak test on `d6f291a` with and without them. Without, the heap grew steadily, by 3 to 15 MiB from the second quarter to the last, so they are not the cause. The
 four relays that grew most also had the largest metadata databases, 7 to 15 MB, mostly catalog records; we infer state for each finished stream, without a trace. The run with huge pages ended after 15 minutes, when a relay aborted with
 "pure virtual method called", which [is fixed](bugs/bug-closed-socket-stays-polled.md).
+
+## The questions for the next clusters
+
+1,000 nodes must fit on 256 machines of 8 cores: beyond that count the tunnels delay the first packet to each peer. So every size now runs at that density, about five relays to a machine.
+
+1. Twelve nodes: what does a delivered Gbit cost on such machines, and which limit does a machine reach first?
+2. 100 nodes: with a probe that reads the steal counters, which violations remain in the second verdict, and what causes each?
+3. 300 and then 1,000 nodes, each after the smaller size has passed: does any promise break with the size?

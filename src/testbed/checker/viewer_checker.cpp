@@ -122,6 +122,7 @@ class ViewerChecker {
     }
     keyframe_rendition_.reset();
     const ViewerEvent* newest_frame = nullptr;
+    const ViewerEvent* newest_video_frame = nullptr;
     const ViewerEvent* last_decode_only_frame = nullptr;
     SiteId edge_site = viewer_->site;
     for (const ViewerEvent& event : events_) {
@@ -143,10 +144,12 @@ class ViewerChecker {
       } else if (last_decode_only_frame != nullptr && event.epoch < last_decode_only_frame->epoch) {
         report_frame(Promise::order, event, "follows a decode-only frame of a newer session");
       } else if (event.type == ViewerEvent::Type::decode_only_frame) {
-        if (newest_frame != nullptr && newest_frame->epoch >= event.epoch) {
-          report_frame(
-              Promise::order, event,
-              "is decode-only, and follows a presented frame of its session or a newer one");
+        if (newest_frame != nullptr && newest_frame->epoch > event.epoch) {
+          report_frame(Promise::order, event,
+                       "is decode-only, and follows a presented frame of a newer session");
+        } else if (newest_video_frame != nullptr && newest_video_frame->epoch == event.epoch) {
+          report_frame(Promise::order, event,
+                       "is decode-only, and follows presented video of its session");
         }
         mark_decode_only_frame(event, *session, std::exchange(last_decode_only_frame, &event));
       } else {
@@ -157,6 +160,10 @@ class ViewerChecker {
           report_frame(Promise::order, event,
                        fmt::format("arrived after frame {} of session {}",
                                    newest_frame->first.value, format_epoch(newest_frame->epoch)));
+        }
+        const SessionHistory& history = *stream_.accepted_sessions[*session].history;
+        if (history.frames[event.first.value].get_track() == Track::video) {
+          newest_video_frame = &event;
         }
         mark_frame(event, *session, exceptions);
         receiving_sites_[*session][event.first.value].insert(edge_site);

@@ -51,6 +51,29 @@ TEST_F(ViewerCheckerTest, AcceptsDecodeOnlyFramesOnlyBeforeFirstFrameOfTheirSess
   EXPECT_THAT(list_violations(run_checker()), has_decode_only_violation);
 }
 
+TEST_F(ViewerCheckerTest, AcceptsDecodeOnlyVideoAfterPresentedAudioButNotAfterPresentedVideo) {
+  add_session(dxb, SessionCause::network_switch, 4800ms, 5s);
+  SessionHistory& session = history.sessions[1];
+  deliver_frames(0, 125);
+  get_log().record_gap({.epoch = session.epoch, .first = {0}, .last = {0}}, 5100ms);
+  deliver_frame(1, normal_latency, 1);
+  get_log().record_decode_only_frame(session.epoch, {0}, 5150ms, true);
+  deliver_frames(2, frame_count, 1);
+  EXPECT_THAT(list_violations(run_checker()),
+              Contains(ContainsRegex("^order: .* follows presented video of its session")));
+  session.frames[1].kind = FrameKind::audio;
+  EXPECT_THAT(list_violations(run_checker()), Not(Contains(StartsWith("order:"))));
+}
+
+TEST_F(ViewerCheckerTest, RejectsDecodeOnlyVideoAfterPresentedAudioOfNewerSession) {
+  add_session(dxb, SessionCause::network_switch, 4800ms, 5s);
+  history.sessions[1].frames[0].kind = FrameKind::audio;
+  deliver_frame(0, normal_latency, 1);
+  get_log().record_decode_only_frame(history.sessions[0].epoch, {0}, 5150ms, true);
+  EXPECT_THAT(list_violations(run_checker()),
+              Contains(ContainsRegex("^order: .* follows a presented frame of a newer session")));
+}
+
 TEST_F(ViewerCheckerTest, RejectsDecodeOnlyFramesOutOfOrder) {
   add_session(dxb, SessionCause::network_switch, 4800ms, 5s);
   deliver_frames(0, 100);
