@@ -111,7 +111,8 @@ Only an input that differs can separate the runs, so the product now makes one d
 | The identity in a separate file, or that of the directory | `rsync` skips an unchanged file, and a restore keeps the directory. |
 
 The proofs still cover an operator who restores the block device, or who installs the founding file again on an empty host, while the node reaches no peer
-(`KnownIssueIsolatedBlockSnapshotOfAFormerSoleMemberWaits`). Both end when a peer's datagram arrives.
+(`KnownIssueIsolatedBlockSnapshotOfAFormerSoleMemberWaits`). Both end when a peer's datagram arrives. Waiting for a peer at every boot would exclude the snapshot of a node that had peers, but release 0.3.1 documents that
+only a changed cell waits at a restart, so the survivor of two sites must still start alone.
 
 ## Removing both holders
 

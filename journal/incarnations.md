@@ -65,6 +65,9 @@ P2 was accepted after that lease, and its record stays for 30 minutes of uptime,
 - Such a member used to revoke its votes for void tickets, which closed the survivors. Only a sole member does now; any other quorum has a member that has recovered since.
 - The log is written after the acceptance, within 100 ms and one sync, so a claim takes no longer.
 
+The [independent check](independent-check-of-proofs.md) asked why P1 must continue in A at all. Release 0.3.1 documents that it does ("Tickets from before the restart stay valid"), so refusing would break its users at every
+disk replacement with two sites. A replacement ticket would change only the epoch's number: in B, P1's later frames would still reach viewers after P2's acceptance.
+
 A lone relay that loses its disk still refuses every ticket. There, A and B differ only in what that disk held, without any partition, and we refuse.
 
 ## A newcomer and one lost disk
@@ -74,7 +77,15 @@ A member without a counter now counts as lost if another one is, and a member er
 Merging from removed members would avoid the reset, but only while they run, so this rule is needed in any case.
 
 The price showed in seed 6 of `zephyr simulate --topology-changes`: a full disk delays the newcomer, one other disk is erased, and the reset refuses the ticket of a broadcast that does not survive it,
-although the removed member still runs. That seed passed before this rule, and is now the expected failure `KnownIssueKeepsTicketsIfADiskIsLostDuringAReplacement`. The merge would fix it, and is not built.
+although the removed member still runs. That seed passed before this rule.
+
+| Remedy | Verdict |
+| --- | --- |
+| Merge from the removed member | Not built. Every message would name the previous cell, and the cold start would have a third kind of peer. |
+| Always add the successor first, and remove the member in the next step | Moving three members took over 12 s instead of 7, and with a dead member the sessions lapse until the successor votes. |
+| **Only a cell of three whose members all vote grows first** | Chosen. With four members or more, a newcomer and one lost disk are no quorum, so direct replacements are safe there. It costs one more step for each change. |
+
+If the replaced member is down, a further lost disk is a second fault, and the cell resets.
 
 ## Names of an added region
 

@@ -78,7 +78,7 @@ std::vector<std::string> describe_steps(const Topology& current, const Configura
     }
     for (CellSpec cell = current.cells[index];
          !std::ranges::is_permutation(cell.members, target_cell.members);) {
-      const CellSpec step = select_cell_step(cell, target_cell);
+      const CellSpec step = select_cell_step(cell, target_cell, /*do_all_members_vote=*/true);
       std::vector<std::string> changes;
       if (!is_cell_member(cell, step.members.back())) {
         changes.push_back("add " + target.format_node(step.members.back()));

@@ -201,6 +201,26 @@ Result<void> validate_nodes(const Topology& target, bool is_forced, const Networ
   return validate_live_addresses(target, view);
 }
 
+/// Either of two sites lists recordings alone, so one that misses a change of the sites would omit
+/// every later segment.
+Result<void> validate_second_site(const Topology& current, const Topology& target, bool is_forced,
+                                  const NetworkView& view) {
+  if (current.sites.size() != 2 ||
+      std::ranges::is_permutation(current.sites, target.sites, {}, &SiteSpec::id, &SiteSpec::id)) {
+    return {};
+  }
+  for (const SiteSpec& site : current.sites) {
+    if (!view.find_node_status({site.id, 0}) && (!is_forced || target.find_site(site.id))) {
+      return make_error(
+          "{} is not running or is cut off, and would list incomplete recordings if it missed this "
+          "change; start it, or if it will never run again, remove its site with `zephyr topology "
+          "apply --force`",
+          current.format_node({site.id, 0}));
+    }
+  }
+  return {};
+}
+
 struct CellStep {
   /// Unset unless the members change.
   std::optional<CellSpec> cell;
@@ -240,7 +260,11 @@ CellStep plan_cell_step(const Configuration& current, size_t index, const CellMa
   if (std::ranges::is_permutation(cell.members, target.members)) {
     return {.awaited_node = recovering_member};
   }
-  const CellSpec next = select_cell_step(cell, target, unready_members);
+  const bool do_all_members_vote =
+      !recovering_member && std::ranges::all_of(cell.members, [&](NodeId member) {
+        return cells.is_member_recovered(cell, member, view);
+      });
+  const CellSpec next = select_cell_step(cell, target, do_all_members_vote, unready_members);
   // A newcomer that has not recovered has never voted, so it may be replaced in turn.
   if (recovering_count > 1 || (recovering_member && is_cell_member(next, *recovering_member))) {
     return {.awaited_node = recovering_member};
@@ -316,6 +340,10 @@ Result<Configuration> start_change(const Configuration& current, const Topology&
       !result && !is_forced) {
     return std::unexpected(result.error());
   }
+  if (const Result<void> result = validate_second_site(current.topology, target, is_forced, view);
+      !result) {
+    return std::unexpected(result.error());
+  }
   Configuration next = current;
   next.target = target;
   next.target.version = ++next.topology.version;
@@ -355,7 +383,7 @@ Result<Configuration> start_change(const Configuration& current, const Topology&
   return next;
 }
 
-CellSpec select_cell_step(const CellSpec& cell, const CellSpec& target,
+CellSpec select_cell_step(const CellSpec& cell, const CellSpec& target, bool do_all_members_vote,
                           const std::vector<NodeId>& first_removed) {
   std::vector<NodeId> candidates = first_removed;
   candidates.insert(candidates.end(), cell.members.begin(), cell.members.end());
@@ -363,12 +391,16 @@ CellSpec select_cell_step(const CellSpec& cell, const CellSpec& target,
       candidates, [&](NodeId member) { return !is_cell_member(target, member); });
   const auto added = std::ranges::find_if(
       target.members, [&](NodeId member) { return !is_cell_member(cell, member); });
+  const bool adds_member = added != target.members.end();
+  // The successor of a sole member needs it to recover from. In a cell of three, a newcomer and one
+  // lost disk would be a lost quorum.
+  const bool defers_removal = adds_member && (cell.members.size() == 1 ||
+                                              (cell.members.size() == 3 && do_all_members_vote));
   CellSpec next = cell;
-  // The successor of a sole member needs it to recover from.
-  if (removed != candidates.end() && cell.members.size() > 1) {
+  if (removed != candidates.end() && !defers_removal) {
     std::erase(next.members, *removed);
   }
-  if (added != target.members.end()) {
+  if (adds_member) {
     next.members.push_back(*added);
   }
   ++next.version;

@@ -26,7 +26,8 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
                                             bool have_leases_expired);
 
 /// The next members of `cell` on the way to `target`. Members in `first_removed` leave first.
-CellSpec select_cell_step(const CellSpec& cell, const CellSpec& target,
+/// With `do_all_members_vote`, a cell of three gains a member before it loses one.
+CellSpec select_cell_step(const CellSpec& cell, const CellSpec& target, bool do_all_members_vote,
                           const std::vector<NodeId>& first_removed = {});
 
 /// One line for each cell that has not reached its target, with the node that it waits for.

@@ -45,8 +45,9 @@ TEST(ResolveTargetTest, MovesTheCellOfARemovedRegionToTheNearestOne) {
       resolve_target(two_regions, create_topology({{"a", "west"}, {"b", "west"}, {"c", "west"}}))
           .value();
   EXPECT_THAT(describe_steps(two_regions.topology, next),
-              ElementsAre("cell east: add a/0, remove d/0", "cell east: add b/0, remove e/0",
-                          "cell east: add c/0, remove f/0", testing::StartsWith("repair copies")));
+              ElementsAre("cell east: add a/0", "cell east: add b/0, remove d/0",
+                          "cell east: add c/0, remove e/0", "cell east: remove f/0",
+                          testing::StartsWith("repair copies")));
 }
 
 TEST(ResolveTargetTest, AddsTheCellOfANewRegionAsNoHashTarget) {

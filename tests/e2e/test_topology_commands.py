@@ -48,7 +48,7 @@ def test_node_joins_with_an_address_and_the_secret_and_replaces_a_registrar(
     text = format_mesh(sites, ("mad", "sin", "fra"))
     check = run_topology_command(deployment, "check", text)
     assert "add site mad: id 3" in check.stdout and "remove site lon" in check.stdout
-    assert "step 1: cell europe: add mad/0, remove lon/0" in check.stdout
+    assert "step 1: cell europe: add mad/0\nstep 2: cell europe: remove lon/0" in check.stdout
     assert tomllib.loads(show_topology(deployment))["version"] == 1
 
     result = run_topology_command(deployment, "apply", text, "--timeout-s", "1")

@@ -37,7 +37,7 @@ TEST_F(CellChangeTest, MovesEveryMemberWithoutALapse) {
   ASSERT_EQ(apply_topology(third_edge, build_topology(third_edge, edges_)), "");
   EXPECT_TRUE(keeps_lease_for(publisher, 12s));
   expect_members(edges_);
-  EXPECT_EQ(cluster_.get_cell(registrar_a).version, 4);
+  EXPECT_EQ(cluster_.get_cell(registrar_a).version, 5);
   cluster_.stop_node(registrar_b);
   cluster_.stop_node(registrar_c);
   EXPECT_TRUE(keeps_lease_for(publisher, 2s));
@@ -210,7 +210,7 @@ TEST_F(CellChangeTest, TakesNoStepBeforeTheLastNewcomerHasRecovered) {
   });
   ASSERT_EQ(apply_topology(first_edge, build_topology(first_edge, edges_)), "");
   cluster_.run_for(10s);
-  expect_members({registrar_b, registrar_c, first_edge});
+  expect_members({registrar_a, registrar_b, registrar_c, first_edge});
   is_transfer_blocked = false;
   cluster_.run_for(10s);
   expect_members(edges_);
@@ -242,26 +242,58 @@ TEST_F(CellChangeTest, RemovesMembersOfOddCellsWithoutALapse) {
   expect_takeover(second_edge);
 }
 
-TEST_F(CellChangeTest, CountsANewcomerThatHasNotRecoveredAsALostDisk) {
-  const MemoryKeyValueStore::Entries backup = cluster_.get_disk(registrar_a).get_snapshot();
-  cluster_.set_delay_function([](size_t, size_t destination, const auto& message) {
-    return destination == registrar_c || message.has_state_reply() ? std::nullopt
-                                                                   : std::optional(10ms);
-  });
-  supersede_ticket();
-  const std::vector<size_t> members{registrar_a, third_edge, registrar_c};
-  ASSERT_EQ(apply_topology(first_edge, build_topology(first_edge, members)), "");
-  cluster_.run_for(3s);
-  expect_members(members);
-  cluster_.stop_node(registrar_a);
-  cluster_.get_disk(registrar_a).restore_snapshot(backup);
-  for (const size_t node : all_nodes_) {
-    cluster_.restart_node(node);
+/// Replaces `registrar_b` by a node that never recovers, and rolls back `registrar_a`, which shares
+/// the newest entry only with `registrar_b`.
+class LostDiskDuringReplacementTest : public CellChangeTest {
+ protected:
+  void SetUp() override {
+    CellChangeTest::SetUp();
+    backup_ = cluster_.get_disk(registrar_a).get_snapshot();
+    cluster_.set_delay_function([](size_t, size_t destination, const auto& message) {
+      return destination == registrar_c || message.has_state_reply() ? std::nullopt
+                                                                     : std::optional(10ms);
+    });
+    supersede_ticket();
   }
-  cluster_.set_delay_function({});
-  cluster_.run_for(5s);
+
+  void start_replacement() {
+    ASSERT_EQ(apply_topology(first_edge, build_topology(first_edge, members_)), "");
+    cluster_.run_for(3s);
+  }
+
+  void restart_with_stale_disk() {
+    cluster_.stop_node(registrar_a);
+    cluster_.get_disk(registrar_a).restore_snapshot(backup_);
+    for (const size_t node : all_nodes_) {
+      cluster_.restart_node(node);
+    }
+    cluster_.set_delay_function({});
+    cluster_.run_for(5s);
+  }
+
+  const std::vector<size_t> members_{registrar_a, third_edge, registrar_c};
+  MemoryKeyValueStore::Entries backup_;
+};
+
+TEST_F(LostDiskDuringReplacementTest, CountsTheSuccessorOfAStoppedMemberAsALostDisk) {
+  cluster_.stop_node(registrar_b);
+  start_replacement();
+  expect_members(members_);
+  restart_with_stale_disk();
   EXPECT_EQ(claim_with_old_ticket(), CloseReason::rejected);
   expect_takeover(second_edge);
+}
+
+TEST_F(LostDiskDuringReplacementTest, KeepsTheNewestTicketIfTheReplacedMemberRuns) {
+  const Bytes newest_ticket = cluster_.obtain_ticket(first_edge, stream);
+  start_replacement();
+  restart_with_stale_disk();
+  ASSERT_TRUE(cluster_.run_until_ready());
+  EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
+  ticket_ = newest_ticket;
+  establish_session(second_edge, 1);
+  cluster_.run_for(5s);
+  expect_members(members_);
 }
 
 class MergeTest : public CellChangeTest {
@@ -331,7 +363,7 @@ TEST_F(CellChangeTest, RestartIgnoresACellThatTwoReplacementsHaveSuperseded) {
   for (const size_t node : {third_edge, second_edge, first_edge, registrar_c}) {
     cluster_.restart_node(node);
   }
-  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.get_cell(second_edge).version == 3; }));
+  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.get_cell(second_edge).version == 4; }));
   ASSERT_TRUE(cluster_.run_until_ready());
   expect_takeover(third_edge);
 }
@@ -402,6 +434,25 @@ TEST_P(RemovedQuorumTest, NeedsForceAndThenRefusesASupersededTicket) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RemovedMemberCounts, RemovedQuorumTest, testing::Values(2, 3));
+
+TEST_F(CellChangeTest, ChangesTwoSitesWithoutTheSecondOnlyIfForcedToRemoveIt) {
+  const Topology six_sites = build_topology(registrar_a, {registrar_a});
+  Topology two_sites = six_sites;
+  for (const size_t node : {registrar_c, first_edge, second_edge, third_edge}) {
+    remove_site(two_sites, node);
+  }
+  ASSERT_EQ(apply_topology(registrar_a, two_sites), "");
+  cluster_.run_for(12s);
+  ASSERT_EQ(get_document(registrar_a).topology.sites.size(), 2);
+  cluster_.stop_node(registrar_b);
+  Topology replacement = six_sites;
+  for (const size_t node : {registrar_b, first_edge, second_edge, third_edge}) {
+    remove_site(replacement, node);
+  }
+  EXPECT_THAT(apply_topology(registrar_a, replacement), HasSubstr("site1/0 is not running"));
+  EXPECT_THAT(apply_topology(registrar_a, six_sites, true), HasSubstr("site1/0 is not running"));
+  EXPECT_EQ(apply_topology(registrar_a, replacement, true), "");
+}
 
 TEST_F(CellChangeTest, ReportsTheQuorumOfEachCell) {
   Topology topology = get_document(first_edge).target;

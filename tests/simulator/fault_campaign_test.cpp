@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "known_issue.h"
-
 namespace zephyr {
 namespace {
 
@@ -55,15 +53,7 @@ TEST_P(TopologyChangeCampaignTest, KeepsEveryPromiseAndCompletesEachChange) {
   EXPECT_GT(result.counters.configuration_commit_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, TopologyChangeCampaignTest, testing::Range<uint64_t>(1, 6));
-
-/// A full disk delays the recovery of a cell's newcomer, and another member's disk is erased.
-TEST_F(FaultCampaignTest, KnownIssueKeepsTicketsIfADiskIsLostDuringAReplacement) {
-  const CampaignResult result = run_fault_campaign(6, {}, /*changes_topology=*/true);
-  ASSERT_THAT(result.violation,
-              testing::AnyOf("", testing::HasSubstr("the registrars no longer know the ticket")));
-  expect_known_issue([&] { EXPECT_EQ(result.violation, ""); });
-}
+INSTANTIATE_TEST_SUITE_P(Seeds, TopologyChangeCampaignTest, testing::Range<uint64_t>(1, 7));
 
 class ModerationCampaignTest : public FaultCampaignTest {};
 
