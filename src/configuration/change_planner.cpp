@@ -260,14 +260,25 @@ CellStep plan_cell_step(const Configuration& current, size_t index, const CellMa
   if (std::ranges::is_permutation(cell.members, target.members)) {
     return {.awaited_node = recovering_member};
   }
-  const bool do_all_members_vote =
-      !recovering_member && std::ranges::all_of(cell.members, [&](NodeId member) {
-        return cells.is_member_recovered(cell, member, view);
-      });
-  const CellSpec next = select_cell_step(cell, target, do_all_members_vote, unready_members);
+  const auto is_voting = [&](NodeId member) {
+    return member != recovering_member && cells.is_member_recovered(cell, member, view);
+  };
+  const CellSpec next =
+      select_cell_step(cell, target, std::ranges::all_of(cell.members, is_voting), unready_members);
   // A newcomer that has not recovered has never voted, so it may be replaced in turn.
   if (recovering_count > 1 || (recovering_member && is_cell_member(next, *recovering_member))) {
     return {.awaited_node = recovering_member};
+  }
+  // A member that may have lost its disk recovers while the one that leaves can still serve it.
+  if (const auto leaving_member = std::ranges::find_if(
+          cell.members, [&](NodeId member) { return !is_cell_member(next, member); });
+      next.members.size() == cell.members.size() && cell.members.size() <= 3 &&
+      view.find_node_status(*leaving_member)) {
+    for (const NodeId member : cell.members) {
+      if (member != *leaving_member && !is_voting(member)) {
+        return {.awaited_node = member};
+      }
+    }
   }
   const auto absent_member = std::ranges::find_if_not(next.members, has_current_version);
   if (absent_member == next.members.end()) {
