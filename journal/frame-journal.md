@@ -23,3 +23,21 @@ releases a segment when the spool has tried to write it, whatever the result. A 
 **Result.** `CrashLosesOnlyTheFramesSinceTheLastSync` kills the edge at a random frame, after lapses, with full or unreachable stores and with a seal in between. In 20 seeds it loses at most the frames of the last
 200 ms. The control thread adds up to 250 ms before that. `test_killed_edge_replays_its_open_segment` compares every picture after a SIGKILL. Frames that arrived since the last sync remain
 exposed: these protocols have no acknowledgement that an encoder would wait for, so no interval closes that window.
+
+## Damaged records
+
+**Problem.** The first reader took every invalid record for a torn tail. One flipped bit lost the later frames of all streams in that file, and only the log said so.
+Finding the next record is half of the fix. The other half is to know what is missing, when the damaged header was the only mention of a segment's last frames.
+
+| Option | Verdict |
+| --- | --- |
+| Skip by the length field | Fails if the length is damaged, and can then land inside a payload that a publisher has chosen. |
+| Fixed blocks with fragments, as in LevelDB | Safe against payloads, but a damaged block loses the records of all streams in it, and names none. |
+| Infer a loss from a hole in the frame indexes | Misses a segment's last record. And a hole is normal: the first file of a released segment is deleted before its second. |
+| **A salt as the marker of each record, and a checkpoint of all open segments after each sync** | The salt is in the file's name, so no damaged byte loses it. The checksum covers the offset, so a payload with a copy of the journal is ignored too. A checkpoint takes about 60 bytes for each open segment. |
+
+The checkpoint is written after the sync. Inside the batch, a power failure could keep it and tear a record, which would turn an intact prefix into a gap. A header with the synced size tells a torn
+tail from a damaged one. Files can no longer be deleted in any order: a stale checkpoint in an idle publisher's file would list released segments as missing, so the last checkpoint's file stays, and a sync precedes a deletion.
+
+The intact frames of a damaged segment are not replayed. Under the segment's id they would hide the loss, and under its incomplete id they would never be durable and give no `EXT-X-GAP`.
+`DamagedJournalTest` changes every byte of a journal in turn, and then random ranges and tails: each intact record is restored, each loss is reported, and no single byte reports an intact segment.

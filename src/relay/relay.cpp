@@ -48,7 +48,7 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       spool_(data_directory,
              {config_.segment_log.min_free_bytes / 2,
               {config_.max_recovered_bytes, config_.core.storage.retention_age}},
-             create_completion_poster(storage_thread_.get_tasks())),
+             damage_report_, create_completion_poster(storage_thread_.get_tasks())),
       edge_(create_edge_config(), clock_, [this] { shards_.wake_control(); }),
       ports_(add_client_listeners(edge_, config_.listeners, edge_selection_.create_router(ports_))),
       core_(create_core_config(data_directory), load_configuration(),

@@ -56,6 +56,10 @@ void Recorder::restore_spooled_files(TimePoint now) {
     recordings_.at(session.publisher).spooling_segmenter->restore_segment(file.key, now);
   }
   for (const auto& [id, segment] : journaled_segments) {
+    if (segment.has_missing_frames()) {
+      spool_.abandon_journaled_segment(segment, now);
+      continue;
+    }
     Session session = get_session(segment.file);
     session.epoch.start_nonce = id.start_nonce;
     schedule_encoding(session, id.index, segment.builder, now);

@@ -258,13 +258,6 @@ def test_killed_edge_replays_its_open_segment(deployment, wait_until, clip):  # 
     assert run_recovered(deployment, "list").stdout == ""
 
 
-class UnreportedLossError(Exception):
-    """Synced frames are missing from a replay, and nothing but the log states it."""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=UnreportedLossError, reason="a damaged journal record is taken as torn"
-)
 def test_damaged_journal_record_loses_no_later_frame_unreported(
     deployment, wait_until, clip, tmp_path  # noqa: F811
 ):
@@ -293,12 +286,14 @@ def test_damaged_journal_record_loses_no_later_frame_unreported(
 
     wait_until(lambda: "#EXT-X-ENDLIST" in fetch_replay_playlist(deployment, "cell")[1])
     result = run_replay(deployment, "cell", tmp_path / "replay.flv")
-    missing_count = len(clip.checksums) - len(decode_video(tmp_path / "replay.flv"))
-    is_reported = (
-        result.returncode == 1
-        or run_recovered(deployment, "list").stdout
-        or deployment.list_damaged_files("edge")
-        or deployment.read_metrics("edge")["storage_dropped_segments_total"]
-    )
-    if missing_count and not is_reported:
-        raise UnreportedLossError(f"the replay lacks {missing_count} synced frames")
+    assert result.returncode == 1
+    stored_count = len(select_packets(clip, 0, 6))
+    assert decode_video(tmp_path / "replay.flv") == clip.checksums[:stored_count]
+    assert "#EXT-X-GAP" in fetch_replay_playlist(deployment, "cell")[1]
+    assert deployment.read_metrics("edge")["storage_dropped_segments_total"] == 1
+    assert deployment.list_damaged_files("edge")
+    recording_id = run_recovered(deployment, "list").stdout.split()[0]
+    export_path = tmp_path / "recovered.flv"
+    assert run_recovered(deployment, "export", recording_id, "-o", export_path).returncode == 0
+    # One record has the frames of one write, which ended before the later frames were sent.
+    assert all(packet.payload in export_path.read_bytes() for packet in select_packets(clip, 6.1))

@@ -13,25 +13,30 @@ void run_fuzz_input(ByteSpan input) {
   }
   std::ignore = storage::parse_ledger(input);
 
-  // No mutation finds a record's checksum, so the input also follows a valid header.
-  Bytes journal;
-  ByteWriter writer(journal);
+  // No mutation finds a checksum, so the input is also the body of a valid record.
+  Bytes frames_body = {1};
+  ByteWriter writer(frames_body);
   writer.write_length_prefixed(to_byte_span("show@1-0000000000000007-0@7-0-0.proven"));
-  writer.write_varint(0);
-  writer.write_varint(input.size() + 4);
-  writer.write_uint<4>(compute_crc32c(journal));
+  writer.write_uint<3>(1);
   writer.write_bytes(input);
   writer.write_uint<4>(compute_crc32c(input));
-  writer.write_bytes(input);
-  for (SharedBytes bytes : {SharedBytes(to_bytes(input)), SharedBytes(std::move(journal))}) {
+  for (Bytes file :
+       {to_bytes(input), frame_journal_body(input, {}), frame_journal_body(frames_body, {})}) {
     JournaledSegments segments;
-    while (const Result<JournalRecord> record = consume_journal_record(bytes)) {
-      apply_journal_record(*record, segments);
-      SharedBytes encoded(encode_journal_record(*record));
-      require_property(consume_journal_record(encoded) && encoded.empty(),
+    for (const JournalRecord& record : scan_journal_file(SharedBytes(std::move(file)), 0).records) {
+      apply_journal_record(record, segments);
+      const JournalScan scan = scan_journal_file(SharedBytes(encode_journal_record(record, {})), 0);
+      require_property(scan.records.size() == 1 && scan.damaged_bytes == 0,
                        "an encoded journal record parses");
     }
   }
+  const JournalPosition position{.salt = 0x9e3779b97f4a7c15, .offset = input.size()};
+  Bytes damaged_file = to_bytes(input);
+  ByteWriter(damaged_file).write_bytes(encode_journal_record(JournalRelease{}, position));
+  const JournalScan scan = scan_journal_file(SharedBytes(std::move(damaged_file)), position.salt);
+  require_property(
+      !scan.records.empty() && std::holds_alternative<JournalRelease>(scan.records.back()),
+      "a journal record parses after any damage");
 
   Bytes slot = storage::encode_ledger({});
   slot.resize(4);

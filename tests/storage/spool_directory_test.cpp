@@ -17,7 +17,7 @@ class SpoolDirectoryTest : public DiskFixture {
  protected:
   void open_spool(const SpoolDirectoryConfig& config = {}) {
     spool.reset();
-    spool.emplace(directory, config, post);
+    spool.emplace(directory, config, damage_report, post);
   }
 
   [[nodiscard]] SpoolFile describe_file(uint64_t generation, SpoolState state) const {

@@ -376,6 +376,30 @@ TEST_F(HeldFrameTest, JournaledPrefixFillsNoGapOfALongerSegment) {
   EXPECT_THAT(cluster.request_listing(4, {.name = name}).missing_segments, SizeIs(1));
 }
 
+TEST_F(HeldFrameTest, JournaledSegmentWithMissingFramesBecomesAGapAndARecoveredRecording) {
+  get_storage().start_recording({}, name, {1, 7}, {});
+  send_frames(5, /*is_held=*/false);
+  cluster.get_node(0).spool.set_full(true);
+  send_frames(5, /*is_held=*/false);
+  cluster.get_node(0).spool.set_full(false);
+  send_frames(5, /*is_held=*/false);
+  cluster.run_for(1s);
+  const auto [id, segment] = *get_spool().journal.begin();
+  ASSERT_TRUE(segment.has_missing_frames());
+  // The first boot ends before its disk has written anything.
+  for (int boot = 0; boot < 3; ++boot) {
+    restart_edge();
+    cluster.run_for(boot * 10s);
+  }
+  const SegmentsListed listing = cluster.request_listing(4, {.name = name});
+  EXPECT_THAT(listing.missing_segments, ElementsAre(id));
+  EXPECT_TRUE(listing.is_finished);
+  EXPECT_EQ(get_storage().get_status().lost_segment_count, 1);
+  EXPECT_THAT(get_spool().recovered_segments,
+              ElementsAre(Pair(id, segment.builder.encode_segment(id))));
+  EXPECT_THAT(get_spool().journal, IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, HeldFrameTest, testing::Range<uint64_t>(0, 20));
 
 TEST(LedgerFormatTest, OmitsTheGapsThatExceedASlotAndKeepsTheCount) {

@@ -12,20 +12,23 @@ FrameJournal::FrameJournal(SpoolDisk& disk, TimerQueue& timers)
 void FrameJournal::append_frames(const SpoolFile& session, const SegmentId& id,
                                  const SegmentBuilder& segment, TimePoint now) {
   const auto [entry, is_new] = entries_.try_emplace(id);
-  JournalRecord& record = entry->second.record;
+  JournalFrames& record = entry->second.record;
   if (is_new) {
     record.file = {{id}, session.name, session.epoch, SpoolState::proven};
+    record.configuration = segment.get_frames().front().configuration;
   }
   const auto frames =
       std::span(segment.get_frames()).subspan(record.first_frame_index + record.frames.size());
   record.frames.insert(record.frames.end(), frames.begin(), frames.end());
+  record.duration =
+      std::max(record.duration, segment.get_elapsed_time(segment.get_frames().back()));
   has_unwritten_frames_ = true;
   schedule_write(now);
 }
 
 void FrameJournal::release_segment(const SegmentId& id) {
   if (const auto entry = entries_.extract(id); entry && entry.mapped().is_written) {
-    disk_.release_journaled_segment(entry.mapped().record.file);
+    disk_.release_journaled_segment(id);
   }
 }
 
@@ -38,10 +41,11 @@ void FrameJournal::schedule_write(TimePoint now) {
 
 void FrameJournal::write_records(TimePoint now) {
   has_unwritten_frames_ = false;
-  std::vector<JournalRecord> records;
+  std::vector<JournalFrames> records;
   for (auto& [id, entry] : entries_) {
-    if (JournalRecord& record = entry.record; !record.frames.empty()) {
-      records.push_back({record.file, record.first_frame_index, std::exchange(record.frames, {})});
+    if (JournalFrames& record = entry.record; !record.frames.empty()) {
+      records.push_back({record.file, record.first_frame_index, record.duration,
+                         std::exchange(record.frames, {}), record.configuration});
       record.first_frame_index += records.back().frames.size();
       entry.is_written = true;
     }

@@ -29,7 +29,7 @@ class FrameJournal {
  private:
   struct Entry {
     /// The frames that wait for the next write.
-    JournalRecord record;
+    JournalFrames record;
     bool is_written = false;
   };
 

@@ -4,12 +4,13 @@
 #include <set>
 
 #include "base/file_descriptor.h"
+#include "storage/damage_report.h"
 #include "storage/spool/journal_format.h"
 
 namespace zephyr {
 
-/// The numbered files of the `FrameJournal`. A file is deleted once all its segments are released.
-/// Every function blocks.
+/// The files of the `FrameJournal`, named `NUMBER-SALT`. A file is deleted once all its segments
+/// are released and a later file has a checkpoint. Every function blocks.
 class JournalDirectory {
  public:
   /// The next append starts a new file beyond this size.
@@ -18,25 +19,39 @@ class JournalDirectory {
   explicit JournalDirectory(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   /// Call it first. Throws if the directory is unusable.
-  JournaledSegments restore_segments();
+  JournaledSegments restore_segments(DamageReport& damage_report);
   /// Succeeds after one sync for all `records`.
-  Result<void> append_records(std::span<const JournalRecord> records);
-  /// Does not sync, so a power failure can restore a prefix of the segment.
-  void release_segment(const SpoolFile& file);
+  Result<void> append_frames(std::span<const JournalFrames> records);
+  /// A power failure can undo the release, and so restore a prefix of the segment.
+  void release_segment(const SegmentId& id);
 
  private:
+  struct File {
+    uint64_t salt = 0;
+    /// The unreleased segments that have frames in the file.
+    std::set<SegmentId> segment_ids;
+  };
+
   [[nodiscard]] std::filesystem::path get_path(uint64_t file_number) const;
-  Result<void> open_next_file();
+  /// Starts the next file if `file_` is closed.
+  Result<void> open_file();
+  /// These three close `file_` if they fail.
   Result<void> write_record(const JournalRecord& record);
+  Result<void> write_checkpoint();
+  Result<void> sync_file();
   void delete_unused_files();
 
   const std::filesystem::path directory_;
-  /// By file number: the unreleased segments that have a record in the file.
-  std::map<uint64_t, std::set<SegmentId>> segment_ids_;
+  /// By file number.
+  std::map<uint64_t, File> files_;
+  /// The next checkpoint. It has no frames.
+  JournaledSegments segments_;
+  /// The last file with a checkpoint.
+  uint64_t checkpoint_file_number_ = 0;
   uint64_t last_file_number_ = 0;
   /// The file `last_file_number_`, until a write fails or the file is deleted.
   FileDescriptor file_;
-  uint64_t file_bytes_ = 0;
+  JournalPosition end_position_;
 };
 
 }  // namespace zephyr

@@ -87,6 +87,14 @@ void LossLedger::record_loss(const LostSegment& segment, bool is_proven, TimePoi
   }
 }
 
+void LossLedger::call_when_synced(std::function<void()> callback) {
+  if (is_writing_ || is_retry_scheduled_) {
+    sync_callbacks_.push_back(std::move(callback));
+  } else {
+    callback();
+  }
+}
+
 void LossLedger::start_commit(const SegmentId& id, TimePoint now) {
   broadcasts_.add_uncommitted_gap(id);
   timers_.schedule_timer(now, std::bind_front(&LossLedger::commit_record, this, id));
@@ -152,6 +160,9 @@ void LossLedger::write_ledger() {
       ++version_;
       if (has_unwritten_change_) {
         write_ledger();
+      }
+      for (std::function<void()>& callback : std::exchange(sync_callbacks_, {})) {
+        call_when_synced(std::move(callback));
       }
     } else if (!std::exchange(is_retry_scheduled_, true)) {
       timers_.schedule_timer(now + ledger_retry_delay, [this](TimePoint /*time*/) {

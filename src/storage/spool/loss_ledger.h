@@ -25,6 +25,8 @@ class LossLedger {
   /// A disk has the segment, or nothing needs it.
   void clear_risk(const SegmentId& id, TimePoint now);
   void record_loss(const LostSegment& segment, bool is_proven, TimePoint now);
+  /// Runs `callback` once the disk has all earlier changes, possibly before the function returns.
+  void call_when_synced(std::function<void()> callback);
 
   [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
   /// A segment counts once the write that includes it has ended.
@@ -57,6 +59,7 @@ class LossLedger {
   BroadcastWriter& broadcasts_;
   /// The segments at risk, and the lost ones whose gap is not committed or not final.
   std::map<SegmentId, Record> records_;
+  std::vector<std::function<void()>> sync_callbacks_;
   uint64_t lost_count_ = 0;
   /// Lost segments that have been stored after all, since the boot.
   uint64_t replaced_count_ = 0;

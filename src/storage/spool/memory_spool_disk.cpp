@@ -63,22 +63,22 @@ void MemorySpoolDisk::delete_recovered(const StreamName& name, uint64_t last_gen
   });
 }
 
-void MemorySpoolDisk::append_journal(std::vector<JournalRecord> records, WriteCallback callback) {
+void MemorySpoolDisk::append_journal(std::vector<JournalFrames> records, WriteCallback callback) {
   pending_.emplace_back(
       [this, records = std::move(records), callback = std::move(callback)](TimePoint now) {
         if (is_full_) {
           callback(make_error("the simulated disk is full"), now);
           return;
         }
-        for (const JournalRecord& record : records) {
+        for (const JournalFrames& record : records) {
           apply_journal_record(record, state_.journal);
         }
         callback({}, now);
       });
 }
 
-void MemorySpoolDisk::release_journaled_segment(const SpoolFile& file) {
-  pending_.emplace_back([this, id = file.key.id](TimePoint /*now*/) { state_.journal.erase(id); });
+void MemorySpoolDisk::release_journaled_segment(const SegmentId& id) {
+  pending_.emplace_back([this, id](TimePoint /*now*/) { state_.journal.erase(id); });
 }
 
 void MemorySpoolDisk::write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) {

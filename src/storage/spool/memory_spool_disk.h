@@ -29,8 +29,8 @@ class MemorySpoolDisk final : public SpoolDisk {
   void remove_file(const SpoolKey& key) override;
   void delete_recovered(const StreamName& name, uint64_t last_generation,
                         WriteCallback callback) override;
-  void append_journal(std::vector<JournalRecord> records, WriteCallback callback) override;
-  void release_journaled_segment(const SpoolFile& file) override;
+  void append_journal(std::vector<JournalFrames> records, WriteCallback callback) override;
+  void release_journaled_segment(const SegmentId& id) override;
   void write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) override;
 
   [[nodiscard]] bool has_pending_operations() const { return !pending_.empty(); }

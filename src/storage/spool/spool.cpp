@@ -220,6 +220,21 @@ void Spool::abandon_segment(const SpoolKey& key, TimePoint now) {
   }
 }
 
+void Spool::abandon_journaled_segment(const JournaledSegment& segment, TimePoint now) {
+  SpoolFile file = segment.file;
+  const SegmentId& id = file.key.id;
+  spdlog::error("segment {} of stream {} is lost: the journal has only {} of its frames",
+                format_segment_id(id), file.name.get_text(), segment.builder.get_frames().size());
+  if (!segment.builder.get_frames().empty()) {
+    file.state = SpoolState::held;
+    save_segment(file, segment.builder.encode_segment(id), now);
+    release_bytes(*entries_.at(file.key), Location::removed);
+  }
+  ledger_.record_loss({file.name, id, segment.duration}, /*is_proven=*/true, now);
+  recover_segment(file.key, now);
+  ledger_.call_when_synced([this, id] { journal_.release_segment(id); });
+}
+
 void Spool::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("storage_spooled_segments", "Segments that wait for a proof or a store.",
                  entries_.size());

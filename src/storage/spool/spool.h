@@ -38,6 +38,8 @@ class Spool {
   void forbid_recovery(const SpoolKey& key);
   /// Removes the segment and records its loss.
   void abandon_segment(const SpoolKey& key, TimePoint now);
+  /// Records the loss of a segment that has missing frames, and recovers its intact ones.
+  void abandon_journaled_segment(const JournaledSegment& segment, TimePoint now);
 
   [[nodiscard]] bool is_synced(const SpoolKey& key) const;
   /// The disk has refused the segment, and no later write has succeeded.

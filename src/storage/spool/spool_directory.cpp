@@ -52,7 +52,7 @@ Result<SharedBytes> read_spool_file(const fs::path& path) {
 }
 
 SpoolDirectory::SpoolDirectory(const fs::path& data_directory, const SpoolDirectoryConfig& config,
-                               PostCompletion post)
+                               DamageReport& damage_report, PostCompletion post)
     : directory_(data_directory / "spool"),
       min_free_bytes_(config.min_free_bytes),
       post_(std::move(post)),
@@ -67,7 +67,7 @@ SpoolDirectory::SpoolDirectory(const fs::path& data_directory, const SpoolDirect
             ledger->get_span().subspan(std::min(index * ledger_slot_bytes, ledger->size())));
       }
     }
-    restored_journal_ = journal_.restore_segments();
+    restored_journal_ = journal_.restore_segments(damage_report);
   } catch (const std::runtime_error& error) {
     spdlog::error("the spool is unusable: {}", error.what());
   }
@@ -267,15 +267,15 @@ void SpoolDirectory::delete_recovered(const StreamName& name, uint64_t last_gene
   });
 }
 
-void SpoolDirectory::append_journal(std::vector<JournalRecord> records, WriteCallback callback) {
+void SpoolDirectory::append_journal(std::vector<JournalFrames> records, WriteCallback callback) {
   queue_operation([this, records = std::move(records), callback = std::move(callback)]() mutable {
     const Result<void> space = check_free_space(0);
-    post_(std::bind_front(std::move(callback), space ? journal_.append_records(records) : space));
+    post_(std::bind_front(std::move(callback), space ? journal_.append_frames(records) : space));
   });
 }
 
-void SpoolDirectory::release_journaled_segment(const SpoolFile& file) {
-  queue_operation([this, file] { journal_.release_segment(file); });
+void SpoolDirectory::release_journaled_segment(const SegmentId& id) {
+  queue_operation([this, id] { journal_.release_segment(id); });
 }
 
 void SpoolDirectory::write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) {

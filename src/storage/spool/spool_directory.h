@@ -24,7 +24,7 @@ class SpoolDirectory final : public SpoolDisk {
  public:
   /// `post` must stay usable until the destruction, which finishes the queued operations.
   SpoolDirectory(const std::filesystem::path& data_directory, const SpoolDirectoryConfig& config,
-                 PostCompletion post);
+                 DamageReport& damage_report, PostCompletion post);
 
   [[nodiscard]] std::vector<SpoolFile> list_files() override { return std::move(restored_files_); }
   [[nodiscard]] LedgerSlots read_ledger() override { return std::move(restored_ledger_); }
@@ -35,8 +35,8 @@ class SpoolDirectory final : public SpoolDisk {
   void remove_file(const SpoolKey& key) override;
   void delete_recovered(const StreamName& name, uint64_t last_generation,
                         WriteCallback callback) override;
-  void append_journal(std::vector<JournalRecord> records, WriteCallback callback) override;
-  void release_journaled_segment(const SpoolFile& file) override;
+  void append_journal(std::vector<JournalFrames> records, WriteCallback callback) override;
+  void release_journaled_segment(const SegmentId& id) override;
   void write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) override;
 
   /// From any thread.

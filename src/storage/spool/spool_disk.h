@@ -41,9 +41,9 @@ class SpoolDisk {
                                 WriteCallback callback) = 0;
 
   /// Succeeds after the sync.
-  virtual void append_journal(std::vector<JournalRecord> records, WriteCallback callback) = 0;
+  virtual void append_journal(std::vector<JournalFrames> records, WriteCallback callback) = 0;
   /// A power failure may undo it.
-  virtual void release_journaled_segment(const SpoolFile& file) = 0;
+  virtual void release_journaled_segment(const SegmentId& id) = 0;
 
   /// Overwrites preallocated space, so it succeeds on a full disk.
   virtual void write_ledger(size_t slot_index, Bytes bytes, WriteCallback callback) = 0;
