@@ -20,6 +20,7 @@ zephyr_add_benchmark(fill_segment_log SOURCES storage/fill_segment_log.cpp DEPEN
 zephyr_add_benchmark(last_mile_simulation SOURCES last_mile_simulation.cpp
                      DEPENDS zephyr_last_mile zephyr_link_model)
 zephyr_add_benchmark(link_recovery SOURCES link_recovery.cpp DEPENDS zephyr_link zephyr_link_model)
+zephyr_add_benchmark(minimal_edge SOURCES minimal_edge.cpp DEPENDS zephyr_wire)
 zephyr_add_benchmark(minimal_forwarder SOURCES minimal_forwarder.cpp DEPENDS zephyr_wire)
 zephyr_add_benchmark(overlay_simulation
                      SOURCES overlay_simulation.cpp ../tests/relay/simulated_workload.cpp
@@ -30,4 +31,5 @@ zephyr_add_benchmark(session_cost SOURCES session_cost.cpp DEPENDS zephyr_client
 
 file(GLOB load_sources CONFIGURE_DEPENDS edge/*.cpp)
 zephyr_add_benchmark(rtmp_load SOURCES ${load_sources} ../tests/protocols/rtmp/rtmp_client.cpp
-                     DEPENDS zephyr_protocols zephyr_client zephyr_http_request)
+                                       ../src/cli/allocator.cpp
+                     DEPENDS zephyr_protocols zephyr_client zephyr_http_request mimalloc)

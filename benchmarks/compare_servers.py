@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures viewers per core of server CPU for zephyr and its peers, alternately, on loopback."""
+"""Measures viewers per core of server CPU for zephyr and its peers, alternately."""
 
 import argparse
 import contextlib
@@ -27,6 +27,7 @@ from benchmark_tools import (
     parse_variant,
     read_cpu_seconds,
 )
+from transit_network import Network, create_veth_network, enter_private_network
 
 NGINX_MODULE = pathlib.Path("/usr/lib/nginx/modules/ngx_rtmp_module.so")
 CERTIFICATE_FILE_NAME = "tls.pem"
@@ -40,13 +41,13 @@ error_log stderr warn;
 events {{ worker_connections 15000; }}
 rtmp {{
   access_log off;
-  server {{ listen 127.0.0.1:{rtmp_port}; chunk_size 60000; application live {{ live on; }} }}
+  server {{ listen {rtmp_host}:{rtmp_port}; chunk_size 60000; application live {{ live on; }} }}
 }}
 """
 
 # The settings of SRS's conf/realtime.conf: a merged write every 100 ms.
 SRS_CONFIG = """
-rtmp {{ listen 127.0.0.1:{rtmp_port}; }}
+rtmp {{ listen {rtmp_host}:{rtmp_port}; }}
 max_connections 15000;
 daemon off;
 pid {directory}/srs.pid;
@@ -63,9 +64,10 @@ vhost __defaultVhost__ {{
 
 @dataclasses.dataclass
 class Instance:
-    """The directory and ports of one server process."""
+    """The directory and addresses of one server process."""
 
     directory: pathlib.Path
+    host: str
     rtmp_port: int
     http_port: int
     native_port: int
@@ -81,9 +83,12 @@ class Workload:
     viewer_count: int
     write_delay_ms: int | None  # None selects zephyr's adaptive delay.
     worker_count: int = 1
-    protocol: str = "rtmp"  # Or flv, flv-tls, native, quic, phones, whep, websocket.
+    protocol: str = "rtmp"  # A key of `protocol_options` in `build_load_command`.
     measures_joins: bool = False
     ramp_s: float = 0
+    loss_percent: float = 0
+    mean_watch_s: float = 0  # If positive, the viewers change streams.
+    has_phone_publishers: bool = False  # They use the client library, and are recorded.
 
 
 WORKLOADS = {
@@ -98,6 +103,15 @@ WORKLOADS = {
     "hot-110ms-native": Workload(1, 2000, 98, protocol="native"),
     "hot-110ms-quic": Workload(1, 1000, 98, protocol="quic", ramp_s=5),
     "hot-40ms-quic": Workload(1, 1000, 30, protocol="quic", ramp_s=5),
+    "udp-hot": Workload(1, 1000, 98, protocol="session", ramp_s=5),
+    "udp-long-tail": Workload(160, 800, 98, protocol="session", ramp_s=5),
+    "udp-loss": Workload(1, 800, 98, protocol="session", ramp_s=5, loss_percent=1),
+    "udp-recorded": Workload(100, 500, 98, protocol="session", ramp_s=3, has_phone_publishers=True),
+    "udp-swipes": Workload(
+        50, 500, 98, protocol="session", ramp_s=3, mean_watch_s=5, has_phone_publishers=True
+    ),
+    "udp-16-workers": Workload(1, 16000, 98, worker_count=16, protocol="session", ramp_s=5),
+    "web-transport": Workload(1, 400, 98, protocol="web-transport", ramp_s=3),
     "hot-110ms-websocket": Workload(1, 2000, 98, protocol="websocket"),
     "hot-110ms-whep": Workload(1, 1000, 100, protocol="whep", ramp_s=15),
     "hot-110ms-8-workers": Workload(1, 16000, 98, worker_count=8),
@@ -108,16 +122,19 @@ WORKLOADS = {
     "joins-flv": Workload(1, 1, None, protocol="flv", measures_joins=True),
     "joins-4-workers": Workload(1, 1, None, worker_count=4, measures_joins=True),
 }
-DEFAULT_WORKLOADS = ["long-tail-110ms", "hot-40ms", "hot-110ms"]
+DEFAULT_WORKLOADS = ["udp-hot", "udp-swipes", "long-tail-110ms", "hot-40ms", "hot-110ms"]
+ENCRYPTED_UDP_PROTOCOLS = ("phones", "quic", "session", "web-transport", "whep")
+# Bursts per second and bytes per packet.
+ROOFLINE_PATTERNS = [(20, 1225), (10, 1400)]
 
 
-def write_certificate(directory: pathlib.Path) -> str:
-    """Write a self-signed certificate for 127.0.0.1 and its key to one file; return its path."""
+def write_certificate(instance: Instance) -> str:
+    """Write a self-signed certificate for the host and its key to one file; return its path."""
     command = (
         "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=test"
-        " -addext subjectAltName=IP:127.0.0.1 -keyout -"
+        f" -addext subjectAltName=IP:{instance.host} -keyout -"
     )
-    path = directory / CERTIFICATE_FILE_NAME
+    path = instance.directory / CERTIFICATE_FILE_NAME
     path.write_bytes(subprocess.check_output(command.split(), stderr=subprocess.DEVNULL))
     return str(path)
 
@@ -125,21 +142,21 @@ def write_certificate(directory: pathlib.Path) -> str:
 def build_zephyr_command(variant: list[str], workload: Workload, instance: Instance) -> list[str]:
     binary, variant_settings = parse_variant(variant)
     keys = {
-        "rtmp.listen": f"127.0.0.1:{instance.rtmp_port}",
-        "http.listen": f"127.0.0.1:{instance.http_port}",
-        "native.listen": f"127.0.0.1:{instance.native_port}",
+        "rtmp.listen": f"{instance.host}:{instance.rtmp_port}",
+        "http.listen": f"{instance.host}:{instance.http_port}",
+        "native.listen": f"{instance.host}:{instance.native_port}",
         "admin.listen": "127.0.0.1:0",
         "backbone.listen": "127.0.0.1:0",
         # By default these two use the TCP ports' numbers, which may be in use for UDP.
         "srt.listen": "127.0.0.1:0",
         "webrtc.listen": "127.0.0.1:0",
         "auth.anonymous_publish": "true",
-        "record.enabled": "false",  # The peers do not record either.
+        "record.enabled": json.dumps(workload.has_phone_publishers),  # Peers do not record.
         "edge.workers": workload.worker_count,
     }
     if workload.protocol == "flv-tls":
         keys["http.tls_listen"], keys["http.listen"] = keys["http.listen"], ""
-        keys["tls.certificate_file"] = write_certificate(instance.directory)
+        keys["tls.certificate_file"] = write_certificate(instance)
     if workload.write_delay_ms is not None:
         keys["edge.write_delay_ms"] = workload.write_delay_ms
     options = [f"--set={key}={value}" for key, value in keys.items()]
@@ -149,7 +166,8 @@ def build_zephyr_command(variant: list[str], workload: Workload, instance: Insta
 
 def build_configured_command(binary: str, template: str, instance: Instance) -> list[str]:
     path = instance.directory / "server.conf"
-    path.write_text(template.format(module=NGINX_MODULE, **vars(instance)))
+    text = template.format(module=NGINX_MODULE, rtmp_host=instance.host, **vars(instance))
+    path.write_text(text)
     return [binary, "-c", str(path)]
 
 
@@ -162,26 +180,30 @@ def list_servers(arguments: argparse.Namespace, workload: Workload) -> dict[str,
     for variant in arguments.zephyr or ["zephyr"]:
         label, *words = variant.split()
         servers[label] = functools.partial(build_zephyr_command, words, workload)
+    for peer in arguments.peer:
+        label, command = peer.split("=", 1)
+        servers[label] = functools.partial(build_peer_command, command)
     if workload.protocol != "rtmp" or workload.worker_count > 1:
+        if arguments.srs:
+            raise SystemExit("--srs serves only RTMP workloads with one worker; use --peer")
         return servers
     nginx = shutil.which("nginx", path=os.environ["PATH"] + ":/usr/sbin")
     if nginx and NGINX_MODULE.exists() and not arguments.no_nginx:
         servers["nginx-rtmp"] = functools.partial(build_configured_command, nginx, NGINX_CONFIG)
     if arguments.srs:
         servers["srs"] = functools.partial(build_configured_command, arguments.srs, SRS_CONFIG)
-    for peer in arguments.peer:
-        label, command = peer.split("=", 1)
-        servers[label] = functools.partial(build_peer_command, command)
     return servers
 
 
-def wait_for_listener(server: subprocess.Popen[bytes], port: int, log_path: pathlib.Path) -> None:
+def wait_for_listener(
+    server: subprocess.Popen[bytes], address: tuple[str, int], log_path: pathlib.Path
+) -> None:
     deadline = time.monotonic() + 30
     while server.poll() is None and time.monotonic() < deadline:
-        with contextlib.suppress(ConnectionError), socket.create_connection(("127.0.0.1", port)):
+        with contextlib.suppress(ConnectionError), socket.create_connection(address):
             return
         time.sleep(0.1)
-    raise SystemExit(f"the server does not listen on port {port}:\n{log_path.read_text()}")
+    raise SystemExit(f"the server does not listen on {address}:\n{log_path.read_text()}")
 
 
 def read_resident_kb(pid: int) -> float:
@@ -192,20 +214,28 @@ def read_resident_kb(pid: int) -> float:
 def build_load_command(workload: Workload, instance: Instance, duration_s: float) -> list[str]:
     # A thread waits for each of its joins, so a high rate needs many threads.
     thread_count = 64 if workload.measures_joins else max(6, workload.viewer_count // 800)
-    http_option = f"--http=127.0.0.1:{instance.http_port}"
+    http_option = f"--http={instance.host}:{instance.http_port}"
+    native_address = f"{instance.host}:{instance.native_port}"
+    session_options = [
+        f"--session={native_address}",
+        f"--loss-percent={workload.loss_percent}",
+        f"--mean-watch-s={workload.mean_watch_s}",
+    ]
     protocol_options: dict[str, list[str]] = {
         "rtmp": [],
         "flv": [http_option],
         "flv-tls": [http_option, f"--ca-file={instance.directory / CERTIFICATE_FILE_NAME}"],
-        "whep": [f"--whep=127.0.0.1:{instance.http_port}"],
-        "native": [f"--native=127.0.0.1:{instance.native_port}"],
-        "quic": [f"--native=127.0.0.1:{instance.native_port}", "--quic"],
-        "phones": [f"--native=127.0.0.1:{instance.native_port}", "--phones"],
-        "websocket": [f"--websocket=127.0.0.1:{instance.http_port}"],
+        "whep": [f"--whep={instance.host}:{instance.http_port}"],
+        "native": [f"--native={native_address}"],
+        "quic": [f"--native={native_address}", "--quic"],
+        "phones": [f"--native={native_address}", "--phones"],
+        "session": session_options,
+        "web-transport": [*session_options, "--web-transport"],
+        "websocket": [f"--websocket={instance.host}:{instance.http_port}"],
     }
     return [
         str(BUILD_DIRECTORY / "bin/rtmp_load"),
-        f"--rtmp=127.0.0.1:{instance.rtmp_port}",
+        f"--rtmp={instance.host}:{instance.rtmp_port}",
         f"--clip={ensure_clip()}",
         f"--streams={workload.stream_count}",
         f"--viewers={workload.viewer_count}",
@@ -214,20 +244,35 @@ def build_load_command(workload: Workload, instance: Instance, duration_s: float
         f"--duration-s={duration_s}",
         *protocol_options[workload.protocol],
         *(["--joins"] if workload.measures_joins else []),
+        *([f"--publish-native={native_address}"] if workload.has_phone_publishers else []),
     ]
 
 
-def measure_server(build_command: CommandBuilder, workload: Workload, duration_s: float) -> Figures:
+def measure_roofline(pattern: tuple[int, int], network: Network, duration_s: float) -> Figures:
+    command = [str(BUILD_DIRECTORY / "bin/minimal_edge"), f"--duration-s={duration_s}"]
+    command += [f"--bursts-per-s={pattern[0]}", f"--packet-bytes={pattern[1]}"]
+    if network.transit_pid is not None:
+        command += [f"--edge-namespace=/proc/{network.transit_pid}/ns/net", "--viewers=800"]
+    result: Figures = json.loads(
+        subprocess.check_output([*command, f"--edge-host={network.transit_host}"])
+    )
+    return result
+
+
+def measure_server(
+    build_command: CommandBuilder, workload: Workload, network: Network, duration_s: float
+) -> Figures:
     with contextlib.ExitStack() as stack:
         directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        instance = Instance(directory, *find_free_ports(3))
+        instance = Instance(directory, network.transit_host, *find_free_ports(3))
         log_path = directory / "server.log"
         log = stack.enter_context(log_path.open("w"))
+        command = network.transit_prefix + build_command(instance)
         server = stack.enter_context(
-            subprocess.Popen(build_command(instance), stdout=log, stderr=log, cwd=directory)
+            subprocess.Popen(command, stdout=log, stderr=log, cwd=directory)
         )
         stack.callback(server.kill)
-        wait_for_listener(server, instance.rtmp_port, log_path)
+        wait_for_listener(server, (instance.host, instance.rtmp_port), log_path)
         time.sleep(2.5)  # A relay's registrar is silent for 2 s after it starts.
         idle_kb = read_resident_kb(server.pid)
 
@@ -243,6 +288,8 @@ def measure_server(build_command: CommandBuilder, workload: Workload, duration_s
         if load.returncode != 0:
             raise SystemExit(f"rtmp_load failed; the server's log:\n{log_path.read_text()}")
     result: Figures = json.loads(output)
+    # Viewers that retry after a refusal count only once they have had a frame.
+    result["viewers"] = result["served_viewers"] or result["viewers"]
     count = result["joins"] if workload.measures_joins else result["viewers"] * duration_s
     return result | {
         "per_core": count / max(cpu_s, 0.01),
@@ -272,16 +319,30 @@ def print_results(name: str, workload: Workload, results: dict[str, list[Figures
             f" | {sum(columns['missing_frames'])} / {sum(columns['corrupt_frames'])} |",
             flush=True,
         )
-    if workload.protocol in ("phones", "quic"):
-        print("\n| Server | Viewers that got a frame | Decodable from then on | Gbit/s |")
-        print("| --- " * 4 + "|")
+    if any(run["served_viewers"] for runs in results.values() for run in runs):
+        print("\n| Server | Viewers that got a frame | Decodable from then on | Gbit/s | Swipes |")
+        print("| --- " * 5 + "|")
         for label, runs in results.items():
             for run in runs:
                 print(
                     f"| {label} | {run['served_viewers']:,.0f}"
-                    f" | {run['served_decodable_ratio']:.3%} | {run['gbps']:.2f} |",
+                    f" | {run['served_decodable_ratio']:.3%} | {run['gbps']:.2f}"
+                    f" | {run['swipes']:,.0f} |",
                     flush=True,
                 )
+
+
+def print_rooflines(rooflines: dict[tuple[int, int], list[Figures]]) -> None:
+    print("\n| Roofline: bursts per second, packet bytes | Viewers per core (range) | Received |")
+    print("| --- " * 3 + "|")
+    for (burst_rate, packet_bytes), runs in rooflines.items():
+        samples = [run["per_core"] for run in runs]
+        print(
+            f"| {burst_rate}, {packet_bytes} | {statistics.median(samples):,.0f}"
+            f" ({min(samples):,.0f}-{max(samples):,.0f})"
+            f" | {min(run['received_ratio'] for run in runs):.2%} |",
+            flush=True,
+        )
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -290,6 +351,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--viewers", type=int, help="replaces each workload's viewer count")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration-s", type=float, default=10)
+    parser.add_argument("--veth", action="store_true", help="segment each send in software")
+    parser.add_argument("--no-roofline", action="store_true")
     add_variant_option(parser)
     parser.add_argument("--plot", type=pathlib.Path, metavar="SVG_FILE")
     parser.add_argument("--no-nginx", action="store_true")
@@ -299,13 +362,13 @@ def parse_arguments() -> argparse.Namespace:
         action="append",
         default=[],
         metavar="LABEL=COMMAND",
-        help="a single-process server; COMMAND may use {rtmp_port} and {directory}",
+        help="a single-process server that takes RTMP and serves the workload at Zephyr's URLs;"
+        " COMMAND may use {host}, {rtmp_port}, {http_port}, {native_port} and {directory}",
     )
-    return parser.parse_args()
+    return enter_private_network(parser)
 
 
-def main() -> None:
-    arguments = parse_arguments()
+def compare_workloads(arguments: argparse.Namespace, network: Network) -> None:
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     samples = {}
@@ -314,10 +377,18 @@ def main() -> None:
         workload.viewer_count = arguments.viewers or workload.viewer_count
         servers = list_servers(arguments, workload)
         results: dict[str, list[Figures]] = {label: [] for label in servers}
+        rooflines: dict[tuple[int, int], list[Figures]] = {}
+        if workload.protocol in ENCRYPTED_UDP_PROTOCOLS and not arguments.no_roofline:
+            rooflines = {pattern: [] for pattern in ROOFLINE_PATTERNS}
         for _ in range(arguments.repeats):
             for label, build_command in servers.items():
-                results[label].append(measure_server(build_command, workload, arguments.duration_s))
+                figures = measure_server(build_command, workload, network, arguments.duration_s)
+                results[label].append(figures)
+            for pattern, runs in rooflines.items():
+                runs.append(measure_roofline(pattern, network, arguments.duration_s))
         print_results(name, workload, results)
+        if rooflines:
+            print_rooflines(rooflines)
         # A server that collapsed still has a figure per core, which the plot omits.
         samples[name] = {
             label: [run["per_core"] for run in runs]
@@ -326,6 +397,12 @@ def main() -> None:
         }
     if arguments.plot:
         arguments.plot.write_text(render_bar_chart("Viewers per core: median and range", samples))
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    with contextlib.ExitStack() as stack:
+        compare_workloads(arguments, create_veth_network(stack) if arguments.veth else Network())
 
 
 if __name__ == "__main__":

@@ -106,7 +106,7 @@ class Server:
     def write_config(self, name: str, template: str) -> str:
         path = self.run.directory / name
         values = {"module": NGINX_MODULE, "directory": self.run.directory, "host": WEBRTC_HOST}
-        path.write_text(template.format(**values, **vars(self)))
+        path.write_text(template.format(rtmp_host="127.0.0.1", **values, **vars(self)))
         return str(path)
 
     def connect_source(self) -> Callable[[Tag], object]:

@@ -16,7 +16,12 @@ from benchmark_tools import start_process
 class Network:
     endpoint_host: str = "127.0.0.1"
     transit_host: str = "127.0.0.1"
-    transit_prefix: list[str] = dataclasses.field(default_factory=list)
+    transit_pid: int | None = None  # A process in the namespace of `transit_host`.
+
+    @property
+    def transit_prefix(self) -> list[str]:
+        """Runs the rest of a command in the namespace of `transit_host`."""
+        return ["nsenter", "--net", "--target", str(self.transit_pid)] if self.transit_pid else []
 
 
 def run_commands(prefix: list[str], *commands: str) -> None:
@@ -29,7 +34,7 @@ def create_veth_network(stack: contextlib.ExitStack, queue_count: int = 1) -> Ne
     holder = start_process(stack, ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"])
     assert holder.stdout
     holder.stdout.readline()
-    network = Network("10.0.0.1", "10.0.0.2", ["nsenter", "--net", "--target", str(holder.pid)])
+    network = Network("10.0.0.1", "10.0.0.2", holder.pid)
     device = f"name veth0 numtxqueues {queue_count} numrxqueues {queue_count}"
     run_commands([], f"ip link add {device} type veth peer {device} netns {holder.pid}")
     stack.callback(run_commands, [], "ip link delete veth0")

@@ -30,8 +30,10 @@ class FrameChecker {
   FrameChecker(const MediaClip& clip, const MeasuredInterval& interval)
       : clip_(clip), interval_(interval) {}
 
-  /// `bytes` is the body of an FLV tag without its first `omitted_size` bytes.
-  void check_frame(Position& position, bool is_video, ByteSpan bytes, size_t omitted_size = 0) {
+  /// `bytes` is the body of an FLV tag without its first `omitted_size` bytes. A frame that
+  /// `is_decode_only` has no deadline, and counts only if it is corrupt.
+  void check_frame(Position& position, bool is_video, ByteSpan bytes, size_t omitted_size = 0,
+                   bool is_decode_only = false) {
     if (bytes.size() <= FrameStamp::size) {
       ++corrupt_count;
       return;
@@ -43,7 +45,7 @@ class FrameChecker {
         to_string_view(bytes.first(bytes.size() - FrameStamp::size)) !=
             to_string_view(clip_.frames[stamp.tag_index].body.subspan(omitted_size))) {
       ++corrupt_count;
-    } else if (interval_.contains(stamp.send_time)) {
+    } else if (!is_decode_only && interval_.contains(stamp.send_time)) {
       byte_count += bytes.size();
       const size_t bucket = (clock_.get_time() - stamp.send_time) / histogram_step;
       ++delay_histogram[std::min(bucket, histogram_size - 1)];

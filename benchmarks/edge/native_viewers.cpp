@@ -88,11 +88,11 @@ class NativeViewerGroup final : public ViewerGroup {
 
 }  // namespace
 
-void check_native_frame(FrameChecker& checker, FrameChecker::Position& position,
-                        const Frame& frame) {
+void check_native_frame(FrameChecker& checker, FrameChecker::Position& position, const Frame& frame,
+                        bool is_decode_only) {
   const bool is_video = frame.media.track == Track::video;
   checker.check_frame(position, is_video, frame.media.payload.get_span(),
-                      is_video ? video_header_size : audio_header_size);
+                      is_video ? video_header_size : audio_header_size, is_decode_only);
 }
 
 std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server,

@@ -1,4 +1,4 @@
-// Publishes an FLV clip to any RTMP server and plays it with many viewers, which verify every byte.
+// Publishes an FLV clip to a server and plays it with many viewers, which verify every byte.
 // Prints "start" and "stop" around the measured interval, then a JSON result.
 
 #include <CLI/CLI.hpp>
@@ -12,7 +12,7 @@
 #include <random>
 
 #include "base/descriptor_limit.h"
-#include "protocols/rtmp/rtmp_client.h"
+#include "clip_publisher.h"
 #include "viewer_group.h"
 
 namespace zephyr {
@@ -32,6 +32,9 @@ struct Options {
   std::string ca_file;
   std::string native_address;
   TransportChoice transport = TransportChoice::tcp;
+  std::string session_address;
+  SessionViewerOptions session;
+  std::string native_publish_address;
   std::string whep_address;
   std::string websocket_address;
   std::string clip_path;
@@ -71,25 +74,29 @@ std::string get_stream_name(size_t index) {
 
 void run_publishers(Load& load, size_t first_index, size_t index_step) {
   struct Publisher {
-    RtmpClient client;
+    std::unique_ptr<ClipPublisher> client;
     size_t stream_index = 0;
     TimePoint start_time;
     uint64_t sent_count = 0;
     std::array<uint32_t, 2> track_sequences{};
   };
-  boost::asio::io_context io_context;
+  boost::asio::io_context io_context{1};
+  const auto work_guard = boost::asio::make_work_guard(io_context);
   std::deque<Publisher> publishers;
   std::this_thread::sleep_for(from_seconds(load.options.publish_delay_s));
   for (size_t index = first_index; index < load.options.stream_count; index += index_step) {
-    RtmpClient client(io_context, load.rtmp_address, "live");
-    if (const RtmpStatus status = client.start_publishing(get_stream_name(index));
-        status.code != "NetStream.Publish.Start") {
-      throw_error("publish failed with {}: {}", status.code, status.description);
-    }
+    const std::string& native_address = load.options.native_publish_address;
+    const std::string stream = get_stream_name(index);
+    ClipPublisher& client =
+        *publishers
+             .emplace_back(native_address.empty()
+                               ? create_rtmp_publisher(io_context, load.rtmp_address, stream)
+                               : create_native_publisher(io_context, native_address, stream),
+                           index)
+             .client;
     for (const FlvTag& tag : load.clip.records) {
-      client.send_media(static_cast<RtmpMessageType>(tag.type), 0, tag.body);
+      client.send_tag(tag.type, 0, to_bytes(tag.body));
     }
-    publishers.push_back({std::move(client), index});
   }
 
   load.connected.count_down();
@@ -109,7 +116,8 @@ void run_publishers(Load& load, size_t first_index, size_t index_step) {
   while (!load.is_stopped && !schedule.empty()) {
     const auto [due_time, publisher] = schedule.top();
     schedule.pop();
-    std::this_thread::sleep_for(due_time - load.clock.get_time());
+    io_context.poll();
+    io_context.run_for(due_time - load.clock.get_time());
     const auto tag_index = static_cast<uint32_t>(publisher->sent_count % frames.size());
     const FlvTag& tag = frames[tag_index];
     Bytes body = to_bytes(tag.body);
@@ -120,8 +128,8 @@ void run_publishers(Load& load, size_t first_index, size_t index_step) {
       adapt_tag_to_whep(tag.type, body);
     }
     load.measured_frame_counts[publisher->stream_index] += load.interval.contains(now) ? 1 : 0;
-    publisher->client.send_media(static_cast<RtmpMessageType>(tag.type),
-                                 get_media_time(publisher->sent_count++).count(), body);
+    publisher->client->send_tag(tag.type, get_media_time(publisher->sent_count++).count(),
+                                std::move(body));
     schedule.emplace(publisher->start_time + get_media_time(publisher->sent_count), publisher);
   }
 }
@@ -131,6 +139,15 @@ std::unique_ptr<ViewerGroup> create_viewer_group(const Load& load, FrameChecker&
   if (!options.native_address.empty()) {
     return create_native_viewers(get_value_or_throw(SocketAddress::resolve(options.native_address)),
                                  options.transport, checker);
+  }
+  if (!options.session_address.empty()) {
+    SessionViewerOptions session = options.session;
+    for (size_t index = 0; index < options.stream_count; ++index) {
+      session.streams.push_back(get_stream_name(index));
+    }
+    return create_session_viewers(
+        get_value_or_throw(SocketAddress::resolve(options.session_address)), std::move(session),
+        checker);
   }
   if (!options.websocket_address.empty()) {
     return create_websocket_viewers(
@@ -199,21 +216,25 @@ nlohmann::json summarize_totals(const std::vector<Totals>& parts, const Options&
     const auto bucket = std::ranges::lower_bound(cumulative_counts, frame_count * percent / 100);
     return to_milliseconds((bucket - cumulative_counts.begin() + 1) * FrameChecker::histogram_step);
   };
+  const auto sum_admitted = [&](uint64_t AdmittedTotals::* member) {
+    return sum_parts([&](const Totals& part) { return part.admitted.*member; });
+  };
+  const uint64_t served_expected_count = sum_admitted(&AdmittedTotals::expected_frame_count);
+  const uint64_t served_decodable_count = sum_admitted(&AdmittedTotals::decodable_frame_count);
   // Viewers that join and leave receive frames that nobody expects.
   const uint64_t expected_count =
-      std::max(sum_parts(std::mem_fn(&Totals::expected_frame_count)), frame_count);
+      options.session.mean_watch_s > 0
+          ? frame_count + served_expected_count - served_decodable_count
+          : std::max(sum_parts(std::mem_fn(&Totals::expected_frame_count)), frame_count);
   const uint64_t on_time_count =
       cumulative_counts[frame_deadline / FrameChecker::histogram_step - 1];
   const uint64_t byte_count = sum_parts([](const Totals& part) { return part.frames.byte_count; });
-  const auto sum_admitted = [&](uint64_t AdmittedTotals::* member) {
-    return static_cast<double>(
-        sum_parts([&](const Totals& part) { return part.admitted.*member; }));
-  };
   return {
       {"served_viewers", sum_admitted(&AdmittedTotals::viewer_count)},
       {"served_decodable_ratio",
-       sum_admitted(&AdmittedTotals::decodable_frame_count) /
-           std::max(sum_admitted(&AdmittedTotals::expected_frame_count), 1.0)},
+       static_cast<double>(served_decodable_count) /
+           static_cast<double>(std::max<uint64_t>(served_expected_count, 1))},
+      {"swipes", sum_admitted(&AdmittedTotals::swipe_count)},
       {"viewers", sum_parts(std::mem_fn(&Totals::admitted_viewer_count))},
       {"frames", frame_count},
       {"missing_frames", expected_count - frame_count},
@@ -274,7 +295,7 @@ void run_load(const Options& options) {
 
 int main(int argc, char** argv) {
   zephyr::Options options;
-  CLI::App app("RTMP, HTTP-FLV and native load generator");
+  CLI::App app("Load generator for the viewers of one server");
   app.add_option("--rtmp", options.rtmp_address, "The server's RTMP host:port")->required();
   app.add_option("--http", options.http_address, "Play HTTP-FLV from this host:port");
   app.add_option("--ca-file", options.ca_file, "With --http: use TLS and trust this certificate");
@@ -285,6 +306,16 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--phones", [&] { options.transport = zephyr::TransportChoice::automatic; },
       "With --native: each viewer is a client with the default transport");
+  CLI::Option* session = app.add_option("--session", options.session_address,
+                                        "Play from this UDP host:port without the client library");
+  app.add_flag("--web-transport", options.session.uses_web_transport)->needs(session);
+  app.add_option("--loss-percent", options.session.loss_percent, "In each direction")
+      ->check(CLI::Range(0.0, 100.0))
+      ->needs(session);
+  app.add_option("--mean-watch-s", options.session.mean_watch_s, "Viewers then change streams")
+      ->needs(session);
+  app.add_option("--publish-native", options.native_publish_address,
+                 "Publish to this host:port with the client library, instead of over RTMP");
   app.add_option("--websocket", options.websocket_address, "Play WebSocket from this host:port");
   app.add_option("--whep", options.whep_address, "Play over WHEP from this host:port");
   app.add_option("--clip", options.clip_path, "An FLV file with H.264 and AAC")->required();

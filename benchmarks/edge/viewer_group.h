@@ -20,6 +20,8 @@ struct AdmittedTotals {
   uint64_t viewer_count = 0;
   uint64_t expected_frame_count = 0;
   uint64_t decodable_frame_count = 0;
+  /// The changes of the stream in the measured interval that have reached a frame.
+  uint64_t swipe_count = 0;
 };
 
 /// One thread's viewers, each with its own connection. Failures throw.
@@ -51,8 +53,24 @@ std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server,
 std::unique_ptr<ViewerGroup> create_websocket_viewers(const SocketAddress& server,
                                                       FrameChecker& checker);
 
-void check_native_frame(FrameChecker& checker, FrameChecker::Position& position,
-                        const Frame& frame);
+void check_native_frame(FrameChecker& checker, FrameChecker::Position& position, const Frame& frame,
+                        bool is_decode_only = false);
+
+struct SessionViewerOptions {
+  /// Packets travel in QUIC datagrams, as those of a browser do.
+  bool uses_web_transport = false;
+  /// Each datagram is discarded with this probability, in both directions.
+  double loss_percent = 0;
+  /// If positive, a viewer changes to one of `streams` after exponentially distributed times.
+  double mean_watch_s = 0;
+  std::vector<std::string> streams;
+};
+
+/// These run the client library's UDP session without its failover, tunnel and timer ticks, and
+/// with the edge's cipher, so that a few cores can fill a worker.
+std::unique_ptr<ViewerGroup> create_session_viewers(const SocketAddress& server,
+                                                    SessionViewerOptions options,
+                                                    FrameChecker& checker);
 
 std::unique_ptr<ViewerGroup> create_whep_viewers(const SocketAddress& server,
                                                  FrameChecker& checker);

@@ -22,6 +22,12 @@ enum class TransportChoice : uint8_t;
 /// Numbers the streams of all publisher groups in file order.
 using StreamIndex = uint32_t;
 
+/// How the clients of a group connect; an empty field follows `Scenario::has_shared_connections`.
+struct ConnectionOverrides {
+  std::optional<TransportChoice> transport;
+  std::optional<bool> has_connection_per_client;
+};
+
 struct ScenarioSite {
   std::string name;
   std::string region;
@@ -64,8 +70,7 @@ struct PublisherGroup {
   bool record = true;
   /// Into `Scenario::profiles`; empty: the publishers have no last mile.
   std::optional<size_t> profile_index;
-  TransportChoice transport{};
-  bool has_connection_per_client = false;
+  ConnectionOverrides connection;
 };
 
 struct ViewerGroup {
@@ -90,8 +95,7 @@ struct ViewerGroup {
   bool uses_fast_start = false;
   /// Into `Scenario::profiles`; empty: the viewers have no last mile.
   std::optional<size_t> profile_index;
-  TransportChoice transport{};
-  bool has_connection_per_client = false;
+  ConnectionOverrides connection;
 };
 
 struct Battle {
@@ -180,6 +184,8 @@ struct Scenario {
   /// Clients know the edges of other sites.
   bool has_site_failover = true;
   bool has_stream_affinity = true;
+  /// Clients without a profile share TCP connections. Otherwise each connects as a phone does.
+  bool has_shared_connections = false;
   Duration duration{};
   /// Viewers expect frames over links that lose at most this much. A file can only raise it.
   double max_healthy_loss_percent = 5;

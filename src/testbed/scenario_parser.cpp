@@ -71,11 +71,25 @@ std::optional<size_t> read_group_profile(TomlTable& table, size_t client_count,
   return index;
 }
 
-/// A connection without a last mile stands for many clients, on a path that TCP serves best.
-TransportChoice read_transport(TomlTable& table, bool has_profile) {
-  return table.find_choice("transport", {"automatic", "tcp", "quic"})
-      .transform([](size_t index) { return static_cast<TransportChoice>(index); })
-      .value_or(has_profile ? TransportChoice::automatic : TransportChoice::tcp);
+ConnectionOverrides read_connection_overrides(TomlTable& table) {
+  return {table.find_choice("transport", {"automatic", "tcp", "quic"}).transform([](size_t index) {
+            return static_cast<TransportChoice>(index);
+          }),
+          table.find_bool("connection_per_client")};
+}
+
+/// More clients exceed the descriptors and the processors of one machine, unless they share
+/// connections.
+bool exceeds_phone_limit(const Scenario& scenario) {
+  constexpr size_t max_phone_count = 8000;
+  size_t client_count = scenario.get_stream_count();
+  for (const ViewerGroup& group : scenario.viewers) {
+    client_count += group.count;
+  }
+  for (const Battle& battle : scenario.battles) {
+    client_count += battle.viewer_count;
+  }
+  return client_count > max_phone_count;
 }
 
 /// Reads a time that lies within the run; an absent key means 0.
@@ -177,8 +191,7 @@ PublisherGroup read_publisher_group(TomlTable& table, const Scenario& scenario,
   group.stop_ramp = find_duration(table, "stop_ramp_s").value_or(Duration::zero());
   group.record = table.find_bool("record").value_or(true);
   group.profile_index = read_group_profile(table, group.count, scenario);
-  group.transport = read_transport(table, group.profile_index.has_value());
-  group.has_connection_per_client = table.find_bool("connection_per_client").value_or(false);
+  group.connection = read_connection_overrides(table);
   table.reject_unknown_keys();
   validate_publisher_group(table, group, scenario);
   return group;
@@ -222,8 +235,7 @@ ViewerGroup read_viewer_group(TomlTable& table, const Scenario& scenario,
   }
   group.uses_fast_start = table.find_bool("fast_start").value_or(group.uses_fast_start);
   group.profile_index = read_group_profile(table, group.count, scenario);
-  group.transport = read_transport(table, group.profile_index.has_value());
-  group.has_connection_per_client = table.find_bool("connection_per_client").value_or(false);
+  group.connection = read_connection_overrides(table);
   table.reject_unknown_keys();
   return group;
 }
@@ -276,6 +288,7 @@ Scenario parse_scenario(std::string_view text, const std::string& file_name) {
   scenario.max_healthy_loss_percent =
       root.find_number("max_healthy_loss_percent", scenario.max_healthy_loss_percent, 99)
           .value_or(scenario.max_healthy_loss_percent);
+  const std::optional<bool> has_shared_connections = root.find_bool("shared_connections");
   // A misspelled table name is reported before the errors that its absence causes.
   for (const char* key :
        {"sites", "links", "profiles", "publishers", "viewers", "battles", "events"}) {
@@ -295,6 +308,7 @@ Scenario parse_scenario(std::string_view text, const std::string& file_name) {
   for (TomlTable& table : root.get_tables("battles")) {
     scenario.battles.push_back(read_battle(table, scenario, topology));
   }
+  scenario.has_shared_connections = has_shared_connections.value_or(exceeds_phone_limit(scenario));
   for (TomlTable& table : root.get_tables("events")) {
     const bool has_time = table.find_node("at_s") != nullptr;
     scenario.events.push_back(read_event(table, scenario));

@@ -171,8 +171,7 @@ RunRecord run_workload(const Scenario& scenario, Cluster& cluster, const RunOpti
              cluster.get_layout().local_nodes.size());
   LoadOptions load_options{.token_key = read_token_key(options.cluster.state_directory),
                            .start_time = start_time,
-                           .thread_count = options.load_thread_count,
-                           .uses_connection_per_client = options.uses_connection_per_client};
+                           .thread_count = options.load_thread_count};
   if (cluster.get_layout().uses_tls) {
     load_options.tls_context =
         get_value_or_throw(load_tls_client_context(options.cluster.certificate_file));

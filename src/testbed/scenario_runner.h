@@ -12,8 +12,6 @@ struct RunOptions {
   double start_time_s = 0;
   /// 0 derives it from the workload.
   size_t load_thread_count = 0;
-  /// See `LoadOptions`.
-  bool uses_connection_per_client = false;
 };
 
 /// Starts this machine's relays, runs its share of the workload and the events, and stops them.

@@ -19,6 +19,7 @@ struct RunCommandOptions {
   std::filesystem::path report_path;
   std::filesystem::path history_path;
   std::optional<uint64_t> seed;
+  std::optional<bool> has_shared_connections;
   RunOptions run;
 };
 
@@ -88,6 +89,8 @@ Report run_on_this_machine(const Scenario& scenario, const RunCommandOptions& op
 void execute_run_command(const RunCommandOptions& options) {
   Scenario scenario = load_scenario(options.scenario_path);
   scenario.seed = options.seed.value_or(scenario.seed);
+  scenario.has_shared_connections =
+      options.has_shared_connections.value_or(scenario.has_shared_connections);
   check_parent_directory(options.report_path);
   check_parent_directory(options.history_path);
   if (scenario.has_last_mile() && options.run.cluster.hosts.entries.empty()) {
@@ -120,8 +123,9 @@ void define_run_command(CLI::App& command) {
       "Keep the relays' logs, metrics and data here; default: a temporary directory");
   command.add_option("--load-threads", options->run.load_thread_count,
                      "Threads of the load generator; default: derived from the workload");
-  command.add_flag("--connection-per-client", options->run.uses_connection_per_client,
-                   "Give each viewer and publisher its own connection; default: 64 share one");
+  command.add_flag("--shared-connections,!--connection-per-client", options->has_shared_connections,
+                   "Replaces the scenario's shared_connections: 64 clients share a TCP connection, "
+                   "or each connects as a phone does");
   command
       .add_option("--tls-certificate", options->run.cluster.certificate_file,
                   "Connect the clients over TLS, with this self-signed PEM certificate and key")

@@ -5,7 +5,7 @@
 #include "edge/client_log.h"
 #include "edge/exception_guard.h"
 #include "last_mile/resumption_ticket.h"
-#include "wire/aead.h"
+#include "protocols/quic/server_cipher.h"
 #include "wire/native_early_data.h"
 
 namespace zephyr {
@@ -34,28 +34,6 @@ constexpr Duration max_request_debt = 1500 * request_packet_cost;
 constexpr Duration echo_allowance = 80ms;
 /// Beyond the round trip, without feedback.
 constexpr Duration alarm_delay = 200ms;
-
-/// Several times as fast as GnuTLS.
-class ServerCipher final : public last_mile::PacketCipher {
- public:
-  explicit ServerCipher(const Digest& key) : aead_(key) {}
-
-  void seal_datagram(const Nonce& nonce, MutableByteSpan datagram, size_t header_size) override {
-    aead_.seal_datagram(nonce, datagram, header_size);
-  }
-
-  bool open_datagram(const Nonce& nonce, ByteSpan datagram, size_t header_size,
-                     MutableByteSpan plaintext) override {
-    return aead_.open_datagram(nonce, datagram, header_size, plaintext);
-  }
-
- private:
-  Aead aead_;
-};
-
-std::unique_ptr<last_mile::PacketCipher> create_server_cipher(const Digest& key) {
-  return std::make_unique<ServerCipher>(key);
-}
 
 }  // namespace
 

@@ -15,6 +15,7 @@ constexpr size_t max_replays_per_connection = 8;
 /// About a third of what one thread can receive and verify.
 constexpr double frames_per_second_per_thread = 50'000;
 constexpr double kbps_per_thread = 2'000'000;
+constexpr double phones_per_thread = 500;
 
 /// With this many publishers on each thread, system calls for single frames would dominate its
 /// cost.
@@ -27,7 +28,8 @@ size_t compute_thread_count(const LoadContext& context, const std::vector<Stream
   double thread_count = 0;
   for (const StreamIndex stream : streams) {
     thread_count += context.scenario.get_stream_group(stream).fps / frames_per_second_per_thread +
-                    context.workload.get_publishers()[stream].bitrate_kbps / kbps_per_thread;
+                    context.workload.get_publishers()[stream].bitrate_kbps / kbps_per_thread +
+                    (context.scenario.has_shared_connections ? 0 : 1 / phones_per_thread);
   }
   return std::clamp<size_t>(static_cast<size_t>(std::ceil(thread_count)), 1,
                             std::max(1U, count_usable_cores() / 2));
@@ -43,28 +45,33 @@ class MediaThread {
     const PublisherGroup& group = thread.get_context().scenario.get_stream_group(plan.stream);
     thread.add_client(std::make_unique<LoadPublisher>(
         thread,
-        acquire_pool(ClientRole::publisher, group.transport, group.has_connection_per_client, {}),
+        acquire_pool(ClientRole::publisher, group.connection, group.profile_index.has_value(), {}),
         plan));
   }
 
   void add_viewer(ViewerPlan plan) {
-    const ViewerGroup battle_group{.transport = TransportChoice::tcp};
+    const ViewerGroup battle_group;
     const ViewerGroup& group = plan.viewer_group_index
                                    ? thread.get_context().scenario.viewers[*plan.viewer_group_index]
                                    : battle_group;
-    Client& pool = acquire_pool(ClientRole::viewer, group.transport,
-                                group.has_connection_per_client, plan.read_pauses);
+    Client& pool = acquire_pool(ClientRole::viewer, group.connection,
+                                group.profile_index.has_value(), plan.read_pauses);
     thread.add_client(std::make_unique<LoadViewer>(thread, pool, std::move(plan)));
   }
 
   LoadThread thread;
 
  private:
-  /// Clients with equal arguments share a pool, unless `has_connection_per_client`: a phone knows
+  /// Clients that share connections share a pool if their arguments are equal. A phone knows
   /// nothing that another one has learned of the edges. With `pauses`, each has its own socket.
-  Client& acquire_pool(ClientRole role, TransportChoice transport, bool has_connection_per_client,
+  Client& acquire_pool(ClientRole role, const ConnectionOverrides& overrides, bool has_profile,
                        const std::vector<TimeRange>& pauses) {
-    has_connection_per_client |= thread.get_context().options.uses_connection_per_client;
+    const bool has_connection_per_client = overrides.has_connection_per_client.value_or(
+        !thread.get_context().scenario.has_shared_connections);
+    // A shared connection stands for many clients, on a path that TCP serves best.
+    const TransportChoice transport = overrides.transport.value_or(
+        has_connection_per_client || has_profile ? TransportChoice::automatic
+                                                 : TransportChoice::tcp);
     Client* own_pool = nullptr;
     Client*& pool = has_connection_per_client ? own_pool : pools_[{role, transport, pauses}];
     if (pool == nullptr) {
@@ -168,7 +175,7 @@ void LoadGenerator::State::add_media_clients(const ClusterLayout& layout) {
 
 void LoadGenerator::State::add_replays(const ClusterLayout& layout) {
   Client& pool = replay_thread.add_connection_pool(
-      context.options.uses_connection_per_client ? 1 : max_replays_per_connection);
+      context.scenario.has_shared_connections ? max_replays_per_connection : 1);
   for (const ScenarioEvent& event : context.scenario.events) {
     for (const SiteId site : event.sites) {
       if (event.type == EventType::replay &&

@@ -16,8 +16,6 @@ struct LoadOptions {
   TimePoint start_time;
   /// 0 derives it from the workload's frame and byte rates and the number of cores.
   size_t thread_count = 0;
-  /// If false, the clients of a thread share connections.
-  bool uses_connection_per_client = false;
   /// For a layout with TLS; see `load_tls_client_context`.
   TlsContext tls_context;
 };

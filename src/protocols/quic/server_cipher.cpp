@@ -1,0 +1,31 @@
+#include "protocols/quic/server_cipher.h"
+
+#include "wire/aead.h"
+
+namespace zephyr {
+namespace {
+
+class ServerCipher final : public last_mile::PacketCipher {
+ public:
+  explicit ServerCipher(const Digest& key) : aead_(key) {}
+
+  void seal_datagram(const Nonce& nonce, MutableByteSpan datagram, size_t header_size) override {
+    aead_.seal_datagram(nonce, datagram, header_size);
+  }
+
+  bool open_datagram(const Nonce& nonce, ByteSpan datagram, size_t header_size,
+                     MutableByteSpan plaintext) override {
+    return aead_.open_datagram(nonce, datagram, header_size, plaintext);
+  }
+
+ private:
+  Aead aead_;
+};
+
+}  // namespace
+
+std::unique_ptr<last_mile::PacketCipher> create_server_cipher(const Digest& key) {
+  return std::make_unique<ServerCipher>(key);
+}
+
+}  // namespace zephyr
