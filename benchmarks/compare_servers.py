@@ -103,6 +103,7 @@ WORKLOADS = {
     "hot-110ms-native": Workload(1, 2000, 98, protocol="native"),
     "hot-110ms-quic": Workload(1, 1000, 98, protocol="quic", ramp_s=5),
     "hot-40ms-quic": Workload(1, 1000, 30, protocol="quic", ramp_s=5),
+    "hot-110ms-phones": Workload(1, 1000, 98, protocol="phones", ramp_s=5),
     "udp-hot": Workload(1, 1000, 98, protocol="session", ramp_s=5),
     "udp-long-tail": Workload(160, 800, 98, protocol="session", ramp_s=5),
     "udp-loss": Workload(1, 800, 98, protocol="session", ramp_s=5, loss_percent=1),
