@@ -31,7 +31,7 @@ def main() -> None:
     parser.add_argument("--seed", action="append", type=int)
     arguments = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
-    options = ["--connection-per-client", "--set=edge.workers=4"]
+    options = ["--set=edge.workers=4"]
     options.append(f"--load-threads={max(len(cores) // 2, 1)}")
     print("| Case | Seed | Longest stall, ms | On time | Decodable | Broken | Harness late |")
     print("| --- " * 7 + "|")

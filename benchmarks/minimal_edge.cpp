@@ -83,13 +83,15 @@ class MinimalEdge {
 
   nlohmann::json measure_cost() {
     std::vector<std::jthread> threads;
+    threads.reserve(pollers_.size());
     for (const FileDescriptor& poller : pollers_) {
       threads.emplace_back(std::bind_front(&MinimalEdge::run_viewers, this), poller.get_value());
     }
     const Duration duration = from_seconds(options_.duration_s);
-    const auto batch_count = static_cast<int64_t>(
-        options_.duration_s *
-        static_cast<double>(options_.bursts_per_second * viewers_.size() / viewers_per_send));
+    const size_t batches_per_second =
+        options_.bursts_per_second * viewers_.size() / viewers_per_send;
+    const auto batch_count =
+        static_cast<int64_t>(options_.duration_s * static_cast<double>(batches_per_second));
     const Clock clock;
     const TimePoint start_time = clock.get_time();
     const Duration start_cpu_time = read_thread_cpu_time(pthread_self());

@@ -55,6 +55,7 @@ def run_scenario(scenario: str, seed: int, directory: pathlib.Path) -> pathlib.P
         raise SystemExit(f"{len(cores)} cores are available; {2 * relay_count} are needed")
     command = [str(BUILD_DIRECTORY / "zephyr"), "run", "scenario.toml", "--report=report.json"]
     command += ["--state-dir=state", f"--seed={seed}", "--set=edge.workers=1"]
+    command += ["--shared-connections"]
     command = ["taskset", "-c", ",".join(map(str, cores[relay_count:])), *command]
     cluster_path = directory / "state/cluster.json"
     with subprocess.Popen(command, cwd=directory) as runner:

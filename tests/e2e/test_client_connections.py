@@ -1,4 +1,4 @@
-"""`zephyr run` with a connection for each client."""
+"""The connections of the clients of `zephyr run`."""
 
 import re
 
@@ -10,7 +10,7 @@ from test_tls import write_certificate
 @pytest.mark.parametrize("uses_tls", [False, True])
 def test_clients_with_own_connections_fail_over(run_scenario, tmp_path, uses_tls):
     scenario = write_small_scenario(tmp_path, 10, ['at_s = 5\ntype = "restart_site"\nsite = "lon"'])
-    options = ["--connection-per-client", "--state-dir", tmp_path / "state"]
+    options = ["--state-dir", tmp_path / "state"]
     if uses_tls:
         write_certificate(tmp_path / "tls.pem")
         options += ["--tls-certificate", tmp_path / "tls.pem"]
@@ -23,3 +23,12 @@ def test_clients_with_own_connections_fail_over(run_scenario, tmp_path, uses_tls
     log = (tmp_path / "state/sin-0/relay.log").read_text()
     assert bool(re.search(r"native-TLS [1-9]", log)) == uses_tls
     assert bool(re.search(r"native [1-9]", log)) != uses_tls
+
+
+def test_clients_with_shared_connections_fail_over(run_scenario, tmp_path):
+    scenario = write_small_scenario(tmp_path, 10, ['at_s = 5\ntype = "restart_site"\nsite = "lon"'])
+
+    report = run_scenario(scenario, "--shared-connections")
+
+    assert_promises_held(report)
+    assert report["clients"]["max_subscriptions_per_connection"] > 1

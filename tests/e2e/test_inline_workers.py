@@ -22,7 +22,7 @@ def write_many_streams_scenario(directory, duration_s, events):
     scenario = write_small_scenario(directory, duration_s, events, 'sites = ["sin", "fra"]\n')
     text = scenario.read_text().replace("count = 6\n", "count = 80\n")
     text = text.replace("count = 24\n", "count = 200\n").replace("[200, 400]", "[30, 60]")
-    scenario.write_text(text)
+    scenario.write_text("shared_connections = true\n" + text)
     return scenario
 
 

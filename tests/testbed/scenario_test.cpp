@@ -23,6 +23,14 @@ TEST(ScenarioTest, LoadsEveryCommittedScenario) {
   }
 }
 
+TEST(ScenarioTest, SharesConnectionsOnlyInLargeScenariosUnlessTheKeySaysOtherwise) {
+  EXPECT_FALSE(load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/steady.toml").has_shared_connections);
+  const Scenario herd = load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/herd.toml");
+  EXPECT_TRUE(herd.has_shared_connections);
+  EXPECT_FALSE(parse_scenario("shared_connections = false\n" + herd.source_text, "herd.toml")
+                   .has_shared_connections);
+}
+
 TEST(ScenarioTest, FillsInDefaults) {
   const Scenario scenario = parse_with_suffix("");
   EXPECT_EQ(scenario.name, "triangle");
