@@ -64,6 +64,10 @@ def parse_arguments() -> argparse.Namespace:
         "--moderated", action="store_true",
         help="`local` also stops and bans the streams, and revokes their clients' tokens",
     )
+    parser.add_argument(
+        "--udp", action="store_true",
+        help="`local` and `load` replace most clients by the library on QUIC, WHIP and WHEP",
+    )
     parser.add_argument("--incomplete", action="store_true", help="check before the final replay")
     parser.add_argument("--examples", type=int, default=5, help="violations to print per rule")
     arguments = parser.parse_args()
@@ -106,7 +110,8 @@ def run_deployment_command(arguments: argparse.Namespace) -> None:
     elif command == "probe":
         probe_machines(deployment, output, arguments.duration_s)
     elif command == "load":
-        asyncio.run(run_workload(deployment, output, arguments.streams, arguments.duration_s))
+        workload = deployment, output, arguments.streams, arguments.duration_s
+        asyncio.run(run_workload(*workload, uses_udp=arguments.udp))
     else:
         asyncio.run(run_final_replay(deployment, output, arguments.streams, arguments.failed))
 
@@ -119,7 +124,7 @@ def run_local_command(arguments: argparse.Namespace) -> None:
     ) as relays:
         run_local_audit(
             relays, output, seed, arguments.streams, arguments.duration_s, arguments.failed,
-            environment, arguments.directed, arguments.moderated,
+            environment, arguments.directed, arguments.moderated, arguments.udp,
         )
 
 

@@ -12,6 +12,7 @@ from .publisher_session import PublisherSession
 from .rtmp_publisher import RtmpSession
 from .srt_publisher import SrtSession
 from .stream_context import EdgeSelector, StreamContext
+from .whip_publisher import WhipSession
 
 SWITCH_INTERVAL_RANGE_S = (8.0, 50.0)
 # A directed switch starts this long after a fault, so that its first keyframe meets the fault.
@@ -26,7 +27,7 @@ END_TIMEOUT_S = 3.0
 # The time from those acknowledgements to the next broadcast.
 IDLE_DURATIONS_S = (0.0, 3.0)
 SESSION_TYPES: dict[str, Callable[[StreamContext, Node], PublisherSession]] = {
-    "rtmp": RtmpSession, "srt": SrtSession, "library": LibrarySession,
+    "rtmp": RtmpSession, "srt": SrtSession, "library": LibrarySession, "whip": WhipSession,
 }
 
 

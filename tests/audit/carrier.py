@@ -19,9 +19,12 @@ class RedirectError(ConnectionError):
 class Carrier:
     tls_context: ssl.SSLContext | None
     uses_websocket: bool
+    # The client library gets no fallback to TCP.
+    uses_quic: bool = False
 
     def get_name(self) -> str:
-        return ("tls" if self.tls_context else "tcp") + "+websocket" * self.uses_websocket
+        name = "quic" if self.uses_quic else "tls" if self.tls_context else "tcp"
+        return name + "+websocket" * self.uses_websocket
 
     def get_connection_arguments(self, edge: Node, port_offset: int) -> dict[str, Any]:
         """Return asyncio's arguments; `port_offset` is that of the protocol without TLS."""

@@ -18,7 +18,8 @@ def check_broadcast_ends(history: History) -> Iterator[Violation]:
             if frame["session"] in last_indexes:
                 last_indexes[frame["session"]] = max(last_indexes[frame["session"]], frame["index"])
     for viewer in history.viewers.values():
-        if viewer.protocol == "library":  # Its output has no gap reports.
+        # The library's output has no gap reports, and WHEP's follow only with the next frame.
+        if viewer.protocol in ("library", "whep"):
             continue
         for frame, gaps in list_last_frames(viewer):
             missing_count = last_indexes.get(frame["session"], frame["index"]) - frame["index"]

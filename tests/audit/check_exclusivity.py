@@ -25,7 +25,7 @@ def list_frame_uses(history: History) -> Iterator[tuple[str, float, int, int]]:
     for key, time in history.acknowledgement_times.items():
         if segment := history.segments.get(key):
             yield "acknowledged", time, segment["session"], segment["last_index"]
-    for fetch in history.fetches:
+    for fetch in history.fetches + history.hls_fetches:
         for session, index, _ in fetch["frames"]:
             if history.was_sent(session, index):
                 yield "replayed", fetch["time"], session, index

@@ -40,9 +40,12 @@ def check_published_order(history: History, viewer: Viewer) -> Iterator[Violatio
             continue
         session = history.sessions[event["session"]]
         if previous and previous["session"] == session.id:
+            expected_index = event["index"] - 1
+            if viewer.protocol == "whep":  # WebRTC carries no AAC.
+                expected_index = session.get_previous_video_index(event["index"])
             if event["index"] <= previous["index"]:
                 rule = "repeated_or_reordered_frame"
-            elif event["index"] > previous["index"] + 1 and not (
+            elif previous["index"] < expected_index and not (
                 # No edge ingests the frames between two attempts of the library.
                 may_skip or session.has_failed_over(
                     session.send_times[previous["index"]], event["time"] + MAX_LOG_DELAY_S

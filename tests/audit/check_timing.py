@@ -26,7 +26,9 @@ MAX_OTHER_NODE_STALL_S = 0.4
 MAX_RECONNECT_S = 2.0
 # A joining viewer may wait for a keyframe of a publisher that takes no requests.
 KEYFRAME_INTERVAL_S = 2.0
-PROTOCOLS_WITHOUT_FAILOVER = ("flv", "rtmp")
+PROTOCOLS_WITHOUT_FAILOVER = ("flv", "rtmp", "whep")
+# These viewers get no video between a gap and the next keyframe.
+DECODABLE_ONLY_PROTOCOLS = ("library", "whep")
 # Violations that the README lists as known issues. One beyond an issue's extent has another rule.
 KNOWN_ISSUE_RULES = (
     "deadline/late_frame_after_outage", "stall/missed_keyframe", "single_publisher/missed_keyframe",
@@ -71,8 +73,7 @@ class TimingChecker:
             yield from self.check_deadline(viewer, frames)
             yield from self.check_stalls(viewer, frames)
             yield from self.check_reconnects(viewer, frames)
-            if viewer.protocol != "library":  # Its output omits undecodable frames.
-                self.count_on_time_frames(viewer, frames)
+            self.count_on_time_frames(viewer, frames)
         yield from self.lagged_durations
         # The timing rules are weak on a machine where this is a large part of the run.
         lag_s = sum(lag["time"] - lag["start_time"] for lag in self.history.lags)
@@ -151,7 +152,9 @@ class TimingChecker:
             if start_time == viewer.start_time:
                 rule, bound_s = "join", bound_s + KEYFRAME_INTERVAL_S
             # These viewers output no video until a keyframe, which a fault can make them miss.
-            needs_keyframe = bool(faults) if rule == "join" else viewer.protocol == "library"
+            needs_keyframe = viewer.protocol in DECODABLE_ONLY_PROTOCOLS
+            if rule == "join":
+                needs_keyframe = bool(faults)
             if needs_keyframe and any(session.protocol != "native" for session in sessions):
                 rule, bound_s = "keyframe_wait", bound_s + KEYFRAME_INTERVAL_S
             idle_s = self.history.measure_idle_time(start_time, end_time)
@@ -208,6 +211,8 @@ class TimingChecker:
         start_time, end_time = frames[0]["time"], viewer.end_time - DEADLINE_S
         viewer_faults = self.history.list_faults(start_time, end_time)
         counts = self.measurements.counts
+        # Their missing frames need not be late, so they are counted apart from the promise.
+        suffix = f"/{viewer.protocol}" * (viewer.protocol in DECODABLE_ONLY_PROTOCOLS)
         for session in self.history.list_sessions(start_time, end_time):
             # A session is revoked before its successor is accepted.
             successors = (s.start_time for s in self.sessions if s.id > session.id)
@@ -215,13 +220,15 @@ class TimingChecker:
             for index, time in enumerate(session.send_times):
                 if not max(start_time, session.accept_time) <= time < session_end_time:
                     continue
+                if viewer.protocol == "whep" and session.frame_types[index] == FrameType.AUDIO:
+                    continue
                 is_on_time = (session.id, index) in presented
-                counts["all_expected_frames"] += 1
-                counts["all_on_time_frames"] += is_on_time
+                counts["all_expected_frames" + suffix] += 1
+                counts["all_on_time_frames" + suffix] += is_on_time
                 faults = [f for f in viewer_faults if f.overlaps_interval(time, time + DEADLINE_S)]
                 if not faults or (
                     is_single_failure(faults) and not is_flv_edge_failed(viewer, faults)
                     and not has_edge_failed(faults, session.get_edge(time))
                 ):
-                    counts["expected_frames"] += 1
-                    counts["on_time_frames"] += is_on_time
+                    counts["expected_frames" + suffix] += 1
+                    counts["on_time_frames" + suffix] += is_on_time

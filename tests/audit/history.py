@@ -19,7 +19,7 @@ HARMLESS_FAULTS = (
     "link_removal",
 )
 # These publishers get no acceptance, send no ingest time and cannot fail over.
-ENCODER_PROTOCOLS = ("rtmp", "srt")
+ENCODER_PROTOCOLS = ("rtmp", "srt", "whip")
 # A "native_live_only" viewer does not set Subscribe.accepts_decode_only_frames.
 NATIVE_VIEWER_PROTOCOLS = ("native", "native_live_only")
 
@@ -108,6 +108,8 @@ class History:
         self.confirmation_times: dict[SegmentKey, float] = {}
         self.listings: list[Event] = []
         self.fetches: list[Event] = []
+        self.playlists: list[Event] = []
+        self.hls_fetches: list[Event] = []
         self.edge_lists: list[Event] = []
         self.lags: list[Event] = []
         # The confirmed stops, bans and revocations.
@@ -129,6 +131,10 @@ class History:
             self.listings.append(event)
         elif kind == "fetch":
             self.fetches.append(event)
+        elif kind == "playlist":
+            self.playlists.append(event)
+        elif kind == "hls_fetch":
+            self.hls_fetches.append(event)
         elif kind == "edge_list":
             self.edge_lists.append(event)
         elif kind == "moderation":

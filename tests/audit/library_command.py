@@ -23,4 +23,5 @@ def build_library_command(
         deployment.binary, subcommand,
         *(f"--edge={get_edge_address(node, carrier)}" for node in (edge, *others)),
         f"--ca-file={deployment.get_certificate_path()}", stream.name,
+        *["--transport=quic"] * carrier.uses_quic,
     ]

@@ -15,7 +15,7 @@ from .workload import run_final_replay, run_workload
 def run_local_audit(
     relays: list[RelayProcess], directory: Path, seed: int, stream_numbers: list[int],
     duration_s: float, failed_site: str, environment: str = "loopback", is_directed: bool = False,
-    is_moderated: bool = False,
+    is_moderated: bool = False, uses_udp: bool = False,
 ) -> None:
     """Write the records to `directory`. The final replay runs while `failed_site` is down."""
     deployment = relays[0].deployment
@@ -27,7 +27,7 @@ def run_local_audit(
         workload = (deployment, directory, stream_numbers, duration_s)
         asyncio.run(
             run_moderated_workload(*workload) if is_moderated
-            else run_workload(*workload, fault_times)
+            else run_workload(*workload, fault_times, uses_udp)
         )
         for injection in injections:
             injection.result()

@@ -18,6 +18,7 @@ AUDIO_FRAME_BYTES = 160
 class PublisherSession(abc.ABC):
     protocol: str
     keyframe_interval_frames = KEYFRAME_INTERVAL_FRAMES
+    supports_audio = True
 
     def __init__(self, stream: StreamContext, edge: Node) -> None:
         self.stream = stream
@@ -74,7 +75,7 @@ class PublisherSession(abc.ABC):
             self.is_keyframe_requested = False
             decode_time_us = video_index * FRAME_INTERVAL_US
             yield self.create_frame(frame_type, decode_time_us, mean_size * scale)
-            if self.stream.has_audio:
+            if self.stream.has_audio and self.supports_audio:
                 yield self.create_frame(FrameType.AUDIO, decode_time_us, AUDIO_FRAME_BYTES)
             if video_index == 0:  # The caller may have waited for an acceptance.
                 start_time = time.monotonic()

@@ -20,6 +20,7 @@ from .check_edge_lists import check_edge_lists
 from .check_exclusivity import check_exclusivity
 from .check_moderation import check_moderation
 from .check_order import check_order
+from .check_playlists import check_final_playlist, check_playlists
 from .check_targets import check_targets
 from .check_timing import DEADLINE_S, MAX_STALL_S, Measurements, TimingChecker
 from .evidence import EVIDENCE_DIRECTORY, write_evidence
@@ -55,8 +56,10 @@ def check_history(
     yield from check_decode_only_frames(history)
     yield from check_exclusivity(history)
     yield from check_durability(history)
+    yield from check_playlists(history)
     if is_complete:
         yield from check_final_replay(history)
+        yield from check_final_playlist(history)
     if history.moderations:
         # The other time bounds assume a stream that may always be published and watched.
         yield from check_moderation(history)
@@ -94,6 +97,8 @@ def count_events(history: History) -> collections.Counter[str]:
     counts.update(f"confirmed/{request['action']}" for request in history.moderations)
     counts["stop_notices"] = sum(len(viewer.stop_notices) for viewer in history.viewers.values())
     counts["listings"] = len(history.listings)
+    counts["playlists"] = sum(not playlist["error"] for playlist in history.playlists)
+    counts["hls_frames"] = sum(len(fetch["frames"]) for fetch in history.hls_fetches)
     for fetch in history.fetches:
         outcome = "fetched" if fetch["digest"] else "unavailable"
         counts[f"{outcome}_segments/{'final' if fetch['is_final'] else 'sampled'}"] += 1

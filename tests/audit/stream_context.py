@@ -23,6 +23,7 @@ class StreamContext:
     # Successive broadcasts use these in rotation.
     publisher_protocols: tuple[str, ...] = ("native",)
     has_audio: bool = False
+    quic_probability: float = 0
     last_id: int = 0
 
     def allocate_id(self) -> int:
@@ -32,7 +33,8 @@ class StreamContext:
     def choose_carrier(self, protocol: str) -> Carrier:
         uses_tls = protocol != "srt" and self.generator.random() < TLS_PROBABILITY
         uses_websocket = protocol == "native" and self.generator.random() < WEBSOCKET_PROBABILITY
-        return Carrier(self.deployment.tls_context if uses_tls else None, uses_websocket)
+        uses_quic = protocol == "library" and self.generator.random() < self.quic_probability
+        return Carrier(self.deployment.tls_context if uses_tls else None, uses_websocket, uses_quic)
 
 
 @dataclass

@@ -56,6 +56,13 @@ def create_record() -> list[Event]:
     request = {"start_time": 20, "is_final": True, "errors": []}
     add_event("listing", 21, keys=[SEGMENT_KEY], **request)
     add_event("fetch", 21, key=SEGMENT_KEY, digest="a", frames=[[1, 0, True]], **request)
+    request = {"edge": "egress", "url": "index.m3u8", "error": None}
+    for time, is_final in ((4, False), (5, False), (21, True)):
+        add_event(
+            "playlist", time, start_time=time, is_final=is_final, is_original=is_final,
+            is_ended=is_final, first_number=0, entries=[{"url": "a", "tags": []}], **request,
+        )
+    add_event("hls_fetch", 21, start_time=21, is_final=True, frames=[[1, 0, True]], **request)
     return events
 
 
@@ -130,6 +137,11 @@ LIBRARY_VIEWER = update_events({"kind": "viewer_start", "viewer": FLV_VIEWER}, p
 GAP = update_events(select_frame(NATIVE_VIEWER, 99), kind="gap", first=99, last=99)
 SESSION_END = insert_event("session_end", 7, session=FIRST_SESSION, reason="unavailable: quorum")
 FIRST_START = {"kind": "session_start", "session": FIRST_SESSION}
+WHEP_VIEWER = [
+    update_events({"kind": "viewer_start", "viewer": FLV_VIEWER}, protocol="whep"),
+    *(remove_frame(FLV_VIEWER, index) for index in range(1, FRAMES_PER_SESSION, 2)),
+]
+RELOAD, HLS_FETCH = {"kind": "playlist", "time": 5}, {"kind": "hls_fetch"}
 VIOLATIONS: dict[str, list[Mutation]] = {
     "order/corrupt_frame": [update_events(select_frame(FLV_VIEWER, 5), is_intact=False)],
     "order/repeated_or_reordered_frame": [update_events(select_frame(FLV_VIEWER, 5), time=0.37)],
@@ -180,6 +192,16 @@ VIOLATIONS: dict[str, list[Mutation]] = {
     "durability/wrong_bytes": [update_events(FETCH, digest="b")],
     "durability/corrupt_frame": [update_events(FETCH, frames=[[1, 0, False]])],
     "durability/reordered_frames": [update_events(FETCH, frames=[[1, 1, True], [1, 0, True]])],
+    "durability/failed_hls_request": [update_events(RELOAD, error="HTTP/1.1 503")],
+    "durability/corrupt_hls_frame": [update_events(HLS_FETCH, frames=[[1, 0, False]])],
+    "durability/missing_hls_frame": [update_events(HLS_FETCH, frames=[])],
+    "durability/repeated_hls_frame": [
+        update_events(FETCH, frames=[[1, 2, True]]),
+        update_events(HLS_FETCH, frames=[[1, 2, True]] * 2),
+    ],
+    "playlists/removed_entry": [update_events(RELOAD, entries=[])],
+    "playlists/changed_entry": [update_events(RELOAD, entries=[{"url": "b", "tags": []}])],
+    "playlists/no_end": [update_events({"kind": "playlist"}, is_ended=False)],
     "stall/stall": [STALL],
     "stall/library_viewer_exit": [
         LIBRARY_VIEWER, insert_event("viewer_disconnect", 16, viewer=FLV_VIEWER),
@@ -210,6 +232,11 @@ def test_correct_record_has_no_violation() -> None:
 @pytest.mark.parametrize("rule", VIOLATIONS)
 def test_violation_is_found(rule: str) -> None:
     assert rule in find_rules(*VIOLATIONS[rule])
+
+
+def test_whep_viewer_may_lack_only_audio() -> None:
+    assert find_rules(*WHEP_VIEWER) == set()
+    assert find_rules(*WHEP_VIEWER, remove_frame(FLV_VIEWER, 4)) == {"deadline/unreported_gap"}
 
 
 def test_decode_only_frames_are_no_deliveries() -> None:

@@ -14,16 +14,21 @@ from .deployment import Deployment
 from .edge_list_client import poll_edge_lists
 from .flv_viewers import watch_tags
 from .history import NATIVE_VIEWER_PROTOCOLS, get_key
+from .hls_client import HlsClient
 from .native_viewer import NativeViewer
 from .record import Recorder, read_events
 from .replay_client import ReplayClient
 from .stream_context import StreamContext
+from .webrtc_peer import handle_task_exception
+from .whep_viewer import WhepViewer
 
 # The bitrates of each group of streams.
 BITRATES_KBPS = (150, 300, 200, 600, 100, 2500)
 MAX_RECORDED_BITRATE_KBPS = 1000
 VIEWER_PROTOCOLS = ("native", "native", "native", "native", "flv", "rtmp", "library")
 DIRECTED_VIEWER_PROTOCOLS = (*VIEWER_PROTOCOLS, "library", "native_live_only")
+UDP_VIEWER_PROTOCOLS = ("native", "native", "flv", "library", "library", "whep")
+UDP_PUBLISHER_PROTOCOLS = (("library", "whip", "native"), ("whip", "library"))
 WATCH_DURATION_RANGE_S = (15.0, 120.0)
 REJOIN_DELAY_S = 0.3
 LAG_POLL_INTERVAL_S = 0.01
@@ -58,6 +63,8 @@ async def run_viewer(stream: StreamContext, protocol: str) -> None:
         async with asyncio.timeout(stream.generator.uniform(*WATCH_DURATION_RANGE_S)):
             if protocol in NATIVE_VIEWER_PROTOCOLS:
                 await NativeViewer(stream, viewer_id, protocol == "native").watch_stream()
+            elif protocol == "whep":
+                await WhepViewer(stream, viewer_id).watch_stream()
             else:
                 await watch_tags(stream, viewer_id, protocol)
     stream.recorder.write_event("viewer_end", viewer=viewer_id)
@@ -82,13 +89,21 @@ async def record_lag(streams: list[StreamContext]) -> None:
 
 async def run_workload(
     deployment: Deployment, directory: Path, stream_numbers: list[int], duration_s: float,
-    fault_times: Sequence[float] = (),
+    fault_times: Sequence[float] = (), uses_udp: bool = False,
 ) -> None:
     """The records are complete after `duration_s`, and also after a cancellation.
 
     `fault_times` selects the directed workload, whose publishers switch at those times.
+    `uses_udp` replaces most clients by the library on QUIC, WHIP and WHEP.
     """
+    asyncio.get_running_loop().set_exception_handler(handle_task_exception)
     streams = [create_stream(deployment, directory, n, RECORD_SUFFIX) for n in stream_numbers]
+    viewer_protocols = DIRECTED_VIEWER_PROTOCOLS if fault_times else VIEWER_PROTOCOLS
+    if uses_udp:
+        viewer_protocols = UDP_VIEWER_PROTOCOLS
+        for number, stream in zip(stream_numbers, streams):
+            stream.quic_probability = 1
+            stream.publisher_protocols = UDP_PUBLISHER_PROTOCOLS[number % 2]
     with contextlib.suppress(TimeoutError, asyncio.CancelledError):
         async with asyncio.timeout(duration_s), asyncio.TaskGroup() as tasks:
             tasks.create_task(record_lag(streams))
@@ -96,11 +111,12 @@ async def run_workload(
             for stream in streams:
                 stream.recorder.write_event("start", unix_time=time.time())
                 tasks.create_task(Broadcaster(stream, tasks, fault_times).run_sessions())
-                for protocol in DIRECTED_VIEWER_PROTOCOLS if fault_times else VIEWER_PROTOCOLS:
+                for protocol in viewer_protocols:
                     tasks.create_task(run_viewers(stream, protocol))
                 if stream.is_recorded:
                     tasks.create_task(ReplayClient(stream, is_final=False).sample_segments())
                     tasks.create_task(poll_durable_segments(stream))
+                    tasks.create_task(HlsClient(stream, is_final=False).follow_playlists())
     for stream in streams:
         stream.recorder.end_record()
 
@@ -126,5 +142,7 @@ async def run_final_replay(
                 tasks.create_task(client.fetch_segments(iter(keys)))
             else:
                 tasks.create_task(client.fetch_all_segments())
+                if stream.is_recorded:
+                    tasks.create_task(HlsClient(stream, is_final=True).fetch_ended_playlist())
     for stream in streams:
         stream.recorder.end_record()

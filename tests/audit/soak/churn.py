@@ -10,8 +10,8 @@ from pathlib import Path
 
 from ..deployment import Deployment
 from ..stream_context import StreamContext
+from ..webrtc_peer import handle_task_exception
 from .clients import SUCCESS_EVENTS, VIEWERS, Clients, list_publishers
-from .webrtc_clients import handle_task_exception
 
 CONCURRENT_STREAM_COUNT = 14
 PUBLISHERS_PER_STREAM, VIEWERS_PER_STREAM = 2, 8

@@ -2,20 +2,16 @@
 
 import asyncio
 import contextlib
-import re
 import types
-from collections.abc import AsyncIterator
 from pathlib import Path
 
-import aioice.ice
 import aiortc.rtcrtpreceiver
-from aiortc import RTCConfiguration, RTCPeerConnection, RTCSessionDescription
+from aiortc import RTCPeerConnection
 from aiortc.contrib.media import MediaPlayer
 
 from ..stream_context import EdgeSelector, StreamContext
+from ..webrtc_peer import create_peer, negotiate_session
 
-# aioice omits the loopback address from its candidates.
-aioice.ice.get_host_addresses = lambda **_: ["127.0.0.1"]
 # The synthetic frames are not decodable.
 aiortc.rtcrtpreceiver.get_decoder = lambda _: types.SimpleNamespace(decode=lambda _: [])
 
@@ -23,29 +19,12 @@ DELETE_PROBABILITY = 0.5
 POLL_INTERVAL_S = 0.2
 
 
-@contextlib.asynccontextmanager
-async def create_peer() -> AsyncIterator[RTCPeerConnection]:
-    peer = RTCPeerConnection(RTCConfiguration(iceServers=[]))
-    try:
-        yield peer
-    finally:
-        await asyncio.shield(peer.close())
-
-
-def handle_task_exception(loop: asyncio.AbstractEventLoop, context: dict[str, object]) -> None:
-    """Ignore the error of aiortc's connection task for a peer that is closed while it connects."""
-    if not isinstance(context.get("exception"), aiortc.InvalidStateError):
-        loop.default_exception_handler(context)
-
-
 async def run_session(stream: StreamContext, peer: RTCPeerConnection, protocol: str) -> None:
     edge, carrier = EdgeSelector(stream).choose_edge(), stream.choose_carrier("http")
     path = f"/live/{stream.name}/{protocol}"
     if protocol == "whip":
         path += f"?token={stream.deployment.create_publish_token(stream.name).decode()}"
-    await peer.setLocalDescription(await peer.createOffer())
-    header, answer = await carrier.send_request(edge, "POST", path, peer.localDescription.sdp)
-    await peer.setRemoteDescription(RTCSessionDescription(answer.decode(), "answer"))
+    resource = await negotiate_session(peer, edge, carrier, path)
     try:
         while not any(
             getattr(row, "packetsSent" if protocol == "whip" else "packetsReceived", 0)
@@ -56,7 +35,7 @@ async def run_session(stream: StreamContext, peer: RTCPeerConnection, protocol: 
         await asyncio.Future()
     finally:
         if stream.generator.random() < DELETE_PROBABILITY:
-            await carrier.send_request(edge, "DELETE", re.findall(r"Location: (\S+)", header)[0])
+            await carrier.send_request(edge, "DELETE", resource)
 
 
 async def publish_whip(stream: StreamContext, clip: Path) -> None:
