@@ -15,7 +15,7 @@ from .local_audit import run_local_audit
 from .local_cluster import SITES, run_local_cluster
 from .relay_process import RelayProcess
 from .report import check_directory
-from .schedule import ENVIRONMENTS, generate_schedule, start_schedule
+from .schedule import ENVIRONMENTS, Fault, generate_schedule, start_schedule
 from .workload import run_final_replay, run_workload
 
 COMMANDS = {
@@ -68,6 +68,17 @@ def parse_arguments() -> argparse.Namespace:
         "--udp", action="store_true",
         help="`local` and `load` replace most clients by the library on QUIC, WHIP and WHEP",
     )
+    parser.add_argument(
+        "--faults", type=Path, metavar="FILE",
+        help="`local` applies these faults, in the format that `schedule` prints",
+    )
+    parser.add_argument(
+        "--upgrade-from", type=Path, metavar="BINARY",
+        help="`local` runs each relay with this executable until its first restart",
+    )
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="KEY=VALUE", help="for the relays of `local`"
+    )
     parser.add_argument("--incomplete", action="store_true", help="check before the final replay")
     parser.add_argument("--examples", type=int, default=5, help="violations to print per rule")
     arguments = parser.parse_args()
@@ -118,13 +129,15 @@ def run_deployment_command(arguments: argparse.Namespace) -> None:
 
 def run_local_command(arguments: argparse.Namespace) -> None:
     output, seed, environment = arguments.output, arguments.seed, arguments.environment
+    fault_lines = arguments.faults.read_text().splitlines() if arguments.faults else []
     with run_local_cluster(
-        arguments.binary, output, seed, arguments.nodes or SITES,
-        uses_proxies=environment == "link-proxies",
+        arguments.binary, output, seed, arguments.nodes or SITES, tuple(arguments.set),
+        uses_proxies=environment == "link-proxies", first_binary=arguments.upgrade_from,
     ) as relays:
         run_local_audit(
             relays, output, seed, arguments.streams, arguments.duration_s, arguments.failed,
             environment, arguments.directed, arguments.moderated, arguments.udp,
+            [Fault(**json.loads(line)) for line in fault_lines],
         )
 
 

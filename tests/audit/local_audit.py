@@ -8,18 +8,21 @@ from .injector import inject_faults
 from .local_cluster import wait_until_healthy
 from .moderation import run_moderated_workload
 from .relay_process import RelayProcess
-from .schedule import generate_schedule, start_schedule
+from .schedule import Fault, generate_schedule, start_schedule
 from .workload import run_final_replay, run_workload
 
 
 def run_local_audit(
     relays: list[RelayProcess], directory: Path, seed: int, stream_numbers: list[int],
     duration_s: float, failed_site: str, environment: str = "loopback", is_directed: bool = False,
-    is_moderated: bool = False, uses_udp: bool = False,
+    is_moderated: bool = False, uses_udp: bool = False, faults: list[Fault] | None = None,
 ) -> None:
-    """Write the records to `directory`. The final replay runs while `failed_site` is down."""
+    """Write the records to `directory`. The final replay runs while `failed_site` is down.
+
+    `faults` replaces the schedule of `seed`.
+    """
     deployment = relays[0].deployment
-    faults = generate_schedule(deployment, seed, duration_s, environment)
+    faults = faults or generate_schedule(deployment, seed, duration_s, environment)
     faults = start_schedule(directory, seed, faults)
     fault_times = [fault.start_time for fault in faults] if is_directed else []
     with concurrent.futures.ThreadPoolExecutor(len(relays)) as pool:

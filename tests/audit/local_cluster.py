@@ -41,12 +41,15 @@ def wait_until_healthy(relays: list[RelayProcess]) -> None:
 @contextlib.contextmanager
 def run_local_cluster(
     binary: Path, directory: Path, seed: int, sites: Sequence[str] = SITES,
-    settings: tuple[str, ...] = (), uses_proxies: bool = False,
+    settings: tuple[str, ...] = (), uses_proxies: bool = False, first_binary: Path | None = None,
 ) -> Iterator[list[RelayProcess]]:
-    """Yield a healthy relay for each REGION:SITE of `sites`, with its files in `directory`."""
+    """Yield a healthy relay for each REGION:SITE of `sites`, with its files in `directory`.
+
+    `first_binary` creates the deployment and runs each relay until its first restart.
+    """
     with contextlib.ExitStack() as cleanup:
         addresses = [f"{site}:127.0.0.1:{reserve_port_range(cleanup)}" for site in sites]
-        create_deployment(binary, directory / "deployment", addresses, seed)
+        create_deployment(first_binary or binary, directory / "deployment", addresses, seed)
         deployment = load_deployment(binary, directory / "deployment")
         proxy_addresses = {}
         if uses_proxies:
@@ -58,7 +61,7 @@ def run_local_cluster(
             for node in deployment.nodes
         ]
         for relay in relays:
-            relay.start_relay()
+            relay.start_relay(first_binary)
             cleanup.callback(relay.stop_relay)
         wait_until_healthy(relays)
         yield relays

@@ -66,7 +66,7 @@ class RelayProcess:
         except OSError:
             return False
 
-    def start_relay(self) -> None:
+    def start_relay(self, older_binary: Path | None = None) -> None:
         host = "127.0.0.1" if self.node.host == "127.0.0.1" else "0.0.0.0"
         port = self.node.base_port
         settings = [f"{name}.listen={host}:{port + offset}" for name, offset in LISTENERS.items()]
@@ -80,14 +80,16 @@ class RelayProcess:
             f"backbone.listen={host}:{port + ports.BACKBONE_PORT}",
             f"tls.certificate_file={self.deployment.get_certificate_path()}",
             f"node.topology_file={self.get_output_path('.topology').resolve()}",
-            "node.local_backbone_addresses=true", *self.settings,
+            *self.settings,
         ]
+        if not older_binary:  # Release 0.3.1 always uses the addresses of its own file.
+            settings.append("node.local_backbone_addresses=true")
         configuration = self.deployment.directory / f"relay-{self.node.name}.toml"
         self.output_directory.mkdir(parents=True, exist_ok=True)
         self.write_topology()
         with self.get_output_path(".log").open("a") as log:
             process = subprocess.Popen(
-                [self.deployment.binary, "relay", "--config", configuration,
+                [older_binary or self.deployment.binary, "relay", "--config", configuration,
                  "--data-dir", self.data_directory, *(f"--set={setting}" for setting in settings)],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log,
             )

@@ -52,7 +52,8 @@ class WhipSession(PublisherSession):
                 async with asyncio.timeout(REQUEST_TIMEOUT_S):
                     _, reason = await self.carrier.send_request(self.edge, "GET", resource)
                 if reason:
-                    raise ConnectionError(reason.decode().strip())
+                    prefix = "superseded" if b"a newer session" in reason else "closed"
+                    raise ConnectionError(f"{prefix}: {reason.decode().strip()}")
 
     def request_keyframe(self) -> None:
         self.is_keyframe_requested = True

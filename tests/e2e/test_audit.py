@@ -14,21 +14,37 @@ SEED = 8
 DURATION_S = 70
 MAX_CLIENT_LAG_S = 0.05 * DURATION_S
 FAILED_SITE = "sea"
-STREAM_NUMBERS = [0, 2, 4, 6, 8]
+# The stream numbers, and the counts that show that the workload's clients were served.
+WORKLOADS = {
+    "tcp": (
+        [0, 2, 4, 6, 8],
+        [
+            "frames/rtmp", "accepted/native", "accepted/rtmp", "accepted/srt",
+            "acknowledged_segments",
+        ],
+    ),
+    "udp": (
+        [0, 1, 2, 4], ["frames/whep", "accepted/whip", "accepted_over/quic", "served/library/quic"]
+    ),
+}
 
 
-def test_promises_hold_under_random_faults(zephyr_binary, host_stall_probe, tmp_path):
+@pytest.mark.parametrize("workload", WORKLOADS)
+def test_promises_hold_under_random_faults(zephyr_binary, host_stall_probe, tmp_path, workload):
+    stream_numbers, count_names = WORKLOADS[workload]
     with local_cluster.run_local_cluster(zephyr_binary, tmp_path, SEED) as relays:
-        local_audit.run_local_audit(relays, tmp_path, SEED, STREAM_NUMBERS, DURATION_S, FAILED_SITE)
+        local_audit.run_local_audit(
+            relays, tmp_path, SEED, stream_numbers, DURATION_S, FAILED_SITE,
+            uses_udp=workload == "udp",
+        )
 
     result = report.check_directory(tmp_path, checks_timing=False, is_complete=True)
     assert result.violations == {}
     counts = result.measurements.counts
     print(counts)
     for name in (
-        "frames/native", "frames/flv", "frames/rtmp", "frames/library", "received_audio_frames",
-        "accepted/native", "accepted/rtmp", "accepted/library", "accepted/srt",
-        "acknowledged_segments",
+        *count_names, "frames/native", "frames/flv", "frames/library", "received_audio_frames",
+        "accepted/library", "playlists", "hls_frames",
         "faults/stale_disk", "faults/lost_disk", "faults/pause", "faults/kill",
         "faults/link_removal",
     ):
