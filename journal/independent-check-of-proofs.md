@@ -43,3 +43,10 @@ The check was on paper; none of the remedies was built or measured for it. Rows 
 | Beyond 3,000 runs, a stream's positions are not committed, so its playlist can change. `docs/catalog.md` states it, and the known issues do not. | Refuse such a listing without the partial option, or store the runs in pages. |
 
 The other rows cost time, refuse a request or report a gap, or are defects of other programs.
+
+## After the answers
+
+| Row | Answer | Verdict |
+| --- | --- | --- |
+| The superseded publisher; the snapshot of a former sole member | Release 0.3.1 documents that tickets survive a restart without their disk, and that only a changed cell waits at a boot. | Both hold now. Those statements are in its `docs/sessions.md`, so two promises conflict, and the rarer execution gets the wrong answer. |
+| One of two sites misses its replacement | The change is refused while a site is absent, unless it is forced. | Holds for `--force`. A partition that begins just before the change is undetected, and not covered: waiting until the other site has stored the version would exclude it. |
