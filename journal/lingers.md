@@ -21,3 +21,28 @@ connection. [Grafts](directory.md) had relied on the lingers, so a grafting site
 With the scaled scenario of [group-of-pictures.md](group-of-pictures.md), `detours` fell from 1.30 to 0.21, which confirms the guess. The fetches added 0.31, and
 headers and repair are 14% of the rest: 1.75 in all. The report has no part of its own for lingering. A node sees its unwatched bytes, but not which
 links carried them only for it.
+
+## A site that returns at once
+
+With short lingers, a site often returns while packets of its previous watch are on their way. `JoinJustAfterTheEndOfAWatchHasNoGap` then had a gap in 30 of 750 runs
+(seeds 1 to 150). In each, the node had started at such a packet:
+
+| First packet | Effect |
+| --- | --- |
+| A retransmitted part of a frame whose other parts had arrived before the join | The node waited 460 ms for that frame, and reported it as lost. |
+| A whole old frame, such as the answer to the previous watch's request for source repair | The frames after it had passed before the join, and were too old for the ingest node's history. |
+
+A site with other receivers already withheld older packets from a joining node. A returning site had lost that state with its last receiver.
+
+| Option | Verdict |
+| --- | --- |
+| A longer linger at the ingest node | Only moves the window: the site always learns of its removal one path delay later. |
+| History without its 100 ms of slack | The missing frames were 300 ms old at the join, so they cannot arrive in time. |
+| The fetched reply fills the hole, or moves the start | Helps only a join that fetches. The reply's copies have expired too, and skipping would cost a resumed viewer at the node its frames. |
+| Report no gap before the first keyframe | Hides the gap and keeps the wait. |
+| **The site's owner keeps the entry until its packets have expired, and a return takes only frames ingested after it** | Chosen. It removes only a prefix, so it cannot cause a gap. The new watch's frames are ingested later anyway. |
+
+The filter also admitted the rest of the newest frame, whose first packets had passed. It now admits or withholds whole frames. The test then had no gap in 750 runs. In 1,190 more, with
+pauses of 201 to 559 ms, it had none either. The price is the history: a viewer without a fast start that arrives within 475 ms of its site's departure cannot start at a keyframe that
+has just passed. One case remains in theory: frames ingested between the return and the arrival of the departure at the ingest node, followed by a new watch that is over 300 ms late.
+`SiteThatReturnsDoesNotStartAtAPacketOfItsPreviousWatch` forces the race on a lossless link.

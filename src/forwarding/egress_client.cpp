@@ -15,8 +15,8 @@ constexpr Duration min_graft_slack = 50ms;
 
 void EgressClient::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) {
   post_command(stream, [stream, list = NodeList(nodes.begin(), nodes.end())](MediaEgress& egress,
-                                                                             TimePoint /*now*/) {
-    egress.set_site_receivers(stream, list);
+                                                                             TimePoint now) {
+    egress.set_site_receivers(stream, list, now);
   });
 }
 
@@ -26,8 +26,8 @@ bool EgressClient::start_receiving(StreamId stream, const StreamName& name) {
     return false;
   }
   names.push_back(name);
-  post_command(stream, [stream, name](MediaEgress& egress, TimePoint /*now*/) {
-    egress.start_receiving(stream, name);
+  post_command(stream, [stream, name](MediaEgress& egress, TimePoint now) {
+    egress.start_receiving(stream, name, now);
   });
   return true;
 }
@@ -55,8 +55,8 @@ bool EgressClient::try_add_graft(StreamId stream, SiteId child, TimePoint now) {
       source->arrival_age + *delay + min_graft_slack > relay_frame_deadline) {
     return false;
   }
-  post_command(stream, [stream, child](MediaEgress& egress, TimePoint /*now*/) {
-    egress.add_graft(stream, child);
+  post_command(stream, [stream, child](MediaEgress& egress, TimePoint shard_time) {
+    egress.add_graft(stream, child, shard_time);
   });
   return true;
 }

@@ -6,8 +6,6 @@
 namespace zephyr {
 namespace {
 
-/// The deadlines of one frame's packets differ by the changes of the clock offsets on their path.
-constexpr Duration deadline_tolerance = 1ms;
 /// This long after a change of the view, a new receiver may be one that a previous owner served.
 constexpr Duration owner_handover_time = 1s;
 
@@ -20,12 +18,16 @@ constexpr int max_ranges_per_request = 2048;
 
 }  // namespace
 
-bool MediaEgress::JoinFilter::accepts_packet(const Packet& packet) const {
-  return packet.deadline + deadline_tolerance >= first_deadline;
-}
-
-void MediaEgress::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) {
-  Stream& state = streams_[stream];
+void MediaEgress::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes,
+                                     TimePoint now) {
+  if (std::ranges::all_of(nodes, [&](NodeIndex index) { return index == local_node_.index; })) {
+    if (Stream* const state = find_stream(stream)) {
+      state->site_receivers.clear();
+      update_stream_state(stream, *state);
+    }
+    return;
+  }
+  Stream& state = open_stream(stream, now);
   const auto previous_receivers = std::exchange(state.site_receivers, {});
   for (const NodeIndex index : nodes) {
     if (const auto previous = previous_receivers.find(index);
@@ -38,14 +40,14 @@ void MediaEgress::set_site_receivers(StreamId stream, std::span<const NodeIndex>
   update_stream_state(stream, state);
 }
 
-void MediaEgress::start_receiving(StreamId stream, const StreamName& name) {
-  Stream& state = streams_[stream];
+void MediaEgress::start_receiving(StreamId stream, const StreamName& name, TimePoint now) {
+  Stream& state = open_stream(stream, now);
   if (state.viewer_name ||
       (state.orderer && has_tag_of_other_name(state.orderer->get_epoch(), name))) {
     if (!overflow_egress_) {
       overflow_egress_ = std::make_unique<MediaEgress>(context_, forwarder_);
     }
-    overflow_egress_->start_receiving(stream, name);
+    overflow_egress_->start_receiving(stream, name, now);
     return;
   }
   state.viewer_name = std::make_unique<StreamName>(name);
@@ -69,9 +71,9 @@ void MediaEgress::end_join(StreamId stream) {
   }
 }
 
-void MediaEgress::add_graft(StreamId stream, SiteId child) {
-  Stream& state = streams_[stream];
-  state.graft_children.try_emplace(child, JoinFilter{state.newest_deadline});
+void MediaEgress::add_graft(StreamId stream, SiteId child, TimePoint now) {
+  Stream& state = open_stream(stream, now);
+  state.graft_children.try_emplace(child, state.newest_deadline);
   update_stream_state(stream, state);
 }
 
@@ -95,22 +97,26 @@ void MediaEgress::handle_packet(const Packet& packet, const Arrival& arrival, Ti
     overflow_egress_->handle_packet(packet, arrival, now);
   }
   Stream* const stream = find_stream(packet.get_stream());
-  if (stream == nullptr) {
+  if (stream == nullptr || stream->is_draining) {
     unsubscribed_count_ += is_in_overflow ? 0 : 1;
+    if (stream != nullptr) {
+      stream->newest_deadline = std::max(stream->newest_deadline, packet.deadline);
+    }
     return;
   }
+  stream->is_site_owner = arrival.is_for_site;
   if (arrival.is_for_site && !stream->site_receivers.empty()) {
     NodeList receivers;
-    for (const auto& [index, filter] : stream->site_receivers) {
+    for (auto& [index, filter] : stream->site_receivers) {
       const NodeId node{local_node_.site, index};
       if (node != arrival.previous_hop && node != packet.prefix.source &&
-          filter.accepts_packet(packet)) {
+          filter.try_admit_packet(packet.deadline)) {
         receivers.push_back(index);
       }
     }
     forwarder_.send_to_site_nodes(receivers, packet);
   }
-  if (stream->orderer && stream->orderer_filter.accepts_packet(packet)) {
+  if (stream->orderer && stream->orderer_filter.try_admit_packet(packet.deadline)) {
     order_packet(*stream, packet, arrival, now);
   } else if (packet.prefix.type == BodyType::frame_fragment) {
     record_fragment(*stream, packet, now);
@@ -202,7 +208,9 @@ void MediaEgress::advance_time(TimePoint now) {
       continue;
     }
     stream->wakeup = never;
-    if (stream->orderer) {
+    if (stream->is_draining) {
+      drain_stream(id, *stream, now);
+    } else if (stream->orderer) {
       stream->orderer->advance_time(now);
       if (const std::optional<Duration> repair_age = find_repair_age(*stream)) {
         request_repair(id, *stream, now - *repair_age);
@@ -249,7 +257,17 @@ MediaEgress::Stream* MediaEgress::find_stream(StreamId stream) {
   return position == streams_.end() ? nullptr : &position->second;
 }
 
-MediaEgress::JoinFilter MediaEgress::create_join_filter(const Stream& stream) const {
+MediaEgress::Stream& MediaEgress::open_stream(StreamId id, TimePoint now) {
+  Stream& stream = streams_[id];
+  // The frames of the ended watch may stop before those of the new one begin. The ingest node
+  // can fill such a hole in time only from this moment on.
+  if (std::exchange(stream.is_draining, false)) {
+    stream.newest_deadline = now + relay_frame_deadline;
+  }
+  return stream;
+}
+
+JoinFilter MediaEgress::create_join_filter(const Stream& stream) const {
   return view_change_time_ ? JoinFilter{} : JoinFilter{stream.newest_deadline};
 }
 
@@ -266,11 +284,26 @@ void MediaEgress::update_stream_state(StreamId id, Stream& stream) {
     std::erase_if(events_, [&](const MediaEvent& event) { return get_event_stream(event) == id; });
     stream.orderer.reset();
   }
-  if (stream.site_receivers.empty()) {
-    if (stream.source) {
-      context_.outbox.post_to_control(StreamSourceChange{id}, Urgency::deferred);
-    }
+  if (!stream.site_receivers.empty() || stream.is_draining) {
+    return;
+  }
+  if (stream.source) {
+    context_.outbox.post_to_control(StreamSourceChange{id}, Urgency::deferred);
+  }
+  if (!stream.is_site_owner) {
     streams_.erase(id);
+    return;
+  }
+  stream = {.newest_deadline = stream.newest_deadline, .is_site_owner = true, .is_draining = true};
+  drain_stream(id, stream, TimePoint::min());
+}
+
+void MediaEgress::drain_stream(StreamId id, Stream& stream, TimePoint now) {
+  if (now >= stream.newest_deadline) {
+    streams_.erase(id);
+  } else {
+    stream.wakeup = stream.newest_deadline;
+    timers_.add_timer(stream.wakeup, id);
   }
 }
 
@@ -306,11 +339,11 @@ void MediaEgress::order_packet(Stream& stream, const Packet& packet, const Arriv
   schedule_wakeup(packet.get_stream(), stream);
 }
 
-void MediaEgress::forward_to_grafts(const Stream& stream, const Packet& packet, RouteSpan route,
+void MediaEgress::forward_to_grafts(Stream& stream, const Packet& packet, RouteSpan route,
                                     TimePoint now) {
   SiteSet children;
-  for (const auto& [child, filter] : stream.graft_children) {
-    if (filter.accepts_packet(packet)) {
+  for (auto& [child, filter] : stream.graft_children) {
+    if (filter.try_admit_packet(packet.deadline)) {
       children.insert(child);
     }
   }

@@ -10,6 +10,7 @@
 #include "base/session_tag.h"
 #include "base/timer_queue.h"
 #include "forwarding/frame_orderer.h"
+#include "forwarding/join_filter.h"
 #include "forwarding/packet_forwarder.h"
 #include "wire/media_repair.pb.h"
 
@@ -30,11 +31,11 @@ class MediaEgress {
   /// Call it after `RouteView::update_snapshot`, before the other functions.
   void update_view(TimePoint now);
 
-  void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes);
-  void start_receiving(StreamId stream, const StreamName& name);
+  void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes, TimePoint now);
+  void start_receiving(StreamId stream, const StreamName& name, TimePoint now);
   void stop_receiving(StreamId stream, const StreamName& name);
   void end_join(StreamId stream);
-  void add_graft(StreamId stream, SiteId child);
+  void add_graft(StreamId stream, SiteId child, TimePoint now);
   void remove_graft(StreamId stream, SiteId child);
 
   void prefetch_stream(StreamId stream) const;
@@ -51,15 +52,6 @@ class MediaEgress {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  /// Withholds the packets that are older than a receiver's join. One of them, such as a
-  /// retransmission, would start the receiver before the frames that passed ahead of its join,
-  /// which it would then take for lost.
-  struct JoinFilter {
-    [[nodiscard]] bool accepts_packet(const Packet& packet) const;
-
-    TimePoint first_deadline = TimePoint::min();
-  };
-
   struct Stream {
     /// Exists while there are local viewers or grafts.
     std::unique_ptr<FrameOrderer> orderer;
@@ -69,7 +61,13 @@ class MediaEgress {
     JoinFilter orderer_filter;
     boost::container::small_flat_map<NodeIndex, JoinFilter, 2> site_receivers;
     boost::container::flat_map<SiteId, JoinFilter> graft_children;
+    /// A receiver that joins now starts after this.
     TimePoint newest_deadline = TimePoint::min();
+    /// The latest packet arrived for the site, so this node owns the stream.
+    bool is_site_owner = false;
+    /// The site's last receiver has left. The entry remains until `newest_deadline`, while packets
+    /// of the ended watch can arrive.
+    bool is_draining = false;
     /// Of the latest fragment; empty before the first.
     std::optional<StreamSource> source;
     TimePoint next_source_report_time = TimePoint::min();
@@ -85,15 +83,18 @@ class MediaEgress {
   void record_fragment(Stream& stream, const Packet& packet, TimePoint now);
   void post_events();
   Stream* find_stream(StreamId stream);
+  /// For a new receiver.
+  Stream& open_stream(StreamId id, TimePoint now);
   /// Here or in `overflow_egress_`.
   [[nodiscard]] bool has_stream(StreamId stream) const;
   /// For a node that joins the stream now.
   [[nodiscard]] JoinFilter create_join_filter(const Stream& stream) const;
-  /// Creates or destroys the orderer as needed, and erases the entry if nothing uses it.
+  /// Creates or destroys the orderer as needed, and releases the entry if nothing uses it.
   void update_stream_state(StreamId id, Stream& stream);
+  /// Erases the entry of a draining stream, or schedules the next call.
+  void drain_stream(StreamId id, Stream& stream, TimePoint now);
   void order_packet(Stream& stream, const Packet& packet, const Arrival& arrival, TimePoint now);
-  void forward_to_grafts(const Stream& stream, const Packet& packet, RouteSpan route,
-                         TimePoint now);
+  void forward_to_grafts(Stream& stream, const Packet& packet, RouteSpan route, TimePoint now);
   void schedule_wakeup(StreamId id, Stream& stream);
 
   /// The age at which a missing frame is requested; empty if the reply could not arrive in time.

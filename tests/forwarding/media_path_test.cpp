@@ -217,6 +217,35 @@ TEST(MediaPathTest, NodeThatJoinsItsSitesStreamDoesNotStartAtARetransmission) {
   }
 }
 
+TEST(MediaPathTest, SiteThatReturnsDoesNotStartAtAPacketOfItsPreviousWatch) {
+  constexpr Duration link_delay = 100ms;
+  const NodeId viewer = make_node(1);
+  for (Duration absence = 20ms; absence <= 300ms; absence += 40ms) {
+    TestOverlay overlay({1, 1}, {{0, 1, {.delay_ms = 100}}});
+    overlay.start_stream(test_stream, make_node(0), {viewer});
+    overlay.run_for(2s);
+    // The retransmission of this frame arrives after the site has left.
+    overlay.set_link_failed(0, 1, true);
+    overlay.run_for(TestOverlay::frame_interval);
+    overlay.set_link_failed(0, 1, false);
+    overlay.run_for(link_delay);
+    Backbone& backbone = overlay.get_backbone(viewer);
+    backbone.stop_receiving(test_stream);
+    backbone.set_site_receivers(test_stream, {});
+    overlay.run_for(absence);
+    overlay.set_viewers(test_stream, {});
+    overlay.get_log(viewer) = {};
+    backbone.start_receiving(test_stream, overlay.get_node_time(viewer));
+    // A rate limit delays the new watch.
+    overlay.run_for(4 * link_delay);
+    overlay.set_viewers(test_stream, {viewer});
+    overlay.run_for(500ms);
+    overlay.finish_streams();
+    EXPECT_THAT(overlay.get_log(viewer).gaps, IsEmpty()) << absence;
+    EXPECT_GE(overlay.get_log(viewer).sequences.size(), 15) << absence;
+  }
+}
+
 TEST(MediaPathTest, RefusesAGraftThatMissesTheDeadline) {
   TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 240}}, {1, 2, {.delay_ms = 220}}});
   overlay.start_stream(test_stream, make_node(0), {make_node(1)});

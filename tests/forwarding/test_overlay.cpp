@@ -252,7 +252,7 @@ TimePoint TestOverlay::get_node_time(NodeId node) const {
   return now_ + get_clock_offset(node);
 }
 
-const StreamLog& TestOverlay::get_log(NodeId node, StreamId stream) {
+StreamLog& TestOverlay::get_log(NodeId node, StreamId stream) {
   return nodes_.at(node)->logs[stream];
 }
 

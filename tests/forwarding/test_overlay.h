@@ -73,7 +73,7 @@ class TestOverlay {
   Backbone& get_backbone(NodeId node);
   [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] TimePoint get_node_time(NodeId node) const;
-  const StreamLog& get_log(NodeId node, StreamId stream = test_stream);
+  StreamLog& get_log(NodeId node, StreamId stream = test_stream);
   const std::vector<TestMessage>& get_messages(NodeId node);
   [[nodiscard]] uint64_t get_sent_frame_count(StreamId stream = test_stream) const;
   /// The sum of a metric over its labels.
