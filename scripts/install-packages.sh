@@ -9,7 +9,7 @@ declare -A groups=(
     libipsec-mb-dev libisal-dev libmimalloc-dev libprotobuf-dev protobuf-compiler liblmdb-dev
     libabsl-dev libtomlplusplus-dev libcli11-dev libspdlog-dev libfmt-dev prometheus-cpp-dev
     zlib1g-dev libcurl4-openssl-dev libcpp-jwt-dev nlohmann-json3-dev libavformat-dev
-    libsrtp2-dev libgtest-dev libgmock-dev librapidcheck-dev libgnutls28-dev
+    libsrtp2-dev libgtest-dev libgmock-dev librapidcheck-dev libgnutls28-dev librocksdb-dev
     libngtcp2-dev/bookworm-backports libngtcp2-crypto-gnutls-dev/bookworm-backports"
   [demo]="ffmpeg"
   [bench]="ethtool iperf3 iproute2"

@@ -12,6 +12,7 @@
 #include "relay/backbone_address.h"
 #include "relay/recovery_declaration.h"
 #include "relay/stored_configuration.h"
+#include "storage/catalog/rocks_catalog_database.h"
 
 namespace zephyr {
 namespace {
@@ -42,6 +43,8 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       peer_resolver_(config_.topology, config_.node, config_.backbone_address),
       metadata_(data_directory / "metadata", data_directory, damage_report_,
                 create_completion_poster(tasks_)),
+      catalog_(open_catalog_database(data_directory / "metadata/catalog", damage_report_,
+                                     create_completion_poster(storage_thread_.get_tasks()))),
       segments_(open_segment_log(
           data_directory / "segments", create_segment_log_config(config_.segment_log, metadata_),
           damage_report_, create_completion_poster(storage_thread_.get_tasks()))),
@@ -53,7 +56,7 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       ports_(add_client_listeners(edge_, config_.listeners, edge_selection_.create_router(ports_))),
       core_(create_core_config(data_directory), load_configuration(),
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
-            {shards_, *this, metadata_, *segments_, spool_, *this}, clock_.get_time()),
+            {shards_, *this, metadata_, *catalog_, *segments_, spool_, *this}, clock_.get_time()),
       admin_api_(core_, tasks_, peer_resolver_, damage_report_, spool_),
       webhooks_(config_.webhook, config_.topology.format_node(config_.node), clock_),
       next_status_time_(clock_.get_time()) {

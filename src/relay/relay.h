@@ -92,6 +92,7 @@ class Relay final : CoreEventSink, ConfigurationHost {
   PeerResolver peer_resolver_;
   DamageReport damage_report_;
   LmdbKeyValueStore metadata_;
+  std::unique_ptr<CatalogDatabase> catalog_;
   std::unique_ptr<SegmentDisk> segments_;
   SpoolDirectory spool_;
   EdgeServer edge_;

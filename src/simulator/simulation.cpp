@@ -9,6 +9,7 @@
 #include "base/byte_codec.h"
 #include "base/loop_monitor.h"
 #include "routing/path_split.h"
+#include "storage/catalog/memory_catalog_database.h"
 
 namespace zephyr {
 namespace {
@@ -120,6 +121,7 @@ class Simulation::Node final : public DatagramSink,
   TopologyFile file;
   std::optional<Topology> topology_override;
   MemoryKeyValueStore metadata;
+  MemoryCatalogDatabase catalog{metadata};
   MemorySegmentDisk segments;
   MemorySpoolDisk spool;
   DiskSnapshot older_snapshot;
@@ -241,6 +243,7 @@ void Simulation::kill_node(NodeId node_id) {
     steps_.erase({*std::exchange(node.next_step, std::nullopt), node_id});
   }
   node.metadata.simulate_crash();
+  node.catalog.simulate_crash();
   node.segments.simulate_crash();
   node.spool.simulate_crash();
   node.core.reset();
@@ -428,7 +431,8 @@ void Simulation::boot_node(Node& node, LocalConfiguration local) {
       node_config, std::move(local),
       NodeIdentity{node.id, BootId{random_()},
                    to_bytes(compute_sha256(to_byte_span("simulation")))},
-      NodeDevices{node, node, node.metadata, node.segments, node.spool, node}, reading);
+      NodeDevices{node, node, node.metadata, node.catalog, node.segments, node.spool, node},
+      reading);
   if (node.topology_override) {
     node.core->set_topology(*node.topology_override, reading);
   }
@@ -577,6 +581,7 @@ void Simulation::step_storage(Node& node, TimePoint now) {
   }
   if (has_completions) {
     node.segment_completion_time.reset();
+    node.catalog.complete_operations(now);
     node.segments.complete_operations(now);
     node.spool.complete_operations(now);
   }
@@ -592,7 +597,8 @@ void Simulation::schedule_disk_completions(Node& node) {
     node.metadata_completion_time = draw_time();
   }
   if (!node.segment_completion_time &&
-      (node.segments.has_pending_operations() || node.spool.has_pending_operations())) {
+      (node.catalog.has_pending_operations() || node.segments.has_pending_operations() ||
+       node.spool.has_pending_operations())) {
     node.segment_completion_time = draw_time();
   }
 }

@@ -16,15 +16,14 @@ void create_synced_directory(const std::filesystem::path& directory) {
   get_value_or_throw(sync_directory(parent));
 }
 
-/// Has no effect on a file of another owner.
+}  // namespace
+
 void restrict_to_owner(const std::filesystem::path& path) {
   using std::filesystem::perms;
   std::error_code error;
   std::filesystem::permissions(path, perms::group_all | perms::others_all,
                                std::filesystem::perm_options::remove, error);
 }
-
-}  // namespace
 
 std::unexpected<Error> make_file_error(std::string_view operation,
                                        const std::filesystem::path& path) {

@@ -16,6 +16,9 @@ std::unexpected<Error> make_file_error(std::string_view operation,
 Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
                              ByteSpan bytes, uint64_t offset);
 
+/// Has no effect on a file of another owner.
+void restrict_to_owner(const std::filesystem::path& path);
+
 /// Makes the directory's entries durable.
 Result<void> sync_directory(const std::filesystem::path& directory);
 

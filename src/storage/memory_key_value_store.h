@@ -33,13 +33,18 @@ class MemoryKeyValueStore final : public KeyValueStore {
         continue;
       }
       for (KeyValueWrite& write : commit.writes) {
-        if (write.value) {
-          entries_[write.key] = std::move(*write.value);
-        } else {
-          entries_.erase(write.key);
-        }
+        apply_write(std::move(write));
       }
       commit.callback({}, now);
+    }
+  }
+
+  /// Makes `write` durable at once.
+  void apply_write(KeyValueWrite write) {
+    if (write.value) {
+      entries_[write.key] = std::move(*write.value);
+    } else {
+      entries_.erase(write.key);
     }
   }
 
@@ -48,6 +53,7 @@ class MemoryKeyValueStore final : public KeyValueStore {
 
   /// While full, every commit fails.
   void set_full(bool is_full) { is_full_ = is_full; }
+  [[nodiscard]] bool is_full() const { return is_full_; }
 
   /// The durable state. Restoring an earlier value simulates a stale disk; `{}` an empty one.
   [[nodiscard]] const Entries& get_snapshot() const { return entries_; }

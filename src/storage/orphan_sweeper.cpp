@@ -4,7 +4,6 @@ namespace zephyr::storage {
 namespace {
 
 constexpr size_t max_probe_count = 16;
-constexpr size_t batch_stream_count = 1024;
 constexpr Duration batch_interval = 10ms;
 /// The members have recovered by then, after a boot or a failed trim.
 constexpr Duration sweep_retry_delay = 3s;
@@ -15,8 +14,8 @@ constexpr Duration max_pause = 10min;
 
 }  // namespace
 
-OrphanSweeper::OrphanSweeper(StorageContext& context, const CatalogReplica& replica,
-                             Trimmer& trimmer, TimePoint now)
+OrphanSweeper::OrphanSweeper(StorageContext& context, CatalogReplica& replica, Trimmer& trimmer,
+                             TimePoint now)
     : context_(context), replica_(replica), trimmer_(trimmer) {
   schedule_sweep(now + sweep_retry_delay);
 }
@@ -32,50 +31,48 @@ void OrphanSweeper::schedule_sweep(TimePoint time) {
 
 void OrphanSweeper::sweep_streams(TimePoint now) {
   timer_.reset();
-  size_t stream_count = 0;
-  const auto visit = [&](const StreamName& name, const CatalogRecord& record, Duration age_offset) {
-    if (++stream_count > batch_stream_count || probe_count_ >= max_probe_count) {
-      next_stream_ = name.get_id();
-      schedule_sweep(now + batch_interval);
-      return false;
-    }
-    if (auto extent = find_expired_extent(name, record, age_offset)) {
-      probe_holders(std::move(*extent), now);
-    }
-    return true;
+  if (std::exchange(is_scanning_, true)) {
+    return;
+  }
+  const auto read_batch = [first = cursor_](RecordStore& records, const ShardFilter& filter) {
+    return scan_first_extents(records, filter, first);
   };
-  replica_.visit_streams(std::exchange(next_stream_, {}), visit, now);
-  schedule_sweep(now + std::clamp(context_.config.retention_age / passes_per_retention_age,
-                                  min_pause, max_pause));
+  const auto handle_batch = [this](std::optional<ExtentBatch> batch, bool, TimePoint time) {
+    is_scanning_ = false;
+    probe_batch(std::move(batch).value_or(ExtentBatch()), time);
+  };
+  replica_.start_scan(read_batch, handle_batch, now);
 }
 
-std::optional<OrphanSweeper::Probe> OrphanSweeper::find_expired_extent(const StreamName& name,
-                                                                       const CatalogRecord& record,
-                                                                       Duration age_offset) const {
-  const auto first =
-      std::find_if(record.entries.lower_bound(record.trim_point), record.entries.end(),
-                   [&](const auto& entry) { return !record.is_trimmed(entry.first); });
-  if (first == record.entries.end()) {
-    return std::nullopt;
-  }
-  Probe probe{{name}};
-  for (const auto& [id, stored_entry] : std::ranges::subrange(first, record.entries.end())) {
-    if (get_extent_id(id) != get_extent_id(first->first)) {
+void OrphanSweeper::probe_batch(const ExtentBatch& batch, TimePoint now) {
+  std::optional<ScanCursor> next = batch.next;
+  for (const ScannedExtent& extent : batch.extents) {
+    if (probe_count_ >= max_probe_count) {
+      next = {get_record_key(extent.name)};
       break;
     }
+    probe_if_expired(extent, now);
+  }
+  cursor_ = next.value_or(ScanCursor());
+  const Duration pause =
+      std::clamp(context_.config.retention_age / passes_per_retention_age, min_pause, max_pause);
+  schedule_sweep(now + (next ? batch_interval : pause));
+}
+
+void OrphanSweeper::probe_if_expired(const ScannedExtent& extent, TimePoint now) {
+  Probe probe{{extent.name}};
+  for (const auto& [id, entry] : extent.record.entries) {
     probe.request.last_id = id;
-    CatalogEntry entry = stored_entry;
-    entry.age += age_offset;
     for (const NodeId holder : entry.holders) {
       if (context_.find_region(holder) && context_.view.find_node_status(holder)) {
         probe.holders.insert(holder);
       }
     }
     if (trimmer_.check_entry(/*is_over_quota=*/false, entry) != TrimResult::trimmed) {
-      return std::nullopt;
+      return;
     }
   }
-  return probe;
+  probe_holders(std::move(probe), now);
 }
 
 void OrphanSweeper::probe_holders(Probe extent, TimePoint now) {
@@ -114,13 +111,18 @@ void OrphanSweeper::finish_probe(const StreamName& name, TrimResult result, Time
   if (result == TrimResult::unavailable) {
     schedule_sweep(now + sweep_retry_delay);
   } else if (result == TrimResult::trimmed) {
-    const auto visit = [&](const StreamName& other, const CatalogRecord& record, Duration offset) {
-      if (auto next = other == name ? find_expired_extent(name, record, offset) : std::nullopt) {
-        probe_holders(std::move(*next), now);
-      }
-      return other.get_id() == name.get_id();
+    const auto read_next = [name](RecordStore& records, const ShardFilter&) {
+      return read_first_extent(records, name);
     };
-    replica_.visit_streams(name.get_id(), visit, now);
+    const auto probe_next = [this](const std::optional<std::optional<ScannedExtent>>& extent, bool,
+                                   TimePoint time) {
+      --probe_count_;
+      if (extent && *extent) {
+        probe_if_expired(**extent, time);
+      }
+    };
+    ++probe_count_;
+    replica_.start_scan(read_next, probe_next, now);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/catalog/catalog_replica.h"
+#include "storage/catalog/record_scans.h"
 #include "storage/trimmer.h"
 
 namespace zephyr::storage {
@@ -9,8 +10,7 @@ namespace zephyr::storage {
 /// `Evictor` therefore trims.
 class OrphanSweeper {
  public:
-  OrphanSweeper(StorageContext& context, const CatalogReplica& replica, Trimmer& trimmer,
-                TimePoint now);
+  OrphanSweeper(StorageContext& context, CatalogReplica& replica, Trimmer& trimmer, TimePoint now);
 
  private:
   /// The inventory requests for the first extent of a stream.
@@ -24,21 +24,21 @@ class OrphanSweeper {
 
   void schedule_sweep(TimePoint time);
   void sweep_streams(TimePoint now);
-  /// Empty unless the policies of its holders allow a trim of the first extent of `record`.
-  [[nodiscard]] std::optional<Probe> find_expired_extent(const StreamName& name,
-                                                         const CatalogRecord& record,
-                                                         Duration age_offset) const;
+  void probe_batch(const ExtentBatch& batch, TimePoint now);
+  /// Does nothing unless the policies of its holders allow a trim of `extent`.
+  void probe_if_expired(const ScannedExtent& extent, TimePoint now);
   void probe_holders(Probe extent, TimePoint now);
   void trim_extent(const Probe& probe, TimePoint now);
   void finish_probe(const StreamName& name, TrimResult result, TimePoint now);
 
   StorageContext& context_;
-  const CatalogReplica& replica_;
+  CatalogReplica& replica_;
   Trimmer& trimmer_;
   /// Where the current pass continues.
-  StreamId next_stream_{};
+  ScanCursor cursor_;
   std::optional<TimerQueue::TimerId> timer_;
   size_t probe_count_ = 0;
+  bool is_scanning_ = false;
 };
 
 }  // namespace zephyr::storage

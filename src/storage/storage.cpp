@@ -22,15 +22,16 @@ using namespace storage;
 
 struct Storage::Components {
   Components(const StorageConfig& config, BootId boot_id, const NetworkView& view,
-             MessageSender& sender, KeyValueStore& metadata, SegmentDisk& disk,
-             SpoolDisk& spool_disk, StorageListener& storage_listener, TimePoint now)
+             MessageSender& sender, KeyValueStore& metadata, CatalogDatabase& catalog_database,
+             SegmentDisk& disk, SpoolDisk& spool_disk, StorageListener& storage_listener,
+             TimePoint now)
       : listener(storage_listener),
         topology(view.get_topology()),
         context(config, boot_id, view, sender, metadata,
                 std::bind_front(&Components::handle_request, this), now),
         selector(context),
         store(context, disk, std::bind_front(&Components::handle_extent_change, this), now),
-        catalog(context, store, boot_id, now),
+        catalog(context, catalog_database, store, boot_id, now),
         scrubber(context, store, now),
         service(context, store, now),
         media_info_loader(context, store),
@@ -171,10 +172,11 @@ struct Storage::Components {
 };
 
 Storage::Storage(const StorageConfig& config, BootId boot_id, const NetworkView& view,
-                 MessageSender& sender, KeyValueStore& metadata, SegmentDisk& disk,
-                 SpoolDisk& spool_disk, StorageListener& listener, TimePoint now)
-    : components_(std::make_unique<Components>(config, boot_id, view, sender, metadata, disk,
-                                               spool_disk, listener, now)) {}
+                 MessageSender& sender, KeyValueStore& metadata, CatalogDatabase& catalog_database,
+                 SegmentDisk& disk, SpoolDisk& spool_disk, StorageListener& listener, TimePoint now)
+    : components_(std::make_unique<Components>(config, boot_id, view, sender, metadata,
+                                               catalog_database, disk, spool_disk, listener, now)) {
+}
 
 Storage::~Storage() = default;
 

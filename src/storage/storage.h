@@ -7,6 +7,7 @@
 #include "base/key_value_store.h"
 #include "base/message_sender.h"
 #include "base/metrics.h"
+#include "storage/catalog/catalog_database.h"
 #include "storage/segment_disk.h"
 #include "storage/spool/spool_disk.h"
 #include "storage/storage_config.h"
@@ -86,8 +87,8 @@ class Storage {
   /// Scans `metadata` and `disk`. The references must outlive this object, and neither store may
   /// run a callback after it is destroyed. `boot_id` seeds the request ids.
   Storage(const StorageConfig& config, BootId boot_id, const NetworkView& view,
-          MessageSender& sender, KeyValueStore& metadata, SegmentDisk& disk, SpoolDisk& spool_disk,
-          StorageListener& listener, TimePoint now);
+          MessageSender& sender, KeyValueStore& metadata, CatalogDatabase& catalog_database,
+          SegmentDisk& disk, SpoolDisk& spool_disk, StorageListener& listener, TimePoint now);
   ~Storage();
 
   /// Call it when a claim is accepted. Returns whether segments will be acknowledged, which needs

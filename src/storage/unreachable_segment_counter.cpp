@@ -3,9 +3,8 @@
 namespace zephyr::storage {
 namespace {
 
-/// A batch ends with the stream in which it reaches this many entries.
-constexpr size_t scan_batch_entry_count = 65'536;
-constexpr Duration scan_batch_interval = 1ms;
+/// After a batch that the disk has failed to read.
+constexpr Duration scan_retry_delay = 1s;
 constexpr size_t max_check_count = 64;
 /// While an extent is counted.
 constexpr Duration check_interval = 10s;
@@ -14,7 +13,7 @@ constexpr Duration recovery_poll_interval = 250ms;
 }  // namespace
 
 UnreachableSegmentCounter::UnreachableSegmentCounter(StorageContext& context,
-                                                     const CatalogReplica& replica, TimePoint now)
+                                                     CatalogReplica& replica, TimePoint now)
     : context_(context),
       replica_(replica),
       scheduler_(context.timers, max_check_count,
@@ -60,49 +59,41 @@ void UnreachableSegmentCounter::handle_network_change(TimePoint now) {
   }
 }
 
-void UnreachableSegmentCounter::scan_batch(StreamId first, TimePoint now) {
-  std::optional<StreamId> next;
-  size_t entry_count = 0;
-  const auto visit = [&](const StreamName& name, const CatalogRecord& record, Duration) {
-    if (entry_count >= scan_batch_entry_count && name.get_id() != first) {
-      next = name.get_id();
-      return false;
-    }
-    entry_count += 1 + record.entries.size();
-    scan_record(name, record, now);
-    return true;
+void UnreachableSegmentCounter::scan_batch(const ScanCursor& first, TimePoint now) {
+  const auto read_batch = [first, nodes = changed_nodes_](RecordStore& records,
+                                                          const ShardFilter& filter) {
+    return scan_held_extents(records, filter, nodes, first);
   };
-  replica_.visit_streams(first, visit, now);
-  if (next) {
-    context_.timers.schedule_timer(
-        now + scan_batch_interval,
-        std::bind_front(&UnreachableSegmentCounter::scan_batch, this, *next));
-  } else {
-    changed_nodes_.clear();
-    handle_network_change(now);
-  }
+  const auto handle_batch = [this, first](const std::optional<ExtentBatch>& batch, bool,
+                                          TimePoint time) {
+    if (!batch) {
+      context_.timers.schedule_timer(
+          time + scan_retry_delay,
+          std::bind_front(&UnreachableSegmentCounter::scan_batch, this, first));
+      return;
+    }
+    for (const ScannedExtent& extent : batch->extents) {
+      count_extent(extent, time);
+    }
+    if (batch->next) {
+      scan_batch(*batch->next, time);
+    } else {
+      changed_nodes_ = {};
+      handle_network_change(time);
+    }
+  };
+  replica_.start_scan(read_batch, handle_batch, now);
 }
 
-void UnreachableSegmentCounter::scan_record(const StreamName& name, const CatalogRecord& record,
-                                            TimePoint now) {
-  std::optional<ExtentId> last_id;
-  for (const auto& [segment_id, entry] : record.entries) {
-    const ExtentId id = get_extent_id(segment_id);
-    if (id == last_id || std::ranges::none_of(entry.holders, [&](NodeId holder) {
-          return changed_nodes_.contains(holder);
-        })) {
-      continue;
-    }
-    last_id = id;
-    const Candidates candidates = find_candidates(record, id);
-    const SegmentSet segments = candidates.unreachable_segments | candidates.unconfirmed_segments;
-    if (segments.any() || extents_.contains(id)) {
-      Extent& extent = extents_.try_emplace(id, Extent{name}).first->second;
-      // The previous count stands for the unconfirmed segments until the check.
-      set_count(extent, std::clamp(extent.count, candidates.unreachable_segments.count(),
-                                   segments.count()));
-      scheduler_.schedule_task(id, now);
-    }
+void UnreachableSegmentCounter::count_extent(const ScannedExtent& scanned, TimePoint now) {
+  const Candidates candidates = find_candidates(scanned.record, scanned.id);
+  const SegmentSet segments = candidates.unreachable_segments | candidates.unconfirmed_segments;
+  if (segments.any() || extents_.contains(scanned.id)) {
+    Extent& extent = extents_.try_emplace(scanned.id, Extent{scanned.name}).first->second;
+    // The previous count stands for the unconfirmed segments until the check.
+    set_count(extent,
+              std::clamp(extent.count, candidates.unreachable_segments.count(), segments.count()));
+    scheduler_.schedule_task(scanned.id, now);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/catalog/catalog_replica.h"
+#include "storage/catalog/record_scans.h"
 #include "storage/extent_scheduler.h"
 
 namespace zephyr::storage {
@@ -10,7 +11,7 @@ namespace zephyr::storage {
 /// absent.
 class UnreachableSegmentCounter {
  public:
-  UnreachableSegmentCounter(StorageContext& context, const CatalogReplica& replica, TimePoint now);
+  UnreachableSegmentCounter(StorageContext& context, CatalogReplica& replica, TimePoint now);
 
   /// Counts the extents of the nodes that have left, restarted or returned since the last call.
   void handle_network_change(TimePoint now);
@@ -40,8 +41,8 @@ class UnreachableSegmentCounter {
 
   /// A replica that recovers gains entries, so every extent is counted again afterward.
   void await_recovery(TimePoint now);
-  void scan_batch(StreamId first, TimePoint now);
-  void scan_record(const StreamName& name, const CatalogRecord& record, TimePoint now);
+  void scan_batch(const ScanCursor& first, TimePoint now);
+  void count_extent(const ScannedExtent& scanned, TimePoint now);
   [[nodiscard]] Candidates find_candidates(const CatalogRecord& record, const ExtentId& id) const;
   /// Reads the extent from a quorum, because the local replica may have missed a repair or a trim.
   void start_check(const ExtentId& id, TimePoint now);
@@ -50,12 +51,12 @@ class UnreachableSegmentCounter {
   void set_count(Extent& extent, size_t count);
 
   StorageContext& context_;
-  const CatalogReplica& replica_;
+  CatalogReplica& replica_;
   ExtentScheduler scheduler_;
   /// The topology's nodes at the start of the last scan; empty for an absent one.
   std::map<NodeId, std::optional<BootId>> boot_ids_;
   /// The nodes whose extents the running scan updates.
-  absl::btree_set<NodeId> changed_nodes_;
+  HolderSet changed_nodes_;
   /// Those with a nonzero count or a pending check.
   absl::btree_map<ExtentId, Extent> extents_;
   uint64_t total_count_ = 0;

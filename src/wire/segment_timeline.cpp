@@ -161,19 +161,25 @@ void write_media_info(ByteWriter& writer, const MediaInfo& info) {
   }
 }
 
+bool is_valid_media_info(const MediaInfo& info) {
+  return info.get_duration() > 0s && std::ranges::all_of(all_tracks, [&](Track track) {
+           return info[track].start_time > -max_start_time &&
+                  info[track].start_time < max_start_time;
+         });
+}
+
 std::optional<MediaInfo> parse_media_info(ByteSpan bytes) {
   ByteReader reader(bytes);
-  bool is_valid = reader.read_uint<1>() == media_info_version;
+  const bool has_version = reader.read_uint<1>() == media_info_version;
   MediaInfo info;
   for (const Track track : all_tracks) {
     info[track] = {Duration(reader.read_uint<8>()), static_cast<uint32_t>(reader.read_uint<4>()),
                    static_cast<uint16_t>(reader.read_uint<2>()),
                    static_cast<Codec>(reader.read_uint<1>()),
                    static_cast<KeyframePosition>(reader.read_uint<1>())};
-    is_valid &= info[track].start_time > -max_start_time && info[track].start_time < max_start_time;
   }
-  is_valid &= reader.is_valid() && info.get_duration() > 0s;
-  return is_valid ? std::optional(info) : std::nullopt;
+  return has_version && reader.is_valid() && is_valid_media_info(info) ? std::optional(info)
+                                                                       : std::nullopt;
 }
 
 }  // namespace zephyr

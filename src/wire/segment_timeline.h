@@ -32,6 +32,8 @@ Duration correct_segment_duration(Duration header_duration, const MediaInfo& inf
 
 /// Writes 33 bytes, the first of which is a nonzero version.
 void write_media_info(ByteWriter& writer, const MediaInfo& info);
+/// A track has frames, and the start times are in the range that `compute_media_info` returns.
+bool is_valid_media_info(const MediaInfo& info);
 /// Returns nothing for no bytes, zero padding, an unknown version or invalid values.
 std::optional<MediaInfo> parse_media_info(ByteSpan bytes);
 

@@ -1,5 +1,6 @@
 #include "fuzz_input.h"
-#include "storage/catalog/catalog_table.h"
+#include "storage/catalog/memory_catalog_database.h"
+#include "storage/catalog/record_store.h"
 #include "storage/catalog/segment_order.h"
 #include "wire/common_codec.h"
 
@@ -10,10 +11,11 @@ void run_fuzz_input(ByteSpan input) {
   using namespace storage;
   constexpr StreamId stream{1};
   CatalogRecord record;
+  std::vector<CatalogRecord> deltas;
   for (const Bytes& chunk : split_into_chunks(input)) {
     if (auto encoded = parse_message<catalog_pb::Record>(chunk)) {
       encoded->set_stream(std::to_underlying(stream));
-      const CatalogRecord delta = decode_record(*encoded);
+      const CatalogRecord& delta = deltas.emplace_back(decode_record(*encoded));
       record.merge_record(delta);
       const CatalogRecord merged = record;
       record.merge_record(delta);
@@ -22,12 +24,22 @@ void run_fuzz_input(ByteSpan input) {
   }
 
   CatalogEntries paged_entries;
-  for (std::optional<SegmentId> first = SegmentId{stream}; first;) {
-    const RecordPage page = read_record_page(record, *first, {}, 2);
-    paged_entries.insert(page.record.entries.begin(), page.record.entries.end());
-    first = page.next;
+  MemoryKeyValueStore disk;
+  MemoryCatalogDatabase(disk).run_transaction([&](WriteBuffer& buffer) {
+    RecordStore records(buffer, 1h);
+    for (const CatalogRecord& delta : deltas) {
+      records.merge_record({stream}, delta);
+    }
+    for (std::optional<SegmentId> first = SegmentId{stream}; first;) {
+      const RecordPage page = records.read_page({stream}, record, *first, {});
+      paged_entries.insert(page.record.entries.begin(), page.record.entries.end());
+      first = page.next;
+    }
+  });
+  for (CatalogEntries* entries : {&paged_entries, &record.entries}) {
+    absl::erase_if(*entries, [&](const auto& entry) { return record.is_trimmed(entry.first); });
   }
-  require_property(paged_entries == record.entries, "the pages have every entry");
+  require_property(paged_entries == record.entries, "the stored pages have every entry");
 
   OrderHints hints;
   extend_order(stream, record, hints);

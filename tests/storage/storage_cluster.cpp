@@ -106,11 +106,15 @@ void StorageCluster::run_for(Duration duration) {
     for (const auto& node : nodes_) {
       if (node->storage && !node->is_disk_stalled) {
         node->metadata.complete_operations(now);
+        node->catalog.complete_operations(now);
         node->disk.complete_operations(now);
         node->spool.complete_operations(now);
       }
       if (node->storage && !node->is_paused) {
-        node->storage->advance_time(now);
+        do {
+          node->catalog.run_transactions(now);
+          node->storage->advance_time(now);
+        } while (node->catalog.has_pending_transactions());
       }
     }
   }
@@ -125,6 +129,7 @@ void StorageCluster::run_until(const std::function<bool()>& is_done) {
 void StorageCluster::kill_node(size_t site) {
   Node& node = get_node(site);
   node.metadata.simulate_crash();
+  node.catalog.simulate_crash();
   node.disk.simulate_crash();
   node.spool.simulate_crash();
   node.storage.reset();
@@ -134,8 +139,9 @@ void StorageCluster::kill_node(size_t site) {
 void StorageCluster::start_node(size_t site) {
   Node& node = get_node(site);
   node.boot_id = static_cast<BootId>(random());
-  node.storage = std::make_unique<Storage>(node.config.value_or(config_), node.boot_id, node, node,
-                                           node.metadata, node.disk, node.spool, node, now);
+  node.storage =
+      std::make_unique<Storage>(node.config.value_or(config_), node.boot_id, node, node,
+                                node.metadata, node.catalog, node.disk, node.spool, node, now);
   announce_change();
 }
 
@@ -168,6 +174,7 @@ void StorageCluster::announce_change() {
   for (const auto& node : nodes_) {
     if (node->storage && !node->is_paused) {
       node->storage->handle_network_change(now);
+      node->catalog.run_transactions(now);
     }
   }
 }

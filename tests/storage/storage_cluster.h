@@ -4,6 +4,7 @@
 #include <random>
 #include <set>
 
+#include "storage/catalog/memory_catalog_database.h"
 #include "storage/memory_key_value_store.h"
 #include "storage/memory_segment_disk.h"
 #include "storage/spool/memory_spool_disk.h"
@@ -73,6 +74,7 @@ class StorageCluster {
     bool is_paused = false;
     bool is_disk_stalled = false;
     MemoryKeyValueStore metadata;
+    MemoryCatalogDatabase catalog{metadata};
     MemorySegmentDisk disk;
     MemorySpoolDisk spool;
     std::unique_ptr<Storage> storage;

@@ -18,7 +18,7 @@ NodeCore::NodeCore(const NodeCoreConfig& config, LocalConfiguration local,
       sessions_(config.session, identity.boot_id, identity.cluster_secret,
                 backbone_.get_network_view(), backbone_, devices.metadata, *this, now),
       storage_(config.storage, identity.boot_id, backbone_, devices.shards, devices.metadata,
-               devices.segments, devices.spool, *this, now),
+               devices.catalog, devices.segments, devices.spool, *this, now),
       configuration_(
           {identity.boot_id, identity.cluster_secret, config.session.boot_silence,
            std::bind_front(&NodeCore::set_topology, this), config.session.secondary_secret},

@@ -48,6 +48,7 @@ struct NodeDevices {
   ShardHost& shards;
   CoreEventSink& events;
   KeyValueStore& metadata;
+  CatalogDatabase& catalog;
   SegmentDisk& segments;
   SpoolDisk& spool;
   ConfigurationHost& configuration;

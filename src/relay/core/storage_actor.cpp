@@ -20,12 +20,13 @@ bool holds_any_of(const StorageCommand& command) {
 
 StorageActor::StorageActor(const StorageConfig& config, BootId boot_id, NetworkSnapshot view,
                            StorageExchange& exchange, StoragePort& port, KeyValueStore& metadata,
-                           SegmentDisk& disk, SpoolDisk& spool_disk, TimePoint now)
+                           CatalogDatabase& catalog_database, SegmentDisk& disk,
+                           SpoolDisk& spool_disk, TimePoint now)
     : exchange_(exchange),
       port_(port),
       metadata_(metadata),
       view_(std::move(view)),
-      storage_(config, boot_id, view_, port, *this, disk, spool_disk, *this, now),
+      storage_(config, boot_id, view_, port, *this, catalog_database, disk, spool_disk, *this, now),
       state_(read_state()) {
   exchange_.highest_generation = storage_.get_highest_generation();
   load_open_sessions();

@@ -21,7 +21,8 @@ class StorageActor final : StorageListener, KeyValueStore {
   /// Scans `metadata` and `disk`. The references must outlive the actor.
   StorageActor(const StorageConfig& config, BootId boot_id, NetworkSnapshot view,
                StorageExchange& exchange, StoragePort& port, KeyValueStore& metadata,
-               SegmentDisk& disk, SpoolDisk& spool_disk, TimePoint now);
+               CatalogDatabase& catalog_database, SegmentDisk& disk, SpoolDisk& spool_disk,
+               TimePoint now);
 
   /// Handles every queued message, request and due timer, then one time slice of the recording
   /// queue, and passes the outputs on. Call it after disk callbacks too. Each input gets a time

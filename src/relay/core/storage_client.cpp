@@ -17,15 +17,16 @@ bool is_likely_boundary(const PublishFrame& frame) {
 }  // namespace
 
 StorageClient::StorageClient(const StorageConfig& config, BootId boot_id, const Backbone& backbone,
-                             ShardHost& host, KeyValueStore& metadata, SegmentDisk& disk,
+                             ShardHost& host, KeyValueStore& metadata,
+                             CatalogDatabase& catalog_database, SegmentDisk& disk,
                              SpoolDisk& spool_disk, Listener& listener, TimePoint now)
     : config_(config),
       router_(backbone.get_router()),
       listener_(listener),
       exchange_(host),
       actor_(std::make_unique<StorageActor>(config, boot_id, NetworkSnapshot(router_), exchange_,
-                                            backbone.get_storage_port(), metadata, disk, spool_disk,
-                                            now)),
+                                            backbone.get_storage_port(), metadata, catalog_database,
+                                            disk, spool_disk, now)),
       state_(actor_->get_state()),
       view_version_(router_.get_version()) {}
 

@@ -23,8 +23,8 @@ class StorageClient {
 
   /// Constructs the actor. The references must outlive the client.
   StorageClient(const StorageConfig& config, BootId boot_id, const Backbone& backbone,
-                ShardHost& host, KeyValueStore& metadata, SegmentDisk& disk, SpoolDisk& spool_disk,
-                Listener& listener, TimePoint now);
+                ShardHost& host, KeyValueStore& metadata, CatalogDatabase& catalog_database,
+                SegmentDisk& disk, SpoolDisk& spool_disk, Listener& listener, TimePoint now);
 
   /// For the driver, which runs it on any one thread.
   [[nodiscard]] StorageActor& get_actor() const { return *actor_; }

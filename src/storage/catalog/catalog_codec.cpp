@@ -1,52 +1,17 @@
 #include "storage/catalog/catalog_codec.h"
 
+#include "base/byte_codec.h"
 #include "base/digest.h"
+#include "storage/catalog/entry_codec.h"
 #include "wire/common_codec.h"
-#include "wire/segment_timeline.h"
 
 namespace zephyr::storage {
 namespace {
-
-/// No sum of a few such durations overflows.
-constexpr Duration max_duration = std::chrono::years(1000);
-
-Duration decode_duration(int64_t microseconds) {
-  return std::clamp(Duration(microseconds), -max_duration, max_duration);
-}
 
 /// The lowest id of a stream is decoded as the default id, so that both mean "no point".
 SegmentId decode_point(StreamId stream, const catalog_pb::Key& key) {
   const SegmentId id = decode_key(stream, key);
   return id == SegmentId{stream} ? SegmentId{} : id;
-}
-
-void encode_entry(const SegmentId& id, const CatalogEntry& entry, Duration age_offset,
-                  catalog_pb::Entry* output) {
-  encode_key(id, output->mutable_id());
-  output->set_ballot(std::to_underlying(entry.ballot));
-  output->set_size_bytes(entry.size_bytes);
-  output->set_checksum(entry.checksum);
-  output->set_duration_us(entry.duration.count());
-  if (entry.media_info) {
-    Bytes encoded;
-    ByteWriter writer(encoded);
-    write_media_info(writer, *entry.media_info);
-    output->set_media_info(encoded.data(), encoded.size());
-  }
-  encode_nodes(entry.holders, output->mutable_holders());
-  output->set_is_durable(entry.is_durable);
-  output->set_age_us((entry.age + age_offset).count());
-}
-
-CatalogEntry decode_entry(const catalog_pb::Entry& entry, Duration age_offset) {
-  return {.ballot = Ballot{entry.ballot()},
-          .size_bytes = entry.size_bytes(),
-          .checksum = entry.checksum(),
-          .duration = decode_duration(entry.duration_us()),
-          .media_info = parse_media_info(to_byte_span(entry.media_info())),
-          .holders = decode_nodes(entry.holders()),
-          .is_durable = entry.is_durable(),
-          .age = decode_duration(entry.age_us()) + age_offset};
 }
 
 void encode_broadcast(uint64_t generation, const Broadcast& broadcast,
@@ -136,8 +101,9 @@ void encode_record(StreamId stream, const CatalogRecord& record, catalog_pb::Rec
     output->set_order_ballot(std::to_underlying(record.order_ballot));
     encode_order(record.order, output->mutable_order());
   }
-  for (const auto& [id, entry] : record.entries) {
-    encode_entry(id, entry, age_offset, output->add_entries());
+  if (!record.entries.empty()) {
+    output->set_entries(std::string(to_string_view(pack_entries(record.entries))));
+    output->set_ages(std::string(to_string_view(pack_ages(record.entries, age_offset))));
   }
   for (const auto& [id, ballot] : record.promises) {
     catalog_pb::Promise& promise = *output->add_promises();
@@ -158,10 +124,8 @@ CatalogRecord decode_record(const catalog_pb::Record& record, Duration age_offse
   decoded.order_promise = Ballot{record.order_promise()};
   decoded.order_ballot = Ballot{record.order_ballot()};
   decoded.order = decode_order(stream, record.order());
-  for (const catalog_pb::Entry& entry : record.entries()) {
-    decoded.entries.emplace_hint(decoded.entries.end(), decode_key(stream, entry.id()),
-                                 decode_entry(entry, age_offset));
-  }
+  decoded.entries = unpack_entries(stream, to_byte_span(record.entries()),
+                                   to_byte_span(record.ages()), age_offset);
   for (const catalog_pb::Promise& promise : record.promises()) {
     decoded.promises[decode_key(stream, promise.id())] = Ballot{promise.ballot()};
   }

@@ -2,51 +2,98 @@
 
 #include "storage/catalog/index_migration.h"
 #include "storage/catalog/pull_pages.h"
+#include "storage/catalog/record_scans.h"
 
 namespace zephyr::storage {
 namespace {
 
-/// About 8 GB of memory. Beyond it new entries are refused, which withholds acknowledgements.
-constexpr size_t max_entry_count = 50'000'000;
+/// Of the calls that await the disk.
+constexpr size_t max_pending_call_bytes = size_t{256} << 20;
+/// A call about one extent needs this much memory, and one for a page or an order that much.
+constexpr size_t short_call_bytes = size_t{8} << 10;
+constexpr size_t long_call_bytes = 3 * max_page_bytes;
 /// A long record is read in at most this many parallel ranges.
 constexpr size_t max_range_count = 16;
 constexpr Duration foreign_record_interval = 1h;
 
-void add_split_points(const CatalogEntries& entries, const SegmentId& first,
+struct ReadResult {
+  catalog_pb::Response response;
+  HolderSet holders;
+  bool has_broadcasts = false;
+};
+
+void add_split_points(RecordStore& records, const RecordKey& key, const SegmentId& first,
                       const std::optional<SegmentId>& end, catalog_pb::Response& page) {
-  auto entry = entries.lower_bound(first);
-  const auto entry_count =
-      static_cast<size_t>(std::distance(entry, end ? entries.lower_bound(*end) : entries.end()));
-  const size_t range_count = std::min(max_range_count, 1 + entry_count / max_page_value_count);
-  for (size_t range = 1; range < range_count; ++range) {
-    std::advance(entry, entry_count / range_count);
-    encode_key(entry->first, page.add_split_points());
+  // Each extent, and the number of entries before it.
+  std::vector<std::pair<SegmentId, size_t>> extents;
+  size_t entry_count = 0;
+  records.scan_parts(
+      key, {PartKind::extent, first}, [&](const PartId& id, const PartSummary& part) {
+        if (id.kind != PartKind::extent || (end && id.first >= *end)) {
+          return false;
+        }
+        extents.emplace_back(id.first, std::exchange(entry_count, entry_count + part.entry_count));
+        return true;
+      });
+  const size_t range_size = std::max(max_page_value_count, entry_count / max_range_count);
+  size_t range_start = 0;
+  for (const auto& [id, offset] : extents) {
+    if (offset >= range_start + range_size) {
+      range_start = offset;
+      encode_key(id, page.add_split_points());
+    }
   }
 }
 
-HolderSet list_reachable_holders(const NetworkView& view, const CatalogEntries& entries) {
-  HolderSet holders;
-  for (const auto& [id, entry] : entries) {
-    for (const NodeId holder : entry.holders) {
-      if (!holders.contains(holder) && view.find_node_status(holder)) {
-        holders.insert(holder);
-      }
+ReadResult read_record(const RecordKey& key, const catalog_pb::Read& request,
+                       RecordStore& records) {
+  records.adopt_nameless_record(key);
+  const std::optional<RecordSummary> summary = records.find_summary(key);
+  if (!summary) {
+    return {};
+  }
+  ReadResult result{.has_broadcasts = summary->broadcast_count > 0};
+  const auto end =
+      request.has_end() ? std::optional(decode_key(key.stream, request.end())) : std::nullopt;
+  RecordPage page =
+      records.read_page(key, summary->head, decode_key(key.stream, request.first()), end);
+  if (page.next) {
+    encode_key(*page.next, result.response.mutable_next());
+  }
+  if (request.includes_order()) {
+    records.read_part(key, {PartKind::order}, page.record);
+    result.response.set_entry_count(summary->entry_count);
+    if (page.next) {
+      add_split_points(records, key, *page.next, end, result.response);
     }
   }
-  return holders;
+  for (const auto& [id, entry] : page.record.entries) {
+    result.holders.insert_all(entry.holders);
+  }
+  encode_record(key.stream, page.record, result.response.add_records());
+  return result;
 }
 
 }  // namespace
 
-CatalogReplica::CatalogReplica(StorageContext& context, const SegmentStore& store, BootId boot_id,
-                               TimePoint now)
+CatalogReplica::CatalogReplica(StorageContext& context, CatalogDatabase& database,
+                               const SegmentStore& store, BootId boot_id, TimePoint now)
     : context_(context),
       store_(store),
-      table_(context),
+      filter_(std::make_shared<ShardFilter>(context.catalog.get_shard_map(),
+                                            context.view.get_local_node())),
+      table_(context, database, std::bind_front(&ShardRecovery::handle_loss, &recovery_), now),
       recovery_(context, table_, boot_id, migrate_extent_index(context, table_, now), now),
       proposer_(context, table_) {
-  context.timers.schedule_timer(now + foreign_record_interval,
-                                std::bind_front(&CatalogReplica::erase_foreign_records, this));
+  context.timers.schedule_timer(
+      now + foreign_record_interval,
+      std::bind_front(&CatalogReplica::sweep_foreign_records, this, RecordKey()));
+}
+
+void CatalogReplica::reload_topology(TimePoint now) {
+  filter_ = std::make_shared<ShardFilter>(context_.catalog.get_shard_map(),
+                                          context_.view.get_local_node());
+  recovery_.reload_topology(now);
 }
 
 void CatalogReplica::handle_request(const Caller& caller, const catalog_pb::Request& request,
@@ -57,7 +104,7 @@ void CatalogReplica::handle_request(const Caller& caller, const catalog_pb::Requ
   }
   const auto name = StreamName::parse(request.name());
   // Quorums of two memberships need not intersect, so a replica serves only its own.
-  if (!name || !is_member(*name) ||
+  if (!name || !filter_->contains(*name) ||
       context_.catalog.get_shard_map().get_members(*name) != decode_nodes(request.members())) {
     send_response(caller, pb::STATUS_UNAVAILABLE, {}, now);
   } else if (request.has_merge() && StreamId{request.merge().stream()} == name->get_id()) {
@@ -73,62 +120,56 @@ void CatalogReplica::handle_request(const Caller& caller, const catalog_pb::Requ
 
 void CatalogReplica::handle_merge(const Caller& caller, const StreamName& name,
                                   const catalog_pb::Record& delta, TimePoint now) {
-  if (table_.get_entry_count() >= max_entry_count && !delta.entries().empty()) {
-    ++overflow_count_;
-    send_response(caller, pb::STATUS_UNAVAILABLE, {}, now);
+  const bool is_short = delta.order_promise() == 0 && delta.ByteSizeLong() < short_call_bytes / 2;
+  if (!try_add_call(caller, is_short ? short_call_bytes : long_call_bytes)) {
     return;
   }
-  const RecordKey key = get_record_key(name);
-  const CatalogRecord decoded = decode_record(delta);
-  table_.merge_record(key, decoded, now);
   // A member that has not recovered does not vote, but it keeps the change.
-  catalog_pb::Response result;
-  recovery_.describe_vote(context_.catalog.get_shard_map().get_shard(name), result, now);
-  encode_record(key.stream, table_.find_row(key, now)->record.select_values(decoded),
-                result.add_records(), table_.get_age_offset(now));
-  auto send_result = [this, caller, result = std::move(result)](bool is_synced,
-                                                                TimePoint time) mutable {
-    result.set_is_synced(is_synced);
-    send_response(caller, pb::STATUS_OK, std::move(result), time);
+  catalog_pb::Response vote;
+  recovery_.describe_vote(context_.catalog.get_shard_map().get_shard(name), vote, now);
+  auto merge_delta = [key = get_record_key(name), delta,
+                      vote = std::move(vote)](RecordStore& records) {
+    records.adopt_nameless_record(key);
+    catalog_pb::Response result = vote;
+    encode_record(key.stream, records.merge_record(key, decode_record(delta)),
+                  result.add_records());
+    return result;
   };
-  table_.wait_for_sync(key, std::move(send_result), now);
+  table_.start_transaction(std::move(merge_delta),
+                           std::bind_front(&CatalogReplica::finish_call, this, caller), now,
+                           SyncMode::await);
 }
 
 void CatalogReplica::handle_read(const Caller& caller, const StreamName& name,
                                  const catalog_pb::Read& request, TimePoint now) {
   const ShardId shard = context_.catalog.get_shard_map().get_shard(name);
   // The caller repeats its request.
-  if (recovery_.is_starting(shard)) {
+  if (recovery_.is_starting(shard) || !try_add_call(caller, long_call_bytes)) {
     return;
   }
-  const CatalogTable::Row* row = table_.find_row(get_record_key(name), now);
-  catalog_pb::Response result;
-  result.set_is_recovered(recovery_.is_recovered(shard));
-  result.set_is_synced(row == nullptr || row->is_synced());
-  result.set_has_history(
-      recovery_.has_history(shard, row != nullptr && !row->record.broadcasts.empty()));
-  result.set_has_older_release(recovery_.has_older_release(shard));
-  if (row != nullptr) {
-    const StreamId stream = name.get_id();
-    const SegmentId first = decode_key(stream, request.first());
-    const auto end =
-        request.has_end() ? std::optional(decode_key(stream, request.end())) : std::nullopt;
-    RecordPage page = read_record_page(row->record, first, end, max_page_value_count);
-    if (page.next) {
-      encode_key(*page.next, result.mutable_next());
+  catalog_pb::Response state;
+  state.set_is_recovered(recovery_.is_recovered(shard));
+  state.set_has_history(recovery_.has_history(shard, /*has_entries=*/false));
+  state.set_has_older_release(recovery_.has_older_release(shard));
+  auto send_result = [this, caller, state = std::move(state),
+                      has_entry_history = recovery_.has_history(shard, /*has_entries=*/true)](
+                         std::optional<ReadResult> result, bool is_synced, TimePoint time) {
+    if (!result) {
+      finish_call(caller, std::nullopt, is_synced, time);
+      return;
     }
-    if (request.includes_order()) {
-      page.record.merge_head(row->record);
-      result.set_entry_count(row->record.entries.size());
-      if (page.next) {
-        add_split_points(row->record.entries, *page.next, end, result);
+    catalog_pb::Response& page = result->response;
+    page.MergeFrom(state);
+    page.set_has_history(result->has_broadcasts ? has_entry_history : state.has_history());
+    for (const NodeId holder : result->holders) {
+      if (context_.view.find_node_status(holder)) {
+        page.add_reachable_holders(pack_node_id(holder));
       }
     }
-    encode_nodes(list_reachable_holders(context_.view, page.record.entries),
-                 result.mutable_reachable_holders());
-    encode_record(stream, page.record, result.add_records(), table_.get_age_offset(now));
-  }
-  send_response(caller, pb::STATUS_OK, std::move(result), now);
+    finish_call(caller, std::move(page), is_synced, time);
+  };
+  table_.start_transaction(std::bind_front(read_record, get_record_key(name), request),
+                           std::move(send_result), now);
 }
 
 void CatalogReplica::handle_pull(const Caller& caller, const catalog_pb::Pull& request,
@@ -142,16 +183,48 @@ void CatalogReplica::handle_pull(const Caller& caller, const catalog_pb::Pull& r
     send_response(caller, pb::STATUS_UNAVAILABLE, {}, now);
     return;
   }
-  catalog_pb::Response page;
+  catalog_pb::Response state;
   if (request.is_inventory()) {
-    add_inventory_page(context_, store_, request, page, now);
-  } else {
-    if (request.last_stream() == UINT64_MAX) {
-      recovery_.describe_state(caller.node, BootId{request.boot_id()}, page, now);
-    }
-    add_record_page(context_, table_, request, page, now);
+    add_inventory_page(context_, store_, request, state, now);
+    send_response(caller, pb::STATUS_OK, std::move(state), now);
+    return;
   }
-  send_response(caller, pb::STATUS_OK, std::move(page), now);
+  if (!try_add_call(caller, long_call_bytes)) {
+    return;
+  }
+  if (request.is_first_page()) {
+    recovery_.describe_state(caller.node, BootId{request.boot_id()}, state, now);
+  }
+  state.set_loss_count(table_.get_loss_count());
+  auto read_page = [filter = ShardFilter(map, request), request,
+                    state = std::move(state)](RecordStore& records) {
+    catalog_pb::Response page = state;
+    add_record_page(records, filter, request, page);
+    return page;
+  };
+  table_.start_transaction(std::move(read_page),
+                           std::bind_front(&CatalogReplica::finish_call, this, caller), now);
+}
+
+bool CatalogReplica::try_add_call(const Caller& caller, size_t size_bytes) {
+  if (pending_bytes_ + size_bytes > max_pending_call_bytes) {
+    ++overflow_count_;
+    return false;
+  }
+  const bool is_new = pending_calls_.try_emplace({caller.node, caller.call}, size_bytes).second;
+  pending_bytes_ += is_new ? size_bytes : 0;
+  return is_new;
+}
+
+void CatalogReplica::finish_call(const Caller& caller, std::optional<catalog_pb::Response> result,
+                                 bool is_synced, TimePoint now) {
+  pending_bytes_ -= pending_calls_.extract({caller.node, caller.call}).mapped();
+  if (result) {
+    result->set_is_synced(is_synced);
+    send_response(caller, pb::STATUS_OK, std::move(*result), now);
+  } else {
+    send_response(caller, pb::STATUS_UNAVAILABLE, {}, now);
+  }
 }
 
 void CatalogReplica::send_response(const Caller& caller, pb::Status status,
@@ -162,39 +235,20 @@ void CatalogReplica::send_response(const Caller& caller, pb::Status status,
   context_.rpc.send_response(caller, std::move(response), {}, now);
 }
 
-bool CatalogReplica::is_member(const StreamName& name) const {
-  return context_.catalog.get_shard_map().get_members(name).contains(
-      context_.view.get_local_node());
-}
-
-void CatalogReplica::visit_streams(StreamId first, const Visitor& visit, TimePoint now) const {
-  for (auto row = table_.get_rows().lower_bound({first}); row != table_.get_rows().end(); ++row) {
-    const auto name = StreamName::parse(row->first.name);
-    if (name && is_member(*name) && !visit(*name, row->second.record, table_.get_age_offset(now))) {
-      return;
-    }
-  }
-}
-
-void CatalogReplica::erase_foreign_records(TimePoint now) {
-  const Duration min_age =
-      std::max(context_.config.retention_age, default_retention_age) - table_.get_age_offset(now);
-  std::vector<RecordKey> keys;
-  for (const auto& [key, row] : table_.get_rows()) {
-    const auto name = StreamName::parse(key.name);
-    const CatalogEntries& entries = row.record.entries;
-    // A trim point stays, or a store with an old disk could restore deleted segments.
-    if ((!name || !is_member(*name)) && row.record.trim_point == SegmentId{} && !entries.empty() &&
-        std::ranges::all_of(entries,
-                            [&](const auto& entry) { return entry.second.age >= min_age; })) {
-      keys.push_back(key);
-    }
-  }
-  for (const RecordKey& key : keys) {
-    table_.erase_row(key);
-  }
-  context_.timers.schedule_timer(now + foreign_record_interval,
-                                 std::bind_front(&CatalogReplica::erase_foreign_records, this));
+void CatalogReplica::sweep_foreign_records(const RecordKey& first, TimePoint now) {
+  const auto erase_batch =
+      [first, min_age = std::max(context_.config.retention_age, default_retention_age)](
+          RecordStore& records, const ShardFilter& filter) {
+        return erase_foreign_records(records, filter, min_age, first);
+      };
+  const auto schedule_batch = [this](const std::optional<std::optional<RecordKey>>& result, bool,
+                                     TimePoint time) {
+    const std::optional<RecordKey> next = result.value_or(std::nullopt);
+    context_.timers.schedule_timer(
+        next ? time : time + foreign_record_interval,
+        std::bind_front(&CatalogReplica::sweep_foreign_records, this, next.value_or(RecordKey())));
+  };
+  start_scan(erase_batch, schedule_batch, now);
 }
 
 void CatalogReplica::collect_metrics(MetricsSink& sink) const {
@@ -205,8 +259,11 @@ void CatalogReplica::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("storage_catalog_unsettled_shards",
                  "Local catalog shards that await the records and segments of an absent node.",
                  recovery_.count_unsettled_shards());
-  sink.add_counter("storage_refused_entries_total", "Commits that a full catalog member refused.",
-                   overflow_count_);
+  sink.add_counter("storage_dropped_catalog_requests_total",
+                   "Catalog requests dropped because too many awaited the disk.", overflow_count_);
+  sink.add_counter("storage_catalog_disk_failures_total",
+                   "Catalog transactions that the disk failed to read or to sync.",
+                   table_.get_failure_count());
 }
 
 }  // namespace zephyr::storage

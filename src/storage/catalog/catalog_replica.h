@@ -10,20 +10,22 @@ namespace zephyr::storage {
 /// and the pulls of every member.
 class CatalogReplica {
  public:
-  /// Gets a record whose entries' ages lack `age_offset`. Returns whether to continue.
-  using Visitor =
-      std::function<bool(const StreamName& name, const CatalogRecord& record, Duration age_offset)>;
-
-  /// Loads the records from the disk.
-  CatalogReplica(StorageContext& context, const SegmentStore& store, BootId boot_id, TimePoint now);
+  /// Reads no record.
+  CatalogReplica(StorageContext& context, CatalogDatabase& database, const SegmentStore& store,
+                 BootId boot_id, TimePoint now);
 
   void handle_request(const Caller& caller, const catalog_pb::Request& request, TimePoint now);
-  void reload_topology(TimePoint now) { recovery_.reload_topology(now); }
+  void reload_topology(TimePoint now);
   void handle_network_change(TimePoint now) { recovery_.handle_network_change(now); }
 
-  /// Visits the local records of this node's shards, from the stream id `first` on. A
-  /// record may lack what the other members have committed without this one.
-  void visit_streams(StreamId first, const Visitor& visit, TimePoint now) const;
+  /// Runs `function(records, filter)` as a transaction; see record_scans.h. The filter selects this
+  /// node's shards.
+  template <typename Function, typename Callback>
+  void start_scan(Function function, Callback callback, TimePoint now) {
+    table_.start_transaction([filter = filter_, function = std::move(function)](
+                                 RecordStore& records) { return function(records, *filter); },
+                             std::move(callback), now);
+  }
 
   /// Every shard of this node votes.
   [[nodiscard]] bool is_recovered() const { return recovery_.is_recovered(); }
@@ -37,18 +39,27 @@ class CatalogReplica {
   void handle_read(const Caller& caller, const StreamName& name, const catalog_pb::Read& request,
                    TimePoint now);
   void handle_pull(const Caller& caller, const catalog_pb::Pull& request, TimePoint now);
+  /// Returns false for the repetition of a pending call, and if the calls would need too much
+  /// memory; the caller then repeats its request. `size_bytes` estimates the memory of this one.
+  bool try_add_call(const Caller& caller, size_t size_bytes);
+  /// An empty `result` fails the call.
+  void finish_call(const Caller& caller, std::optional<catalog_pb::Response> result, bool is_synced,
+                   TimePoint now);
   void send_response(const Caller& caller, pb::Status status, catalog_pb::Response result,
                      TimePoint now);
-  [[nodiscard]] bool is_member(const StreamName& name) const;
   /// Erases the nameless records and those of former shards once their entries have expired. Until
   /// then, a member that rebuilds its shard may need them.
-  void erase_foreign_records(TimePoint now);
+  void sweep_foreign_records(const RecordKey& first, TimePoint now);
 
   StorageContext& context_;
   const SegmentStore& store_;
+  std::shared_ptr<const ShardFilter> filter_;
   CatalogTable table_;
   ShardRecovery recovery_;
   OrderProposer proposer_;
+  /// The size of each call that awaits its transaction.
+  absl::btree_map<std::pair<NodeId, CallId>, size_t> pending_calls_;
+  size_t pending_bytes_ = 0;
   uint64_t overflow_count_ = 0;
 };
 

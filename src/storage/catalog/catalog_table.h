@@ -1,79 +1,67 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <atomic>
 
-#include "storage/catalog/catalog_codec.h"
+#include "storage/catalog/catalog_database.h"
+#include "storage/catalog/record_store.h"
 #include "storage/storage_context.h"
 
 namespace zephyr::storage {
 
-/// Two names can have the same `StreamId`. An empty name holds the entries of an extent index,
-/// which has no names, until a record with that id adopts them.
-struct RecordKey {
-  StreamId stream{};
-  std::string name;
-
-  auto operator<=>(const RecordKey&) const = default;
-};
-
-inline RecordKey get_record_key(const StreamName& name) {
-  return {name.get_id(), name.get_text()};
-}
-
-struct RecordPage {
-  CatalogRecord record;
-  /// Empty on the last page.
-  std::optional<SegmentId> next;
-};
-
-/// Copies the points of `record`, and about `max_value_count` values from `first` to `end`.
-RecordPage read_record_page(const CatalogRecord& record, const SegmentId& first,
-                            const std::optional<SegmentId>& end, size_t max_value_count);
-
-/// A member's records, in memory and written through to the metadata store.
+/// The storage thread's access to a member's records, which are only on disk. Transactions run in
+/// call order.
 class CatalogTable {
  public:
-  using SyncCallback = std::function<void(bool is_synced, TimePoint now)>;
+  /// `result` is empty if the transaction has failed. `is_synced`: the disk has all that the
+  /// transaction has read and written.
+  template <typename Value>
+  using Callback = std::function<void(std::optional<Value> result, bool is_synced, TimePoint now)>;
+  using Body = std::function<void(RecordStore& records)>;
 
-  struct Row {
-    /// The age of an entry is relative to the uptime; see `get_age_offset`.
-    CatalogRecord record;
-    /// The metadata keys whose last write has failed.
-    absl::btree_set<std::string> dirty_keys;
-    /// For each pending commit, the callbacks that wait for it.
-    std::vector<std::vector<SyncCallback>> commits;
+  /// `handle_loss` runs when the database has been damaged and is empty. Every transaction that was
+  /// started before then fails.
+  CatalogTable(StorageContext& context, CatalogDatabase& database,
+               std::function<void(TimePoint now)> handle_loss, TimePoint now);
 
-    [[nodiscard]] bool is_synced() const { return dirty_keys.empty() && commits.empty(); }
-  };
-
-  explicit CatalogTable(StorageContext& context);
-
-  /// Merges `delta` in memory and starts its commit, of which `further_writes` are a part.
-  void merge_record(const RecordKey& key, CatalogRecord delta, TimePoint now,
-                    std::vector<KeyValueWrite> further_writes = {});
-  /// Reports whether the disk has all earlier merges into the record. `callback` may run before the
-  /// function returns.
-  void wait_for_sync(const RecordKey& key, SyncCallback callback, TimePoint now);
-  /// Returns null without a record. Adopts the nameless entries with the same stream id.
-  const Row* find_row(const RecordKey& key, TimePoint now);
-  void erase_row(const RecordKey& key);
-
-  [[nodiscard]] const std::map<RecordKey, Row>& get_rows() const { return rows_; }
-  /// Add it to the age of an entry in a row.
-  [[nodiscard]] Duration get_age_offset(TimePoint now) const {
-    return context_.uptime.get_uptime(now);
+  /// `function` takes a `RecordStore&`. It runs on another thread, so it must own what it uses.
+  template <typename Function, typename Value = std::invoke_result_t<Function, RecordStore&>>
+  void start_transaction(Function function, std::type_identity_t<Callback<Value>> callback,
+                         TimePoint now, SyncMode mode = SyncMode::skip) {
+    const auto result = std::make_shared<std::optional<Value>>();
+    start_body([result, function = std::move(function)](
+                   RecordStore& records) { result->emplace(function(records)); },
+               [result, callback = std::move(callback)](TransactionStatus status, TimePoint time) {
+                 if (status == TransactionStatus::failed) {
+                   result->reset();
+                 }
+                 callback(std::move(*result), status == TransactionStatus::synced, time);
+               },
+               mode, now);
   }
-  [[nodiscard]] size_t get_entry_count() const { return entry_count_; }
-  /// Of commits, since the boot.
+
+  /// Blocks: for start-up only. Returns whether the transaction is synced, and throws if it fails.
+  bool run_transaction(const Body& body, TimePoint now);
+
+  /// Awaits the commit. The result has the merged values under the keys of `delta`.
+  void merge_record(RecordKey key, CatalogRecord delta, Callback<CatalogRecord> callback,
+                    TimePoint now);
+
+  [[nodiscard]] uint64_t get_entry_count() const { return *entry_count_; }
+  /// Since the boot.
+  [[nodiscard]] uint64_t get_loss_count() const { return loss_count_; }
   [[nodiscard]] uint64_t get_failure_count() const { return failure_count_; }
 
  private:
-  /// Returns the writes that erase the row.
-  std::vector<KeyValueWrite> remove_row(const RecordKey& key);
+  /// `callback` gets `failed` in place of `lost`.
+  void start_body(Body body, CatalogDatabase::Callback callback, SyncMode mode, TimePoint now);
 
   StorageContext& context_;
-  std::map<RecordKey, Row> rows_;
-  size_t entry_count_ = 0;
+  CatalogDatabase& database_;
+  std::function<void(TimePoint now)> handle_loss_;
+  /// Written by the transactions, which may outlive this object.
+  std::shared_ptr<std::atomic<uint64_t>> entry_count_ = std::make_shared<std::atomic<uint64_t>>();
+  uint64_t loss_count_ = 0;
+  /// Of the transactions that have failed, or have awaited a commit that has.
   uint64_t failure_count_ = 0;
 };
 

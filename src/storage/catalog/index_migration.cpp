@@ -22,7 +22,6 @@ struct IndexedExtent {
 struct IndexedStream {
   absl::btree_map<ExtentId, IndexedExtent> extents;
   CatalogRecord record;
-  std::vector<KeyValueWrite> erasures;
 };
 
 bool contains_offset(const pb::SegmentSet& segments, uint32_t offset) {
@@ -50,11 +49,12 @@ void add_marked_segments(const pb::Extent& marks, IndexedStream& stream) {
 
 bool migrate_extent_index(StorageContext& context, CatalogTable& table, TimePoint now) {
   std::map<StreamId, IndexedStream> streams;
+  std::vector<KeyValueWrite> erasures;
   context.metadata.scan_prefix(holders_prefix, [&](std::string_view key, ByteSpan value) {
     ByteReader key_reader(to_byte_span(key).last(std::min(key.size(), segment_id_bytes)));
     const ExtentId id = get_extent_id(read_segment_id(key_reader));
     IndexedStream& stream = streams[id.first_segment.stream];
-    stream.erasures.push_back({std::string(key)});
+    erasures.push_back({std::string(key)});
     IndexedExtent& extent = stream.extents[id];
     ByteReader reader(value);
     const Duration uptime = context.uptime.get_uptime(now);
@@ -66,7 +66,7 @@ bool migrate_extent_index(StorageContext& context, CatalogTable& table, TimePoin
   context.metadata.scan_prefix(marks_prefix, [&](std::string_view key, ByteSpan value) {
     const pb::Extent marks = parse_message<pb::Extent>(value).value_or(pb::Extent());
     IndexedStream& stream = streams[StreamId{marks.id().stream()}];
-    stream.erasures.push_back({std::string(key)});
+    erasures.push_back({std::string(key)});
     add_marked_segments(marks, stream);
   });
   for (auto& [id, stream] : streams) {
@@ -76,9 +76,20 @@ bool migrate_extent_index(StorageContext& context, CatalogTable& table, TimePoin
             extent.holders);
       }
     }
-    table.merge_record({id}, std::move(stream.record), now, std::move(stream.erasures));
   }
-  return !streams.empty();
+  if (streams.empty()) {
+    return false;
+  }
+  context.uptime.ensure_checkpoint(now);
+  const auto merge_streams = [&](RecordStore& records) {
+    for (const auto& [id, stream] : streams) {
+      records.merge_record({id}, stream.record);
+    }
+  };
+  if (table.run_transaction(merge_streams, now)) {
+    context.metadata.commit_writes(std::move(erasures), [](const Result<void>&, TimePoint) {});
+  }
+  return true;
 }
 
 }  // namespace zephyr::storage

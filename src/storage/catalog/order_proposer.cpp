@@ -29,6 +29,7 @@ void OrderProposer::start_round(const StreamName& name, TimePoint now) {
   const RecordKey key = get_record_key(name);
   auto propose_order = [this, name, batch = std::exchange(queues_.at(key), {})](
                            const CatalogWrite& promise, TimePoint time) {
+    get_known_ballot(name) = std::max(get_known_ballot(name), promise.ballot);
     // Only the sole proposer has the orders that it has committed alone.
     const std::optional<NodeId> proposer = context_.find_sole_proposer(name);
     if (!promise.has_read_quorum || (proposer && !promise.voters.contains(*proposer))) {
@@ -47,9 +48,7 @@ void OrderProposer::start_round(const StreamName& name, TimePoint now) {
     }
     accept_order(name, batch, delta, time);
   };
-  const CatalogTable::Row* row = table_.find_row(key, now);
-  context_.catalog.prepare_order(name, row == nullptr ? Ballot::none : row->record.order_promise,
-                                 std::move(propose_order), now);
+  context_.catalog.prepare_order(name, get_known_ballot(name), std::move(propose_order), now);
 }
 
 void OrderProposer::accept_order(const StreamName& name, const Batch& batch,
@@ -70,8 +69,12 @@ void OrderProposer::accept_order(const StreamName& name, const Batch& batch,
     return;
   }
   // The other member serves what it has accepted, so a later round without it must find that here.
-  table_.merge_record(get_record_key(name), delta, now);
-  table_.wait_for_sync(get_record_key(name), send_accept, now);
+  table_.merge_record(
+      get_record_key(name), delta,
+      [send_accept](const std::optional<CatalogRecord>&, bool is_synced, TimePoint time) {
+        send_accept(is_synced, time);
+      },
+      now);
 }
 
 void OrderProposer::send_result(const Caller& caller, const StreamName& name,

@@ -21,6 +21,9 @@ class OrderProposer {
   };
   using Batch = std::vector<Proposal>;
 
+  Ballot& get_known_ballot(const StreamName& name) {
+    return known_ballots_[std::to_underlying(name.get_id()) % known_ballots_.size()];
+  }
   void start_round(const StreamName& name, TimePoint now);
   void accept_order(const StreamName& name, const Batch& batch, const CatalogRecord& delta,
                     TimePoint now);
@@ -34,6 +37,9 @@ class OrderProposer {
   CatalogTable& table_;
   /// The waiting proposals of each stream with a round in progress.
   std::map<RecordKey, Batch> queues_;
+  /// The highest ballot that this member has prepared, by stream id modulo the size. A guess that
+  /// is too low costs a round trip.
+  std::array<Ballot, 4096> known_ballots_{};
 };
 
 }  // namespace zephyr::storage

@@ -1,93 +1,136 @@
 #include "storage/catalog/pull_pages.h"
 
-#include <set>
+#include <absl/container/btree_set.h>
 
 namespace zephyr::storage {
 namespace {
 
-/// A stream or an extent of another shard takes this share of a page.
+/// In an inventory, an extent of another shard takes this share of a page.
 constexpr size_t skip_cost = 1;
 /// The name of a stream is as large as this many values.
 constexpr size_t name_cost = 2;
+/// The records or parts that one transaction compares.
+constexpr size_t max_compared_count = 2048;
+/// A record with more entries and broadcasts is compared part by part, in a further request.
+constexpr size_t max_inline_value_count = segments_per_extent;
 
-class ShardFilter {
- public:
-  ShardFilter(const StorageContext& context, const catalog_pb::Pull& request)
-      : map_(context.catalog.get_shard_map()) {
-    for (const catalog_pb::Shard& shard : request.shards()) {
-      shards_.insert(shard.region());
-    }
-  }
+using DigestSet = absl::btree_set<uint64_t>;
 
-  [[nodiscard]] bool contains(const StreamName& name) const {
-    return shards_.contains(map_.get_shard(name));
-  }
-  /// A nameless record may belong to any region.
-  [[nodiscard]] bool contains(const RecordKey& key) const {
-    const auto name = StreamName::parse(key.name);
-    return !name || contains(*name);
-  }
-
- private:
-  const ShardMap& map_;
-  std::set<ShardId> shards_;
-};
-
-void set_next_cursor(const std::string& name, const SegmentId& first, catalog_pb::Response& page) {
-  catalog_pb::PullCursor& cursor = *page.mutable_next_cursor();
-  cursor.set_stream(std::to_underlying(first.stream));
-  cursor.set_name(name);
-  encode_key(first, cursor.mutable_first());
+RecordKey decode_cursor_key(const catalog_pb::PullCursor& cursor) {
+  return {StreamId{cursor.stream()}, cursor.name()};
 }
 
-void add_record(const RecordKey& key, const CatalogRecord& record, Duration age_offset,
-                catalog_pb::Response& page) {
+PartId decode_cursor_part(const catalog_pb::PullCursor& cursor) {
+  return {static_cast<PartKind>(cursor.part_kind()),
+          decode_key(StreamId{cursor.stream()}, cursor.first())};
+}
+
+void encode_cursor(const RecordKey& key, const PartId& part, catalog_pb::PullCursor& cursor) {
+  cursor.set_stream(std::to_underlying(key.stream));
+  cursor.set_name(key.name);
+  cursor.set_part_kind(std::to_underlying(part.kind));
+  encode_key(part.first, cursor.mutable_first());
+}
+
+/// Returns the size that the record adds to the page.
+size_t add_record(const RecordKey& key, const CatalogRecord& record, catalog_pb::Response& page) {
   catalog_pb::Record& encoded = *page.add_records();
-  encode_record(key.stream, record, &encoded, age_offset);
+  encode_record(key.stream, record, &encoded);
   encoded.set_name(key.name);
+  return encoded.ByteSizeLong();
+}
+
+void add_unknown_parts(RecordStore& records, const catalog_pb::PullCursor& cursor,
+                       const DigestSet& known_digests, catalog_pb::Response& page) {
+  const RecordKey key = decode_cursor_key(cursor);
+  CatalogRecord record{records.find_summary(key).value_or(RecordSummary()).head};
+  size_t size_bytes = 0;
+  size_t part_count = 0;
+  records.scan_parts(
+      key, decode_cursor_part(cursor), [&](const PartId& id, const PartSummary& part) {
+        if (size_bytes >= max_page_bytes || ++part_count > max_compared_count) {
+          encode_cursor(key, id, *page.mutable_next_cursor());
+          return false;
+        }
+        size_bytes += known_digests.contains(part.digest) ? 0 : records.read_part(key, id, record);
+        return true;
+      });
+  add_record(key, record, page);
+}
+
+/// Returns the size that the record adds to the page.
+size_t add_unknown_record(RecordStore& records, const RecordKey& key, const RecordSummary& summary,
+                          catalog_pb::Response& page) {
+  if (summary.entry_count + summary.broadcast_count > max_inline_value_count) {
+    catalog_pb::PullCursor& cursor = *page.add_long_records();
+    encode_cursor(key, {}, cursor);
+    return cursor.ByteSizeLong();
+  }
+  CatalogRecord record{summary.head};
+  records.scan_parts(key, {}, [&](const PartId& id, const PartSummary&) {
+    records.read_part(key, id, record);
+    return true;
+  });
+  return add_record(key, record, page);
 }
 
 }  // namespace
 
-void add_record_page(const StorageContext& context, const CatalogTable& table,
-                     const catalog_pb::Pull& request, catalog_pb::Response& page, TimePoint now) {
-  const ShardFilter filter(context, request);
-  const RecordKey start{StreamId{request.cursor().stream()}, request.cursor().name()};
-  size_t value_count = 0;
-  for (auto row = table.get_rows().lower_bound(start);
-       row != table.get_rows().end() && row->first.stream <= StreamId{request.last_stream()};
-       ++row) {
-    const RecordKey& key = row->first;
-    const CatalogRecord& record = row->second.record;
-    const SegmentId first =
-        key == start ? decode_key(key.stream, request.cursor().first()) : SegmentId{key.stream};
-    if (value_count >= max_page_value_count) {
-      set_next_cursor(key.name, first, page);
-      return;
-    }
-    if (!filter.contains(key)) {
-      value_count += skip_cost;
-      continue;
-    }
-    RecordPage part = read_record_page(record, first, {}, max_page_value_count - value_count);
-    // The order follows the entries to which it refers.
-    if (!part.next) {
-      part.record.merge_head(record);
-    }
-    add_record(key, part.record, table.get_age_offset(now), page);
-    if (part.next) {
-      set_next_cursor(key.name, *part.next, page);
-      return;
-    }
-    value_count += name_cost + part.record.entries.size() + part.record.promises.size() +
-                   part.record.broadcasts.size() + part.record.order.runs.size();
+void add_known_digests(RecordStore& records, const ShardFilter& filter, catalog_pb::Pull& request) {
+  const RecordKey first = decode_cursor_key(request.cursor());
+  size_t compared_count = 0;
+  if (request.is_single_record()) {
+    records.scan_parts(first, decode_cursor_part(request.cursor()),
+                       [&](const PartId&, const PartSummary& part) {
+                         request.add_known_digests(part.digest);
+                         return ++compared_count < max_compared_count;
+                       });
+    return;
   }
+  records.scan_records(first, [&](const RecordKey& key, const RecordSummary& summary) {
+    if (key.stream > StreamId{request.last_stream()}) {
+      return false;
+    }
+    if (filter.may_contain(key)) {
+      request.add_known_digests(summary.digest);
+    }
+    if (++compared_count == max_compared_count) {
+      request.set_last_stream(std::to_underlying(key.stream));
+    }
+    return true;
+  });
+}
+
+void add_record_page(RecordStore& records, const ShardFilter& filter,
+                     const catalog_pb::Pull& request, catalog_pb::Response& page) {
+  const DigestSet known_digests(request.known_digests().begin(), request.known_digests().end());
+  if (request.is_single_record()) {
+    add_unknown_parts(records, request.cursor(), known_digests, page);
+    return;
+  }
+  size_t size_bytes = 0;
+  size_t record_count = 0;
+  records.scan_records(
+      decode_cursor_key(request.cursor()), [&](const RecordKey& key, const RecordSummary& summary) {
+        if (key.stream > StreamId{request.last_stream()}) {
+          return false;
+        }
+        // The margin covers the records that the caller lacks.
+        if (size_bytes >= max_page_bytes || ++record_count > 2 * max_compared_count) {
+          encode_cursor(key, {}, *page.mutable_next_cursor());
+          return false;
+        }
+        if (!known_digests.contains(summary.digest) && filter.may_contain(key)) {
+          size_bytes += add_unknown_record(records, key, summary, page);
+        }
+        return true;
+      });
 }
 
 void add_inventory_page(const StorageContext& context, const SegmentStore& store,
                         const catalog_pb::Pull& request, catalog_pb::Response& page,
                         TimePoint now) {
-  const ShardFilter filter(context, request);
+  const ShardFilter filter(context.catalog.get_shard_map(), request);
   const SegmentId start = decode_key(StreamId{request.cursor().stream()}, request.cursor().first());
   size_t value_count = 0;
   for (auto extent = store.get_extents().lower_bound({start}); extent != store.get_extents().end();
@@ -97,7 +140,8 @@ void add_inventory_page(const StorageContext& context, const SegmentStore& store
       return;
     }
     if (value_count >= max_page_value_count) {
-      set_next_cursor({}, id.first_segment, page);
+      encode_cursor({id.first_segment.stream}, get_extent_part(id.first_segment),
+                    *page.mutable_next_cursor());
       return;
     }
     if (!filter.contains(stored.name)) {
@@ -116,7 +160,7 @@ void add_inventory_page(const StorageContext& context, const SegmentStore& store
             .age = context.uptime.get_uptime(now) - segment.recorded_uptime};
       }
     }
-    add_record(get_record_key(stored.name), record, {}, page);
+    add_record(get_record_key(stored.name), record, page);
     value_count += name_cost + record.entries.size();
   }
 }

@@ -10,12 +10,6 @@ namespace {
 
 constexpr Duration discovery_duration = 2s;
 constexpr Duration pull_retry_interval = 1s;
-/// A large pull reads 16 such ranges of stream ids in parallel.
-constexpr uint64_t streams_per_range = uint64_t{1} << 60;
-/// Between two pages of the local store, so that the storage thread does other work too.
-constexpr Duration local_page_delay = 1ms;
-/// A `History` message.
-constexpr std::string_view marker_key = "catalog/1/history";
 
 /// Whether a member of both sets stays recovered. One of at most two members has every committed
 /// change. Otherwise quorums of the two sets intersect once the added member has recovered.
@@ -34,8 +28,7 @@ ShardRecovery::ShardRecovery(StorageContext& context, CatalogTable& table, BootI
                              bool has_index, TimePoint now)
     : context_(context), table_(table), boot_id_(boot_id) {
   recent_boots_.add_boot(context.view.get_local_node(), boot_id, now + RecentBoots::lifetime);
-  context.metadata.scan_prefix(
-      marker_key, [this](std::string_view, ByteSpan value) { marker_ = to_bytes(value); });
+  table.run_transaction([this](RecordStore& records) { marker_ = records.find_history(); }, now);
   has_earlier_state_ = marker_ || has_index;
   const auto history =
       parse_message<catalog_pb::History>(marker_.value_or(Bytes())).value_or(catalog_pb::History());
@@ -51,7 +44,7 @@ void ShardRecovery::reload_topology(TimePoint now) {
   const bool has_same_regions =
       std::exchange(region_digest_, map.get_region_digest()) == map.get_region_digest();
   const std::map<ShardId, Shard> previous_shards = std::exchange(shards_, {});
-  bool needs_round = round_ == 0;
+  bool needs_round = discovery_end_time_ == never;
   for (const auto& [id, members] : map.get_shards()) {
     if (!members.contains(context_.view.get_local_node())) {
       continue;
@@ -73,8 +66,18 @@ void ShardRecovery::reload_topology(TimePoint now) {
   }
 }
 
+void ShardRecovery::handle_loss(TimePoint now) {
+  for (auto& [id, shard] : shards_) {
+    shard = {shard.members};
+  }
+  marker_.reset();
+  has_earlier_state_ = false;
+  // The boot id stays, so `RecentBoots` cannot revoke those votes.
+  first_pull_time_ = now + RecentBoots::lifetime;
+  start_round(now);
+}
+
 void ShardRecovery::start_round(TimePoint now) {
-  ++round_;
   sources_.clear();
   discovery_end_time_ = now + discovery_duration;
   start_pulls(now);
@@ -105,10 +108,11 @@ void ShardRecovery::start_pulls(TimePoint now) {
     const bool needs_records = node != local_node && (needed_members.contains(node) ||
                                                       (needs_history && !source.has_records));
     const bool needs_inventory = needs_history && source.has_records && !source.has_inventory;
-    if (source.is_pulling || (!needs_records && !needs_inventory) ||
+    if (source.pull || (!needs_records && !needs_inventory) ||
         !context_.view.find_node_status(node)) {
       continue;
     }
+    source.next_pull_time = std::max(source.next_pull_time, first_pull_time_);
     if (now >= source.next_pull_time) {
       start_pull(node, needs_inventory, now);
     } else {
@@ -119,13 +123,11 @@ void ShardRecovery::start_pulls(TimePoint now) {
     timer_ = context_.timers.schedule_timer(wakeup_time,
                                             std::bind_front(&ShardRecovery::start_pulls, this));
   }
-  save_marker();
+  save_marker(now);
 }
 
 void ShardRecovery::start_pull(NodeId node, bool is_inventory, TimePoint now) {
-  sources_.at(node).is_pulling = true;
-  const auto pull = std::make_shared<Pull>(node, round_);
-  catalog_pb::Pull& request = *pull->request.mutable_catalog()->mutable_pull();
+  catalog_pb::Pull request;
   request.set_region_digest(region_digest_);
   request.set_boot_id(std::to_underlying(boot_id_));
   request.set_is_inventory(is_inventory);
@@ -134,82 +136,36 @@ void ShardRecovery::start_pull(NodeId node, bool is_inventory, TimePoint now) {
       encode_shard(id, {}, *request.add_shards());
     }
   }
-  request_page(pull, {}, UINT64_MAX, now);
+  std::shared_ptr<CatalogPull>& pull = sources_.at(node).pull;
+  pull = std::make_shared<CatalogPull>(
+      context_, table_, node, std::move(request),
+      std::bind_front(&ShardRecovery::finish_pull, this, node, is_inventory));
+  pull->start_pull(now);
 }
 
-void ShardRecovery::request_page(const PullPtr& pull, const catalog_pb::PullCursor& cursor,
-                                 uint64_t last_stream, TimePoint now) {
-  catalog_pb::Pull& request = *pull->request.mutable_catalog()->mutable_pull();
-  *request.mutable_cursor() = cursor;
-  request.set_last_stream(last_stream);
-  context_.rpc.start_call(pull->node, pull->request, {}, {},
-                          std::bind_front(&ShardRecovery::handle_page, this, pull, last_stream),
-                          now);
-}
-
-void ShardRecovery::handle_page(const PullPtr& pull, uint64_t last_stream, const Reply& reply,
-                                TimePoint now) {
-  if (pull->round != round_ || pull->is_finished) {
-    return;
-  }
-  // Pages from two boots of the source are not one consistent pull.
-  if (!reply.is_ok() || (pull->state && pull->boot_id != reply.boot_id)) {
-    pull->state.reset();
-    finish_pull(*pull, reply, now);
-    return;
-  }
-  const catalog_pb::Response& page = reply.response.catalog();
-  for (const catalog_pb::Record& record : page.records()) {
-    table_.merge_record({StreamId{record.stream()}, record.name()}, decode_record(record), now);
-  }
-  if (!pull->state) {
-    recent_boots_.read_boots(page, now);
-    pull->boot_id = reply.boot_id;
-    pull->state = page;
-    pull->state->clear_records();
-  }
-  if (!page.has_next_cursor()) {
-    if (--pull->range_count == 0) {
-      finish_pull(*pull, reply, now);
-    }
-  } else if (pull->node == context_.view.get_local_node()) {
-    context_.timers.schedule_timer(
-        now + local_page_delay,
-        std::bind_front(&ShardRecovery::request_page, this, pull, page.next_cursor(), last_stream));
-  } else {
-    // The rest is read in parallel ranges.
-    uint64_t range_end = page.next_cursor().stream() | (streams_per_range - 1);
-    request_page(pull, page.next_cursor(), range_end, now);
-    for (; range_end < last_stream; range_end += streams_per_range) {
-      catalog_pb::PullCursor cursor;
-      cursor.set_stream(range_end + 1);
-      ++pull->range_count;
-      request_page(pull, cursor, range_end + streams_per_range, now);
-    }
-  }
-}
-
-void ShardRecovery::finish_pull(Pull& pull, const Reply& reply, TimePoint now) {
-  pull.is_finished = true;
-  Source& source = sources_.at(pull.node);
-  source.is_pulling = false;
-  source.has_failed = !pull.state;
+void ShardRecovery::finish_pull(NodeId node, bool is_inventory,
+                                const std::optional<catalog_pb::Response>& state,
+                                const Reply& reply, TimePoint now) {
+  Source& source = sources_.at(node);
+  source.pull.reset();
+  source.has_failed = !state;
   source.is_older_release |= is_older_release(reply);
-  if (pull.state && pull.request.catalog().pull().is_inventory()) {
+  if (state && is_inventory) {
     source.has_inventory = true;
     source.is_older_release = false;
-  } else if (pull.state) {
-    source.has_earlier_state = pull.state->has_earlier_state();
-    source.has_seen_restart = pull.state->has_seen_restart();
+  } else if (state) {
+    recent_boots_.read_boots(*state, now);
+    source.has_earlier_state = state->has_earlier_state();
+    source.has_seen_restart = state->has_seen_restart();
     source.shards.clear();
-    for (const catalog_pb::Shard& shard : pull.state->shards()) {
+    for (const catalog_pb::Shard& shard : state->shards()) {
       source.shards[shard.region()] = {decode_nodes(shard.members()), shard.is_recovered(),
                                        shard.is_settled(), shard.is_intact()};
     }
   }
-  const bool had_records = std::exchange(source.has_records, source.has_records || pull.state);
+  const bool had_records = std::exchange(source.has_records, source.has_records || state);
   // Only a repetition waits.
-  if (!pull.state || (had_records && !pull.request.catalog().pull().is_inventory())) {
+  if (!state || (had_records && !is_inventory)) {
     source.next_pull_time = now + pull_retry_interval;
   }
   start_pulls(now);
@@ -246,7 +202,7 @@ void ShardRecovery::encode_shard(const ShardId& id, const HolderSet& members,
   encode_nodes(members, output.mutable_members());
 }
 
-void ShardRecovery::save_marker() {
+void ShardRecovery::save_marker(TimePoint now) {
   catalog_pb::History history;
   history.set_region_digest(region_digest_);
   for (const auto& [id, shard] : shards_) {
@@ -255,12 +211,15 @@ void ShardRecovery::save_marker() {
     }
     encode_shard(id, shard.members, *history.add_shards());
   }
-  // After a failed commit, the disk lacks a part of what has been pulled.
-  if (Bytes marker = serialize_message(history);
-      marker != marker_ && table_.get_failure_count() == 0) {
-    marker_ = std::move(marker);
-    context_.metadata.commit_writes({{std::string(marker_key), marker_}},
-                                    [](const Result<void>&, TimePoint) {});
+  // The disk gets it no earlier than what has been pulled.
+  if (Bytes marker = serialize_message(history); marker != marker_) {
+    marker_ = marker;
+    auto write_marker = [marker = std::move(marker)](RecordStore& records) {
+      records.write_history(marker);
+      return true;
+    };
+    table_.start_transaction(
+        std::move(write_marker), [](std::optional<bool>, bool, TimePoint) {}, now);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/catalog/catalog_table.h"
+#include "storage/catalog/catalog_pull.h"
 #include "storage/catalog/recent_boots.h"
 
 namespace zephyr::storage {
@@ -19,6 +19,8 @@ class ShardRecovery {
 
   void reload_topology(TimePoint now);
   void handle_network_change(TimePoint now) { start_pulls(now); }
+  /// The table has lost its records. The shards recover as after a boot with an empty disk.
+  void handle_loss(TimePoint now);
 
   [[nodiscard]] bool is_recovered() const;
   [[nodiscard]] bool is_recovered(const ShardId& id) const { return shards_.at(id).is_recovered; }
@@ -54,37 +56,22 @@ class ShardRecovery {
     bool is_older_release = false;
     bool has_earlier_state = false;
     bool has_seen_restart = false;
-    bool is_pulling = false;
+    /// The pull in progress.
+    std::shared_ptr<CatalogPull> pull;
     bool has_failed = false;
     TimePoint next_pull_time = TimePoint::min();
 
-    [[nodiscard]] bool is_answering() const {
-      return is_pulling && !has_failed && !is_older_release;
-    }
+    [[nodiscard]] bool is_answering() const { return pull && !has_failed && !is_older_release; }
   };
-
-  struct Pull {
-    NodeId node;
-    uint64_t round = 0;
-    pb::Request request;
-    /// The first page, without its records.
-    std::optional<catalog_pb::Response> state;
-    BootId boot_id{};
-    size_t range_count = 1;
-    bool is_finished = false;
-  };
-  using PullPtr = std::shared_ptr<Pull>;
 
   /// Forgets the sources, and pulls again.
   void start_round(TimePoint now);
   void start_pulls(TimePoint now);
   void start_pull(NodeId node, bool is_inventory, TimePoint now);
-  void request_page(const PullPtr& pull, const catalog_pb::PullCursor& cursor, uint64_t last_stream,
-                    TimePoint now);
-  void handle_page(const PullPtr& pull, uint64_t last_stream, const Reply& reply, TimePoint now);
-  void finish_pull(Pull& pull, const Reply& reply, TimePoint now);
+  void finish_pull(NodeId node, bool is_inventory, const std::optional<catalog_pb::Response>& state,
+                   const Reply& reply, TimePoint now);
   void update_shard(const ShardId& id, Shard& shard);
-  void save_marker();
+  void save_marker(TimePoint now);
   static void encode_shard(const ShardId& id, const HolderSet& members, catalog_pb::Shard& output);
   /// The state of `id` at `node`, if that has been pulled and has the same members.
   [[nodiscard]] const Shard* find_peer_shard(NodeId node, const ShardId& id) const;
@@ -95,16 +82,16 @@ class ShardRecovery {
   std::map<ShardId, Shard> shards_;
   std::map<NodeId, Source> sources_;
   uint64_t region_digest_ = 0;
-  /// Replies to the pulls of earlier rounds are ignored.
-  uint64_t round_ = 0;
+  /// After a loss of the table: the time at which the votes from before it have expired.
+  TimePoint first_pull_time_ = TimePoint::min();
   /// Until then, the nodes that are running may not be in the network view yet.
-  TimePoint discovery_end_time_;
+  TimePoint discovery_end_time_ = never;
   BootId boot_id_;
   RecentBoots recent_boots_;
   TimerQueue::TimerId timer_;
   bool is_discovering_ = true;
   bool has_earlier_state_ = false;
-  /// The value under `marker_key`.
+  /// The `History` message in the table.
   std::optional<Bytes> marker_;
 };
 

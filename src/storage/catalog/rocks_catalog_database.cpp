@@ -1,0 +1,286 @@
+#include "storage/catalog/rocks_catalog_database.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include "base/batch_thread.h"
+#include "storage/catalog/transaction_runner.h"
+#include "storage/file_system.h"
+
+namespace zephyr {
+namespace {
+
+using storage::TransactionRunner;
+
+/// There are up to two. A start replays this much of the write-ahead log for each.
+constexpr size_t memtable_bytes = size_t{16} << 20;
+/// Includes the indexes and filters of the files.
+constexpr size_t block_cache_bytes = size_t{64} << 20;
+constexpr size_t max_manifest_bytes = size_t{4} << 20;
+constexpr int max_open_file_count = 64;
+constexpr double filter_bits_per_key = 10;
+/// Between attempts to open a database that is not writable.
+constexpr Duration reopen_interval = 1s;
+
+/// `RocksStore` logs the failures itself.
+class NullLogger final : public rocksdb::Logger {
+ public:
+  using Logger::Logv;
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+rocksdb::Options create_database_options() {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.info_log = std::make_shared<NullLogger>();
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.write_buffer_size = memtable_bytes;
+  options.max_manifest_file_size = max_manifest_bytes;
+  options.max_open_files = max_open_file_count;
+  options.max_file_opening_threads = 1;
+  options.allow_fallocate = false;
+  options.level_compaction_dynamic_level_bytes = true;
+  // The entries are packed, and mostly checksums and sizes.
+  options.compression = rocksdb::kNoCompression;
+  // The default silently drops the synced records after a damaged one.
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(block_cache_bytes, /*num_shard_bits=*/0);
+  table.cache_index_and_filter_blocks = true;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  return options;
+}
+
+ByteSpan from_slice(const rocksdb::Slice& slice) {
+  return to_byte_span(slice.ToStringView());
+}
+
+/// Only `try_commit_writes` may run beside the reads.
+class RocksStore final : public storage::SortedStore {
+ public:
+  RocksStore(std::filesystem::path directory, DamageReport& damage_report)
+      : directory_(std::move(directory)), damage_report_(damage_report) {
+    open_database();
+    discard_if_damaged();
+    if (!database_ && !is_empty_) {
+      throw std::runtime_error(
+          fmt::format("cannot use the catalog database in {}: {}", directory_.string(), error_));
+    }
+  }
+
+  /// RocksDB accepts no write after a failed one.
+  void reopen_after_failure() {
+    if (!is_writable_ && !is_damaged_ && std::chrono::steady_clock::now() >= reopen_time_) {
+      open_database();
+    }
+  }
+
+  std::optional<Bytes> find_value(std::string_view key) override {
+    if (is_empty_) {
+      return std::nullopt;
+    }
+    rocksdb::PinnableSlice value;
+    rocksdb::DB& database = get_database();
+    const rocksdb::Status status = database.Get({}, database.DefaultColumnFamily(), key, &value);
+    if (status.IsNotFound()) {
+      return std::nullopt;
+    }
+    check_read(status);
+    return to_bytes(from_slice(value));
+  }
+
+  void scan_range(std::string_view first, std::string_view end, Visitor visitor) override {
+    if (is_empty_) {
+      return;
+    }
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions options;
+    options.iterate_upper_bound = &upper_bound;
+    const std::unique_ptr<rocksdb::Iterator> entry(get_database().NewIterator(options));
+    entry->Seek(first);
+    while (entry->Valid() && visitor(entry->key().ToStringView(), from_slice(entry->value()))) {
+      entry->Next();
+    }
+    check_read(entry->status());
+  }
+
+  bool try_commit_writes(const storage::SortedWrites& writes) override {
+    if (!is_writable_) {
+      return false;
+    }
+    rocksdb::WriteBatch batch;
+    for (const auto& [key, value] : writes) {
+      if (!check_status(value ? batch.Put(key, to_string_view(*value)) : batch.Delete(key))) {
+        return false;
+      }
+    }
+    rocksdb::WriteOptions options;
+    options.sync = true;
+    is_writable_ = check_status(database_->Write(options, &batch));
+    return is_writable_;
+  }
+
+  bool discard_if_damaged() override {
+    if (!std::exchange(is_damaged_, false)) {
+      return false;
+    }
+    database_.reset();
+    is_writable_ = false;
+    is_empty_ = true;
+    if (damage_report_.try_set_aside_file(directory_, error_)) {
+      open_database();
+    } else {
+      reopen_time_ = std::chrono::steady_clock::time_point::max();
+    }
+    return true;
+  }
+
+ private:
+  void open_database() {
+    database_.reset();
+    reopen_time_ = std::chrono::steady_clock::now() + reopen_interval;
+    rocksdb::DB* database = nullptr;
+    is_writable_ = check_status(rocksdb::DB::Open(options_, directory_, &database));
+    if (is_writable_) {
+      restrict_to_owner(directory_);
+      std::error_code error;
+      for (std::filesystem::directory_iterator file(directory_, error), end; file != end;
+           file.increment(error)) {
+        restrict_to_owner(file->path());
+      }
+      error_.clear();
+    }
+    is_empty_ =
+        is_empty_ && !is_writable_ && options_.env->FileExists(directory_ / "CURRENT").IsNotFound();
+    // Opening writes new files, so it fails on a full disk.
+    if (!is_writable_ && !is_damaged_ && !is_empty_) {
+      check_status(rocksdb::DB::OpenForReadOnly(options_, directory_, &database));
+    }
+    database_.reset(database);
+  }
+
+  rocksdb::DB& get_database() {
+    if (!database_) {
+      throw storage::TransactionError("the database is not open");
+    }
+    return *database_;
+  }
+
+  /// Returns whether `status` is a success. An I/O error is no damage, unless a file is missing.
+  bool check_status(const rocksdb::Status& status) {
+    if (status.ok()) {
+      return true;
+    }
+    const std::lock_guard lock(error_mutex_);
+    if (is_damaged_) {
+      return false;
+    }
+    is_damaged_ = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound() ||
+                  status.IsInvalidArgument() || status.IsNotSupported();
+    if (std::exchange(error_, status.ToString()).empty() && !is_damaged_) {
+      spdlog::error("the catalog database in {} has failed: {}", directory_.string(), error_);
+    }
+    return false;
+  }
+
+  void check_read(const rocksdb::Status& status) {
+    if (!check_status(status)) {
+      throw storage::TransactionError(status.ToString());
+    }
+  }
+
+  std::filesystem::path directory_;
+  DamageReport& damage_report_;
+  rocksdb::Options options_ = create_database_options();
+  std::unique_ptr<rocksdb::DB> database_;
+  std::mutex error_mutex_;
+  /// The last one since the database was opened for writing.
+  std::string error_;
+  std::chrono::steady_clock::time_point reopen_time_;
+  bool is_writable_ = false;
+  bool is_damaged_ = false;
+  /// There is no database yet, because the disk has not accepted one.
+  bool is_empty_ = true;
+};
+
+class RocksCatalogDatabase final : public CatalogDatabase {
+ public:
+  RocksCatalogDatabase(std::filesystem::path directory, DamageReport& damage_report,
+                       PostCompletion post)
+      : store_(std::move(directory), damage_report), post_(std::move(post)) {}
+
+  ~RocksCatalogDatabase() override {
+    const std::lock_guard lock(stop_mutex_);
+    is_stopping_ = true;
+  }
+
+  void start_transaction(Transaction transaction, SyncMode mode, Callback callback) override {
+    transaction_thread_.submit_operation([this, transaction = std::move(transaction), mode,
+                                          callback = std::move(callback)]() mutable {
+      runner_.run_transaction(transaction, mode, std::move(callback));
+    });
+    transaction_thread_.enable_idle_batches();
+  }
+
+  TransactionStatus run_transaction(const Transaction& transaction) override {
+    return runner_.run_and_commit(transaction);
+  }
+
+ private:
+  using Task = std::function<void()>;
+
+  /// An empty batch repeats a failed commit.
+  void run_tasks(std::vector<Task>& batch) {
+    for (Task& task : batch) {
+      std::exchange(task, {})();
+    }
+    if (!runner_.is_committing() && (batch.empty() || runner_.needs_commit())) {
+      store_.reopen_after_failure();
+      if (const storage::SortedWrites* writes = runner_.start_commit()) {
+        sync_thread_.submit_operation(writes);
+      }
+    }
+    if (auto completions = runner_.take_completions(); !completions.empty()) {
+      post_([completions = std::move(completions)](TimePoint now) {
+        for (const TransactionRunner::Completion& completion : completions) {
+          completion.callback(completion.status, now);
+        }
+      });
+    }
+  }
+
+  void commit_writes(const std::vector<const storage::SortedWrites*>& batch) {
+    const bool is_synced = store_.try_commit_writes(*batch.front());
+    const std::lock_guard lock(stop_mutex_);
+    if (!is_stopping_) {
+      transaction_thread_.submit_operation([this, is_synced] { runner_.finish_commit(is_synced); });
+    }
+  }
+
+  RocksStore store_;
+  TransactionRunner runner_{store_};
+  PostCompletion post_;
+  /// `transaction_thread_` ends first, and must get no further task then.
+  std::mutex stop_mutex_;
+  bool is_stopping_ = false;
+  BatchThread<const storage::SortedWrites*> sync_thread_{
+      "catalog-sync", std::bind_front(&RocksCatalogDatabase::commit_writes, this)};
+  BatchThread<Task> transaction_thread_{"catalog",
+                                        std::bind_front(&RocksCatalogDatabase::run_tasks, this)};
+};
+
+}  // namespace
+
+std::unique_ptr<CatalogDatabase> open_catalog_database(std::filesystem::path directory,
+                                                       DamageReport& damage_report,
+                                                       PostCompletion post) {
+  return std::make_unique<RocksCatalogDatabase>(std::move(directory), damage_report,
+                                                std::move(post));
+}
+
+}  // namespace zephyr

@@ -1,0 +1,122 @@
+#include <gtest/gtest.h>
+
+#include "storage/catalog/test_records.h"
+#include "storage/storage_cluster.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// One shard with the members 0 to 2.
+class CatchUpTest : public testing::Test {
+ protected:
+  static RecordKey get_key(size_t stream_index) {
+    return get_record_key(make_stream_name(fmt::format("show{}", stream_index)));
+  }
+
+  void run_transaction(size_t site, const std::function<void(RecordStore&)>& body) {
+    cluster.get_node(site).catalog.run_transaction([&](WriteBuffer& buffer) {
+      RecordStore records(buffer, 0s);
+      body(records);
+    });
+  }
+
+  /// Adds entries to the disks of the members from `first_site` on.
+  void add_entries(size_t first_site, size_t stream_count, uint32_t first_index,
+                   uint32_t end_index) {
+    for (size_t site = first_site; site < cluster.get_site_count(); ++site) {
+      run_transaction(site, [&](RecordStore& records) {
+        for (size_t index = 0; index < stream_count; ++index) {
+          const RecordKey key = get_key(index);
+          records.merge_record(key, make_typical_record(key.stream, first_index, end_index));
+        }
+      });
+    }
+  }
+
+  std::map<RecordKey, uint64_t> read_digests(size_t site) {
+    std::map<RecordKey, uint64_t> digests;
+    run_transaction(site, [&](RecordStore& records) {
+      records.scan_records({}, [&](const RecordKey& key, const RecordSummary& summary) {
+        return digests.emplace(key, summary.digest).second;
+      });
+    });
+    return digests;
+  }
+
+  /// Restarts member 0, and returns the bytes that all nodes send until it votes.
+  uint64_t measure_catch_up() {
+    cluster.kill_node(0);
+    const uint64_t sent_bytes = cluster.sent_bytes;
+    cluster.start_node(0);
+    wait_for_recovery();
+    return cluster.sent_bytes - sent_bytes;
+  }
+
+  void wait_for_recovery() {
+    for (const TimePoint deadline = cluster.now + 60s;
+         !cluster.get_node(0).storage->is_recovered() && cluster.now < deadline;) {
+      cluster.run_for(5ms);
+    }
+    EXPECT_TRUE(cluster.get_node(0).storage->is_recovered());
+    EXPECT_TRUE(read_digests(0) == read_digests(1));
+  }
+
+  StorageCluster cluster{{.retention_age = 0s}, /*region_count=*/1, /*sites_per_region=*/3};
+};
+
+TEST_F(CatchUpTest, MemberThatMissedNothingReadsNoEntry) {
+  add_entries(0, 100, 0, 1800);
+  const uint64_t read_bytes = cluster.get_node(0).catalog.get_read_bytes();
+  // A digest of 8 bytes for each record and peer.
+  EXPECT_LT(measure_catch_up(), 3000);
+  EXPECT_LT(cluster.get_node(0).catalog.get_read_bytes() - read_bytes, 30'000);
+}
+
+TEST_F(CatchUpTest, TransfersOnlyTheExtentsThatHaveChanged) {
+  add_entries(0, 100, 0, 1800);
+  add_entries(0, 1, 0, 129'600);
+  add_entries(1, 1, 129'600, 129'630);
+  // The record has 2.5 MB.
+  EXPECT_LT(measure_catch_up(), 30'000);
+}
+
+TEST_F(CatchUpTest, EmptyDiskGetsManyShortRecordsAndALongOneBeforeItVotes) {
+  add_entries(1, 10'000, 0, 2);
+  add_entries(1, 40, 0, 1000);
+  add_entries(1, 1, 0, 300'000);
+  cluster.loss_ratio = 0.01;
+  measure_catch_up();
+  EXPECT_EQ(cluster.get_metric(0, "storage_catalog_entries"), 300'000 + 39 * 1000 + 9960 * 2);
+}
+
+TEST_F(CatchUpTest, StaleDiskWithManyRecordsGetsChangesInAllRanges) {
+  add_entries(0, 10'000, 0, 1);
+  add_entries(1, 100, 1, 2);
+  EXPECT_LT(measure_catch_up(), 250'000);
+}
+
+TEST_F(CatchUpTest, MemberThatLosesItsDatabaseStopsVotingUntilItHasCaughtUp) {
+  const StreamName name = make_stream_name("show");
+  cluster.upload_segment(1, name, 0);
+  cluster.run_for(1s);
+  cluster.get_node(0).catalog.simulate_damage();
+  EXPECT_EQ(cluster.list_segments(0, name).value().size(), 1);
+  EXPECT_FALSE(cluster.get_node(0).storage->is_recovered());
+  EXPECT_EQ(cluster.get_metric(0, "storage_catalog_entries"), 0);
+  wait_for_recovery();
+  cluster.kill_node(2);
+  EXPECT_EQ(cluster.list_segments(0, name).value().size(), 1);
+}
+
+TEST(LoneCatalogMemberTest, RebuildsADamagedDatabaseFromItsStore) {
+  StorageCluster cluster({}, /*region_count=*/1, /*sites_per_region=*/1);
+  const StreamName name = make_stream_name("show");
+  cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  cluster.get_node(0).catalog.simulate_damage();
+  EXPECT_FALSE(cluster.list_segments(0, name));
+  EXPECT_EQ(cluster.list_segments(0, name).value().size(), 1);
+}
+
+}  // namespace
+}  // namespace zephyr::storage
