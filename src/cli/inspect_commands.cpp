@@ -55,10 +55,12 @@ void print_storage_status(const json& storage) {
   const uint64_t unstored_count = storage.at("unstored_segments");
   fmt::print("its store is {}{}\n", storage.at("store_writable") ? "writable" : "full or failing",
              unstored_count == 0 ? "" : "; RECORDING FAILS: no store accepts new segments");
-  fmt::print("segments: {} lost, {} only in memory, {} only in this region\n",
+  const bool is_counting = storage.value("is_counting_segments", false);
+  fmt::print("segments: {} lost, {} only in memory, {}\n",
              storage.at("lost_segments").dump(),
              storage.value("memory_only_segments", unstored_count),
-             storage.at("single_region_segments").dump());
+             is_counting ? "still counting those with one copy"
+                         : storage.at("single_region_segments").dump() + " only in this region");
   if (const auto count = storage.value<uint64_t>("unreachable_segments", 0); count != 0) {
     fmt::print("{} of these have NO REACHABLE COPY; start the absent nodes before removing any\n",
                count);

@@ -149,10 +149,13 @@ Result<void> validate_repair_progress(const Configuration& current, const Topolo
   if (current.topology.cells.size() == 1) {
     return {};
   }
-  const bool has_unreachable_segments =
-      std::ranges::any_of(current.topology.list_nodes(), [&](NodeId node) {
-        return view.find_node_status(node).value_or(NodeStatus{}).has_unreachable_segments;
-      });
+  const auto has_any_node = [&](bool NodeStatus::* flag) {
+    return std::ranges::any_of(current.topology.list_nodes(), [&](NodeId node) {
+      return view.find_node_status(node).value_or(NodeStatus{}).*flag;
+    });
+  };
+  const bool has_unreachable_segments = has_any_node(&NodeStatus::has_unreachable_segments);
+  const bool is_counting_segments = has_any_node(&NodeStatus::is_counting_segments);
   for (const NodeId node : current.target.list_nodes()) {
     if (target.find_node(node)) {
       continue;
@@ -163,6 +166,12 @@ Result<void> validate_repair_progress(const Configuration& current, const Topolo
       return make_error(
           "{} is not running, and some segments have no reachable copy; start it, or if it is lost "
           "for good, use `zephyr topology apply --force`",
+          label);
+    }
+    if (!status && is_counting_segments) {
+      return make_error(
+          "{} is not running, and the catalog is still counting the segments that have no "
+          "reachable copy; retry later",
           label);
     }
     if (status && status->is_repair_pending) {

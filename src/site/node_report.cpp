@@ -72,6 +72,7 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_founding_digest(status.founding_digest);
   output->set_is_repair_pending(status.is_repair_pending);
   output->set_has_unreachable_segments(status.has_unreachable_segments);
+  output->set_is_counting_segments(status.is_counting_segments);
 }
 
 NodeStatus from_proto(const proto::site::NodeStatus& status) {
@@ -93,7 +94,8 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .configuration_version = status.configuration_version(),
           .founding_digest = status.founding_digest(),
           .is_repair_pending = status.is_repair_pending(),
-          .has_unreachable_segments = status.has_unreachable_segments()};
+          .has_unreachable_segments = status.has_unreachable_segments(),
+          .is_counting_segments = status.is_counting_segments()};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {

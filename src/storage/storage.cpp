@@ -317,6 +317,7 @@ StorageStatus Storage::get_status() const {
           .single_region_segment_count =
               components_->repairer.get_single_region_count() + unreachable_count,
           .unreachable_segment_count = unreachable_count,
+          .is_counting_segments = components_->unreachable_segments.is_counting(),
           .unreachable_cell_count = components_->unreachable_cell_count,
           .unrepairable_segment_count = components_->repairer.get_refused_count()};
 }

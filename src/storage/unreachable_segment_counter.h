@@ -17,6 +17,10 @@ class UnreachableSegmentCounter {
   void handle_network_change(TimePoint now);
 
   [[nodiscard]] uint64_t get_count() const { return total_count_; }
+  /// The count may lack extents that the running scan has not reached.
+  [[nodiscard]] bool is_counting() const {
+    return !changed_nodes_.empty() && replica_.get_entry_count() > 0;
+  }
 
  private:
   /// The entries of one extent that have an absent holder.

@@ -48,6 +48,8 @@ struct NodeStatus {
   bool is_repair_pending = false;
   /// The node's catalog has segments that only absent stores can have.
   bool has_unreachable_segments = false;
+  /// `has_unreachable_segments` does not reflect the last arrival or departure of a node yet.
+  bool is_counting_segments = false;
 
   /// The site's other nodes take over the node's streams and transit.
   [[nodiscard]] bool is_bypassed() const { return is_slow || is_draining; }

@@ -36,7 +36,16 @@ class StoreRemovalTest : public testing::Test {
   static constexpr NodeId remote_node{SiteId{3}, 0};
   static constexpr NodeId ingest_node{SiteId{4}, 0};
 
-  StoreRemovalTest() { workload_.run_until(25s); }
+  explicit StoreRemovalTest(SimulationConfig config = {})
+      : workload_(complete_config(std::move(config)), scenario_) {
+    workload_.run_until(25s);
+  }
+
+  [[nodiscard]] SimulationConfig complete_config(SimulationConfig config) const {
+    config.step_interval = 2ms;
+    config.initial_topology = create_topology(scenario_);
+    return config;
+  }
 
   static Topology create_topology(const Scenario& scenario) {
     Topology topology = scenario.make_topology();
@@ -63,8 +72,7 @@ class StoreRemovalTest : public testing::Test {
   }
 
   const Scenario scenario_ = parse_scenario(store_network, "stores");
-  SimulatedWorkload workload_{
-      {.step_interval = 2ms, .initial_topology = create_topology(scenario_)}, scenario_};
+  SimulatedWorkload workload_;
   Simulation& simulation_ = workload_.get_simulation();
 };
 
@@ -103,6 +111,25 @@ TEST_F(StoreRemovalTest, RefusesToRemoveBothStoppedHoldersButAcceptsOne) {
   simulation_.restart_node(remote_node);
   simulation_.run_for(5s);
   EXPECT_EQ(shrink_topology(4), "");
+}
+
+class SlowDiskStoreRemovalTest : public StoreRemovalTest {
+ protected:
+  SlowDiskStoreRemovalTest()
+      : StoreRemovalTest({.min_disk_latency = 100ms, .max_disk_latency = 100ms}) {}
+};
+
+TEST_F(SlowDiskStoreRemovalTest, RefusesToRemoveStoppedHoldersWhileTheirSegmentsAreCounted) {
+  simulation_.kill_node(ingest_node);
+  simulation_.kill_node(remote_node);
+  std::set<std::string> messages;
+  for (const Duration end = simulation_.get_time() + 3s; simulation_.get_time() < end;) {
+    simulation_.run_for(10ms);
+    messages.insert(shrink_topology(3));
+    ASSERT_FALSE(messages.contains(""));
+  }
+  EXPECT_THAT(messages, testing::Contains(HasSubstr("the catalog is still counting")));
+  EXPECT_THAT(messages, testing::Contains(HasSubstr("some segments have no reachable copy")));
 }
 
 }  // namespace

@@ -56,6 +56,7 @@ json describe_storage(const StorageStatus& status) {
           {"lost_segments", status.lost_segment_count},
           {"single_region_segments", status.single_region_segment_count},
           {"unreachable_segments", status.unreachable_segment_count},
+          {"is_counting_segments", status.is_counting_segments},
           {"unreachable_cells", status.unreachable_cell_count},
           {"unrepairable_segments", status.unrepairable_segment_count}};
 }

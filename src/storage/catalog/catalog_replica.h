@@ -31,6 +31,7 @@ class CatalogReplica {
   [[nodiscard]] bool is_recovered() const { return recovery_.is_recovered(); }
   /// A shard does not vote yet, and needs no absent member to get there.
   [[nodiscard]] bool is_catching_up() const { return recovery_.is_catching_up(); }
+  [[nodiscard]] uint64_t get_entry_count() const { return table_.get_entry_count(); }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
