@@ -73,13 +73,11 @@ playlist by about 100 ms. No player saw that, since none reloads after `EXT-X-EN
 | Leave the last entry as it ended, as a late part did | Not built: every change of broadcast would have the hole that stalled hls.js. |
 | An entry of filler between broadcasts | Not built: it shows an earlier keyframe, and adds a frame to every copy. |
 | End every recording with the 100 ms | Not built: each `ffmpeg -c copy` of a finished recording would gain silence. |
-| End only a reloaded playlist that can continue with them | Chosen. `close_part` computes the boundary without the next segment, for broadcasts and late parts alike. |
+| End only a reloaded playlist that can continue with them | The first version. `close_part` computes the boundary without the next segment, for broadcasts and late parts alike. The original URL still got the longer entry once the next broadcast had ended. |
+| For ffmpeg the silence starts the next broadcast's first entry, and every other client gets the padded entry at once | No entry changed, in 100 random recordings. But every recording that another client downloaded gained up to 106 ms of silence (`test_mp4_copy_keeps_presentation_times`). |
+| **The same, but only browsers get the padded entry** | **Chosen.** Only hls.js needs it, and a browser plays the recording instead of copying it. Behind a proxy that replaces the `User-Agent`, hls.js gets the hole at a change of broadcast. |
 
-The original URL of a finished stream still gets the longer entry once the next broadcast has ended. That playlist is of the type VOD, which no player reloads, and the URL of the shorter entry stays valid.
-One more option was built and dropped (`experiments/playlist-spacing.patch`): for ffmpeg the silence starts the next broadcast's first entry, and other players get the padded entry at once.
-No entry then changes, in 100 random recordings. But every recording that another client downloads gains up to 106 ms of silence (`test_mp4_copy_keeps_presentation_times`), and
-one case of `test_broadcast_replays_whole` lasted 12.502 s against a limit of 12.5 s. The form for ffmpeg passed all tests, but it lacks the aligned end that hls.js needs.
- The filler after a final gap gives its number to the next broadcast.
+The filler after a final gap gives its number to the next broadcast.
 
 ## Playlists of stored segments
 

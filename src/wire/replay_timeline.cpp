@@ -267,6 +267,7 @@ JoinedEntry close_entry(TimelineState& state, const SegmentGroup& group,
   assign_references(state, group, entry);
   assign_sources(state, group, selection, entry);
   assign_intervals(state, group, next, entry);
+  entry.numbered_duration = entry.duration;
   for (size_t index = 0; index < target_durations.size(); ++index) {
     state.sequence_numbers[index] += count_slices(entry.duration, target_durations[index]);
   }
@@ -347,7 +348,9 @@ std::optional<JoinedEntry> append_to_timeline(TimelineState& state, const Timeli
 }
 
 JoinedEntry finish_timeline(TimelineState state, AudioSelection selection) {
+  TimelineState continued_state = state;
   JoinedEntry entry = close_entry(state, SegmentGroup(state.open_segments), nullptr, selection);
+  entry.numbered_duration = close_part(continued_state, selection).duration;
   entry.is_open = true;
   return entry;
 }

@@ -72,6 +72,8 @@ struct JoinedEntry {
   TrackMap<Duration> end_times;
   /// In whole milliseconds, without drift in the sum.
   Duration duration{};
+  /// Decides the number of slices. It has the spacing to a next part even if `duration` lacks it.
+  Duration numbered_duration{};
   /// The entry's own source, or else the last one before it.
   TrackMap<std::optional<TrackSource>> sources;
   /// The stored segments of the group of pictures that the video resumes after a long pause.

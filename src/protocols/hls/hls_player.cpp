@@ -9,7 +9,7 @@ HlsPlayer parse_hls_player(std::string_view user_agent) {
   constexpr int first_seeking_version = 62;
   const auto version = parse_user_agent_version(user_agent, "Lavf/");
   if (!version) {
-    return {};
+    return {.needs_aligned_tracks = is_browser_user_agent(user_agent)};
   }
   return {.seeks_in_mp4 = version->first >= first_seeking_version,
           .plays_mp3_from_mp4 = true,

@@ -45,6 +45,18 @@ HlsSegmentPlan plan_filler(const JoinedEntry& entry, const TrackSources& sources
   return plan;
 }
 
+PartSpacing select_part_spacing(const HlsRecording& recording, const HlsPlaylistOptions& options) {
+  if (options.is_reloaded) {
+    return PartSpacing::trailing;
+  }
+  // A copy of a finished recording gains no silence at its end.
+  if (!options.player.needs_aligned_tracks) {
+    return PartSpacing::leading;
+  }
+  return recording.generations.last == GenerationRange().last ? PartSpacing::trailing
+                                                              : PartSpacing::between_broadcasts;
+}
+
 /// Three days make 130,000 entries, so this appends to one buffer.
 class PlaylistWriter {
  public:
@@ -86,7 +98,7 @@ class PlaylistWriter {
     const bool is_gap = !std::ranges::all_of(segments, has_media);
     // Without `MediaInfo`, a segment has no place in the timeline of an initialization segment.
     plan.is_gap = plan.start_times.empty() && (is_gap || !options_.format.is_transport_stream);
-    append_slices(plan, entry.duration, is_gap || plan.is_gap);
+    append_slices(plan, entry, is_gap || plan.is_gap);
     has_media_ |= !is_gap && !plan.is_gap;
     leading_gap_duration_ += has_media_ ? 0s : entry.duration;
     final_filler_.reset();
@@ -136,11 +148,11 @@ class PlaylistWriter {
     return codec == Codec::mp3 && !options_.player.plays_mp3_from_mp4;
   }
 
-  void append_slices(HlsSegmentPlan& plan, Duration duration, bool is_gap) {
-    const int64_t slice_count = count_slices(duration, target_);
+  void append_slices(HlsSegmentPlan& plan, const JoinedEntry& entry, bool is_gap) {
+    const int64_t slice_count = count_slices(entry.numbered_duration, target_);
     Duration start_offset{};
     for (int64_t remaining_count = slice_count; remaining_count-- > 0;) {
-      const Duration end_offset = duration - remaining_count * target_;
+      const Duration end_offset = entry.duration - remaining_count * target_;
       if (slice_count > 1) {
         plan.slice = {start_offset, remaining_count > 0 ? std::optional(end_offset) : std::nullopt};
       }
@@ -242,7 +254,8 @@ std::string format_hls_playlist(HlsRecording recording, const HlsPlaylistOptions
   }
   PlaylistWriter writer(recording, options);
   visit_hls_entries(recording, options.format.select_audio(options.player),
-                    std::bind_front(&PlaylistWriter::append_entry, &writer), options.is_reloaded);
+                    std::bind_front(&PlaylistWriter::append_entry, &writer),
+                    select_part_spacing(recording, options));
   return writer.take_playlist();
 }
 

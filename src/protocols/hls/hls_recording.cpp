@@ -34,10 +34,17 @@ bool has_media(const TimelineEntry& entry) {
 }
 
 void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
-                       const HlsEntryVisitor& visit, bool is_reloaded) {
+                       const HlsEntryVisitor& visit, PartSpacing spacing) {
   TimelineState state = recording.trimmed_state;
   const uint64_t trimmed_count = state.segment_count;
-  const auto visit_if_selected = [&](const JoinedEntry& entry) {
+  // The previous entry as it was visited, and as the timeline has ended it.
+  std::optional<std::pair<JoinedEntry, JoinedEntry>> unspaced_entry;
+  const auto visit_if_selected = [&](JoinedEntry entry) {
+    if (const auto previous = std::exchange(unspaced_entry, std::nullopt);
+        previous && !entry.segment_start_times.empty()) {
+      entry.start_times.audio = std::min(entry.start_times.audio, previous->first.end_times.audio);
+      entry.duration += std::max(previous->second.duration - previous->first.duration, Duration());
+    }
     if (entry.first_position >= trimmed_count &&
         recording.generations.contains(entry.first_id.generation)) {
       visit(entry,
@@ -45,24 +52,27 @@ void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
                                        std::max<size_t>(entry.segment_start_times.size(), 1)));
     }
   };
-  bool was_selected = false;
+  bool was_selected = !state.open_segments.empty() &&
+                      recording.generations.contains(state.open_segments.back().id.generation);
   for (const TimelineEntry& segment : recording.timeline) {
     const bool is_selected = recording.generations.contains(segment.info.id.generation);
-    // Neither a broadcast that the playlist omits nor a late part changes a final entry.
-    const bool follows_final_entry =
-        std::exchange(was_selected, is_selected) &&
-        (!is_selected || (!is_reloaded && segment.is_late && starts_next_part(state, segment)));
-    if (follows_final_entry) {
-      JoinedEntry entry = finish_timeline(state, selection);
-      entry.is_open = false;
-      visit_if_selected(entry);
+    const bool omits_spacing = spacing == PartSpacing::leading ||
+                               (spacing == PartSpacing::between_broadcasts && segment.is_late);
+    std::optional<JoinedEntry> final_entry;
+    if (std::exchange(was_selected, is_selected) &&
+        (!is_selected || (omits_spacing && starts_next_part(state, segment)))) {
+      final_entry = finish_timeline(state, selection);
+      final_entry->is_open = false;
     }
-    if (const auto entry = append_to_timeline(state, segment, selection);
-        entry && !follows_final_entry) {
-      visit_if_selected(*entry);
+    if (const auto entry = append_to_timeline(state, segment, selection)) {
+      visit_if_selected(final_entry.value_or(*entry));
+      if (final_entry && is_selected && spacing == PartSpacing::leading) {
+        unspaced_entry = {*final_entry, *entry};
+      }
     }
   }
-  if (was_selected && is_reloaded && recording.generations.last == GenerationRange().last) {
+  if (was_selected && spacing == PartSpacing::trailing &&
+      recording.generations.last == GenerationRange().last) {
     JoinedEntry entry = close_part(state, selection);
     entry.is_open = true;
     visit_if_selected(entry);

@@ -26,10 +26,19 @@ bool has_media(const TimelineEntry& entry);
 /// Gets an entry and its stored segments.
 using HlsEntryVisitor = std::function<void(const JoinedEntry&, std::span<const TimelineEntry>)>;
 
+/// Which entry has the spacing between two parts, so that a later part changes no earlier entry.
+enum class PartSpacing : uint8_t {
+  /// The last entry of a part, already while a later broadcast can follow.
+  trailing,
+  /// The first entry of the next part. The recording ends with its last frames.
+  leading,
+  /// As `trailing`, but none before a late part. For a playlist that no broadcast can continue.
+  between_broadcasts,
+};
+
 /// Visits the entries of `recording.generations` in order, except one that is partly trimmed.
-/// If `is_reloaded` and a later broadcast can follow, the last entry already ends as it will then.
 void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
-                       const HlsEntryVisitor& visit, bool is_reloaded = false);
+                       const HlsEntryVisitor& visit, PartSpacing spacing = PartSpacing::leading);
 
 /// A URL outlasts the references and the sources that it names. This removes the references of
 /// `plan` if one has no media in `recording`. It replaces each such source by the nearest one that

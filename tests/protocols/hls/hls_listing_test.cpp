@@ -113,7 +113,7 @@ TEST_F(HlsListingTest, FailsWhileSegmentIsUnavailableAndStatesItsLossAfterward) 
   core_.set_listing(create_listing(timeline));
   EXPECT_THAT(read_response(request_playlist()),
               AllOf(StartsWith("HTTP/1.0 200"), HasSubstr("Zephyr-Lost-Segments: 1\r\n"),
-                    HasSubstr("#EXT-X-GAP\n#EXTINF:2.000,\n2-")));
+                    HasSubstr("#EXT-X-GAP\n#EXTINF:2.100,\n2-")));
   EXPECT_THAT(read_response(request_playlist("?generation=2")), StartsWith("HTTP/1.0 410"));
 }
 

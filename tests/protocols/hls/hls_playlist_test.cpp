@@ -298,11 +298,52 @@ TEST(HlsPlaylistTest, KnownIssueBrowserGetsAudioAfterPinnedMp3) {
   expect_known_issue([&] { EXPECT_EQ(generation, 3); });
 }
 
-TEST(HlsPlaylistTest, KnownIssueLaterBroadcastChangesNoEntryAtTheOriginalUrl) {
+TEST(HlsPlaylistTest, LaterBroadcastChangesNoEntryAtTheOriginalUrl) {
   const auto timeline = list_broadcasts(Codec::h264, {Codec::aac, Codec::aac});
-  const ParsedPlaylist ended(format_finished_playlist(std::span(timeline).first(1)).value());
-  const ParsedPlaylist later(format_finished_playlist(timeline).value());
-  expect_known_issue([&] { EXPECT_EQ(later.entries.at(0), ended.entries.at(0)); });
+  for (const char* user_agent : {"", "Mozilla/5.0", "Lavf/59.27.100", "Lavf/62.3.100"}) {
+    const ParsedPlaylist ended(
+        format_finished_playlist(std::span(timeline).first(1), user_agent).value());
+    const ParsedPlaylist later(format_finished_playlist(timeline, user_agent).value());
+    EXPECT_EQ(later.entries.at(0), ended.entries.at(0)) << user_agent;
+  }
+}
+
+TEST(HlsPlaylistTest, NeitherALaterPartNorATrimChangesAnEntryAtTheOriginalUrl) {
+  size_t compared_count = 0;
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    const std::vector<TimelineEntry> timeline = create_random_timeline(seed, 100);
+    HlsPlaylistOptions options =
+        open_playlist(timeline, {.ends_in_gap = true, .needs_aligned_tracks = seed % 2 == 0});
+    options.is_reloaded = false;
+    const ParsedPlaylist later(format_hls_playlist({timeline}, options));
+    for (size_t count = 1; count < timeline.size(); ++count) {
+      if (timeline[count].info.id.generation != timeline[count - 1].info.id.generation) {
+        const ParsedPlaylist ended(
+            format_hls_playlist({std::span(timeline).first(count)}, options));
+        ASSERT_THAT(ended.entries, testing::IsSubsetOf(later.entries)) << seed;
+        HlsRecording trimmed = trim_recording(timeline, count);
+        trimmed.is_running = false;
+        ASSERT_THAT(ParsedPlaylist(format_hls_playlist(trimmed, options)).entries,
+                    testing::IsSubsetOf(later.entries))
+            << seed;
+        ++compared_count;
+      }
+    }
+  }
+  EXPECT_GT(compared_count, 100);
+}
+
+TEST(HlsPlaylistTest, AudioAndDurationsCoverTheSpacingInEitherEntry) {
+  const auto timeline = list_broadcasts(Codec::h264, {Codec::aac, Codec::aac});
+  for (const PartSpacing spacing : {PartSpacing::leading, PartSpacing::between_broadcasts}) {
+    std::vector<JoinedEntry> entries;
+    visit_hls_entries(
+        {timeline}, AudioSelection::all,
+        [&](const JoinedEntry& entry, auto) { entries.push_back(entry); }, spacing);
+    ASSERT_EQ(entries.size(), 2);
+    EXPECT_EQ(entries[1].start_times.audio, entries[0].end_times.audio);
+    EXPECT_EQ(entries[0].duration + entries[1].duration, 4100ms);
+  }
 }
 
 TEST(HlsPlaylistTest, RefusesInvalidFormat) {
