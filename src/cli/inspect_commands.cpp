@@ -56,8 +56,7 @@ void print_storage_status(const json& storage) {
   fmt::print("its store is {}{}\n", storage.at("store_writable") ? "writable" : "full or failing",
              unstored_count == 0 ? "" : "; RECORDING FAILS: no store accepts new segments");
   const bool is_counting = storage.value("is_counting_segments", false);
-  fmt::print("segments: {} lost, {} only in memory, {}\n",
-             storage.at("lost_segments").dump(),
+  fmt::print("segments: {} lost, {} only in memory, {}\n", storage.at("lost_segments").dump(),
              storage.value("memory_only_segments", unstored_count),
              is_counting ? "still counting those with one copy"
                          : storage.at("single_region_segments").dump() + " only in this region");

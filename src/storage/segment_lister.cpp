@@ -180,11 +180,9 @@ void SegmentLister::start_probe(const ListingPtr& listing, TimePoint now) {
   }
   const CatalogRead& catalog = listing->catalog;
   missing_quorum_count_ += catalog.has_quorum ? 0 : 1;
-  const size_t member_count =
-      context_.catalog.get_shard_map().get_members(listing->request.name).size();
-  listing->is_provisional =
-      !catalog.has_quorum ||
-      (catalog.has_older_release && catalog.voters.size() < get_write_quorum_size(member_count));
+  const std::optional<NodeId> proposer = context_.find_sole_proposer(listing->request.name);
+  listing->is_provisional = !catalog.has_quorum || (catalog.has_older_release && proposer &&
+                                                    !catalog.voters.contains(*proposer));
   listing->is_partial = !catalog.has_quorum && !catalog.has_older_release;
   if (listing->is_partial && !listing->request.allows_partial) {
     send_result({listing->request.request, std::unexpected(describe_missing_quorum(*listing))});
@@ -198,7 +196,7 @@ void SegmentLister::start_probe(const ListingPtr& listing, TimePoint now) {
     return !try_refuse_size(*weak.lock(),
                             answers.copies.size() + answers.uncommitted_copies.size());
   };
-  probe_stores(context_, listing->request.name, nodes,
+  probe_stores(context_, listing->request.name, nodes, /*needs_checksums=*/!listing->is_provisional,
                std::shared_ptr<const CatalogRecord>(listing, &catalog.record), should_continue,
                guard_callback(listing, std::bind_front(&SegmentLister::handle_answers, this)), now);
 }
@@ -227,9 +225,6 @@ void SegmentLister::handle_answers(const ListingPtr& listing, StoreAnswers answe
     }
     listing->is_partial = listing->is_provisional = true;
   }
-  const bool has_older_release = listing->catalog.has_older_release;
-  // An f418d12 store reports no checksums, so its sole copies wait for repair to commit them.
-  listing->is_provisional |= has_older_release && !listing->answers.unverified_ids.empty();
   if (listing->request.allows_partial && !list_doubtful_ids(*listing).empty()) {
     listing->is_partial = listing->is_provisional = true;
   }
@@ -247,7 +242,7 @@ void SegmentLister::handle_answers(const ListingPtr& listing, StoreAnswers answe
       extend_order(name.get_id(), record, listing->hints).first_excluded_id;
   // An f418d12 ingest node commits no entries.
   if (const CatalogEntries& copies = listing->answers.uncommitted_copies;
-      has_older_release && !copies.empty()) {
+      listing->catalog.has_older_release && !copies.empty()) {
     first_id = std::min(first_id.value_or(copies.begin()->first), copies.begin()->first);
   }
   if (first_id) {

@@ -12,13 +12,28 @@ constexpr size_t max_ranges_per_node = 8;
 /// One page of full extents.
 constexpr size_t min_range_extent_count = 16;
 
+void copy_checksums(const ExtentId& id, const pb::Response& inventory, pb::Response& page) {
+  const auto& indexes = inventory.segment_indexes();
+  for (pb::ListedSegment& segment : *page.mutable_segments()) {
+    if (get_extent_id(from_proto(segment.id())) != id) {
+      continue;
+    }
+    if (const auto offset = std::ranges::find(indexes, segment.id().index()) - indexes.begin();
+        offset < std::min(indexes.size(), inventory.segment_checksums_size())) {
+      segment.set_checksum(inventory.segment_checksums(static_cast<int>(offset)));
+    }
+  }
+}
+
 class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
  public:
-  StoreProbe(StorageContext& context, StreamName name, std::weak_ptr<const CatalogRecord> record,
+  StoreProbe(StorageContext& context, StreamName name, bool needs_checksums,
+             std::weak_ptr<const CatalogRecord> record,
              std::function<bool(const StoreAnswers&)> should_continue,
              std::function<void(StoreAnswers, TimePoint)> callback)
       : context_(context),
         name_(std::move(name)),
+        needs_checksums_(needs_checksums),
         record_(std::move(record)),
         should_continue_(std::move(should_continue)),
         callback_(std::move(callback)) {}
@@ -74,8 +89,38 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
     request.mutable_list_segments()->set_requests_incomplete_segments(true);
     request.mutable_list_segments()->set_requests_ages(true);
     context_.rpc.start_call(range.node, std::move(request), {}, {},
-                            std::bind_front(&StoreProbe::handle_page, shared_from_this(), range),
+                            std::bind_front(&StoreProbe::add_checksums, shared_from_this(), range),
                             now);
+  }
+
+  /// Release f418d12 states checksums only in its inventories.
+  void add_checksums(const Range& range, const Reply& reply, TimePoint now) {
+    const std::shared_ptr<const CatalogRecord> record = record_.lock();
+    absl::btree_set<ExtentId> extent_ids;
+    for (const pb::ListedSegment& segment : reply.response.segments()) {
+      const SegmentId id = from_proto(segment.id());
+      if (needs_checksums_ && record && !segment.has_checksum() && !record->has_bytes(id)) {
+        extent_ids.insert(get_extent_id(id));
+      }
+    }
+    if (extent_ids.empty()) {
+      handle_page(range, reply, now);
+      return;
+    }
+    const auto page = std::make_shared<Reply>(reply.response);
+    const auto pending_count = std::make_shared<size_t>(extent_ids.size());
+    for (const ExtentId& id : extent_ids) {
+      const auto handle_inventory = [self = shared_from_this(), range, id, page, pending_count](
+                                        const Reply& inventory, TimePoint time) {
+        copy_checksums(id, inventory.response, page->response);
+        if (--*pending_count == 0) {
+          self->handle_page(range, *page, time);
+        }
+      };
+      pb::Request request;
+      to_proto(id.first_segment, request.mutable_list_copies()->mutable_extent());
+      context_.rpc.start_call(range.node, std::move(request), {}, {}, handle_inventory, now);
+    }
   }
 
   void handle_page(const Range& range, const Reply& reply, TimePoint now) {
@@ -166,6 +211,7 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
 
   StorageContext& context_;
   StreamName name_;
+  bool needs_checksums_;
   /// Expires when the probe is cancelled.
   std::weak_ptr<const CatalogRecord> record_;
   std::function<bool(const StoreAnswers&)> should_continue_;
@@ -179,11 +225,11 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
 }  // namespace
 
 void probe_stores(StorageContext& context, const StreamName& name, const HolderSet& nodes,
-                  std::weak_ptr<const CatalogRecord> record,
+                  bool needs_checksums, std::weak_ptr<const CatalogRecord> record,
                   std::function<bool(const StoreAnswers&)> should_continue,
                   std::function<void(StoreAnswers, TimePoint)> callback, TimePoint now) {
-  std::make_shared<StoreProbe>(context, name, std::move(record), std::move(should_continue),
-                               std::move(callback))
+  std::make_shared<StoreProbe>(context, name, needs_checksums, std::move(record),
+                               std::move(should_continue), std::move(callback))
       ->start_nodes(nodes, now);
 }
 

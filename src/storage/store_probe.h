@@ -33,9 +33,10 @@ struct StoreAnswers {
 
 /// Lists the copies of `name` at `nodes`, and compares them with `record`, which must not change
 /// until the end. `should_continue` runs after each page; if it returns false, the probe ends
-/// without `callback`. `callback` may run before the function returns.
+/// without `callback`. `callback` may run before the function returns. With `needs_checksums`, a
+/// store of release f418d12 is also asked for those of its uncommitted copies.
 void probe_stores(StorageContext& context, const StreamName& name, const HolderSet& nodes,
-                  std::weak_ptr<const CatalogRecord> record,
+                  bool needs_checksums, std::weak_ptr<const CatalogRecord> record,
                   std::function<bool(const StoreAnswers&)> should_continue,
                   std::function<void(StoreAnswers, TimePoint)> callback, TimePoint now);
 

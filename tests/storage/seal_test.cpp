@@ -32,19 +32,37 @@ class SealTest : public ListingTest {
   }
 
   void emulate_older_release(const std::vector<size_t>& older_sites) {
-    // Release f418d12 answers a catalog request with a bare status.
+    // Release f418d12 answers a catalog request with a bare status, and lists no checksums.
     cluster.edit_envelope = [this, older_sites](proto::storage::Envelope& envelope) {
       const auto is_sender = [&](size_t site) {
         return BootId{envelope.boot_id()} == cluster.get_node(site).boot_id;
       };
       if (std::ranges::any_of(older_sites, is_sender) && envelope.response().has_catalog()) {
         envelope.mutable_response()->Clear();
+      } else if (std::ranges::any_of(older_sites, is_sender)) {
+        for (auto& segment : *envelope.mutable_response()->mutable_segments()) {
+          segment.clear_checksum();
+        }
       }
     };
     for (const size_t site : member_sites) {
       restart_node(site);
     }
     cluster.run_for(3s);
+  }
+
+  /// Lists the segments 0 and 2, uploads segment 1, and returns the next listing's timeline.
+  std::vector<TimelineEntry> fill_hole_after_listing(size_t edge_site = 1) {
+    const auto upload_and_list = [&](size_t site, uint32_t index) {
+      cluster.upload_segment(site, name, index, 100);
+      stop_session(site);
+      cluster.run_for(10s);
+      return cluster.request_listing(edge_site, {.name = name}).timeline;
+    };
+    upload_and_list(0, 0);
+    const std::vector<TimelineEntry> timeline = upload_and_list(1, 2);
+    EXPECT_TRUE(!timeline.empty() && timeline.back().info.id.index == 2);
+    return upload_and_list(2, 1);
   }
 
   /// Returns the site of the holder, which is down.
@@ -316,18 +334,40 @@ TEST_F(SealTest, OlderReleaseRewritesNoPosition) {
   EXPECT_EQ(listing.timeline.at(1).state, SegmentState::lost);
 }
 
-// No quorum can store a position; see journal/committed-positions.md.
-TEST_F(SealTest, KnownIssueOlderMajorityOfTheShardRewritesNoPosition) {
+TEST_F(SealTest, OlderMajorityOfTheShardRewritesNoPosition) {
   emulate_older_release({7, 8});
-  const auto upload_and_list = [&](size_t site, uint32_t index) {
-    cluster.upload_segment(site, name, index, 100);
-    stop_session(site);
-    cluster.run_for(10s);
-    return cluster.request_listing(1, {.name = name}).timeline;
+  const std::vector<TimelineEntry> timeline = fill_hole_after_listing();
+  ASSERT_GE(timeline.size(), 3);
+  EXPECT_TRUE(timeline.back().is_late);
+  cluster.edit_envelope = nullptr;
+  for (const size_t site : {7, 8}) {
+    cluster.wipe_node(site);
+    cluster.run_for(5s);
+  }
+  cluster.kill_node(6);
+  EXPECT_TRUE(cluster.request_listing(1, {.name = name}).timeline.back().is_late);
+}
+
+TEST_F(SealTest, SegmentsThatOnlyOlderStoresHaveGetPositions) {
+  emulate_older_release({0, 1, 2, 3, 4, 5, 7, 8});
+  // Nodes of that release commit nothing.
+  bool is_merge = false;
+  cluster.edit_envelope = [&, edit = cluster.edit_envelope](proto::storage::Envelope& envelope) {
+    edit(envelope);
+    is_merge = envelope.request().catalog().has_merge();
   };
-  upload_and_list(0, 0);
-  ASSERT_EQ(upload_and_list(1, 2).back().info.id.index, 2);
-  const std::vector<TimelineEntry> timeline = upload_and_list(2, 1);
+  cluster.filter = [&](size_t source, size_t) {
+    return is_merge && source != 6 ? std::nullopt : std::optional<Duration>(0ms);
+  };
+  const std::vector<TimelineEntry> timeline = fill_hole_after_listing(/*edge_site=*/6);
+  ASSERT_GE(timeline.size(), 3);
+  EXPECT_TRUE(timeline.back().is_late);
+}
+
+// No member can store a position; see journal/committed-positions.md.
+TEST_F(SealTest, KnownIssueShardWithoutAnUpgradedMemberRewritesNoPosition) {
+  emulate_older_release({6, 7, 8});
+  const std::vector<TimelineEntry> timeline = fill_hole_after_listing();
   ASSERT_GE(timeline.size(), 3);
   expect_known_issue([&] { EXPECT_TRUE(timeline.back().is_late); });
 }

@@ -29,11 +29,12 @@ struct MergeRound {
   CatalogWrite result;
   size_t answer_count = 0;
   std::map<NodeId, BootId> votes;
+  std::map<NodeId, BootId> older_members;
   /// See `RecentBoots`.
   std::set<std::pair<NodeId, BootId>> recent_boots;
 
-  [[nodiscard]] size_t count_votes() const {
-    return std::ranges::count_if(votes, [&](const auto& vote) {
+  [[nodiscard]] size_t count_current_boots(const std::map<NodeId, BootId>& boots) const {
+    return std::ranges::count_if(boots, [&](const auto& vote) {
       return std::ranges::none_of(recent_boots, [&](const auto& boot) {
         return boot.first == vote.first && boot.second != vote.second;
       });
@@ -58,14 +59,20 @@ struct MergeRound {
         recent_boots.emplace(unpack_node_id(boot.node()), BootId{boot.id()});
       }
       result.record.merge_record(merged);
+    } else if (is_older_release(reply)) {
+      older_members[member] = reply.boot_id;
     }
-    const size_t vote_count = count_votes();
+    const size_t vote_count = count_current_boots(votes);
     result.has_quorum = vote_count >= get_write_quorum_size(member_count);
     if (++answer_count == member_count || result.has_quorum) {
       result.is_refused &= !result.has_quorum;
-      result.has_read_quorum =
-          vote_count >= get_read_quorum_size(member_count) && !result.is_refused;
-      result.is_visible = result.has_quorum || (member_count == 2 && result.has_read_quorum);
+      const auto has_votes = [&](size_t quorum_size) {
+        return vote_count >=
+               exclude_older_members(quorum_size, member_count, count_current_boots(older_members));
+      };
+      result.has_read_quorum = has_votes(get_read_quorum_size(member_count)) && !result.is_refused;
+      result.is_visible = has_votes(get_write_quorum_size(member_count)) ||
+                          (member_count == 2 && result.has_read_quorum);
       std::exchange(callback, {})(result, now);
     }
   }

@@ -55,7 +55,8 @@ struct CatalogWrite {
   bool has_quorum = false;
   /// A read quorum has; that suffices for a promise.
   bool has_read_quorum = false;
-  /// `has_quorum`, or one member of two has, which then lists the change while it is alone.
+  /// `has_quorum`; or one member of two has, which then lists the change while it is alone; or all
+  /// upgraded members have.
   bool is_visible = false;
   /// A member has promised a higher ballot.
   bool is_refused = false;

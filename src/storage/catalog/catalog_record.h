@@ -126,6 +126,10 @@ struct CatalogRecord : CatalogHead {
   [[nodiscard]] bool is_trimmed(const SegmentId& id) const;
   /// Null if `id` is trimmed or has no entry.
   [[nodiscard]] const CatalogEntry* find_entry(const SegmentId& id) const;
+  [[nodiscard]] bool has_bytes(const SegmentId& id) const {
+    const CatalogEntry* entry = find_entry(id);
+    return entry != nullptr && entry->has_bytes();
+  }
   /// The lowest ballot that may still decide the bytes of `id`.
   [[nodiscard]] Ballot get_promise(const SegmentId& id) const;
   /// For a record that has merged `delta`: no ballot of `delta` is superseded.

@@ -42,6 +42,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     /// Pages from two boots are not one consistent read.
     std::optional<BootId> boot_id;
     bool is_voter = true;
+    bool is_older_release = false;
     bool is_synced = true;
     bool has_history = true;
     /// Of the accepted order; empty while a higher ballot is promised.
@@ -75,7 +76,8 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     member.boot_id = reply.boot_id;
     member.is_synced &= page.is_synced();
     member.has_history &= page.has_history();
-    result_.has_older_release |= page.has_older_release() || is_older_release(reply);
+    member.is_older_release = is_older_release(reply);
+    result_.has_older_release |= page.has_older_release() || member.is_older_release;
     result_.entry_count = std::max<size_t>(result_.entry_count, page.entry_count());
     result_.reachable_holders.insert_all(decode_nodes(page.reachable_holders()));
     for (const catalog_pb::Record& encoded : page.records()) {
@@ -114,12 +116,14 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
 
   void try_finish(TimePoint now) {
     size_t finished_count = 0;
+    size_t older_count = 0;
     size_t order_vote_count = 0;
     size_t entry_vote_count = 0;
     bool has_history = false;
     const uint64_t entry_digest = compute_entry_digest(result_.record.entries);
     for (const auto& [node, member] : members_) {
       finished_count += member.range_count == 0 ? 1 : 0;
+      older_count += member.is_older_release ? 1 : 0;
       if (member.range_count == 0 && member.is_voter) {
         result_.voters.insert(node);
         has_history |= member.has_history;
@@ -129,13 +133,15 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
         }
       }
     }
-    const size_t write_quorum_size = get_write_quorum_size(members_.size());
+    const size_t write_quorum_size =
+        exclude_older_members(get_write_quorum_size(members_.size()), members_.size(), older_count);
     if (finished_count < members_.size() &&
         (result_.voters.size() < write_quorum_size || !has_history)) {
       return;
     }
     result_.has_quorum =
-        has_history && result_.voters.size() >= get_read_quorum_size(members_.size());
+        has_history &&
+        result_.voters.size() >= std::min(write_quorum_size, get_read_quorum_size(members_.size()));
     result_.is_order_committed = order_vote_count >= write_quorum_size && !is_order_stale_;
     result_.are_entries_committed = entry_vote_count >= write_quorum_size;
     std::exchange(callback_, {})(std::move(result_), now);

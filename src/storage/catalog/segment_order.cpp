@@ -39,11 +39,6 @@ class PositionIndex {
   absl::btree_map<std::pair<bool, SegmentId>, uint32_t> counts_;
 };
 
-bool has_bytes(const CatalogRecord& record, const SegmentId& id) {
-  const CatalogEntry* entry = record.find_entry(id);
-  return entry != nullptr && entry->has_bytes();
-}
-
 /// Maps complete ids to the stored ids of the versions that need a position.
 absl::btree_map<SegmentId, SegmentId> list_unpositioned_ids(const CatalogRecord& record,
                                                             const SegmentOrder& order) {
@@ -104,7 +99,7 @@ bool is_predecessor_awaited(const CatalogRecord& record, const OrderHints& hints
                             const SegmentId& id, const CatalogEntry& entry, bool is_after_hole) {
   for (auto pending = hints.pending_ids.lower_bound(record.order.next_id);
        pending != hints.pending_ids.end() && *pending <= id; ++pending) {
-    if (pending->generation == id.generation && !has_bytes(record, *pending)) {
+    if (pending->generation == id.generation && !record.has_bytes(*pending)) {
       return true;
     }
   }
@@ -113,7 +108,7 @@ bool is_predecessor_awaited(const CatalogRecord& record, const OrderHints& hints
   }
   if (const auto& unstored = hints.first_unstored_id;
       unstored && PositionIndex::has_same_start(*unstored, id)) {
-    return *unstored < id || (*unstored == id && !has_bytes(record, id));
+    return *unstored < id || (*unstored == id && !record.has_bytes(id));
   }
   return entry.age < hints.hole_timeout;
 }
@@ -143,7 +138,7 @@ absl::btree_map<SegmentId, SegmentId> list_current_versions(const CatalogRecord&
   for (const auto& [id, entry] : record.entries) {
     const SegmentId complete_id = get_complete_id(id);
     if (!record.is_trimmed(id) &&
-        (id == complete_id || (entry.has_bytes() && !has_bytes(record, complete_id)))) {
+        (id == complete_id || (entry.has_bytes() && !record.has_bytes(complete_id)))) {
       ids.insert_or_assign(ids.end(), complete_id, id);
     }
   }
@@ -198,7 +193,7 @@ OrderExtension extend_order(StreamId stream, const CatalogRecord& record, const 
 std::optional<SegmentOrder> continue_order(const CatalogRecord& record) {
   OrderExtension extension{record.order};
   SegmentId& next_id = extension.order.next_id;
-  for (; next_id.index != 0 && has_bytes(record, next_id); ++next_id.index) {
+  for (; next_id.index != 0 && record.has_bytes(next_id); ++next_id.index) {
     append_entry(extension, next_id, record.entries.at(next_id), /*is_late=*/false);
   }
   const bool has_unapplied_seal =

@@ -19,6 +19,12 @@ inline size_t get_read_quorum_size(size_t member_count) {
   return member_count - get_write_quorum_size(member_count) + 1;
 }
 
+/// A member of release f418d12 stores nothing, and catches up with the upgraded members before its
+/// first vote. So if these are fewer than `quorum_size`, all of them together take its place.
+inline size_t exclude_older_members(size_t quorum_size, size_t member_count, size_t older_count) {
+  return std::clamp<size_t>(member_count - older_count, 1, quorum_size);
+}
+
 /// Maps stream names to the members of their catalog shards. A pure function of the topology.
 ///
 /// A shard has the members of its region's cell, so a running deployment changes one member at a
