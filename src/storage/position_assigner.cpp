@@ -10,7 +10,25 @@ constexpr size_t max_assigning_listing_count = 16;
 constexpr Duration assigning_listing_interval = 1s;
 constexpr Duration assignment_retry_delay = 2s;
 
+void run_callbacks(std::vector<PositionAssigner::Callback>& callbacks, bool is_confirmed,
+                   TimePoint now) {
+  for (const PositionAssigner::Callback& callback : std::exchange(callbacks, {})) {
+    callback(is_confirmed, now);
+  }
+}
+
 }  // namespace
+
+void PositionAssigner::confirm_extent(const StreamName& name, const ExtentId& id, Callback callback,
+                                      TimePoint now) {
+  if (name.get_id() != id.first_segment.stream || get_members(name).size() != 2) {
+    callback(/*is_confirmed=*/true, now);
+  } else if (std::vector<Callback>* callbacks = insert_extent(name, id)) {
+    callbacks->push_back(std::move(callback));
+  } else {
+    callback(/*is_confirmed=*/false, now);
+  }
+}
 
 void PositionAssigner::schedule_extent(const StreamName& name, const ExtentId& id) {
   // A salvaged extent can lack its name.
@@ -25,25 +43,33 @@ void PositionAssigner::schedule_seal(const StreamName& name, uint64_t generation
   }
 }
 
-void PositionAssigner::insert_extent(const StreamName& name, const ExtentId& id) {
-  if (const auto stream = streams_.find(name.get_text()); stream != streams_.end()) {
-    stream->second->waiting_ids.insert(id);
-  } else if (streams_.size() >= max_assigned_stream_count) {
-    ++overflow_count_;
-  } else {
-    const StreamPtr added = streams_[name.get_text()] =
-        std::make_shared<Stream>(Stream{name, {id}});
+std::vector<PositionAssigner::Callback>* PositionAssigner::insert_extent(const StreamName& name,
+                                                                         const ExtentId& id) {
+  auto stream = streams_.find(name.get_text());
+  if (stream == streams_.end()) {
+    if (streams_.size() >= max_assigned_stream_count) {
+      ++overflow_count_;
+      return nullptr;
+    }
+    stream = streams_.emplace(name.get_text(), std::make_shared<Stream>(Stream{name})).first;
     context_.timers.schedule_timer(
-        TimePoint::min(), std::bind_front(&PositionAssigner::read_next_extent, this, added));
+        TimePoint::min(),
+        std::bind_front(&PositionAssigner::read_next_extent, this, stream->second));
   }
+  return &stream->second->waiting_extents[id];
 }
 
 void PositionAssigner::read_next_extent(const StreamPtr& stream, TimePoint now) {
-  if (stream->waiting_ids.empty() || get_members(stream->name).size() > 2) {
+  if (stream->waiting_extents.empty() || get_members(stream->name).size() > 2) {
     streams_.erase(stream->name.get_text());
+    for (auto& [id, callbacks] : stream->waiting_extents) {
+      run_callbacks(callbacks, /*is_confirmed=*/true, now);
+    }
     return;
   }
-  stream->active_id = stream->waiting_ids.extract(stream->waiting_ids.begin()).value();
+  auto extent = stream->waiting_extents.extract(stream->waiting_extents.begin());
+  stream->active_id = extent.key();
+  stream->active_callbacks = std::move(extent.mapped());
   const auto is_reachable = [this](NodeId member) {
     return context_.view.find_node_status(member).has_value();
   };
@@ -89,9 +115,14 @@ void PositionAssigner::commit_positions(const StreamPtr& stream, const CatalogRe
                                                     TimePoint time) {
       // Another proposal has preceded this one, and may lack its entries.
       if (committed && committed != order) {
-        stream->waiting_ids.insert(stream->active_id);
+        std::ranges::move(std::exchange(stream->active_callbacks, {}),
+                          std::back_inserter(stream->waiting_extents[stream->active_id]));
       }
-      finish_extent(stream, committed.has_value(), 0s, time);
+      if (committed) {
+        verify_order(stream, 0s, time);
+      } else {
+        finish_extent(stream, /*is_committed=*/false, 0s, time);
+      }
     };
     context_.catalog.replace_order(stream->name, read.record.order, *order, read.voters,
                                    handle_order, now);
@@ -111,19 +142,36 @@ void PositionAssigner::handle_listing(const SegmentsListed& listing) {
   const bool is_committed =
       listing.segments && !listing.is_order_provisional && !listing.is_order_stale;
   // The timer supplies the current time.
-  context_.timers.schedule_timer(TimePoint::min(),
-                                 [this, request = listing.request, is_committed](TimePoint now) {
-                                   finish_extent(active_listings_.extract(request).mapped(),
-                                                 is_committed, assigning_listing_interval, now);
-                                   start_listings(now);
-                                 });
+  context_.timers.schedule_timer(
+      TimePoint::min(), [this, request = listing.request, is_committed](TimePoint now) {
+        const StreamPtr stream = active_listings_.extract(request).mapped();
+        if (is_committed) {
+          verify_order(stream, assigning_listing_interval, now);
+        } else {
+          finish_extent(stream, /*is_committed=*/false, 0s, now);
+        }
+        start_listings(now);
+      });
+}
+
+void PositionAssigner::verify_order(const StreamPtr& stream, Duration delay, TimePoint now) {
+  if (stream->active_callbacks.empty()) {
+    finish_extent(stream, /*is_committed=*/true, delay, now);
+    return;
+  }
+  const auto handle_read = [this, stream, delay](const CatalogRead& read, TimePoint time) {
+    finish_extent(stream, read.is_order_committed, delay, time);
+  };
+  const SegmentId& id = stream->active_id.first_segment;
+  context_.catalog.read_range(stream->name, {id, id, /*includes_order=*/true}, handle_read, now);
 }
 
 void PositionAssigner::finish_extent(const StreamPtr& stream, bool is_committed, Duration delay,
                                      TimePoint now) {
   if (!is_committed) {
-    stream->waiting_ids.insert(stream->active_id);
+    stream->waiting_extents.try_emplace(stream->active_id);
   }
+  run_callbacks(stream->active_callbacks, is_committed, now);
   context_.timers.schedule_timer(
       now + (is_committed ? delay : assignment_retry_delay),
       std::bind_front(&PositionAssigner::read_next_extent, this, stream));

@@ -11,12 +11,17 @@ namespace zephyr::storage {
 /// sealed broadcast, which then replays from a full disk. Does nothing for larger shards.
 class PositionAssigner {
  public:
+  using Callback = std::function<void(bool is_confirmed, TimePoint now)>;
+
   explicit PositionAssigner(StorageContext& context)
       : context_(context),
         lister_(context, std::bind_front(&PositionAssigner::handle_listing, this)) {}
 
   /// The extent `id` may have entries without positions.
   void schedule_extent(const StreamName& name, const ExtentId& id);
+  /// Also reports, after one attempt, whether both members of two have the positions that its
+  /// entries can get. For any other shard, `callback` runs before this function returns.
+  void confirm_extent(const StreamName& name, const ExtentId& id, Callback callback, TimePoint now);
   void schedule_seal(const StreamName& name, uint64_t generation);
   void collect_metrics(MetricsSink& sink) const;
 
@@ -24,13 +29,15 @@ class PositionAssigner {
   /// Exists while one step of the stream is scheduled or in progress.
   struct Stream {
     StreamName name;
-    absl::btree_set<ExtentId> waiting_ids;
+    absl::btree_map<ExtentId, std::vector<Callback>> waiting_extents;
     /// Of the step in progress.
     ExtentId active_id;
+    std::vector<Callback> active_callbacks;
   };
   using StreamPtr = std::shared_ptr<Stream>;
 
-  void insert_extent(const StreamName& name, const ExtentId& id);
+  /// Returns the extent's callbacks, or null at the limit of streams.
+  std::vector<Callback>* insert_extent(const StreamName& name, const ExtentId& id);
   [[nodiscard]] const HolderSet& get_members(const StreamName& name) const {
     return context_.catalog.get_shard_map().get_members(name);
   }
@@ -42,6 +49,8 @@ class PositionAssigner {
   void commit_positions(const StreamPtr& stream, const CatalogRead& read, TimePoint now);
   void start_listings(TimePoint now);
   void handle_listing(const SegmentsListed& listing);
+  /// The proposer also commits alone, so this reads whether the other member has the order.
+  void verify_order(const StreamPtr& stream, Duration delay, TimePoint now);
   /// Repeats the active extent later unless `is_committed`.
   void finish_extent(const StreamPtr& stream, bool is_committed, Duration delay, TimePoint now);
 

@@ -264,7 +264,7 @@ SubmissionQueue::Submission Recorder::create_submission(const Session& session) 
     if (session.has_incomplete_segments) {
       return;
     }
-    if (outcome == SegmentOutcome::acknowledged || outcome == SegmentOutcome::stored) {
+    if (outcome == SegmentOutcome::stored) {
       positions_.schedule_extent(session.name, get_extent_id(reported_id));
     }
     const auto recording = recordings_.find(session.publisher);

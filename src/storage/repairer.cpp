@@ -163,7 +163,25 @@ void Repairer::start_pass(const ExtentId& id, TimePoint now) {
   const Pass pass{id, now, std::exchange(state.has_lost_segments, false)};
   verify_extent(context_, store_,
                 {id, state.holders, pass.has_lost_segments, state.adopted_segments},
-                std::bind_front(&Repairer::record_status, this, pass), now);
+                std::bind_front(&Repairer::confirm_positions, this, pass), now);
+}
+
+void Repairer::confirm_positions(const Pass& pass, ExtentStatus status, TimePoint now) {
+  const StoredExtent* extent = store_.find_extent(pass.id);
+  if (extent == nullptr ||
+      (states_.at(pass.id).adopted_segments & status.durable_segments).none()) {
+    record_status(pass, status, now);
+    return;
+  }
+  auto handle_result = [this, pass, status = std::move(status)](bool is_confirmed,
+                                                                TimePoint time) mutable {
+    if (!is_confirmed) {
+      status.has_quorum = false;
+      status.durable_segments.reset();
+    }
+    record_status(pass, status, time);
+  };
+  positions_.confirm_extent(extent->name, pass.id, std::move(handle_result), now);
 }
 
 void Repairer::record_status(Pass pass, const ExtentStatus& status, TimePoint now) {

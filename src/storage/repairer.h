@@ -84,6 +84,7 @@ class Repairer {
 
   // The steps of a pass, in order. The extent may be erased between any two.
   void start_pass(const ExtentId& id, TimePoint now);
+  void confirm_positions(const Pass& pass, ExtentStatus status, TimePoint now);
   void record_status(Pass pass, const ExtentStatus& status, TimePoint now);
   /// Returns false if a holder has failed since its answer, and so may have lost its copies.
   bool try_acknowledge_segments(const Pass& pass, const ExtentStatus& status, TimePoint now);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/publisher_log.h"
+#include "storage/position_assigner.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -327,7 +328,6 @@ void Replicator::start_commit(const PendingPtr& pending, const HolderSet& holder
   entry.holders = holders;
   entry.is_durable = holders.size() == pending->copies.size();
   const auto handle_result = [this, pending, entry](const CatalogWrite& result, TimePoint time) {
-    pending->is_committing = false;
     if (pending->is_finished) {
       return;
     }
@@ -340,15 +340,31 @@ void Replicator::start_commit(const PendingPtr& pending, const HolderSet& holder
           result.record.is_trimmed(id) ? SegmentOutcome::deleted : SegmentOutcome::conflict);
       finish_segment(*pending, time);
       repairer_.schedule_verification(get_extent_id(id), time);
-    } else if (entry.is_durable ? result.has_quorum : result.is_visible || is_sole_local_copy) {
-      pending->entry = entry;
-      advance_segment(pending, time);
+    } else if (entry.is_durable && result.has_quorum) {
+      positions_.confirm_extent(pending->segment.name, get_extent_id(id),
+                                std::bind_front(&Replicator::finish_commit, this, pending, entry),
+                                time);
     } else {
-      schedule_retry(pending, selection_retry_delay, time);
+      finish_commit(pending, entry, !entry.is_durable && (result.is_visible || is_sole_local_copy),
+                    time);
     }
   };
   context_.catalog.commit_entries(pending->segment.name, {{pending->segment.id, entry}},
                                   handle_result, now);
+}
+
+void Replicator::finish_commit(const PendingPtr& pending, const CatalogEntry& entry,
+                               bool is_committed, TimePoint now) {
+  pending->is_committing = false;
+  if (pending->is_finished) {
+    return;
+  }
+  if (is_committed) {
+    pending->entry = entry;
+    advance_segment(pending, now);
+  } else {
+    schedule_retry(pending, selection_retry_delay, now);
+  }
 }
 
 void Replicator::acknowledge_segment(PendingSegment& pending, TimePoint now) {

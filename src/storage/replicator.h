@@ -26,12 +26,13 @@ class Replicator {
   using OutcomeCallback = std::function<void(uint32_t segment_index, SegmentOutcome outcome)>;
 
   Replicator(StorageContext& context, const SegmentStore& store, StoreSelector& selector,
-             Repairer& repairer, BroadcastWriter& broadcasts)
+             Repairer& repairer, BroadcastWriter& broadcasts, PositionAssigner& positions)
       : context_(context),
         store_(store),
         selector_(selector),
         repairer_(repairer),
-        broadcasts_(broadcasts) {}
+        broadcasts_(broadcasts),
+        positions_(positions) {}
 
   void replicate_segment(OutgoingSegment segment, std::shared_ptr<SessionPlacement> placement,
                          OutcomeCallback callback, TimePoint now);
@@ -97,6 +98,8 @@ class Replicator {
                     TimePoint now);
   /// `holders` have synced their copies.
   void start_commit(const PendingPtr& pending, const HolderSet& holders, TimePoint now);
+  void finish_commit(const PendingPtr& pending, const CatalogEntry& entry, bool is_committed,
+                     TimePoint now);
   void acknowledge_segment(PendingSegment& pending, TimePoint now);
   void finish_single_copy(const PendingPtr& pending, NodeId store, TimePoint now);
   void defer_second_copy(const SegmentId& id, OutcomeCallback callback, TimePoint now);
@@ -114,6 +117,7 @@ class Replicator {
   StoreSelector& selector_;
   Repairer& repairer_;
   BroadcastWriter& broadcasts_;
+  PositionAssigner& positions_;
   absl::btree_map<SegmentId, PendingPtr> pending_;
   uint64_t pending_bytes_ = 0;
   uint64_t durable_count_ = 0;

@@ -15,7 +15,7 @@ constexpr size_t max_lookups_per_stream = 4;
 constexpr size_t max_order_attempt_count = 8;
 /// A listing states a loss only if two probes in a row have found it, or after this many.
 constexpr size_t max_probe_attempt_count = 4;
-/// The order must fit in a message. Further positions are computed at each listing.
+/// The order must fit in a message. A stream with more has only partial playlists.
 constexpr size_t max_committed_run_count = 3000;
 
 /// The committed segments that no store has listed, although one of their holders has answered.
@@ -366,15 +366,14 @@ void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
   OrderExtension extension = extend_order(name.get_id(), catalog.record, listing->hints);
   const bool is_current = extension.order == catalog.record.order &&
                           (catalog.is_order_committed || extension.order == SegmentOrder());
-  if (is_current || extension.order.runs.size() > max_committed_run_count) {
+  if (is_current) {
     if (!try_read_positions(listing, now)) {
-      uncommitted_order_count_ += is_current ? 0 : 1;
-      catalog.record.order = std::move(extension.order);
       send_result(build_listing_result(context_, *listing, now));
     }
     return;
   }
-  if (listing->order_attempt_count++ >= max_order_attempt_count) {
+  if (extension.order.runs.size() > max_committed_run_count ||
+      listing->order_attempt_count++ >= max_order_attempt_count) {
     finish_without_commit(*listing, now);
     return;
   }
@@ -471,9 +470,15 @@ void SegmentLister::finish_without_commit(Listing& listing, TimePoint now) {
   SegmentsListed event = build_listing_result(context_, listing, now);
   if (!listing.is_provisional) {
     event.is_order_provisional = true;
-    event.unavailability = Error{fmt::format(
-        "the catalog of stream {} could not commit the order of its segments; retry later",
-        name.get_text())};
+    event.unavailability = Error{
+        record.order.runs.size() > max_committed_run_count
+            ? fmt::format(
+                  "stream {} has over {} broadcasts and gaps, whose order the catalog cannot "
+                  "commit; add partial=1, or delete its earlier recordings",
+                  name.get_text(), max_committed_run_count)
+            : fmt::format("the catalog of stream {} could not commit the order of its segments; "
+                          "retry later",
+                          name.get_text())};
   }
   send_result(std::move(event));
 }

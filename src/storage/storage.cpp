@@ -42,7 +42,7 @@ struct Storage::Components {
         evictor(context, store, selector, trimmer, now),
         orphan_sweeper(context, catalog, trimmer, now),
         unreachable_segments(context, catalog, now),
-        replicator(context, store, selector, repairer, broadcasts),
+        replicator(context, store, selector, repairer, broadcasts, positions),
         spool(context.config, spool_disk, context.timers, broadcasts, now),
         recovered_deleter(context, spool_disk),
         unclaimed_media(context.config, context.timers, spool, boot_id, now),

@@ -32,7 +32,8 @@ class SealTest : public ListingTest {
   }
 
   void emulate_older_release(const std::vector<size_t>& older_sites) {
-    // Release f418d12 answers a catalog request with a bare status, and lists no checksums.
+    // Release f418d12 answers a catalog request with a bare status, and lists neither checksums nor
+    // pending ids.
     cluster.edit_envelope = [this, older_sites](proto::storage::Envelope& envelope) {
       const auto is_sender = [&](size_t site) {
         return BootId{envelope.boot_id()} == cluster.get_node(site).boot_id;
@@ -43,6 +44,7 @@ class SealTest : public ListingTest {
         for (auto& segment : *envelope.mutable_response()->mutable_segments()) {
           segment.clear_checksum();
         }
+        envelope.mutable_response()->clear_pending_ids();
       }
     };
     for (const size_t site : member_sites) {
@@ -478,6 +480,48 @@ TEST_F(TwoSiteSealTest, SurvivorHasThePositionsOfAnUnwatchedBroadcast) {
   const SegmentsListed listing = cluster.request_listing(1, {.name = name});
   EXPECT_FALSE(listing.unavailability);
   EXPECT_EQ(listing.timeline.size(), 300);
+}
+
+TEST(TwoSitePositionTest, SurvivorHasThePositionOfEachAcknowledgedSegment) {
+  const StreamName name = make_stream_name("r0.show");
+  for (const size_t ingest_site : {0, 1}) {
+    for (const bool is_repaired : {false, true}) {
+      for (const uint32_t segment_count : {1, 3}) {
+        StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/1);
+        cluster.set_full(1 - ingest_site, is_repaired);
+        for (uint32_t index = 0; index < segment_count; ++index) {
+          cluster.run_for(2s);
+          cluster.upload_segment(ingest_site, name, index, 100);
+        }
+        cluster.run_for(is_repaired ? 2s : 0s);
+        cluster.set_full(1 - ingest_site, false);
+        for (const TimePoint deadline = cluster.now + 60s;
+             cluster.acknowledged_ids.size() < segment_count; cluster.run_for(1ms)) {
+          ASSERT_LT(cluster.now, deadline);
+        }
+        cluster.kill_node(0);
+        const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+        EXPECT_FALSE(listing.unavailability);
+        EXPECT_EQ(listing.timeline.size(), segment_count) << ingest_site << is_repaired;
+      }
+    }
+  }
+}
+
+TEST(LongOrderTest, PositionsBeyondTheLimitOfRunsNeedThePartialOption) {
+  StorageCluster cluster;
+  const StreamName name = make_stream_name("r0.show");
+  // Each entry follows a gap.
+  for (uint32_t index = 0; index <= 3000; index += 2) {
+    cluster.upload_segment(0, name, index, 100);
+    cluster.run_for(5ms);
+  }
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(5s);
+  const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  EXPECT_EQ(listing.segments.value().size(), 1501);
+  EXPECT_TRUE(listing.is_order_provisional);
+  EXPECT_THAT(listing.unavailability.value().message, testing::HasSubstr("over 3000 broadcasts"));
 }
 
 TEST_F(TwoSiteSealTest, LossOfTheSoleRegistrarReopensNoBroadcast) {

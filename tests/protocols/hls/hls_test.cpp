@@ -31,12 +31,13 @@ Result<Bytes> mux_audio(std::vector<MediaFrame> frames) {
 
 /// Returns the plans of the finished recording's playlist, from its URLs.
 std::vector<HlsSegmentPlan> list_plans(const Recording& recording,
-                                       size_t target_index = target_durations.size() - 1) {
+                                       size_t target_index = target_durations.size() - 1,
+                                       HlsPlayer player = {}) {
   const std::vector<TimelineEntry> timeline = recording.get_timeline();
   HlsFormat format = select_hls_format({timeline}, {}).value();
   format.target_index = target_index;
   std::vector<HlsSegmentPlan> plans;
-  std::istringstream lines(format_hls_playlist({timeline}, {format}));
+  std::istringstream lines(format_hls_playlist({timeline}, {format, player}));
   for (std::string url; std::getline(lines, url);) {
     if (!url.starts_with('#')) {
       const SegmentId id = parse_segment_id({}, url.substr(0, url.find('.'))).value();
@@ -141,7 +142,8 @@ TEST(HlsTimelineTest, TracksMeetAtOneTimeBetweenSessions) {
         frame.composition_offset = frame.track == Track::video ? composition_offset : 0s;
       }
     }
-    const std::vector<HlsSegmentPlan> plans = list_plans(recording);
+    const std::vector<HlsSegmentPlan> plans =
+        list_plans(recording, target_durations.size() - 1, parse_hls_player("Mozilla/5.0"));
     ASSERT_EQ(plans.size(), 2);
     const auto first = build_hls_tracks(plans[0], recording.frames, true).value();
     const auto second = build_hls_tracks(plans[1], recording.frames, true).value();
