@@ -31,6 +31,7 @@ There is no cache of records: a merge loads the extents under its keys, calls `C
 | One thread runs a batch of transactions and then syncs | A test lists while every disk is stalled: reads waited behind the sync. | A second thread commits, and only votes wait for it. |
 | `WriteBuffer buffer(parent)` | It called the copy constructor. A test of the full disk failed, and one with a large catalog did not end. | The copy constructor is deleted. |
 | Each read of the test cluster takes a 5 ms step | Four tests of the unreachable count read it at once or after 10 ms. | The cluster runs reads in zero time. On a relay the count lags by the scan of the extents' summaries. |
+| The count of unreachable segments is read while its scan runs | Review: `topology apply` took that 0 as permission to remove a stopped node. | The member advertises that it is counting, and the change is refused meanwhile. |
 | `Env::SetAllowNonOwnerAccess(false)` | RocksDB 7.8 still created readable files. | The directory is private, and its files are restricted after each opening. |
 
 ## Figures
@@ -48,11 +49,3 @@ These are bounds that `RecordStoreTest` and `CatchUpTest` assert, on synthetic e
 
 A region still has one shard, so each member takes all of the region's commits. The commit rate, the memory and the start-up time have not been measured. After a restart of a
 shard's quorum, and at each start of a lone relay, a member still merges the inventory of every store.
-
-## State
-
-The change is in `experiments/catalog-on-disk.patch`, and not in the product. With it, the storage tests, 10,080 runs of `CatalogProtocolTest`, 39 end-to-end tests of upgrades,
-replays and damaged disks, and the linters pass. No sanitizer has run on it.
-
-It shifts the simulator's random trace, and `JoinJustAfterTheEndOfAWatchHasNoGap` then loses one frame. That race does not need the patch: with the seeds 1 to 12,
-1 of 60 runs fails without it and 4 with it. The patch waits for that fix.

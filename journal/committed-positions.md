@@ -5,20 +5,22 @@
 ## Two sites
 
 Either member committed positions alone, so a partition gave two orders, and the higher ballot won afterwards. The survivor of either site must still replay without an option.
-Only the last option was built.
+Only the last two options were built.
 
 | Option | Verdict |
 | --- | --- |
 | Both sides append only what is forced: the next index | The registrar's side must also end a broadcast and start the next. If it ends one at index k while the other side has k + 1, they differ. |
 | The other side appends only acknowledged entries, without a commit | It cannot know what was acknowledged. The registrar can also have unacknowledged late parts or whole broadcasts that sort before them. |
 | Put the served order into the playlist's URL, and refuse a reload after a fork | Detects the fork instead of preventing it, and only for one player. |
-| Commit the position before the acknowledgement | Three more round trips and syncs in each acknowledgement, and a segment behind a hole would wait. |
-| **One proposer, which commits positions before a reader asks** | The other member never has an order of its own. Acknowledgements do not wait. |
+| One proposer, which commits positions before a reader asks | The other member never has an order of its own. But if the registrar died, its playlist lacked the acknowledged segments of the last three round trips. |
+| **The same, before the acknowledgement** | **Chosen.** A read, the proposal and a second read add up to five round trips. A segment behind a hole does not wait, since its position depends on a publisher. |
 
 The proposer syncs its own accept before it sends it. Otherwise the other member could serve an order that the proposer's next round, alone, would not find.
 `PositionAssigner` reads one extent and appends what directly follows; a start, an end, a hole or a late part takes a whole listing. The cost is two more commits for each segment, in deployments of two sites.
 
-What remains: the other member's playlist is shorter during a partition, and lacks the segments of the last three round trips if the registrar dies; `zephyr replay` has them.
+The wait is a part of the commit: after a failure the replicator checks both copies again, because a late acknowledgement could otherwise follow the loss of one.
+
+What remains: the other member's playlist is shorter during a partition; `zephyr replay` has its segments.
 Positions that the registrar committed alone are lost with its disk, which is a second failure.
 
 ## A sole member
@@ -42,6 +44,15 @@ A broadcast that the members know only from an older release's data now counts a
 ## An upgrade
 
 No position was committed while any node ran f418d12, although only the quorum and the checksums matter. A listing now commits the copies that it finds, and then the order.
+
+Two cases remained. A shard with one upgraded member had no quorum. But a member of that release has promised nothing, and catches up with the others before its first vote, like one that
+has lost its disk. Counting its answer as a vote would let two upgraded members each form a quorum with it, so the rule is the votes of all upgraded members, and `RecentBoots` covers an upgrade during the round.
+Acknowledgements and trims still need a real quorum. And a segment that only f418d12 stores had could get no entry, since their listings have no checksums. Their inventories do.
+
+## Long orders
+
+Beyond 3,000 runs an order does not fit in a message, and its further positions were computed at each listing, so they could change. Such a playlist is now refused without the partial option.
+Pages of runs would remove the limit, which takes a broadcast every 86 s for 72 h to reach; they are not built.
 
 ## Salvage
 
@@ -69,5 +80,5 @@ In each case two executions look the same to the node that must answer.
 | One member of three is down, and another restarts | The restarted disk is intact, or it is a snapshot from before a commit that only it and the absent member had. The third member saw that commit in neither. 0.3.1 answered both, the second wrongly. | Refuses without the partial option. For a long absence, the two could promise each other to count no vote of the third, so that either has every commit. That is not built: if one of them then fails, the other and the returned third commit nothing. |
 | A store of 0.3.0 was renumbered before the upgrade | Store 5 became store 3; or store 5 was removed with a segment, and store 3 has one that it could not register. That index marks no segments, and a disk does not have its node's id. | Refuses without the partial option. Two tests build both histories. |
 | A salvaged segment after a break, without salt and catalog | A short damaged record precedes an intact one, or a long one has these bytes in its payload. | States it as missing, and serves it only with the partial option. |
-| A playlist before the shard's majority is upgraded, or at an f418d12 edge | Not an ambiguity: no quorum can store a position, and that release reads none. | Orders it as that release does. Refusing would end HLS during each upgrade. |
+| A playlist before any member of the shard is upgraded, or at an f418d12 edge | A hole in the recording is permanent, or an upload will fill it. Only stored state tells a later listing which one an earlier listing assumed: no member can store it, and that release reads none. | Orders it as that release does. Refusing, or stopping at each hole, would end HLS during each upgrade. |
 | A damaged value in a database of 0.2.0 | The value was written so, or changed into another valid one. That release stored nothing redundant. | Adopts it, and has a checksum from then on. |
