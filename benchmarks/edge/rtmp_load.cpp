@@ -116,8 +116,9 @@ void run_publishers(Load& load, size_t first_index, size_t index_step) {
   while (!load.is_stopped && !schedule.empty()) {
     const auto [due_time, publisher] = schedule.top();
     schedule.pop();
-    io_context.poll();
-    io_context.run_for(due_time - load.clock.get_time());
+    for (io_context.poll(); load.clock.get_time() < due_time; io_context.poll()) {
+      std::this_thread::sleep_for(std::min(due_time - load.clock.get_time(), poll_interval));
+    }
     const auto tag_index = static_cast<uint32_t>(publisher->sent_count % frames.size());
     const FlvTag& tag = frames[tag_index];
     Bytes body = to_bytes(tag.body);

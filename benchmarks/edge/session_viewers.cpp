@@ -166,6 +166,8 @@ class SessionViewer final : private last_mile::QuicListener {
     }
     if (first_sequence_) {
       context_.totals.expected_frame_count += end_sequence_ - *first_sequence_;
+    }
+    if (first_sequence_ && options.mean_watch_s > 0) {
       stream_ = options.streams[context_.random() % options.streams.size()];
     }
     first_sequence_.reset();

@@ -17,9 +17,9 @@ constexpr double frames_per_second_per_thread = 50'000;
 constexpr double kbps_per_thread = 2'000'000;
 constexpr double phones_per_thread = 500;
 
-/// With this many publishers on each thread, system calls for single frames would dominate its
-/// cost.
-constexpr size_t min_batching_publisher_count = 200;
+/// With this many publishers or phones on each thread, wake-ups and system calls for single frames
+/// would dominate its cost. On loopback, the relays would pay for those wake-ups too.
+constexpr size_t min_batching_client_count = 200;
 
 /// Beyond this the load generator, and not the cluster, may have caused a missed deadline.
 constexpr Duration max_task_delay = 100ms;
@@ -149,7 +149,9 @@ void LoadGenerator::State::add_media_clients(const ClusterLayout& layout) {
   std::vector<MediaThread*> threads(context.options.thread_count > 0
                                         ? context.options.thread_count
                                         : compute_thread_count(context, client_streams));
-  const bool is_batching = publishers.size() >= min_batching_publisher_count * threads.size();
+  const size_t client_count =
+      context.scenario.has_shared_connections ? publishers.size() : client_streams.size();
+  const bool is_batching = client_count >= min_batching_client_count * threads.size();
   for (MediaThread*& entry : threads) {
     entry = &media_threads.emplace_back(context, media_threads.size(), is_batching);
     all_threads.push_back(&entry->thread);
