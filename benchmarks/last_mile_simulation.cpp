@@ -1,5 +1,6 @@
 // Runs the last-mile transport over simulated access links, and prints a row for each combination
-// of a link and a backbone delay. Usage: last_mile_simulation [SEED_COUNT [LINK_NAME_PART]]
+// of a link and a backbone delay.
+// Usage: last_mile_simulation [SEED_COUNT [LINK_NAME_PART [WRITE_DELAY_MS]]]
 
 #include "last_mile/simulated_session.h"
 
@@ -35,14 +36,29 @@ std::vector<LastMileProfile> create_profiles() {
   return profiles;
 }
 
+/// Delays the frames as a `WriteScheduler` does on a path with loss and without a queue.
+void coalesce_frames(std::span<SimulatedFrame> frames, Duration write_delay, Duration round_trip) {
+  const Duration max_age =
+      relay_frame_deadline - 75ms - round_trip * 5 / 2 - FeedbackWriter::max_delay;
+  TimePoint write_time = TimePoint::min();
+  for (SimulatedFrame& frame : frames) {
+    if (frame.ready_time > write_time) {
+      write_time =
+          std::clamp(frame.ingest_time + max_age, frame.ready_time, frame.ready_time + write_delay);
+    }
+    frame.ready_time = write_time;
+  }
+}
+
 void print_row(const LastMileProfile& profile, std::string_view backbone,
-               const SimulatedSource& source, int seed_count) {
+               const SimulatedSource& source, int seed_count, Duration write_delay) {
   SimulationResult sum;
   double worst_ratio = 1;
   double bits_per_second = 0;
   SenderCounters counters;
   for (int seed = 1; seed <= seed_count; ++seed) {
     std::vector<SimulatedFrame> frames = generate_frames(source, seed);
+    coalesce_frames(frames, write_delay, from_milliseconds(profile.conditions.round_trip_ms));
     SimulatedSession session(profile, seed);
     const SimulationResult result = session.send_frames(frames);
     sum.decodable_ratio += result.decodable_ratio;
@@ -70,15 +86,16 @@ int main(int argument_count, char** arguments) {
   using namespace zephyr::last_mile;
   const int seed_count = argument_count > 1 ? std::stoi(arguments[1]) : 10;
   const std::string_view filter = argument_count > 2 ? arguments[2] : "";
+  const Duration write_delay = from_milliseconds(argument_count > 3 ? std::stod(arguments[3]) : 0);
   fmt::print("link         backbone       decodable   worst   audio overhead  parity est. Mb/s\n");
   for (const LastMileProfile& profile : create_profiles()) {
     if (profile.name.contains(filter)) {
-      print_row(profile, "40 ms", {}, seed_count);
-      print_row(profile, "185 ms", {.backbone_delay = 185ms}, seed_count);
-      print_row(profile, "225 ms", {.backbone_delay = 225ms}, seed_count);
+      print_row(profile, "40 ms", {}, seed_count, write_delay);
+      print_row(profile, "185 ms", {.backbone_delay = 185ms}, seed_count, write_delay);
+      print_row(profile, "225 ms", {.backbone_delay = 225ms}, seed_count, write_delay);
       print_row(profile, "185 + 5% 80 ms",
-                {.backbone_delay = 185ms, .repair_delay = 80ms, .repaired_ratio = 0.05},
-                seed_count);
+                {.backbone_delay = 185ms, .repair_delay = 80ms, .repaired_ratio = 0.05}, seed_count,
+                write_delay);
     }
   }
 }

@@ -125,7 +125,7 @@ class WhepClient {
   }
 
   Clock clock_;
-  UdpSocket socket_{get_value_or_throw(SocketAddress::resolve("127.0.0.1:0"))};
+  UdpSocket socket_{get_value_or_throw(SocketAddress::resolve("0.0.0.0:0"))};
   SocketAddress server_;
   Bytes binding_request_;
   SdpOffer description_;
