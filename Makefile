@@ -111,7 +111,8 @@ soak: all
 # Options go in BENCH_ARGS, such as BENCH_ARGS='--srs PATH'; see docs/performance.md.
 bench: all
 	scripts/install-packages.sh test bench
-	cmake --build --preset release --target rtmp_load minimal_forwarder backbone_peer
+	cmake --build --preset release --target rtmp_load minimal_edge minimal_forwarder \
+	  backbone_peer
 	/usr/bin/python3 benchmarks/compare_servers.py $(BENCH_ARGS)
 	/usr/bin/python3 benchmarks/compare_transit.py
 	/usr/bin/python3 benchmarks/hub_transit.py

@@ -63,7 +63,23 @@ With real relays, the stall fell from 1.2 s (three runs) to 0.64 s (one run), an
 
 A first version measured the delay with the allowance for clock rates. The extension then shrank by 10% of the elapsed time, and the lease lapsed again in each heartbeat interval.
 
-## Not built
+## An edge that looks dead
 
-Skipping the wait when the old edge is *known* to be dead. Link state cannot tell dead from cut off,
+We did not build skipping the wait for such an edge. Link state cannot tell dead from cut off,
 and a cut-off edge still has local viewers.
+
+## A client that has left its old session
+
+At 100 nodes a takeover after a hub's death stalled viewers for up to 1.06 s. The vote waits 1.05 times the old lease from the last heartbeat's arrival, so a takeover takes
+2.05 round trips to the quorum plus 315 ms, which is 800 ms at 235 ms.
+
+| Option | Verdict |
+| --- | --- |
+| A margin of 200 ms | Gains 105 ms, and makes lapses routine. |
+| The same with heartbeats every 50 ms | Doubles the busiest node's messages. |
+| Count the lease from the heartbeat's send time | Needs a lower bound of the one-way delay, which only the sites' coordinates give. A typing error would break safety. |
+| Deliver the new session's frames before its acceptance | Two sessions would be visible at once. |
+| **The client states that it has closed its earlier attempts** | Chosen. The lease only keeps the old edge from admitting frames that are sent later, and this client sends none. |
+
+The statement covers only the claimant's own ticket. A false one lets a publisher overlap itself, and nobody else: the revocation still blocks stops and other tickets.
+A handover that keeps sending to its old edge does not make it. A registrar of 0.3.1 ignores it and waits.

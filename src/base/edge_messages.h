@@ -59,6 +59,8 @@ struct PublishOptions {
   bool has_timeline = false;
   /// The publisher handles `MetadataSubmitted`.
   bool accepts_metadata = false;
+  /// The publisher sends nothing more in any lower attempt of its ticket.
+  bool has_closed_earlier_attempts = false;
 };
 
 /// Answered by `ClaimAccepted` or `PublisherClosed`. The edge has verified the publish token.

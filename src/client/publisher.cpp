@@ -112,6 +112,7 @@ void Publisher::send_claim(Session& session) {
   claim.set_accepts_stored_segments(true);
   claim.set_has_timeline(true);
   claim.set_accepts_metadata(true);
+  claim.set_has_closed_earlier_attempts(sessions_.front().get() == &session);
   session.channel.send_control(message);
 }
 

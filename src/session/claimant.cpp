@@ -72,6 +72,7 @@ void Claimant::claim_stream(const ClaimStream& command, TimePoint now) {
   } else if (Request* request = try_add_request(command.publisher, command.name, now)) {
     request->stage = Stage::claiming;
     request->is_resume_only = command.is_resume_only;
+    request->has_closed_earlier_attempts = command.options.has_closed_earlier_attempts;
     request->start_time_s = context_.get_time_s(now);
     request->epoch = {ticket->generation, ticket->start_nonce, command.attempt,
                       create_connection_id(command.name, ticket->start_nonce, context_.random())};
@@ -198,6 +199,7 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
     output.mutable_claim()->set_requires_reservation(request.stage == Stage::claiming &&
                                                      !request.moderation &&
                                                      std::ranges::max(request.levels) == 0);
+    output.mutable_claim()->set_has_closed_earlier_attempts(request.has_closed_earlier_attempts);
     output.mutable_claim()->set_survived_void_generation(request.survived_void_generation);
     if (request.stage == Stage::querying) {
       output.mutable_claim()->set_query_time_us(now.time_since_epoch().count());

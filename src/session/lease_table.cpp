@@ -127,13 +127,18 @@ session_proto::Refusal& LeaseTable::add_refusal(const EdgeId& edge, uint64_t req
 }
 
 void LeaseTable::revoke_vote(const EdgeId& edge, uint64_t request_id, EntryKey key,
-                             session_proto::RefusalReason reason) {
+                             const Epoch& epoch, session_proto::RefusalReason reason) {
   Lease& lease = get_changed_lease(edge);
   // Later renewals do not move the deadline, because they carry this revocation.
   lease.revocations.push_back({make_refusal(request_id, reason), key, lease.expiry});
-  ++blocker_counts_[key];
+  ++blockers_.try_emplace(key, Blockers{epoch}).first->second.count;
   next_expiry_ = std::min(next_expiry_, lease.expiry);
   ++context_.counters.revocations;
+}
+
+std::optional<Epoch> LeaseTable::find_lowest_revoked_epoch(EntryKey key) const {
+  const auto found = blockers_.find(key);
+  return found == blockers_.end() ? std::nullopt : std::optional(found->second.lowest_epoch);
 }
 
 void LeaseTable::acknowledge_revocations(Lease& lease, uint64_t applied_count) {
@@ -150,8 +155,8 @@ void LeaseTable::acknowledge_revocations(Lease& lease, uint64_t applied_count) {
 }
 
 void LeaseTable::remove_blocker(EntryKey key) {
-  if (--blocker_counts_.at(key) == 0) {
-    blocker_counts_.erase(key);
+  if (--blockers_.at(key).count == 0) {
+    blockers_.erase(key);
     callbacks_.handle_unblocked_stream(key);
   }
 }

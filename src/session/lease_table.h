@@ -52,10 +52,12 @@ class LeaseTable {
   session_proto::Refusal& add_refusal(const EdgeId& edge, uint64_t request_id,
                                       session_proto::RefusalReason reason);
   /// Blocks `key` until the edge acknowledges or the lease that it holds now expires.
-  void revoke_vote(const EdgeId& edge, uint64_t request_id, EntryKey key,
+  void revoke_vote(const EdgeId& edge, uint64_t request_id, EntryKey key, const Epoch& epoch,
                    session_proto::RefusalReason reason);
 
-  [[nodiscard]] bool is_blocked(EntryKey key) const { return blocker_counts_.contains(key); }
+  [[nodiscard]] bool is_blocked(EntryKey key) const { return blockers_.contains(key); }
+  /// A lower bound of the epochs that block `key`; empty if none does.
+  [[nodiscard]] std::optional<Epoch> find_lowest_revoked_epoch(EntryKey key) const;
 
   /// Every edge with a current lease has had its earlier requests answered under its grant.
   [[nodiscard]] bool have_edges_reclaimed(TimePoint now) const;
@@ -71,6 +73,13 @@ class LeaseTable {
     session_proto::Refusal refusal;
     EntryKey key;
     TimePoint deadline;
+  };
+
+  /// The revocations of one stream that are neither acknowledged nor expired.
+  struct Blockers {
+    /// Of the first revocation since `count` was 0. A stream's holders have rising epochs.
+    Epoch lowest_epoch;
+    uint32_t count = 0;
   };
 
   struct ClockAnchor {
@@ -118,8 +127,7 @@ class LeaseTable {
   std::map<EdgeId, Lease> leases_;
   /// The edges that get a renewal with the next flush.
   absl::btree_set<EdgeId> changed_edges_;
-  /// The number of revocations per stream that are neither acknowledged nor expired.
-  absl::flat_hash_map<EntryKey, uint32_t> blocker_counts_;
+  absl::flat_hash_map<EntryKey, Blockers> blockers_;
   TimePoint next_expiry_ = never;
 };
 

@@ -338,7 +338,10 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   if (entry.start_time_s == 0) {
     entry.start_time_s = time_s_;
   }
-  SessionHolder& holder = holders_.try_emplace(key, SessionHolder{requester}).first->second;
+  SessionHolder& holder =
+      holders_
+          .try_emplace(key, SessionHolder{requester, epoch, claim.has_closed_earlier_attempts()})
+          .first->second;
   holder.phase = std::max(holder.phase, claim.phase());
   orphans_.remove_orphan(key);
   answer_requests(key);
@@ -377,7 +380,7 @@ void Registrar::answer_requests(EntryKey key) {
                                  session_proto::PHASE_CLAIMED));
   }
   const auto found = holders_.find(key);
-  if (found != holders_.end() && !leases_.is_blocked(key)) {
+  if (found != holders_.end() && !awaits_revocation(key, found->second)) {
     SessionHolder& holder = found->second;
     holder.has_vote = true;
     const RegistrarEntry& entry = *table_.find_entry(key);
@@ -387,6 +390,12 @@ void Registrar::answer_requests(EntryKey key) {
         is_exempt(entry, entry.record.epoch) ? entry.exemption.void_generation : 0);
     answer.set_start_time_s(entry.start_time_s);
   }
+}
+
+bool Registrar::awaits_revocation(EntryKey key, const SessionHolder& holder) const {
+  const std::optional<Epoch> lowest_epoch = leases_.find_lowest_revoked_epoch(key);
+  return lowest_epoch &&
+         !(holder.has_closed_earlier_attempts && is_same_broadcast(*lowest_epoch, holder.epoch));
 }
 
 void Registrar::merge_ban(RegistrarEntry& entry, const Ban& ban) {
@@ -523,7 +532,7 @@ void Registrar::revoke_holder(EntryKey key, session_proto::RefusalReason reason)
   if (const auto holder = holders_.extract(key)) {
     const auto& [edge, request_id, is_for_moderation] = holder.mapped().requester;
     if (holder.mapped().has_vote) {
-      leases_.revoke_vote(edge, request_id, key, reason);
+      leases_.revoke_vote(edge, request_id, key, holder.mapped().epoch, reason);
     } else {
       leases_.add_refusal(edge, request_id, reason);
     }

@@ -30,6 +30,9 @@ struct Requester {
 /// The claimant of a stream's highest epoch.
 struct SessionHolder {
   Requester requester;
+  Epoch epoch;
+  /// See `session_proto::Claim`.
+  bool has_closed_earlier_attempts = false;
   session_proto::Phase phase = session_proto::PHASE_CLAIMED;
   bool has_vote = false;
 };
@@ -101,6 +104,8 @@ class Registrar {
                           const session_proto::Claim& query, TimePoint now);
   /// Sends the vote and the reservations of `key` that no longer wait for anything.
   void answer_requests(EntryKey key);
+  /// A lower session may hold a lease and still get frames from its client.
+  [[nodiscard]] bool awaits_revocation(EntryKey key, const SessionHolder& holder) const;
   [[nodiscard]] uint64_t get_highest_generation(const RegistrarEntry& entry) const {
     return std::max(entry.get_generation(), context_.generation_floor);
   }

@@ -133,6 +133,7 @@ TEST_F(PublisherTest, FailoverKeepsTicketAndBackfillsOnlyUnacknowledgedSegments)
   acknowledge_segment("a", 0);
   reset_connection("a");
   EXPECT_EQ(edges["b"].requests.at(0).claim().attempt(), 2);
+  EXPECT_TRUE(edges["b"].requests.at(0).claim().has_closed_earlier_attempts());
   accept_claim("b");
   send_frames(frames_per_segment);
   ASSERT_THAT(edges["b"].segments, ElementsAre(Key(1), Key(2)));
@@ -173,6 +174,7 @@ TEST_F(PublisherTest, KeepsSendingToDrainingEdgeUntilSuperseded) {
   start_live_publisher();
   start_draining("a");
   send_frames(2);
+  EXPECT_FALSE(edges["b"].requests.back().claim().has_closed_earlier_attempts());
   accept_claim("b");
   send_closed("a", CloseReason::superseded);
   send_frames(3);

@@ -14,7 +14,7 @@ SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
 # Maps a GoogleTest filter to its replacements: (file name, original text, mutated text).
 MUTATIONS = {
     "UnsafeShortcutTest.WaitsForTheLeaseOfAnUnreachableHolder": [
-        ("registrar.cpp", "end() && !leases_.is_blocked(key)", "end()"),
+        ("registrar.cpp", "end() && !awaits_revocation(key, found->second)", "end()"),
     ],
     "UnsafeShortcutTest.WaitsForEveryEarlierHolder": [
         (
@@ -25,10 +25,13 @@ MUTATIONS = {
         ),
         (
             "registrar.cpp",
-            "end() && !leases_.is_blocked(key)",
-            "end() && (!leases_.is_blocked(key)"
+            "end() && !awaits_revocation(key, found->second)",
+            "end() && (!awaits_revocation(key, found->second)"
             " || table_.find_entry(key)->last_start_nonce == 1)",
         ),
+    ],
+    "UnsafeShortcutTest.WaitsForAnotherBroadcastDespiteClosedAttempts": [
+        ("registrar.cpp", " && is_same_broadcast(*lowest_epoch, holder.epoch)", ""),
     ],
     "UnsafeShortcutTest.CarriesRevocationsInEveryRenewal": [
         ("registrar_channel.cpp", "applied_revocation_count_ >= renewal.revocation_count()", "1"),

@@ -43,6 +43,9 @@ class RandomSchedule {
     }
   }
 
+  /// Half of the later claims use `SessionCluster::claim_after_closing`.
+  void enable_closed_attempts() { closes_attempts_ = true; }
+
   void run_faults(Duration duration) {
     const TimePoint end = cluster_.get_time() + duration;
     while (cluster_.get_time() < end) {
@@ -121,8 +124,11 @@ class RandomSchedule {
           draw_number(deletes_names_ ? starts_.size() : std::min<size_t>(starts_.size(), 3));
       const PublisherHistory start = cluster_.get_history(starts_[starts_.size() - 1 - age]);
       if (!start.ticket.empty()) {
-        claims_.push_back(cluster_.claim_stream(node, start.name.get_text(), start.ticket,
-                                                claims_.size() + draw_number(4)));
+        const std::string& name = start.name.get_text();
+        const uint32_t attempt = claims_.size() + draw_number(4);
+        claims_.push_back(closes_attempts_ && draw_number(2) == 0
+                              ? cluster_.claim_after_closing(node, name, start.ticket, attempt)
+                              : cluster_.claim_stream(node, name, start.ticket, attempt));
       }
     } else {
       cluster_.close_publisher(claims_.back(), draw_number(2) == 0);
@@ -223,6 +229,7 @@ class RandomSchedule {
     }
   }
 
+  bool closes_attempts_ = false;
   bool deletes_names_;
   std::mt19937_64 random_;
   std::vector<size_t> members_;
@@ -249,6 +256,13 @@ void run_schedules(bool deletes_names, const std::function<void(RandomSchedule&)
 TEST(RandomFaultTest, KeepsOneLeaseHolderAndRecovers) {
   run_schedules(/*deletes_names=*/false,
                 [](RandomSchedule& schedule) { schedule.run_faults(60s); });
+}
+
+TEST(RandomFaultTest, OverlapsOnlyTheLeasesOfAttemptsThatTheirClientHasClosed) {
+  run_schedules(/*deletes_names=*/false, [](RandomSchedule& schedule) {
+    schedule.enable_closed_attempts();
+    schedule.run_faults(60s);
+  });
 }
 
 TEST(RandomFaultTest, KeepsOneLeaseHolderWhileNamesAreDeleted) {

@@ -250,8 +250,14 @@ void SessionCluster::run_configuration(Node& node, std::span<const Message> inbo
 void SessionCluster::check_leases() {
   std::erase_if(accepted_publishers_, [&](PublisherId publisher) {
     const PublisherHistory& history = get_history(publisher);
-    const bool is_violation =
-        *history.epoch < highest_epochs_.at(history.name.get_text()) && has_lease(publisher);
+    const Epoch& highest = highest_epochs_.at(history.name.get_text());
+    const auto has_closed_session = [&](const PublisherHistory& other) {
+      return other.has_closed_earlier_attempts && other.epoch == highest &&
+             highest.generation == history.epoch->generation &&
+             highest.start_nonce == history.epoch->start_nonce;
+    };
+    const bool is_violation = *history.epoch < highest && has_lease(publisher) &&
+                              std::ranges::none_of(histories_, has_closed_session);
     if (is_violation) {
       violations_.push_back(fmt::format("node {} holds a superseded lease on {} at {} ms",
                                         history.node, history.name.get_text(),
@@ -419,6 +425,19 @@ PublisherId SessionCluster::claim_stream(size_t node, std::string_view name, Byt
   get_sessions(node).claim_stream(
       {publisher, get_history(publisher).name, std::move(ticket), attempt, {}, is_resume_only},
       nodes_[node]->clock);
+  return publisher;
+}
+
+PublisherId SessionCluster::claim_after_closing(size_t node, std::string_view name, Bytes ticket,
+                                                uint32_t attempt) {
+  const PublisherId publisher = add_publisher(node, name);
+  histories_[std::to_underlying(publisher)].has_closed_earlier_attempts = true;
+  get_sessions(node).claim_stream({publisher,
+                                   get_history(publisher).name,
+                                   std::move(ticket),
+                                   attempt,
+                                   {.has_closed_earlier_attempts = true}},
+                                  nodes_[node]->clock);
   return publisher;
 }
 

@@ -27,6 +27,8 @@ struct PublisherHistory {
   std::optional<PublisherClosed> closure;
   /// Closed by its client, by the protocol or by a crash.
   bool is_gone = false;
+  /// See `SessionCluster::claim_after_closing`.
+  bool has_closed_earlier_attempts = false;
 };
 
 /// `Sessions` objects on a scripted network, one site per node. Nodes 0 to `member_count - 1` form
@@ -82,6 +84,10 @@ class SessionCluster {
   PublisherId request_ticket(size_t node, std::string_view name);
   PublisherId claim_stream(size_t node, std::string_view name, Bytes ticket, uint32_t attempt,
                            bool is_resume_only = false);
+  /// The client leaves the lower attempts of `ticket` without telling their edges, and says so in
+  /// its claim. Their leases may then overlap the higher attempts of `ticket`, but no other epoch.
+  PublisherId claim_after_closing(size_t node, std::string_view name, Bytes ticket,
+                                  uint32_t attempt);
   /// Runs until the ticket is issued; throws if it is not.
   Bytes obtain_ticket(size_t node, std::string_view name);
   void close_publisher(PublisherId publisher, bool ends_stream);

@@ -52,6 +52,26 @@ TEST_F(UnsafeShortcutTest, WaitsForEveryEarlierHolder) {
   EXPECT_EQ(find_close_reason(predecessor), CloseReason::superseded);
 }
 
+TEST_F(UnsafeShortcutTest, WaitsForAnotherBroadcastDespiteClosedAttempts) {
+  establish_session(first_edge, 0);
+  cluster_.isolate_node(first_edge);
+  const Bytes ticket = cluster_.obtain_ticket(second_edge, stream);
+  cluster_.claim_after_closing(second_edge, stream, ticket, 1);
+  cluster_.run_for(50ms);
+  EXPECT_TRUE(cluster_.run_until_accepted(
+      cluster_.claim_after_closing(third_edge, stream, ticket, 2), 600ms));
+}
+
+TEST_F(UnsafeShortcutTest, OnlyItsOwnClientSkipsTheLeaseOfAClosedAttempt) {
+  const PublisherId closed_attempt = establish_session(first_edge, 0);
+  cluster_.isolate_node(first_edge);
+  ASSERT_TRUE(cluster_.run_until_accepted(
+      cluster_.claim_after_closing(second_edge, stream, ticket_, 1), 40ms));
+  ticket_ = cluster_.obtain_ticket(third_edge, stream);
+  ASSERT_TRUE(cluster_.has_lease(closed_attempt));
+  EXPECT_TRUE(cluster_.run_until_accepted(start_claim(third_edge, 0), 600ms));
+}
+
 TEST_F(UnsafeShortcutTest, CarriesRevocationsInEveryRenewal) {
   const PublisherId old_publisher = establish_session(first_edge, 0);
   const TimePoint loss_end = cluster_.get_time() + 150ms;

@@ -267,7 +267,8 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
                           .prefers_low_delay = claim.prefers_low_delay(),
                           .accepts_stored_segments = claim.accepts_stored_segments(),
                           .has_timeline = claim.has_timeline(),
-                          .accepts_metadata = claim.accepts_metadata()});
+                          .accepts_metadata = claim.accepts_metadata(),
+                          .has_closed_earlier_attempts = claim.has_closed_earlier_attempts()});
       return {};
     }
     case ClientMessage::kListSegments:
