@@ -24,8 +24,18 @@ Offering it to all would have turned their video sideways there.
 - That a return to 0 degrees needs no message. ffmpeg reads only a replay's first initialization segment, and uses its matrix for a picture without a rotation.
   Such pictures state 1/65,536 of a turn.
 
-**Still open.** After a turn within a replay, Chromium's media source shows the picture upright, but stretched to the first one's size: it updates that only when the coded size changes.
-A check that expects `ffprobe` to report frames of 180x320 after the turn cannot pass either: `ffprobe` prints the coded size, and the publisher codes only 320x180, with or without the extension. Changing it means transcoding.
+**A turn within a replay.** Chromium and ffmpeg showed the picture upright, but stretched to the first one's size.
+
+| Player | Cause | Remedy |
+| --- | --- | --- |
+| Chromium's media source | It applies a new matrix to the pixels, but resizes the element only when the size before the rotation changes. A new initialization segment, which the playlist already had, is not enough. | Its initialization segments state one more pixel of width after a quarter turn: 320x180 becomes 180x321, an error of 0.08% at 720p. The size follows the rotation by 150 to 240 ms. |
+| ffmpeg | It decodes and turns each picture to its own size, as its `showinfo` filter shows. But an encoder has one size, so the command line scales every picture of an output to the first, also where the coded size changes. | None in the input; a `scale` and `pad` filter keeps the proportions. |
+
+Adding the pixel only where the rotation differs from the replay's first would keep an unturned replay exact. The initialization segment would then need
+the first stored segment, which may be deleted or unreachable, so we did not build that.
+
+A check that expects `ffprobe` to report frames of 180x320 after the turn cannot pass: `ffprobe` prints the coded size, and the publisher codes only 320x180,
+with or without the extension. Changing it means transcoding.
 
 **Cost.** 11 bytes and one copy for each WHIP picture after the first turn; 4 bytes less payload in each WHEP packet.
 

@@ -62,13 +62,17 @@ window.startLivePlayers = async (edgeUrl, stream) => {
 
 window.describeLivePicture = (name) => describePicture(players[name]);
 
-// Plays a replay with hls.js, and returns the description of each picture that differs.
+// Plays a replay with hls.js, and describes its first picture and each different one that lasts
+// 0.5 s. Chromium changes the rotation and the size about 0.2 s apart.
 window.describeReplay = (url) => {
   const video = createVideo();
   const descriptions = [];
+  let current = {};
   const recordPicture = () => {
     const description = describePicture(video);
-    if (description !== descriptions.at(-1)) descriptions.push(description);
+    if (description !== current.description) current = { description, time: video.currentTime };
+    const isSettled = descriptions.length === 0 || video.currentTime - current.time >= 0.5;
+    if (isSettled && description !== descriptions.at(-1)) descriptions.push(description);
     video.requestVideoFrameCallback(recordPicture);
   };
   video.requestVideoFrameCallback(recordPicture);

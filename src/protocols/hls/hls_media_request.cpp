@@ -40,7 +40,7 @@ Result<Bytes> mux_initialization(const Conversion& conversion, const StoredFrame
     }
   }
   declare_aac_layouts_in_band(frames, /*is_transport_stream=*/false, conversion.is_chromium);
-  return mux_mp4_initialization(frames);
+  return mux_mp4_initialization(frames, conversion.is_chromium);
 }
 
 Result<Bytes> mux_segment(const Conversion& conversion, const StoredFrames& segments) {

@@ -124,18 +124,23 @@ void write_media_information(Mp4BoxWriter& writer, const MediaFrame& frame, Pict
   });
 }
 
-void write_track(Mp4BoxWriter& writer, const MediaFrame& frame) {
+void write_track(Mp4BoxWriter& writer, const MediaFrame& frame, bool is_chromium) {
   constexpr uint32_t enabled_in_movie = 3;
   constexpr uint16_t undetermined_language = 0x55c4;
   const bool is_video = frame.track == Track::video;
   const PictureSize size = is_video ? parse_picture_size(frame) : PictureSize{};
+  const DisplayOrientation orientation =
+      is_video ? read_display_orientation(frame) : DisplayOrientation{};
+  // Chromium resizes its video element only if the size before the rotation changes. Without this
+  // pixel, it stretches the pictures after a quarter turn; see journal/video-orientation.md.
+  const uint32_t display_width = size.width + (is_chromium ? orientation.quarter_turns % 2 : 0);
   writer.write_full_box("tkhd", 0, enabled_in_movie, [&] {
     writer.write_zeros(8);
     writer.write_uint<4>(get_mp4_track_id(frame.track));
     writer.write_zeros(20);
     writer.write_uint<4>(is_video ? 0 : 1 << 24);  // Volume.
-    write_display_matrix(writer, is_video ? read_display_orientation(frame) : DisplayOrientation{});
-    writer.write_uint<4>(uint32_t{size.width} << 16);
+    write_display_matrix(writer, orientation);
+    writer.write_uint<4>(display_width << 16);
     writer.write_uint<4>(uint32_t{size.height} << 16);
   });
   writer.write_box("mdia", [&] {
@@ -156,7 +161,7 @@ void write_track(Mp4BoxWriter& writer, const MediaFrame& frame) {
 
 }  // namespace
 
-Bytes mux_mp4_initialization(std::span<const MediaFrame> source_frames) {
+Bytes mux_mp4_initialization(std::span<const MediaFrame> source_frames, bool is_chromium) {
   Bytes output;
   Mp4BoxWriter writer(output);
   writer.write_box("ftyp", [&] {
@@ -176,7 +181,7 @@ Bytes mux_mp4_initialization(std::span<const MediaFrame> source_frames) {
       writer.write_uint<4>(all_tracks.size() + 1);  // The next track id.
     });
     for (const MediaFrame& frame : source_frames) {
-      writer.write_box("trak", [&] { write_track(writer, frame); });
+      writer.write_box("trak", [&] { write_track(writer, frame, is_chromium); });
     }
     writer.write_box("mvex", [&] {
       for (const MediaFrame& frame : source_frames) {
