@@ -12,8 +12,6 @@ namespace {
 constexpr Duration takeover_delay = 100ms;
 /// Times the node index, so that one of several qualified nodes takes over first.
 constexpr Duration takeover_delay_per_index = 1ms;
-/// Exceeds the takeover delay of every node.
-constexpr Duration exclusion_delay = 250ms;
 /// Added to the refresh interval of advertisements for the time that flooding takes.
 constexpr Duration refresh_margin = 5s;
 
@@ -26,11 +24,6 @@ SiteSet collect_gateway_sites(const SiteMembership& membership) {
     }
   }
   return sites;
-}
-
-/// Starts a timer that is not running if `is_running`, and otherwise stops it.
-void update_timer(TimePoint& timer, bool is_running, TimePoint expiry_time) {
-  timer = is_running ? std::min(timer, expiry_time) : never;
 }
 
 }  // namespace
@@ -61,10 +54,12 @@ std::optional<NodeIndex> AdvertiserElection::elect_advertiser(TimePoint now) {
   const bool can_take_over =
       replaces_rival || (is_flooded && incumbent != boot_id_ && !avoided_nodes[local_node_.index] &&
                          reaches_more_nodes(*current));
-  update_timer(takeover_time_, can_take_over,
-               now + takeover_delay + local_node_.index * takeover_delay_per_index);
-  update_timer(exclusion_time_, has_rival && !replaces_rival, now + exclusion_delay);
-  if (is_omitted()) {
+  takeover_time_ = can_take_over
+                       ? std::min(takeover_time_, now + takeover_delay +
+                                                      local_node_.index * takeover_delay_per_index)
+                       : never;
+  is_omitted_ = has_rival && !replaces_rival;
+  if (is_omitted_) {
     return std::nullopt;
   }
   if (now >= takeover_time_) {
@@ -78,12 +73,12 @@ std::optional<NodeIndex> AdvertiserElection::elect_advertiser(TimePoint now) {
 }
 
 void AdvertiserElection::reset_timers() {
-  takeover_time_ = exclusion_time_ = never;
+  takeover_time_ = never;
+  is_omitted_ = false;
 }
 
 TimePoint AdvertiserElection::get_next_wakeup(TimePoint now) const {
-  return std::min(takeover_time_ > now ? takeover_time_ : never,
-                  exclusion_time_ > now ? exclusion_time_ : never);
+  return takeover_time_ > now ? takeover_time_ : never;
 }
 
 bool AdvertiserElection::should_replace(const Advertisement& current, TimePoint now) const {

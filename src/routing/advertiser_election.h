@@ -27,9 +27,7 @@ class AdvertiserElection {
 
   /// The site's advertisement omits the local node, which has no channel to its writer and does
   /// not replace it.
-  [[nodiscard]] bool is_omitted() const { return exclusion_time_ != never; }
-  /// `is_omitted` has lasted longer than a takeover by a node that reaches both.
-  [[nodiscard]] bool is_excluded(TimePoint now) const { return now >= exclusion_time_; }
+  [[nodiscard]] bool is_omitted() const { return is_omitted_; }
   /// The next time after `now` at which a result changes without new input.
   [[nodiscard]] TimePoint get_next_wakeup(TimePoint now) const;
 
@@ -56,7 +54,7 @@ class AdvertiserElection {
   std::optional<AdvertisementStamp> stamp_;
   TimePoint stamp_time_;
   TimePoint takeover_time_ = never;
-  TimePoint exclusion_time_ = never;
+  bool is_omitted_ = false;
 };
 
 }  // namespace zephyr

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/overload_thresholds.h"
 #include "site/capacity_share.h"
 
 namespace zephyr {
@@ -11,63 +10,17 @@ namespace {
 
 constexpr Duration update_interval = 50ms;
 
-/// Bounds the rate of urgent advertisements, also when two nodes both claim to advertise the site.
-constexpr Duration min_urgent_interval = 10ms;
-
-/// While a channel delivers less than this share behind a queue, the site updates at that interval,
-/// since the link loses packets until the site has measured its capacity.
+/// While a channel delivers less than this share behind a queue, the site updates at
+/// `OriginationSchedule::min_urgent_interval`, since the link loses packets until the site has
+/// measured its capacity.
 constexpr double urgent_delivery_ratio = 0.85;
-/// The size of each budget of advertisements. It covers one mass reroute.
-constexpr int burst_count = 20;
 
 /// Updates this far apart mean that the process was paused and the site may have dropped it.
 constexpr Duration pause_threshold = 400ms;
 constexpr Duration grace_period = 1s;
 
-/// A channel with more delay than this above its minimum passes a queue.
-constexpr Duration max_responsive_queue_delay = 80ms;
-/// Added to a link's round trip: within that time a failure of the local host's network makes the
-/// link's channel suspect, and the advertisement of a majority that is alive arrives.
-constexpr Duration minority_confirmation_margin = 200ms;
-
-/// A shorter queue ends before the clients have moved. Within this time the neighbors'
-/// advertisements also show whether their other links have it too.
-constexpr Duration delay_confirmation_period = 2s;
-/// A stall of all links delays both directions, so a one-way queue needs no such advertisement.
-constexpr Duration one_way_confirmation_period = 250ms;
-/// With such a queue, one direction takes over this multiple of the other.
-constexpr int one_way_delay_factor = 3;
-
 /// Smaller changes of a node's edge load and `PriorityHistogram` are not advertised.
 constexpr double node_load_threshold = 0.15;
-
-LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
-  return {.is_up = report.is_up,
-          .delay = std::max(report.delay, Duration{}),
-          .min_round_trip = std::max(report.min_round_trip, Duration{}),
-          .jitter = report.jitter,
-          .loss_ratio = report.loss_ratio,
-          .burst_duration = report.burst_duration,
-          .burst_loss_ratio = report.burst_loss_ratio,
-          .load_bps = report.load_bps,
-          .sent_bps = report.sent_bps,
-          .delivered_bps = report.delivered_bps,
-          .demand_ratio = report.demand_bps / capacity_bps,
-          .is_queued = report.is_queued};
-}
-
-bool has_capacity_drop(const Advertisement& previous, const Advertisement& next) {
-  return std::ranges::any_of(next.links, [&](const auto& entry) {
-    const auto link = previous.links.find(entry.first);
-    return link != previous.links.end() && entry.second.capacity_bps < link->second.capacity_bps;
-  });
-}
-
-/// An origination that exceeds `budget` postpones the next one by `interval` at most.
-void charge_origination(TokenBucket& budget, Duration interval, TimePoint now) {
-  budget.limit_debt(burst_count * interval, now);
-  budget.consume_tokens(interval, now);
-}
 
 }  // namespace
 
@@ -76,8 +29,10 @@ SiteAdvertiser::SiteAdvertiser(const RouterConfig& config, NodeId local_node, Bo
     : config_(config),
       local_node_(local_node),
       database_(database),
+      channels_(local_node.site, database),
       membership_(local_node, sender),
       election_(config, local_node, boot_id, membership_, database),
+      schedule_(config),
       local_status_{.boot_id = boot_id},
       update_time_(now),
       last_update_(now),
@@ -85,7 +40,7 @@ SiteAdvertiser::SiteAdvertiser(const RouterConfig& config, NodeId local_node, Bo
 
 void SiteAdvertiser::set_topology(const Topology& topology, TimePoint now) {
   site_node_count_ = topology.find_site(local_node_.site)->nodes.size();
-  site_count_ = static_cast<int>(topology.sites.size());
+  schedule_.set_site_count(topology.sites.size());
   election_.set_site_count(topology.sites.size());
   std::erase_if(links_, [&](const auto& entry) {
     return topology.find_link(local_node_.site, entry.first) == nullptr;
@@ -102,7 +57,7 @@ void SiteAdvertiser::set_topology(const Topology& topology, TimePoint now) {
     link.monitor.set_min_network_capacity(
         1e6 * std::ranges::min(topology.links, {}, &LinkSpec::capacity_mbps).capacity_mbps);
   }
-  for (auto& [peer, channel] : channels_) {
+  for (const NodeId peer : channels_.get_channels() | std::views::keys) {
     if (topology.find_node(peer) == nullptr) {
       handle_channel_report(peer, {}, now);
     }
@@ -130,33 +85,19 @@ void SiteAdvertiser::set_local_histogram(const PriorityHistogram& histogram) {
 
 void SiteAdvertiser::handle_channel_report(NodeId peer, const ChannelReport& report,
                                            TimePoint now) {
-  ChannelReport& channel = channels_[peer];
-  if (channel.is_up != report.is_up) {
+  if (channels_.store_report(peer, report, now)) {
     schedule_update(now);
-    if (peer.site == local_node_.site) {
-      const bool has_left =
-          membership_.handle_channel_state(peer.index, report.is_up, now) && !report.is_up;
-      if (has_left && has_failing_link(now)) {
-        departure_confirmation_time_ = now + minority_confirmation_margin;
-      }
-    } else if (channel.is_suspect) {
-      link_failure_time_ = now;
+    if (peer.site == local_node_.site &&
+        membership_.handle_channel_state(peer.index, report.is_up, now) && !report.is_up &&
+        channels_.has_failing_link(now)) {
+      ambiguous_departure_time_ = now;
     }
   }
   if (peer.site == local_node_.site) {
     membership_.set_channel_suspect(peer.index, report.is_suspect);
+  } else if (report.is_queued && report.delivered_bps < urgent_delivery_ratio * report.sent_bps) {
+    schedule_update(std::max(now, last_update_ + OriginationSchedule::min_urgent_interval));
   }
-  if (const Advertisement* advertisement = database_.find_advertisement(peer.site);
-      report.session_boot_id != channel.session_boot_id && report.session_boot_id &&
-      advertisement != nullptr && advertisement->nodes.contains(peer.index) &&
-      !is_session_of_boot(*report.session_boot_id, advertisement->nodes.at(peer.index).boot_id)) {
-    outdated_stamps_[peer] = advertisement->stamp;
-  }
-  if (peer.site != local_node_.site && report.is_queued &&
-      report.delivered_bps < urgent_delivery_ratio * report.sent_bps) {
-    schedule_update(std::max(now, last_update_ + min_urgent_interval));
-  }
-  channel = report;
 }
 
 void SiteAdvertiser::handle_site_message(NodeIndex source, ByteSpan payload, TimePoint now) {
@@ -176,13 +117,8 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     advertiser_.reset();
     membership_.withdraw_report();
     election_.reset_timers();
-    delay_confirmation_time_ = never;
+    capabilities_ = {};
   }
-  delay_confirmation_time_ = is_delayed_in_site() || is_delayed_on_links()
-                                 ? std::min(delay_confirmation_time_,
-                                            now + (has_one_way_queue() ? one_way_confirmation_period
-                                                                       : delay_confirmation_period))
-                                 : never;
   // A node joins once it can carry traffic, since streams move to it as soon as it is live.
   NodeReport report = build_report();
   const bool is_in_grace = now < grace_end_ && !is_site_restarting(report);
@@ -192,23 +128,29 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   if (!is_joined_) {
     return DatabaseChange::none;
   }
-  const bool was_omitted = report.is_omitted;
   membership_.publish_report(std::move(report), advertiser_.value_or(local_node_.index), now);
   gateways_ = membership_.collect_gateways();
   const std::optional<NodeIndex> previous_advertiser =
       std::exchange(advertiser_, election_.elect_advertiser(now));
-  // The next report tells the site of an omission, and goes to the new advertiser.
-  schedule_update(advertiser_ != previous_advertiser || election_.is_omitted() != was_omitted
+  capabilities_.apply_assessment(assess_node(collect_observations(now)), now);
+  // The next report tells the site of a changed status, and goes to the new advertiser.
+  const NodeReport& local_report = membership_.get_reports().at(local_node_.index);
+  const bool is_report_outdated =
+      advertiser_ != previous_advertiser || local_report.is_omitted != election_.is_omitted() ||
+      local_report.status.is_accepting_clients != is_accepting_clients();
+  schedule_update(is_report_outdated
                       ? now
-                      : election_.get_next_wakeup(now));
+                      : std::min(election_.get_next_wakeup(now), capabilities_.get_next_wakeup()));
   // Every node runs the monitors, so that a successor inherits their damping and capacity state.
   Advertisement next{.site = local_node_.site,
                      .stamp{.boot_id = local_status_.boot_id},
                      .links = update_links(now),
                      .configured_node_count = site_node_count_};
   const Advertisement* previous = database_.find_advertisement(local_node_.site);
-  const bool is_alone = advertiser_ && is_cut_off();
-  if (is_alone && !has_working_link(membership_.get_reports().at(local_node_.index))) {
+  const std::optional<NodeFault> fault =
+      capabilities_.find_fault(NodeCapability::flood_advertisement);
+  const bool is_alone = fault == NodeFault::cut_off;
+  if (is_alone && !has_working_link(local_report)) {
     // When the network returns, the rest of the site has a newer advertisement.
     grace_end_ = now + grace_period;
   }
@@ -223,16 +165,14 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   for (const auto& [node, node_report] : membership_.get_reports()) {
     next.priority_histogram.add_histogram(node_report.priority_histogram);
   }
-  // If the cause is in this host's network, the advertisement would arrive late and replace that of
-  // the majority.
-  if (is_alone || is_unconfirmed_minority(now) || now < departure_confirmation_time_) {
+  if (fault) {
     return database_.store_provisional_advertisement(std::move(next));
   }
-  if (const TimePoint due_time = get_origination_time(previous, next); now < due_time) {
+  if (const TimePoint due_time = schedule_.get_origination_time(previous, next); now < due_time) {
     update_time_ = std::min(update_time_, due_time);
     return DatabaseChange::none;
   }
-  record_origination(previous, next, now);
+  schedule_.record_origination(previous, next, now);
   return database_.originate_advertisement(std::move(next), now);
 }
 
@@ -245,17 +185,6 @@ std::optional<NodeIndex> SiteAdvertiser::find_advertiser() const {
   return status != current->nodes.end() && status->second.boot_id == current->stamp.boot_id
              ? advertiser_
              : std::nullopt;
-}
-
-std::optional<Duration> SiteAdvertiser::find_responsive_round_trip() const {
-  std::optional<Duration> round_trip;
-  for (const auto& [peer, channel] : channels_) {
-    if (peer.site != local_node_.site && channel.is_up && !channel.is_suspect &&
-        channel.delay < channel.min_round_trip / 2 + max_responsive_queue_delay) {
-      round_trip = std::min(round_trip.value_or(Duration::max()), channel.min_round_trip);
-    }
-  }
-  return round_trip;
 }
 
 bool SiteAdvertiser::has_remote_gateway() const {
@@ -280,79 +209,26 @@ bool SiteAdvertiser::can_reach_gateway() const {
          });
 }
 
-bool SiteAdvertiser::is_cut_off() const {
-  return !links_.empty() && 2 * membership_.get_reports().size() <= site_node_count_ &&
-         !can_reach_gateway() && std::ranges::none_of(channels_, [&](const auto& entry) {
-           return entry.first.site != local_node_.site && entry.second.is_up &&
-                  !entry.second.is_suspect;
-         });
-}
-
-bool SiteAdvertiser::has_failing_link(TimePoint now) const {
-  return now < link_failure_time_ + minority_confirmation_margin ||
-         std::ranges::any_of(
-             channels_,
-             [&](const auto& entry) {
-               return entry.first.site != local_node_.site && entry.second.is_suspect;
-             });
-}
-
-bool SiteAdvertiser::is_unconfirmed_minority(TimePoint now) const {
-  const std::optional<TimePoint> loss_time = membership_.find_majority_loss_time(now);
-  if (!loss_time) {
-    return false;
-  }
-  const std::optional<Duration> round_trip = find_responsive_round_trip();
-  return !round_trip || now < *loss_time + *round_trip + minority_confirmation_margin;
-}
-
-bool SiteAdvertiser::is_delayed_in_site() const {
-  const auto channel = channels_.find({local_node_.site, advertiser_.value_or(local_node_.index)});
-  const bool has_queue =
-      channel != channels_.end() && channel->second.round_trip > max_gateway_excess_delay;
-  // The clients of a busy node would take its lag to the next one.
-  const bool has_slow_host =
-      local_health_.has_recent_lag &&
-      local_health_.lag_percent >= SlowNodeSelector::min_lag_percent &&
-      local_health_.core_load_percent < 100 * overload::recovered_utilization;
-  return (has_queue || has_slow_host) &&
-         collect_nodes(database_.find_advertisement(local_node_.site),
-                       &NodeStatus::is_slow)[local_node_.index];
-}
-
-bool SiteAdvertiser::is_delayed_on_links() const {
-  const auto has_timely_link = [&](SiteId site) {
-    return has_link_within_delay(database_.get_advertisements(), site, config_.max_path_delay);
-  };
-  // A queue becomes part of a channel's base delay after some minutes.
-  return !has_timely_link(local_node_.site) &&
-         std::ranges::any_of(channels_, [&](const auto& entry) {
-           const auto& [peer, channel] = entry;
-           return channel.is_up &&
-                  (is_delayed() || channel.queue_delay > max_responsive_queue_delay) &&
-                  has_timely_link(peer.site);
-         });
-}
-
-bool SiteAdvertiser::has_one_way_queue() const {
-  SiteSet neighbors;
-  for (const auto& [peer, channel] : channels_) {
-    const auto [shorter, longer] = std::minmax({channel.delay, channel.round_trip - channel.delay});
-    if (channel.is_up && peer.site != local_node_.site && longer > config_.max_path_delay &&
-        longer > one_way_delay_factor * shorter) {
-      neighbors.insert(peer.site);
-    }
-  }
-  // The queue on a single link may be the neighbor's.
-  return neighbors.size() > 1;
-}
-
-bool SiteAdvertiser::has_outdated_advertisement(NodeId peer) const {
-  const auto stamp = outdated_stamps_.find(peer);
-  return stamp != outdated_stamps_.end() &&
-         database_.find_advertisement(peer.site)->stamp == stamp->second &&
-         find_advertised_link(database_.get_advertisements(), local_node_.site, peer.site) ==
-             nullptr;
+NodeObservations SiteAdvertiser::collect_observations(TimePoint now) const {
+  const auto get_age = [now](TimePoint time) { return now - time; };
+  const auto has_failed_channel = [&](SiteId site) { return channels_.has_failed_channel(site); };
+  const std::map<NodeIndex, NodeReport>& reports = membership_.get_reports();
+  return {
+      .health = local_health_,
+      .is_slow = collect_nodes(database_.find_advertisement(local_node_.site),
+                               &NodeStatus::is_slow)[local_node_.index],
+      .is_omitted = election_.is_omitted(),
+      .is_delayed = is_delayed(),
+      .advertiser_round_trip =
+          channels_.observe_site_path(advertiser_.value_or(local_node_.index)).round_trip,
+      .reaches_site_majority = 2 * reports.size() > site_node_count_,
+      .majority_loss_age = membership_.find_majority_loss_time(now).transform(get_age),
+      .ambiguous_departure_age = ambiguous_departure_time_.transform(get_age),
+      .can_reach_gateway = can_reach_gateway(),
+      .has_configured_link = !links_.empty(),
+      .have_all_links_failed = !has_working_link(reports.at(local_node_.index)) &&
+                               std::ranges::any_of(links_ | std::views::keys, has_failed_channel),
+      .links = channels_.observe_links(config_.max_path_delay)};
 }
 
 bool SiteAdvertiser::is_local_boot_listed(const Advertisement* advertisement) const {
@@ -388,62 +264,6 @@ bool SiteAdvertiser::is_site_restarting(const NodeReport& report) const {
   });
 }
 
-TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
-                                               const Advertisement& next) const {
-  if (!last_origination_) {
-    return TimePoint::min();
-  }
-  const TimePoint urgent_time = *last_origination_ + min_urgent_interval;
-  if (previous->stamp.boot_id != local_status_.boot_id ||
-      has_liveness_difference(*previous, next)) {
-    return urgent_time;
-  }
-  const bool is_changed = previous->links != next.links || previous->nodes != next.nodes ||
-                          previous->priority_histogram != next.priority_histogram;
-  TimePoint time =
-      *last_origination_ + (is_changed ? site_count_ * config_.routine_interval_per_site
-                                       : config_.advertisement_refresh_interval);
-  const auto allow_change = [&](TimePoint earliest_time, TimePoint budget_time) {
-    time = std::min(time, std::max(earliest_time, budget_time));
-  };
-  const TimePoint significant_time = *last_origination_ + config_.advertisement_interval;
-  if (is_significant_load_change(*previous, next)) {
-    allow_change(has_capacity_drop(*previous, next) ? urgent_time : significant_time,
-                 load_budget_.get_ready_time(burst_count * get_load_interval()));
-  }
-  // Costs leave half of their budget to failures.
-  if (is_significant_cost_change(*previous, next)) {
-    allow_change(significant_time,
-                 cost_budget_.get_ready_time(burst_count / 2 * get_cost_interval()));
-  }
-  if (has_membership_difference(*previous, next)) {
-    allow_change(urgent_time, status_budget_.get_ready_time(burst_count * get_cost_interval()));
-  }
-  if (has_link_state_difference(*previous, next)) {
-    // A flapping link leaves a quarter of the budget to the failures of others.
-    const int token_count =
-        is_single_link_flap(*previous, next) ? burst_count * 3 / 4 : burst_count;
-    allow_change(urgent_time, cost_budget_.get_ready_time(token_count * get_cost_interval()));
-  }
-  return time;
-}
-
-void SiteAdvertiser::record_origination(const Advertisement* previous, const Advertisement& next,
-                                        TimePoint now) {
-  last_origination_ = now;
-  charge_origination(load_budget_, get_load_interval(), now);
-  if (previous != nullptr && has_membership_difference(*previous, next) &&
-      !has_liveness_difference(*previous, next)) {
-    charge_origination(status_budget_, get_cost_interval(), now);
-  }
-  // A load-triggered advertisement consumes no `cost_budget_` tokens.
-  if (previous != nullptr && (has_link_state_difference(*previous, next) ||
-                              (is_significant_cost_change(*previous, next) &&
-                               !is_significant_load_change(*previous, next)))) {
-    charge_origination(cost_budget_, get_cost_interval(), now);
-  }
-}
-
 std::optional<double> SiteAdvertiser::find_degraded_capacity_bps(SiteId neighbor) const {
   const Advertisement* const advertisement = database_.find_advertisement(local_node_.site);
   const auto link = links_.find(neighbor);
@@ -472,7 +292,7 @@ double SiteAdvertiser::get_channel_capacity_bps(NodeId peer) const {
     }
   }
   CapacityShare channel_share;
-  for (const auto& [node, channel] : list_channels(peer.site)) {
+  for (const auto& [node, channel] : channels_.list_channels(peer.site)) {
     if (channel.is_up || node == peer) {
       channel_share.add_demand(channel.demand_bps, node == peer);
     }
@@ -488,6 +308,11 @@ void SiteAdvertiser::collect_metrics(MetricsSink& sink) const {
       collect_nodes(database_.find_advertisement(local_node_.site), &NodeStatus::is_slow).count());
   sink.add_gauge("core_lag_ratio", "Recent share of time in which datagrams waited over 30 ms.",
                  local_health_.lag_percent / 100.0);
+  for (size_t index = 0; index < node_fault_names.size(); ++index) {
+    sink.add_gauge("node_fault", "1 while this fault costs the node a capability.",
+                   capabilities_.has_fault(static_cast<NodeFault>(index)) ? 1 : 0,
+                   {{"fault", node_fault_names[index]}});
+  }
   uint64_t reduction_count = 0;
   for (const auto& [neighbor, link] : links_) {
     reduction_count += link.monitor.get_capacity_reduction_count();
@@ -504,59 +329,26 @@ NodeReport SiteAdvertiser::build_report() const {
       .health = local_health_,
       .priority_histogram = local_histogram_,
       .is_omitted = election_.is_omitted(),
-      .advertiser_loss_percent = get_loss_percent(advertiser_.value_or(local_node_.index))};
-  std::vector<LinkSample> samples;
-  bool has_failed_channel = false;
+      .advertiser_loss_percent =
+          channels_.observe_site_path(advertiser_.value_or(local_node_.index)).loss_percent};
   for (const auto& [neighbor, link] : links_) {
-    samples.clear();
-    for (const auto& [peer, channel] : list_channels(neighbor)) {
-      LinkSample& sample = samples.emplace_back(to_sample(channel, link.configured_capacity_bps));
-      // A node that its site's advertisement omits may not reach the nodes that it names.
-      const bool is_listed = database_.is_listed(peer) && !has_outdated_advertisement(peer);
-      sample.is_up &= is_listed;
-      has_failed_channel |= is_listed && !channel.is_up;
-    }
-    report.links[neighbor] = combine_samples(samples);
+    report.links[neighbor] = channels_.sample_link(neighbor, link.configured_capacity_bps);
   }
   report.has_gateway = !has_working_link(report) && has_remote_gateway();
-  // Every packet of this node passes a gateway, which can serve new clients more directly.
-  if (has_failed_channel && !has_working_link(report) && can_reach_gateway()) {
-    report.status.is_accepting_clients = false;
-  }
-  report.status.is_accepting_clients &= !is_delayed();
+  report.status.is_accepting_clients = is_accepting_clients();
   return report;
-}
-
-uint8_t SiteAdvertiser::get_loss_percent(NodeIndex node) const {
-  const auto channel = channels_.find({local_node_.site, node});
-  return channel != channels_.end() && channel->second.loss_ratio > in_site_lossy_ratio
-             ? static_cast<uint8_t>(100 * std::min(channel->second.loss_ratio, 1.0))
-             : 0;
 }
 
 std::map<NodeIndex, NodeStatus> SiteAdvertiser::update_nodes(const NodeSet& advertised_slow_nodes,
                                                              TimePoint now) {
-  std::map<NodeIndex, uint8_t> path_loss_percents;
-  std::optional<NodeIndex> delayed_node;
-  size_t queued_path_count = 0;
-  uint8_t max_loss_percent = 0;
-  for (const auto& [node, report] : membership_.get_reports()) {
+  std::map<NodeIndex, InSitePath> paths;
+  for (const NodeIndex node : membership_.get_reports() | std::views::keys) {
     if (node != local_node_.index) {
-      const ChannelReport& channel = channels_.at({local_node_.site, node});
-      path_loss_percents[node] = std::max(get_loss_percent(node), report.advertiser_loss_percent);
-      max_loss_percent = std::max(max_loss_percent, path_loss_percents[node]);
-      queued_path_count += channel.queue_delay > max_gateway_excess_delay ? 1 : 0;
-      if (membership_.get_reports().size() == 2 && channel.round_trip > max_gateway_excess_delay) {
-        delayed_node = node;
-      }
+      paths[node] = channels_.observe_site_path(node);
     }
   }
-  // If most paths have a queue, it is this node's, and so is the loss that one of them shows first.
-  if (2 * queued_path_count > path_loss_percents.size()) {
-    std::ranges::fill(path_loss_percents | std::views::values, max_loss_percent);
-  }
   const NodeSet slow_nodes = slow_node_selector_.select_slow_nodes(
-      membership_.get_reports(), advertised_slow_nodes, now, path_loss_percents, delayed_node);
+      membership_.get_reports(), advertised_slow_nodes, now, paths);
   std::map<NodeIndex, NodeStatus> nodes;
   for (const auto& [node, report] : membership_.get_reports()) {
     nodes.emplace_hint(nodes.end(), node, report.status)->second.is_slow = slow_nodes[node];

@@ -3,23 +3,19 @@
 #include <map>
 
 #include "site/flap_damper.h"
-#include "site/site_membership.h"
+#include "site/node_impairment.h"
 
 namespace zephyr {
 
-/// Decides, on a site's advertiser, which live nodes lag too much to own streams. A node is slow
-/// only in comparison with the rest of its site; journal/slow-nodes.md has the reasons.
+/// Decides, on a site's advertiser, which live nodes are too impaired to own streams. A node is
+/// slow only in comparison with the rest of its site; journal/slow-nodes.md has the reasons.
 class SlowNodeSelector {
  public:
-  static constexpr int min_lag_percent = 10;
-
   /// `advertised_nodes` are slow in the current advertisement, which may be a predecessor's.
-  /// `path_loss_percents` has the loss between the advertiser and each other node.
-  /// `delayed_node` is the only other node, if the round trip to it is long.
+  /// `paths` lead from the advertiser to each other node.
   NodeSet select_slow_nodes(const std::map<NodeIndex, NodeReport>& reports,
                             const NodeSet& advertised_nodes, TimePoint now,
-                            const std::map<NodeIndex, uint8_t>& path_loss_percents = {},
-                            std::optional<NodeIndex> delayed_node = {});
+                            const std::map<NodeIndex, InSitePath>& paths = {});
   /// In place of `select_slow_nodes` on the other nodes, so that a successor knows earlier outages.
   void observe_nodes(const std::map<NodeIndex, NodeReport>& reports, TimePoint now) {
     nodes_.clear();
@@ -44,10 +40,6 @@ class SlowNodeSelector {
   };
 
   void update_presences(const std::map<NodeIndex, NodeReport>& reports, TimePoint now);
-  /// The reported health of each node, with its loss and repeated outages counted as lag.
-  [[nodiscard]] std::map<NodeIndex, NodeHealth> assess_health(
-      const std::map<NodeIndex, NodeReport>& reports,
-      const std::map<NodeIndex, uint8_t>& path_loss_percents, TimePoint now) const;
 
   std::map<NodeIndex, Presence> presences_;
   /// The nodes that have been slow. An entry outlives its node's absence from the reports.

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "base/time.h"
+#include "site/node_health.h"
+
+namespace zephyr {
+
+/// What the local node's channels to other sites show. Only channels that are up count.
+struct LinkObservations {
+  bool has_unsuspected_channel = false;
+  /// The shortest round trip of a channel that is neither suspect nor queued.
+  std::optional<Duration> responsive_round_trip;
+  /// The linked sites to which a channel misses the deadline in one direction only.
+  size_t one_way_queue_count = 0;
+  /// Set if no link of the site meets the deadline: the longest queue of a channel to a neighbor
+  /// that has a link which does.
+  std::optional<Duration> untimely_queue_delay;
+};
+
+/// All that a node knows of its own health.
+struct NodeObservations {
+  NodeHealth health;
+  /// As advertised; see `SlowNodeSelector`.
+  bool is_slow = false;
+  /// See `AdvertiserElection::is_omitted`.
+  bool is_omitted = false;
+  /// The node has already lost `NodeCapability::keep_clients`.
+  bool is_delayed = false;
+  Duration advertiser_round_trip{};
+
+  /// The node reaches over half of its site's configured nodes, itself included.
+  bool reaches_site_majority = true;
+  /// The time since `SiteMembership::find_majority_loss_time`.
+  std::optional<Duration> majority_loss_age;
+  /// The time since another node left while a channel to another site was failing.
+  std::optional<Duration> ambiguous_departure_age;
+  /// Another node with a working link is reachable, directly or through the advertiser.
+  bool can_reach_gateway = false;
+
+  bool has_configured_link = false;
+  /// A channel to a live node of a linked site is down, and none is up.
+  bool have_all_links_failed = false;
+  LinkObservations links;
+};
+
+enum class NodeCapability : uint8_t {
+  /// Without it, `/v1/edges` omits the node.
+  accept_clients,
+  /// Without it, the node tells its clients to move; see `NetworkView::is_delayed`.
+  keep_clients,
+  /// Without it, the node takes itself for dead; see `NetworkView::is_excluded`.
+  belong_to_site,
+  /// Without it, an advertisement of this node applies only to its own view.
+  flood_advertisement,
+};
+inline constexpr size_t node_capability_count = 4;
+
+/// Why a node lacks a capability. docs/sites.md describes each.
+enum class NodeFault : uint8_t {
+  omitted,
+  cut_off,
+  unconfirmed_minority,
+  unconfirmed_departure,
+  stalled_host,
+  site_queue,
+  link_queue,
+  failed_links,
+};
+
+/// By `NodeFault`.
+inline constexpr std::array<std::string_view, 8> node_fault_names{
+    "omitted",      "cut_off",    "unconfirmed_minority", "unconfirmed_departure",
+    "stalled_host", "site_queue", "link_queue",           "failed_links"};
+
+struct Restriction {
+  NodeFault fault{};
+  /// The capability is lost once it has been restricted for this long.
+  Duration confirmation_period{};
+
+  bool operator==(const Restriction&) const = default;
+};
+
+/// For each `NodeCapability`, the restriction that takes effect first, if any.
+using NodeAssessment = std::array<std::optional<Restriction>, node_capability_count>;
+
+[[nodiscard]] NodeAssessment assess_node(const NodeObservations& observations);
+
+/// Within this time a failure of the local host's network makes a channel to another site suspect,
+/// not counting the link's round trip.
+inline constexpr Duration link_failure_margin = 200ms;
+/// A channel with more delay than this above its minimum passes a queue.
+inline constexpr Duration max_responsive_queue_delay = 80ms;
+
+/// The hysteresis of `assess_node`: a capability is lost after its restriction's confirmation
+/// period, and returns as soon as the restriction ends.
+class NodeCapabilities {
+ public:
+  void apply_assessment(const NodeAssessment& assessment, TimePoint now);
+
+  /// Why the node lacks `capability`, as of the last assessment.
+  [[nodiscard]] std::optional<NodeFault> find_fault(NodeCapability capability) const;
+  [[nodiscard]] bool has_capability(NodeCapability capability) const {
+    return !find_fault(capability);
+  }
+  /// `fault` is the reason for a lost capability.
+  [[nodiscard]] bool has_fault(NodeFault fault) const;
+  /// When the next confirmation period ends.
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+ private:
+  struct Loss {
+    NodeFault fault{};
+    TimePoint time = never;
+  };
+
+  std::array<Loss, node_capability_count> losses_;
+  TimePoint assessment_time_ = TimePoint::min();
+};
+
+}  // namespace zephyr

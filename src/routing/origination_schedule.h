@@ -1,0 +1,44 @@
+#pragma once
+
+#include "base/token_bucket.h"
+#include "routing/advertisement.h"
+#include "routing/router_config.h"
+
+namespace zephyr {
+
+/// Limits the rate at which a node floods its site's advertisement, by the kind of change.
+class OriginationSchedule {
+ public:
+  /// Bounds the rate of urgent advertisements, also when two nodes both claim to advertise the
+  /// site.
+  static constexpr Duration min_urgent_interval = 10ms;
+
+  /// `config` must outlive the schedule.
+  explicit OriginationSchedule(const RouterConfig& config) : config_(config) {}
+
+  void set_site_count(size_t site_count) { site_count_ = static_cast<int>(site_count); }
+
+  /// When `next` may replace the site's advertisement `previous`, which is null before the first.
+  [[nodiscard]] TimePoint get_origination_time(const Advertisement* previous,
+                                               const Advertisement& next) const;
+  void record_origination(const Advertisement* previous, const Advertisement& next, TimePoint now);
+
+ private:
+  [[nodiscard]] Duration get_load_interval() const {
+    return site_count_ * config_.load_interval_per_site;
+  }
+  [[nodiscard]] Duration get_cost_interval() const {
+    return site_count_ * config_.cost_interval_per_site;
+  }
+
+  const RouterConfig& config_;
+  int site_count_ = 1;
+  std::optional<TimePoint> last_origination_;
+  TokenBucket load_budget_;
+  /// For the costs and states of links. Queues change those, and flooding them adds to the queues.
+  TokenBucket cost_budget_;
+  /// For the status of live nodes, which overload changes repeatedly.
+  TokenBucket status_budget_;
+};
+
+}  // namespace zephyr
