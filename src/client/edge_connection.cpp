@@ -28,6 +28,8 @@ constexpr size_t initial_tcp_window_bytes = 12'000;
 constexpr Duration min_padded_round_trip = 100ms;
 /// A probe that takes no longer than the round trip plus this time has not waited out a stall.
 constexpr Duration prompt_probe_margin = 50ms;
+/// An edge that stalls again within this time leaves no room for a keyframe and its request.
+constexpr Duration outage_lifetime = 1s;
 
 std::unique_ptr<ByteStream> open_edge_stream(Transport& transport, const std::string& address,
                                              ByteStreamListener& listener, ConnectionUse use,
@@ -157,8 +159,9 @@ bool EdgeConnection::check_silence(Duration ping_delay, TimePoint now) {
   if (!is_overdue || stream_->has_pending_input()) {
     return false;
   }
-  const bool has_timed_out =
-      silence >= config_.silence_timeout && ping_wait >= config_.silence_timeout - ping_delay;
+  const Duration timeout =
+      config_.silence_timeout - (now < last_outage_end_ + outage_lifetime ? last_outage_ : 0us);
+  const bool has_timed_out = silence >= timeout && ping_wait >= timeout - ping_delay;
   if (channels_.empty()) {
     return has_timed_out;
   }
@@ -167,8 +170,9 @@ bool EdgeConnection::check_silence(Duration ping_delay, TimePoint now) {
     confirm_access(now);
   }
   if (suspicion_->reply_deadline) {
-    if (has_timed_out && now >= *suspicion_->reply_deadline &&
-        !stream_->is_repairing_loss(config_.silence_timeout + round_trip)) {
+    suspicion_->is_confirmed = now >= *suspicion_->reply_deadline &&
+                               !stream_->is_repairing_loss(config_.silence_timeout + round_trip);
+    if (has_timed_out && suspicion_->is_confirmed) {
       return true;
     }
   } else if (now >= suspicion_->next_probe_time) {
@@ -253,6 +257,10 @@ void EdgeConnection::handle_connect(TimePoint now) {
 }
 
 void EdgeConnection::handle_activity(TimePoint now) {
+  if (suspicion_ && suspicion_->is_confirmed) {
+    last_outage_ = now - last_receive_time_ - get_round_trip();
+    last_outage_end_ = now;
+  }
   health_.last_receive_time = last_receive_time_ = now;
   heartbeat_deadline_ = never;
   unanswered_ping_time_.reset();

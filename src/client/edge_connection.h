@@ -11,6 +11,7 @@ namespace zephyr {
 
 struct ConnectionConfig {
   /// The edge has failed after this much silence, plus the round trip, if the access link works.
+  /// A silence of the edge that ended within the last second counts toward it.
   Duration silence_timeout = 250ms;
   /// The same while no other edge replies either, as when the radio has stalled.
   Duration access_stall_timeout = 3s;
@@ -116,6 +117,8 @@ class EdgeConnection final : private ByteStreamListener {
     /// Set once another connection has shown that the access link works: by when a live edge
     /// replies.
     std::optional<TimePoint> reply_deadline;
+    /// The edge has missed `reply_deadline`, so the silence is its own.
+    bool is_confirmed = false;
   };
 
   void handle_tcp_handshake() override { access_monitor_.record_round_trip(open_time_); }
@@ -166,6 +169,9 @@ class EdgeConnection final : private ByteStreamListener {
   /// The first ping since `last_receive_time_`.
   std::optional<TimePoint> unanswered_ping_time_;
   std::optional<Suspicion> suspicion_;
+  /// The length and the end of the last confirmed silence.
+  Duration last_outage_{};
+  TimePoint last_outage_end_ = TimePoint::min();
   std::optional<Duration> handshake_duration_;
   /// Media has arrived since the last pong.
   bool is_media_flowing_ = false;
