@@ -194,6 +194,28 @@ TEST_F(ViewerTest, NextEdgeFetchesTheStreamFromTheFirstMissingKeepalives) {
   EXPECT_THAT(edges["b"].requests, IsEmpty());
 }
 
+TEST_F(ViewerTest, LeavesAnEdgeWhoseStallsWithinASecondAddUpToTheTimeout) {
+  start_viewer({"a", "b"});
+  uint32_t sequence = 0;
+  const auto stall_edge = [&](Duration duration) {
+    send_frame("a", {sequence++, true});
+    edges["a"].is_paused = true;
+    advance_time(130ms);
+    edges["a"].listener->handle_silence(now);
+    advance_time(duration - 130ms);
+    edges["a"].is_paused = false;
+    advance_time();
+  };
+  stall_edge(200ms);
+  advance_time(1s);
+  stall_edge(200ms);
+  EXPECT_TRUE(client.is_edge_healthy("a", now));
+  stall_edge(200ms);
+  EXPECT_FALSE(client.is_edge_healthy("a", now));
+  send_frame("b", {sequence});
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1", "1:2", "1:3"));
+}
+
 TEST_F(ViewerTest, PreparesNoEdgeWhileTheAccessLinkStalls) {
   start_viewer({"a", "b"});
   send_frame("a", {7, true});
