@@ -70,3 +70,19 @@ That needs the backlog to be in the sender's socket. Let the edge pause for 4 s,
 
 The bytes, the segment boundaries and the arrival times are equal. We deliver, since the frame is timely by its arrival in both (`KnownIssueDatesSlowBacklogThatArrivesInWholeFrames`).
 From 10% of spare capacity on, the edge assumes B.
+
+**A ping** is the only input that the edge could ask for: its reply would wait in B's queue. It is not sent, for two reasons.
+
+- OBS reads and discards every message once it streams (`process_recv_data` in `rtmp-stream.c`), so A and B stay equal for it. ffmpeg answers, after up to ten packets (`rtmp_write`).
+- Take execution C, which is B, except that the encoder has finished and closed its socket. Its end waits in the same queue, so the edge cannot tell C from B, and pings in both or in neither.
+  A closed socket answers with a reset, which [destroys the queue](bugs/bug-rtmp-acknowledgement-resets-publisher.md). That loses the end of the recording, which nothing can replace, while the encoder reports success.
+
+We measured C with ffmpeg 5.1: 8 s at 2 Mbit/s, a reader that pauses for 3 s and then takes 1.05 times the bitrate, and one ping after ffmpeg had exited with 0.
+
+| Between ffmpeg and the reader | Bytes received without the ping | With it |
+| --- | --- | --- |
+| Nothing | 2,125,774 | 1,368,371 |
+| nginx 1.22, `stream` module | 2,125,774 | 1,395,303 |
+| HAProxy 2.6, TCP mode | 2,125,774 | 2,125,774 |
+
+So a ping trades late pictures for lost recordings, and `deadline` counts from a frame's arrival, which B keeps.
