@@ -13,7 +13,7 @@ before the current burst and is later than the resumed audio. A stall cannot pro
 
 **Cost.** Up to 300 ms of audio after a short pause keep times from before it. The sender reports correct an error of under 100 ms.
 
-**Inside a pause of the video,** the next audio sender report shows that the audio clock has stopped while the wall clock ran, and the pause is applied there. Until then its packets equal those of a
+**Inside a pause of the video,** the packets' `abs-send-time` [shows the pause](../publisher-timeline.md#what-cannot-be-decided). Without that extension, the next audio sender report shows that the audio clock has stopped while the wall clock ran, and the pause is applied there. Until then its packets equal those of a
 publisher whose two clocks both stopped, such as a suspended process, whose tracks a skip would put out of step.
 
 **Tests.** `RtpMediaTest.KeepsAudioPauseWhileVideoStaysStopped` and `KeepsLengthOfShortPauseOfBothTracks`; `RtpPauseTest`, whose

@@ -52,6 +52,8 @@ struct RtpHeader {
   VideoRotation rotation;
   uint8_t transport_sequence_id = 0;
   uint16_t transport_sequence = 0;
+  /// Of a received packet with `abs-send-time`: on the sender's clock, modulo 64 s. Never written.
+  std::optional<Duration> send_time;
 
   /// Each element is padded to one word, so that it has a fixed offset.
   [[nodiscard]] size_t get_extension_word_count() const {

@@ -14,6 +14,11 @@ constexpr Duration max_alignment_step = 1ms;
 constexpr Duration min_audio_pause = 100ms;
 /// Video that arrives this close to audio may be in the same burst.
 constexpr Duration max_burst_duration = 200ms;
+/// `abs-send-time` has 6 bits of seconds and 18 of fraction.
+constexpr Duration send_time_period = 64s;
+constexpr int send_time_bit_count = 24;
+/// Two audio packets, which a sender may send together.
+constexpr Duration max_send_jitter = 40ms;
 /// RTP's Opus is always declared as stereo (RFC 7587), which also decodes mono packets.
 constexpr uint8_t opus_channel_count = 2;
 constexpr size_t original_sequence_size = 2;
@@ -66,6 +71,10 @@ bool RtpReceiver::insert_packet(Track track, RtpPacket packet, TimePoint arrival
     return is_retransmission || packet.payload.empty();
   }
   header.rotation = packet.find_rotation(format->video_orientation.id);
+  if (const ByteSpan value = packet.find_extension(format->send_time.id); value.size() == 3) {
+    header.send_time = send_time_period * static_cast<int64_t>(ByteReader(value).read_uint<3>()) /
+                       (int64_t{1} << send_time_bit_count);
+  }
   TrackState& state = layer != nullptr ? *layer : audio_;
   if (is_retransmission) {
     // A shorter payload is the padding with which browsers probe for bandwidth.
@@ -206,9 +215,9 @@ Duration RtpReceiver::convert_audio_timestamp(const OrderedPacket& packet) {
       last_audio_->interruption_end_time = time;
     }
     const std::optional<Duration> pause =
-        measure_audio_pause(*last_audio_, packet.arrival_time, time, delay).or_else([&] {
-          return measure_reported_pause(*last_audio_, delay);
-        });
+        measure_audio_pause(*last_audio_, packet.arrival_time, time, delay)
+            .or_else([&] { return measure_sent_pause(*last_audio_, packet, delay); })
+            .or_else([&] { return measure_reported_pause(*last_audio_, delay); });
     if (!pause) {
       return time;
     }
@@ -224,7 +233,8 @@ Duration RtpReceiver::convert_audio_timestamp(const OrderedPacket& packet) {
   }
   last_audio_ = {.arrival_time = packet.arrival_time,
                  .decode_time = time,
-                 .wall_clock_offset = audio_.source->find_wall_clock_offset()};
+                 .wall_clock_offset = audio_.source->find_wall_clock_offset(),
+                 .send_time = packet.header.send_time};
   if (!recent_video_.empty()) {
     last_audio_->video_time = recent_video_.back().decode_time;
   }
@@ -264,6 +274,30 @@ std::optional<Duration> RtpReceiver::measure_audio_pause(AudioPosition& origin,
   const Duration pause =
       std::min(delay, video.decode_time - *origin.video_time - (time - origin.decode_time));
   return is_conclusive || (is_video_time_comparable && pause >= min_audio_pause)
+             ? std::optional(pause)
+             : std::nullopt;
+}
+
+std::optional<Duration> RtpReceiver::measure_sent_pause(AudioPosition& origin,
+                                                        const OrderedPacket& packet,
+                                                        Duration delay) const {
+  if (!origin.send_time || !packet.header.send_time ||
+      recent_video_.back().arrival_time > packet.arrival_time - max_burst_duration) {
+    return std::nullopt;
+  }
+  // The arrival times count the periods of the send time.
+  const Duration transit_change =
+      packet.arrival_time - origin.arrival_time - (*packet.header.send_time - *origin.send_time);
+  const Duration lag = delay - from_seconds(std::remainder(to_seconds(transit_change),
+                                                           to_seconds(send_time_period)));
+  // The lag of a sender that has held its packets falls with each of them.
+  if (std::chrono::abs(lag - origin.send_lag) > max_send_jitter) {
+    origin.send_lag = lag;
+    origin.send_lag_time = packet.arrival_time;
+  }
+  const Duration pause = std::min(lag, delay);
+  return pause >= min_audio_pause &&
+                 origin.send_lag_time <= packet.arrival_time - max_burst_duration
              ? std::optional(pause)
              : std::nullopt;
 }

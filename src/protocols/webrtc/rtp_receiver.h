@@ -65,6 +65,11 @@ class RtpReceiver {
     Duration remaining_delay{};
     /// `RtpSource::find_wall_clock_offset` at the packet.
     std::optional<Duration> wall_clock_offset;
+    /// `RtpHeader::send_time` of the packet.
+    std::optional<Duration> send_time;
+    /// How far the audio clock has fallen behind the send times, as first seen at `send_lag_time`.
+    Duration send_lag{};
+    TimePoint send_lag_time = never;
   };
 
   struct VideoPosition {
@@ -127,6 +132,9 @@ class RtpReceiver {
   /// stopped before a packet with `time`. Returns no value if only a later packet can show that.
   std::optional<Duration> measure_audio_pause(AudioPosition& origin, TimePoint arrival_time,
                                               Duration time, Duration delay) const;
+  /// The same by the send time of `packet`, while the video is off.
+  std::optional<Duration> measure_sent_pause(AudioPosition& origin, const OrderedPacket& packet,
+                                             Duration delay) const;
   /// The same by the audio's sender reports, which need no video.
   std::optional<Duration> measure_reported_pause(const AudioPosition& origin, Duration delay);
   Result<void> append_video_packet(VideoLayer& layer, const OrderedPacket& packet);

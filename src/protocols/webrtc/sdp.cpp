@@ -25,6 +25,8 @@ constexpr std::string_view transport_sequence_uri =
     "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01";
 constexpr std::string_view playout_delay_uri =
     "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay";
+constexpr std::string_view send_time_uri =
+    "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time";
 constexpr std::string_view video_orientation_uri = "urn:3gpp:video-orientation";
 constexpr std::string_view layer_id_uri = "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id";
 constexpr std::string_view repaired_layer_id_uri =
@@ -188,6 +190,8 @@ std::vector<RtpFormat> list_usable_formats(const SdpBlock& session, const SdpBlo
                        find_extension(session, section, transport_sequence_uri, role)};
   if (track == Track::video) {
     common.video_orientation = find_extension(session, section, video_orientation_uri, role);
+  } else if (role == PeerRole::publisher) {
+    common.send_time = find_extension(session, section, send_time_uri, role);
   }
   if (is_viewer_video) {
     common.playout_delay = find_extension(session, section, playout_delay_uri, role);
@@ -298,6 +302,7 @@ std::string format_media_attributes(Track track, const RtpFormat& format, PeerRo
   }
   text += format_extension(format.transport_sequence, transport_sequence_uri, role);
   text += format_extension(format.video_orientation, video_orientation_uri, role);
+  text += format_extension(format.send_time, send_time_uri, role);
   text += format_extension(format.playout_delay, playout_delay_uri, role);
   if (const SimulcastFormat& simulcast = format.simulcast; !simulcast.layer_ids.empty()) {
     text += format_extension(simulcast.layer_id, layer_id_uri, role);

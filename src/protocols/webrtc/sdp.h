@@ -55,6 +55,8 @@ struct RtpFormat {
   SimulcastFormat simulcast;
   /// For video only: the rotation of the pictures (3GPP TS 26.114).
   HeaderExtension video_orientation;
+  /// For a publisher's audio only: `abs-send-time`.
+  HeaderExtension send_time;
 };
 
 /// Indexed by `Track`; empty for a track that was not offered.

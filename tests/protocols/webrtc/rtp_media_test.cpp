@@ -433,6 +433,10 @@ class RtpPauseTest : public testing::Test {
     Duration packet_transmission_time{};
     /// An audio sender report precedes the first packet of each second.
     bool has_sender_reports = false;
+    /// The packets have `abs-send-time`, which wraps 4 s after the start.
+    bool has_send_times = false;
+    /// The stalls hold the packets before their send time is taken.
+    bool stalls_at_sender = false;
   };
 
   struct Packet {
@@ -480,11 +484,14 @@ class RtpPauseTest : public testing::Test {
   /// is captured outside `excluded_interval`.
   static Duration measure_audio_error(const Scenario& scenario, Interval excluded_interval) {
     Duration decode_time{};
-    RtpReceiver receiver(formats, {[&](const BuiltFrame& frame, TimePoint) {
-                                     decode_time = frame.media.decode_time;
-                                     return Result<void>();
-                                   },
-                                   [](const Bytes&) {}});
+    constexpr uint8_t send_time_id = 2;
+    RtpFormats negotiated_formats = formats;
+    negotiated_formats.at(std::to_underlying(Track::audio)).value().send_time.id = send_time_id;
+    RtpReceiver receiver(negotiated_formats, {[&](const BuiltFrame& frame, TimePoint) {
+                                                decode_time = frame.media.decode_time;
+                                                return Result<void>();
+                                              },
+                                              [](const Bytes&) {}});
     // A keyframe with its parameter sets, in one aggregation packet.
     const Bytes payload = parse_hex("78 0004 6742e01f 0002 68ce 0002 6588");
     std::array<uint16_t, 2> sequences{};
@@ -495,6 +502,14 @@ class RtpPauseTest : public testing::Test {
       write_rtp_packet({true, formats.at(index)->payload_type, sequences.at(index)++,
                         to_rtp_timestamp(packet.track, packet.rtp_time), index},
                        {ByteSpan(payload)}, bytes);
+      if (scenario.has_send_times) {
+        const Duration time =
+            60s + (scenario.stalls_at_sender ? packet.arrival_time : packet.capture_time);
+        Bytes extension{0xbe, 0xde, 0, 1, send_time_id << 4 | 2};
+        ByteWriter(extension).write_uint<3>(time % 64s * (1 << 18) / 1s);
+        bytes.front() |= 0x10;
+        bytes.insert(bytes.begin() + rtp_header_size, extension.begin(), extension.end());
+      }
       if (scenario.has_sender_reports && packet.track == Track::audio &&
           packet.capture_time % 1s == 0s) {
         receiver.handle_sender_report({index, to_ntp_time(packet.capture_time),
@@ -550,6 +565,8 @@ TEST_F(RtpPauseTest, KeepsAudioTimesAcrossRandomUplinkStalls) {
     ASSERT_EQ(measure_audio_error(scenario, {}), 0ms) << seed;
     scenario.has_sender_reports = true;
     ASSERT_EQ(measure_audio_error(scenario, {}), 0ms) << seed;
+    scenario.has_send_times = true;
+    ASSERT_EQ(measure_audio_error(scenario, {}), 0ms) << seed;
   }
 }
 
@@ -559,6 +576,29 @@ TEST_F(RtpPauseTest, RestoresAudioPauseWithinVideoPauseAtTheNextSenderReport) {
   EXPECT_LT(measure_audio_error(scenario, {5500ms, 6s}), 1ms);
 }
 
+TEST_F(RtpPauseTest, RestoresRandomAudioPausesWithinVideoPauseBySendTimes) {
+  for (uint32_t seed = 0; seed < seed_count; ++seed) {
+    random_.seed(seed);
+    const Interval pause = draw_interval(3s, 200ms, 4s);
+    Scenario scenario{.audio_pause = pause, .video_pause = {2s, 9s}, .has_send_times = true};
+    // Only the pause is inserted, although a stall delays the resumed audio further.
+    if (seed % 2 == 0) {
+      scenario.uplink_stalls = {{pause.start, pause.end + draw_duration(0ms, 250ms)}};
+    }
+    ASSERT_LT(measure_audio_error(scenario, {pause.end, pause.end + 500ms}), 1ms) << seed;
+  }
+}
+
+TEST_F(RtpPauseTest, KeepsAudioTimesOfBacklogAtTheSenderWithinVideoPause) {
+  const Scenario scenario{.video_pause = {2s, 9s},
+                          .uplink_stalls = {{3s, 5s}},
+                          .packet_transmission_time = 12ms,
+                          .has_send_times = true,
+                          .stalls_at_sender = true};
+  EXPECT_EQ(measure_audio_error(scenario, {}), 0ms);
+}
+
+/// The publisher offers no `abs-send-time`.
 TEST_F(RtpPauseTest, KnownIssueRestoresAudioPauseWithinVideoPause) {
   const Scenario scenario{.audio_pause = {3s, 5s}, .video_pause = {2s, 9s}};
   ASSERT_LT(measure_audio_error(scenario, {5s, 9500ms}), 100ms);

@@ -76,6 +76,15 @@ TEST(SdpTest, AnswersEachFormOfExtmap) {
   }
 }
 
+TEST(SdpTest, AcceptsSendTimesOnlyFromPublishers) {
+  const std::string line =
+      "a=extmap:2 http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time\r\n";
+  EXPECT_THAT(answer_edited_offer(PeerRole::publisher, "a=mid:1", line + "a=mid:1"),
+              HasSubstr(line));
+  EXPECT_THAT(answer_edited_offer(PeerRole::viewer, "a=mid:1", line + "a=mid:1"),
+              Not(HasSubstr(line)));
+}
+
 TEST(SdpTest, ReadsParameterListsAndDirections) {
   EXPECT_THAT(answer_edited_offer(PeerRole::publisher, "SAVPF 102\r\n",
                                   "SAVPF 102 103\r\na=rtpmap:103 rtx/90000\r\n"
