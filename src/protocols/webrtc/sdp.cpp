@@ -210,6 +210,7 @@ std::vector<RtpFormat> list_usable_formats(const SdpBlock& session, const SdpBlo
       format.transport_sequence = common.transport_sequence;
     }
     format.video_orientation = common.video_orientation;
+    format.send_time = common.send_time;
     format.playout_delay = common.playout_delay;
     format.parity_payload_type = common.parity_payload_type;
   }
