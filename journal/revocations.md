@@ -19,7 +19,9 @@ The first three were rejected by reasoning, not measured.
 
 - Erasing an origin whose entries had all expired made its neighbors offer it again, in a loop.
 - One wall clock that jumps ahead would delete revocations early. Two clocks must now agree.
-- A node that has just booted is healthy for about one round trip, until it learns of its backlog. That remains.
+- A node that had just booted admitted revoked tokens until it learned of its backlog. Silence could not tell it that there was none, so a neighbor now says when it has sent everything.
+  A neighbor that has just booted too may say so only after its other neighbors have; otherwise two empty disks would confirm each other. Refusing all clients meanwhile was simpler,
+  but would turn away anonymous players that do not retry.
 
 ## Measurements
 

@@ -13,6 +13,7 @@ epoch holds a lease. So a stop is a claim of a marked epoch, and reuses the quor
 | Write the ban without first reserving its order at a quorum | A write that had failed with 503 could later override a newer, confirmed one. |
 | The stop holds a lease, like a publisher | Concurrent stops superseded each other: 9 of 40 simultaneous bans failed. A stop now only waits until no lower epoch holds a lease. |
 | Viewers get the notice, and frames as before | Frames in flight arrived after the notice, with gaps. The fan-out drops frames below a stop epoch. |
+| The notice is the stop's record | Registrars, the directory and a viewer's write each keep only the newest record, so an encoder that reconnected at once hid the stop; the audit showed it. Every later record now carries the last stop's generation, merged by its own maximum. |
 
 ## Measurements
 

@@ -167,8 +167,8 @@ Result<json> read_signed_claims(std::string_view token, TokenScope scope, const 
   if (!identity) {
     return std::unexpected(identity.error());
   }
-  if (verifier.is_revoked(*identity)) {
-    return make_error("{}", revoked_token_message);
+  if (const Result<void> result = verifier.check_revocation(*identity); !result) {
+    return std::unexpected(result.error());
   }
   return claims;
 }
@@ -308,8 +308,21 @@ std::shared_ptr<const TokenPolicy> TokenVerifier::get_policy() const {
 
 Result<void> TokenVerifier::check_anonymous_client(std::string_view credential,
                                                    const TokenPolicy& policy) const {
-  if (is_revoked(read_token_identity(credential)) && find_signer(credential, policy)) {
+  const Result<void> result = check_revocation(read_token_identity(credential));
+  return !result && find_signer(credential, policy) ? result : Result<void>();
+}
+
+Result<void> TokenVerifier::check_revocation(const TokenIdentity& identity) const {
+  // Read first, since the list can become complete during the lookup.
+  const bool is_complete = revocations_ == nullptr || revocations_->is_complete();
+  if (is_revoked(identity)) {
     return make_error("{}", revoked_token_message);
+  }
+  if (!is_complete && !identity.keys.empty()) {
+    return std::unexpected(
+        Error{"this edge has just started and is fetching the token revocations; retry, or connect "
+              "to another edge",
+              /*is_temporary=*/true});
   }
   return {};
 }

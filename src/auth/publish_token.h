@@ -103,6 +103,9 @@ class TokenVerifier {
     return revocations_ != nullptr && revocations_->is_revoked(identity);
   }
 
+  /// The error is temporary if the node cannot tell yet.
+  [[nodiscard]] Result<void> check_revocation(const TokenIdentity& identity) const;
+
   /// `token` is empty if the client gave none. The error never contains the token.
   [[nodiscard]] Result<void> verify_token(std::string_view token, TokenScope scope,
                                           const StreamName& name, WallTime now) const;

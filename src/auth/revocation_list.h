@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <optional>
 #include <shared_mutex>
 #include <string_view>
@@ -44,6 +45,10 @@ class RevocationList {
   void add_revocation(const Revocation& revocation);
   void remove_revocation(const Revocation& revocation);
 
+  /// The list of a node that has just booted may lack revocations.
+  void set_complete(bool is_complete) { is_complete_ = is_complete; }
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+
   [[nodiscard]] bool is_revoked(const TokenIdentity& identity) const;
   /// Returns one that revokes every token that `revocation` does, for at least as long.
   [[nodiscard]] std::optional<Revocation> find_covering_revocation(
@@ -53,6 +58,7 @@ class RevocationList {
  private:
   mutable std::shared_mutex mutex_;
   absl::btree_set<Revocation> revocations_;
+  std::atomic<bool> is_complete_ = true;
 };
 
 }  // namespace zephyr

@@ -179,6 +179,8 @@ struct StreamStateChanged {
   FrameSequence end_sequence;
   /// False while the node reaches no quorum of the stream's cell, so a later session may exist.
   bool is_current = true;
+  /// See `StreamRecord`.
+  uint64_t stop_generation = 0;
 };
 
 struct TicketIssued {

@@ -12,6 +12,8 @@ namespace zephyr {
 /// A failure caused by a peer, a client or a device. Our own bugs use `assert` instead.
 struct Error {
   std::string message;
+  /// Set where the caller would otherwise take the error for final: a retry can succeed.
+  bool is_temporary = false;
 };
 
 template <typename T>

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <tuple>
 #include <vector>
 
 #include "base/bytes.h"
@@ -140,8 +141,15 @@ struct StreamRecord {
   NodeId ingest_node;
   /// After the session's last frame; 0 until its ingest node has released it.
   FrameSequence end_sequence;
+  /// Of the name's latest stop; 0 for none. It outlasts the stop's epoch, so that the next
+  /// broadcast cannot hide the stop. It merges by its own maximum, and is no part of the order.
+  uint64_t stop_generation = 0;
 
-  auto operator<=>(const StreamRecord&) const = default;
+  auto operator<=>(const StreamRecord& other) const {
+    return std::tie(epoch, state, ingest_node, end_sequence) <=>
+           std::tie(other.epoch, other.state, other.ingest_node, other.end_sequence);
+  }
+  bool operator==(const StreamRecord& other) const { return (*this <=> other) == 0; }
 };
 
 }  // namespace zephyr

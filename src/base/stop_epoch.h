@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/ids.h"
+#include "base/frame.h"
 
 namespace zephyr {
 
@@ -10,6 +10,11 @@ inline constexpr uint64_t stop_start_nonce = UINT64_MAX;
 
 constexpr bool is_stop_epoch(const Epoch& epoch) {
   return epoch.start_nonce == stop_start_nonce;
+}
+
+/// Unlike the field, it also covers a record that has passed a node of release 0.3.1.
+constexpr uint64_t get_stop_generation(const StreamRecord& record) {
+  return is_stop_epoch(record.epoch) ? record.epoch.generation : record.stop_generation;
 }
 
 }  // namespace zephyr

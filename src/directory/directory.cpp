@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/stop_epoch.h"
 #include "directory/watch_timing.h"
 #include "wire/common_codec.h"
 
@@ -231,15 +232,23 @@ bool Directory::is_home_site(const WatchEntry& entry) const {
          (record && record->ingest_node.site == view_.get_local_node().site);
 }
 
-void Directory::merge_record(WatchEntry& entry, const StreamRecord& record, bool has_location,
+void Directory::merge_record(WatchEntry& entry, StreamRecord record, bool has_location,
                              TimePoint now) {
   const auto order = std::tie(record.epoch, record.state, record.end_sequence) <=>
                      std::tie(entry.record.epoch, entry.record.state, entry.record.end_sequence);
+  const uint64_t stop_generation = get_stop_generation(record);
+  const bool has_changed = order > 0 || stop_generation > entry.record.stop_generation;
   if (order < 0) {
-    return;
+    if (!has_changed) {
+      return;
+    }
+    record = entry.record;
+    has_location = false;
   }
+  entry.record.stop_generation = std::max(entry.record.stop_generation, stop_generation);
+  record.stop_generation = entry.record.stop_generation;
   for (Watcher& watcher : entry.watchers) {
-    if (order > 0 || (has_location && watcher.interest.needs_location)) {
+    if (has_changed || (has_location && watcher.interest.needs_location)) {
       send_record(entry, watcher, record, has_location, now);
     }
   }
@@ -263,7 +272,7 @@ void Directory::merge_record(WatchEntry& entry, const StreamRecord& record, bool
   } else if (has_location) {
     entry.record.ingest_node = record.ingest_node;
   }
-  if (order > 0 && entry.level == WatchLevel::node) {
+  if (has_changed && entry.level == WatchLevel::node) {
     host_.handle_stream_record(entry.name, record);
   }
 }

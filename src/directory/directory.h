@@ -95,8 +95,7 @@ class Directory {
   void handle_record(NodeId source, const proto::directory::Record& message, TimePoint now);
   void count_arrival(NodeId source, const WatchEntry& entry, TimePoint now);
   [[nodiscard]] bool is_home_site(const WatchEntry& entry) const;
-  void merge_record(WatchEntry& entry, const StreamRecord& record, bool has_location,
-                    TimePoint now);
+  void merge_record(WatchEntry& entry, StreamRecord record, bool has_location, TimePoint now);
   void send_record(const WatchEntry& entry, Watcher& watcher, const StreamRecord& record,
                    bool has_location, TimePoint now);
 

@@ -131,7 +131,7 @@ constexpr bool is_running(StreamState state) {
   return state == StreamState::claimed || state == StreamState::live;
 }
 
-/// Identifies a record's epoch, state and end sequence.
+/// Identifies a record's epoch, state, end sequence and stop generation.
 inline uint32_t compute_record_digest(const StreamRecord& record) {
   const Epoch& epoch = record.epoch;
   uint64_t digest = record.end_sequence.value << 8 | std::to_underlying(record.state);
@@ -139,7 +139,7 @@ inline uint32_t compute_record_digest(const StreamRecord& record) {
        {epoch.generation, epoch.start_nonce, uint64_t{epoch.attempt}, epoch.connection_id}) {
     digest = mix_bits(digest) ^ part;
   }
-  return static_cast<uint32_t>(mix_bits(digest));
+  return static_cast<uint32_t>(mix_bits(digest) ^ record.stop_generation);
 }
 
 }  // namespace zephyr

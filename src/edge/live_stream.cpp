@@ -133,7 +133,8 @@ void LiveStream::append_entry(Entry entry, TimePoint ingest_time, TimePoint now)
 }
 
 void LiveStream::set_state(const StreamStateChanged& state, TimePoint now) {
-  if (state.epoch != state_.epoch || state.state != state_.state) {
+  if (state.epoch != state_.epoch || state.state != state_.state ||
+      state.stop_generation != state_.stop_generation) {
     ++state_version_;
   }
   state_ = state;

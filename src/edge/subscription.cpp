@@ -2,6 +2,7 @@
 
 #include "base/late_join.h"
 #include "base/prefetch.h"
+#include "base/stop_epoch.h"
 #include "edge/live_stream.h"
 #include "edge/write_scheduler.h"
 
@@ -338,13 +339,40 @@ void Subscription::write_states(OutputBatch& output) {
   }
   // A viewer may leave at `ended`, so the state follows the last frame or its gap.
   if (state_version_ != stream_->get_state_version() && !awaits_closed_session()) {
-    state_version_ = stream_->get_state_version();
     const StreamStateChanged& state = stream_->get_state();
+    write_stop_notice(output);
+    state_version_ = stream_->get_state_version();
+    if (is_stop_epoch(state.epoch) && state.epoch.generation == reported_stop_generation_) {
+      return;
+    }
+    if (state.state != StreamState::unknown) {
+      first_generation_ = std::min(first_generation_, state.epoch.generation);
+    }
+    reported_stop_generation_ =
+        is_stop_epoch(state.epoch) ? state.epoch.generation : reported_stop_generation_;
     if (state.state == StreamState::ended && next_ && next_->epoch <= state.epoch) {
       finish_session(state.epoch, output);
     }
     encoder_.write_stream_state(state.epoch, state.state, output);
   }
+}
+
+void Subscription::write_stop_notice(OutputBatch& output) {
+  if (next_) {
+    first_generation_ = std::min(first_generation_, next_->epoch.generation);
+  }
+  const Epoch stop_epoch{stream_->get_state().stop_generation, stop_start_nonce};
+  if (stop_epoch.generation <= reported_stop_generation_ ||
+      stop_epoch.generation < first_generation_) {
+    return;
+  }
+  reported_stop_generation_ = stop_epoch.generation;
+  if (next_ && next_->epoch < stop_epoch) {
+    finish_session(stop_epoch, output);
+  }
+  encoder_.write_stream_state(stop_epoch, StreamState::ended, output);
+  // The current state follows again.
+  state_version_ = 0;
 }
 
 bool Subscription::write_decode_only_frames(OutputBatch& output, size_t max_byte_count,
@@ -616,6 +644,10 @@ bool Subscription::try_enter_session(const FramePosition& position, OutputBatch&
   }
   if (position.epoch != next_->epoch) {
     finish_session(position.epoch, output);
+    first_generation_ = std::min(first_generation_, next_->epoch.generation);
+    if (position.epoch.generation > stream_->get_state().stop_generation) {
+      write_stop_notice(output);
+    }
     has_unknown_end_ = false;
     next_ = {position.epoch, FrameSequence{}};
     awaited_frame_ = AwaitedFrame::session_start;

@@ -160,6 +160,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   void finish_session(const Epoch& next_epoch, OutputBatch& output);
   /// After the last entry: writes the changes of the flow state and the stream state.
   void write_states(OutputBatch& output);
+  /// Writes the stream's latest stop once, if the viewer knows of a broadcast before it.
+  void write_stop_notice(OutputBatch& output);
   /// Returns false if the viewer is already past `position`. Otherwise enters its session.
   bool try_enter_session(const FramePosition& position, OutputBatch& output);
   /// Marks the frames from `next_` up to `end`, exclusive, as lost.
@@ -175,6 +177,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   size_t decode_only_cursor_ = 0;
   uint64_t cursor_ = 0;
   uint64_t state_version_ = 0;
+  /// The lowest generation that the viewer knows of, apart from that of `next_`.
+  uint64_t first_generation_ = UINT64_MAX;
+  uint64_t reported_stop_generation_ = 0;
   /// The first frame that is neither delivered nor in a gap; empty before the first keyframe or
   /// loss.
   std::optional<FramePosition> next_;

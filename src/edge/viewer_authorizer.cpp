@@ -23,10 +23,15 @@ Result<void> ViewerAuthorizer::authorize_viewer(const StreamName& name, std::str
 Result<std::string_view> ViewerAuthorizer::authorize_viewer(const StreamName& name,
                                                             std::string_view token,
                                                             std::string_view grant) {
-  if (!grant.empty() && config_.token_verifier != nullptr &&
-      config_.token_verifier->verify_token_or_grant(grant, TokenScope::play, name,
-                                                    clock_.get_wall_time())) {
-    return grant;
+  if (!grant.empty() && config_.token_verifier != nullptr) {
+    const Result<void> result = config_.token_verifier->verify_token_or_grant(
+        grant, TokenScope::play, name, clock_.get_wall_time());
+    if (result) {
+      return grant;
+    }
+    if (result.error().is_temporary) {
+      return std::unexpected(count_viewer_refusal(result).error());
+    }
   }
   const Result<void> result = authorize_viewer(name, token);
   return result ? Result<std::string_view>(token) : std::unexpected(result.error());

@@ -8,6 +8,10 @@
 
 namespace zephyr {
 
+inline CloseReason get_refusal_reason(const Error& authorization_error) {
+  return authorization_error.is_temporary ? CloseReason::unavailable : CloseReason::rejected;
+}
+
 /// Verifies the tokens and grants of one worker's live viewers and replays, and issues grants.
 class ViewerAuthorizer {
  public:

@@ -464,7 +464,7 @@ std::expected<std::unique_ptr<Publication>, PublisherClosed> Worker::open_public
                               config_.token_verifier->has_only_expired(
                                   token, TokenScope::publish, name, clock_.get_wall_time());
   if (!authorization && !is_resume_only) {
-    return refuse(CloseReason::rejected, authorization.error().message);
+    return refuse(get_refusal_reason(authorization.error()), authorization.error().message);
   }
   for (const Result<void>& admission :
        {admit_client(false), check_limit(statistics_.publishers, config_.max_publisher_count)}) {

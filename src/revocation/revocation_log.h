@@ -32,6 +32,7 @@ class RevocationLog {
   [[nodiscard]] const Origin& get_origin(uint64_t origin) const;
   [[nodiscard]] uint64_t get_failed_commit_count() const { return failed_commit_count_; }
 
+  void set_complete(bool is_complete) { list_.set_complete(is_complete); }
   /// `revocation` follows the received ones of its origin.
   void append_revocation(const Revocation& revocation);
   /// The revocations of `origin` that are missing up to `sequence` have expired.

@@ -11,7 +11,7 @@ constexpr Duration min_update_interval = 20ms;
 /// In addition to the round trip.
 constexpr Duration update_retry_delay = 200ms;
 /// For the links to come up after a boot, and between the updates of a backlog.
-constexpr Duration first_backlog_timeout = 10s;
+constexpr Duration first_backlog_timeout = 5s;
 constexpr Duration backlog_timeout = 2s;
 /// A larger update is not worth a second copy.
 constexpr size_t max_two_path_bytes = 1000;
@@ -26,7 +26,9 @@ RevocationService::RevocationService(const RevocationConfig& config, BootId boot
       local_origin_(std::to_underlying(boot_id)),
       last_update_id_(mix_bits(local_origin_) >> 1),
       last_advance_time_(now),
-      catch_up_end_(now + first_backlog_timeout) {}
+      catch_up_end_(now + first_backlog_timeout) {
+  log_.set_complete(host_.view.get_topology().list_nodes().size() == 1);
+}
 
 uint64_t RevocationService::get_time_s(TimePoint now) const {
   return std::max<int64_t>(host_.get_wall_time(now).time_since_epoch() / 1s, 0);
@@ -99,8 +101,15 @@ std::set<NodeId> RevocationService::select_peers() const {
 
 void RevocationService::update_peers() {
   const std::pair version{host_.view.get_version(), !requests_.empty()};
-  if (log_.get_origins().empty() || std::exchange(peers_version_, version) == version) {
+  if (std::exchange(peers_version_, version) == version) {
     return;
+  }
+  if (is_catching_up()) {
+    are_all_nodes_live_ =
+        std::ranges::all_of(host_.view.get_topology().sites, [&](const SiteSpec& site) {
+          return host_.view.get_live_nodes(site.id).size() >= site.list_nodes().size();
+        });
+    next_send_time_ = TimePoint::min();
   }
   std::map<NodeId, Peer> previous_peers = std::exchange(peers_, {});
   for (const NodeId node : select_peers()) {
@@ -118,6 +127,17 @@ void RevocationService::update_peers() {
     }
     next_send_time_ = TimePoint::min();
   }
+}
+
+bool RevocationService::is_completed_by_peers(NodeId excluded_node) const {
+  return are_all_nodes_live_ && std::ranges::all_of(peers_, [&](const auto& item) {
+           return item.first == excluded_node || item.second.has_completed_local_node;
+         });
+}
+
+void RevocationService::finish_catching_up() {
+  log_.set_complete(true);
+  next_send_time_ = TimePoint::min();
 }
 
 void RevocationService::announce_origin(uint64_t origin, uint64_t previous_sequence,
@@ -154,6 +174,11 @@ void RevocationService::send_update(NodeId destination, Peer& peer, TimePoint no
     const bool has_more = revocation != origin.revocations.end();
     range.set_last_sequence(has_more ? revocation->first - 1 : origin.received_sequence);
     update.set_has_more(has_more);
+  }
+  if (peer.needs_completion && !update.has_more() && can_complete_peer(destination) &&
+      std::cmp_equal(update.ranges_size(), peer.pending_origins.size())) {
+    update.set_completed_boot_id(std::to_underlying(peer.boot_id));
+    update.set_has_caught_up(!is_catching_up());
   }
   Bytes payload = serialize_message(message);
   const SendOptions options{.use_two_paths = payload.size() <= max_two_path_bytes};
@@ -205,12 +230,12 @@ void RevocationService::handle_update(NodeId source, const revocation_proto::Upd
   message.mutable_acknowledgement()->set_update_id(update.id());
   message.mutable_acknowledgement()->set_time_s(get_time_s(now));
   std::vector<RevocationKey> keys;
-  bool has_backlog = update.has_more();
+  bool is_completed = update.completed_boot_id() == local_origin_;
   for (const revocation_proto::Range& range : update.ranges()) {
     const uint64_t previous_sequence = log_.get_origin(range.origin()).received_sequence;
     merge_range(range, keys);
     const RevocationLog::Origin& origin = log_.get_origin(range.origin());
-    has_backlog |= range.start_sequence() > origin.received_sequence + config_.max_batch_size;
+    is_completed &= origin.received_sequence >= range.last_sequence();
     if (origin.received_sequence > previous_sequence) {
       announce_origin(range.origin(), previous_sequence, source);
     }
@@ -219,13 +244,23 @@ void RevocationService::handle_update(NodeId source, const revocation_proto::Upd
     position.set_received_sequence(origin.received_sequence);
     position.set_stored_sequence(origin.stored_sequence);
   }
+  if (!is_completed && (update.has_more() || update.completed_boot_id() == local_origin_ ||
+                        std::cmp_greater_equal(keys.size(), config_.max_batch_size / 2))) {
+    catch_up_end_ = std::max(catch_up_end_, now + backlog_timeout);
+  }
   if (!keys.empty()) {
     host_.handle_revocations(std::move(keys));
   }
-  if (has_backlog && now < catch_up_end_) {
-    is_catching_up_ = true;
-    catch_up_end_ = now + backlog_timeout;
+  const auto peer = peers_.find(source);
+  if (is_completed && is_catching_up()) {
+    if (update.has_caught_up()) {
+      finish_catching_up();
+    } else if (peer != peers_.end()) {
+      peer->second.has_completed_local_node = true;
+      next_send_time_ = TimePoint::min();
+    }
   }
+  message.mutable_acknowledgement()->set_has_caught_up(!is_catching_up());
   Bytes payload = serialize_message(message);
   const SendOptions options{.use_two_paths = payload.size() <= max_two_path_bytes};
   host_.sender.send_message(source, Service::revocation, std::move(payload), options, now);
@@ -239,6 +274,7 @@ void RevocationService::handle_acknowledgement(Peer& peer,
     return;
   }
   peer.acknowledged_id = reply.update_id();
+  peer.needs_completion &= !reply.has_caught_up();
   remove_expired_revocations(reply.time_s(), now);
   peer.next_send_time = peer.send_time + min_update_interval;
   next_send_time_ = TimePoint::min();
@@ -289,9 +325,12 @@ bool RevocationService::try_complete_request(const Request& request, TimePoint n
 
 void RevocationService::advance_time(TimePoint now) {
   last_advance_time_ = now;
-  is_catching_up_ &= now < catch_up_end_;
   log_.advance_time(now);
   update_peers();
+  if (is_catching_up() &&
+      (now >= catch_up_end_ || is_completed_by_peers(host_.view.get_local_node()))) {
+    finish_catching_up();
+  }
   while (!requests_.empty() && try_complete_request(requests_.front(), now)) {
     requests_.pop_front();
     if (requests_.empty()) {
@@ -304,7 +343,7 @@ void RevocationService::advance_time(TimePoint now) {
   }
   next_send_time_ = never;
   for (auto& [node, peer] : peers_) {
-    if (!peer.pending_origins.empty()) {
+    if (!peer.pending_origins.empty() || (peer.needs_completion && can_complete_peer(node))) {
       if (peer.next_send_time <= now) {
         send_update(node, peer, now);
       }
@@ -317,7 +356,7 @@ TimePoint RevocationService::get_next_wakeup() const {
   return std::max(last_advance_time_,
                   std::min({log_.get_next_wakeup(), next_send_time_,
                             requests_.empty() ? never : requests_.front().deadline,
-                            is_catching_up_ ? catch_up_end_ : never}));
+                            is_catching_up() ? catch_up_end_ : never}));
 }
 
 void RevocationService::collect_metrics(MetricsSink& sink) const {

@@ -31,6 +31,10 @@ struct RevocationOutcome {
 /// The lowest live node of a site is its leader, and the lowest leader is the root. A node pushes
 /// what its neighbors in that tree lack, and sends nothing while they lack nothing. A node with
 /// open requests also pushes to every leader.
+///
+/// After a boot, a node has caught up once a neighbor that has caught up has *completed* it. If all
+/// nodes boot, a node completes a neighbor once all its others have completed it, so that the
+/// revocations of every disk meet at one node first.
 class RevocationService {
  public:
   using Callback = std::function<void(const RevocationOutcome&)>;
@@ -52,8 +56,8 @@ class RevocationService {
 
   /// For any thread.
   [[nodiscard]] const RevocationList& get_list() const { return log_.get_list(); }
-  /// The node has booted, and still fetches a backlog of several messages.
-  [[nodiscard]] bool is_catching_up() const { return is_catching_up_; }
+  /// The node has booted, and may lack revocations.
+  [[nodiscard]] bool is_catching_up() const { return !get_list().is_complete(); }
 
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);
   void advance_time(TimePoint now);
@@ -71,6 +75,8 @@ class RevocationService {
     std::map<uint64_t, uint64_t> stored_sequences;
     TimePoint send_time = TimePoint::min();
     TimePoint next_send_time = TimePoint::min();
+    bool needs_completion = true;
+    bool has_completed_local_node = false;
   };
 
   struct Request {
@@ -83,6 +89,12 @@ class RevocationService {
   [[nodiscard]] uint64_t get_time_s(TimePoint now) const;
   [[nodiscard]] std::set<NodeId> select_peers() const;
   void update_peers();
+  /// Every node is alive, and every peer other than `excluded_node` has completed this one.
+  [[nodiscard]] bool is_completed_by_peers(NodeId excluded_node) const;
+  [[nodiscard]] bool can_complete_peer(NodeId node) const {
+    return !is_catching_up() || is_completed_by_peers(node);
+  }
+  void finish_catching_up();
   /// The log had the revocations of `origin` up to `previous_sequence`, and now has more.
   void announce_origin(uint64_t origin, uint64_t previous_sequence, NodeId source);
   void send_update(NodeId destination, Peer& peer, TimePoint now);
@@ -109,9 +121,9 @@ class RevocationService {
   std::map<uint64_t, uint64_t> awaited_sequences_;
   TimePoint next_send_time_ = never;
   TimePoint last_advance_time_;
-  /// Until this time, a backlog is taken for the one of the boot.
+  /// A node that nobody has completed by this time is cut off, and serves with what it has.
   TimePoint catch_up_end_;
-  bool is_catching_up_ = false;
+  bool are_all_nodes_live_ = false;
   uint64_t overflow_count_ = 0;
 };
 

@@ -415,7 +415,12 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
     record.state = std::max(record.state, entry.record.state);
     record.end_sequence = std::max(record.end_sequence, entry.record.end_sequence);
   }
+  record.stop_generation = std::max(get_stop_generation(record), entry.record.stop_generation);
   if (record <= entry.record) {
+    if (std::exchange(entry.record.stop_generation, record.stop_generation) <
+        record.stop_generation) {
+      context_.listener.handle_record_change(entry.name, entry.record, now);
+    }
     return;
   }
   const EntryKey key = entry.key;

@@ -76,10 +76,4 @@ def check_notices(history: History, request: Event) -> Iterator[Violation]:
             or has_edge_failed(faults, viewer.get_edge(start_time))
             or any(start_time <= event["time"] <= end_time for event in viewer.stop_notices)
         ):
-            has_next_broadcast = any(
-                frame["time"] <= end_time
-                and (history.sessions[frame["session"]].epoch or (0,))[0] > request["generation"]
-                for frame in viewer.list_frames() if frame["session"] in history.sessions
-            )
-            rule = "stop_notice_overtaken" if has_next_broadcast else "late_stop_notice"
-            yield Violation(PROMISE, rule, end_time, f"viewer {viewer.id}")
+            yield Violation(PROMISE, "late_stop_notice", end_time, f"viewer {viewer.id}")

@@ -470,7 +470,7 @@ def test_payload_verification_detects_changed_bytes() -> None:
     "action, reply_time, end_time, notice_time, expected_rules",
     [
         ("stop", 8.0, 8.0, 8.9, set()),
-        ("stop", 8.0, 8.0, 9.1, {"stop_notice_overtaken"}),
+        ("stop", 8.0, 8.0, 9.1, {"late_stop_notice"}),
         ("stop", 6.0, 6.0, 7.1, {"late_stop_notice", "frame_delivered_after_stop"}),
         ("stop", 7.9, 7.9, 8.0, {"frame_delivered_after_stop"}),
         ("ban", 8.0, 8.005, 8.0, set()),

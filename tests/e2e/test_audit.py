@@ -70,7 +70,7 @@ def test_stops_bans_and_revocations_hold_under_random_faults(
         )
 
     result = report.check_directory(tmp_path, checks_timing=True, is_complete=True)
-    assert set(result.violations) <= {"moderation/stop_notice_overtaken"}, result.violations
+    assert result.violations == {}
     counts = result.measurements.counts
     for name in (
         "confirmed/stop", "confirmed/ban", "confirmed/revocation", "stop_notices",
@@ -78,8 +78,6 @@ def test_stops_bans_and_revocations_hold_under_random_faults(
         "faults/stale_disk",
     ):
         assert counts[name] > 0, f"the run has no {name}: {counts}"
-    if result.violations:
-        pytest.xfail("known issue: the next broadcast overtook the notice of a stop")
 
 
 def test_viewers_follow_a_takeover_after_missing_its_first_keyframe(

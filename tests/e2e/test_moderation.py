@@ -1,6 +1,9 @@
 """Stops, bans and revocations, against real publishers and viewers of every protocol."""
 
+import contextlib
 import json
+import shutil
+import signal
 import subprocess
 import time
 
@@ -10,10 +13,11 @@ from control_client import ControlClient
 from http_tools import count_durable_segments, fetch_status, fetch_url, read_metrics
 from media_tools import FFMPEG, decode_track, encode_file
 from releases import find_release
+from restartable_deployment import LISTENERS
 from test_browser_status import READ_STATES_SCRIPT
 from webhook_receiver import WebhookReceiver
 
-pytest_plugins = ["relay_launcher"]
+pytest_plugins = ["relay_launcher", "restartable_deployment"]
 
 STREAM = "europe.show"
 STOP_NOTICE = "moderator has stopped the broadcast"
@@ -196,6 +200,40 @@ def test_commands_stop_a_stream_and_its_ban_survives_a_restart(
     assert json.loads(run_command("streams", "show-ban", "native", "--json").stdout)["banned_until"]
     assert run_command("streams", "unban", "native").stdout == "native is not banned\n"
     assert "ban_s must be" in run_command("streams", "stop", "native", "--ban-s=-1").stderr
+
+
+def test_node_with_an_empty_disk_never_admits_a_revoked_token(deployment, wait_until):
+    def create_url(user):
+        claims = {"sub": "a", "scope": "replay", "uid": user, "exp": time.time() + 600}
+        token = jwt.encode(claims, (deployment.directory / "token.key").read_text())
+        address = deployment.get_address("c", LISTENERS["http"])
+        return f"http://{address}/replay/a/index.m3u8?token={token}"
+
+    def record_reply():
+        with contextlib.suppress(OSError):
+            replies.append(fetch_url(create_url("mallory")))
+        return replies[-1:]
+
+    deployment.write_topology({"europe": ["a", "b", "c"]})
+    deployment.start_relays()
+    valid_status = fetch_status(create_url("alice"))
+    assert valid_status == 404
+    client = ControlClient(deployment.get_admin_url("a"))
+    client.call_operation("POST", "/v1/revocations", user_id="mallory")
+    deployment.kill_relays(["c"])
+    shutil.rmtree(deployment.get_data_directory("c"))
+
+    replies = []
+    for site in "ab":
+        deployment.processes[site].send_signal(signal.SIGSTOP)
+    deployment.launch_relays(["c"])
+    wait_until(record_reply)
+    for site in "ab":
+        deployment.processes[site].send_signal(signal.SIGCONT)
+    wait_until(lambda: record_reply() == [(403, b"the token has been revoked")])
+    assert replies[0][0] == 503
+    assert all(b"fetching the token revocations" in body for _, body in replies[:-1])
+    wait_until(lambda: fetch_status(create_url("alice")) == valid_status)
 
 
 def test_stop_reaches_an_edge_of_the_previous_release(

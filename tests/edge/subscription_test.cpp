@@ -350,6 +350,44 @@ TEST(SubscriptionTest, ReportsEvictedTailOfEndedStream) {
   EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:1-2 slow", "ended"));
 }
 
+void set_state_after_stop(VirtualWorker& worker, const Epoch& epoch, StreamState state) {
+  worker.get_stream().set_state({.epoch = epoch, .state = state, .stop_generation = 2}, worker.now);
+}
+
+TEST(SubscriptionTest, ReportsStopWhoseEpochTheNextBroadcastHasReplaced) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 0, keyframe);
+  worker.advance_time(1s);
+  set_state_after_stop(worker, {3}, StreamState::live);
+  const RecordingViewer& new_viewer = worker.add_viewer();
+  worker.deliver_frame(3, 0, keyframe);
+  EXPECT_THAT(viewer.events,
+              ElementsAre("1:0", "1:unknown failover", "stopped", "not ended", "3:0"));
+  EXPECT_THAT(new_viewer.events, ElementsAre("not ended", "3:0"));
+}
+
+TEST(SubscriptionTest, ReportsStopOnceBeforeTheFramesOfTheSameWrite) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 0, keyframe);
+  set_state_after_stop(worker, {2, stop_start_nonce}, StreamState::ended);
+  worker.deliver_frame(3, 0, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:unknown failover", "stopped", "3:0"));
+}
+
+TEST(SubscriptionTest, RepeatsTheCurrentStateAfterAStopThatArrivesLast) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 0, keyframe);
+  worker.deliver_frame(3, 0, keyframe);
+  worker.deliver_state(3, StreamState::live);
+  set_state_after_stop(worker, {3}, StreamState::live);
+  worker.deliver_frame(3, 1);
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:unknown failover", "3:0", "not ended", "3:1",
+                                         "stopped", "not ended"));
+}
+
 TEST(SubscriptionTest, DeliversLastFramesThatTheEndedStateOvertakes) {
   VirtualWorker worker;
   const RecordingViewer& viewer = worker.add_viewer();

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/stop_epoch.h"
 #include "edge/live_stream.h"
 #include "edge/write_scheduler.h"
 
@@ -59,9 +60,10 @@ class RecordingViewer final : public WriteTarget, public ViewerEncoder {
     flow_states.push_back(state);
   }
 
-  void write_stream_state(const Epoch& /*epoch*/, StreamState state,
-                          OutputBatch& /*output*/) override {
-    events.emplace_back(state == StreamState::ended ? "ended" : "not ended");
+  void write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& /*output*/) override {
+    events.emplace_back(is_stop_epoch(epoch)          ? "stopped"
+                        : state == StreamState::ended ? "ended"
+                                                      : "not ended");
   }
 
   bool is_blocked = false;

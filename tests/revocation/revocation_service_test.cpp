@@ -54,6 +54,21 @@ class RevocationServiceTest : public testing::Test, SimulationListener {
     }
   }
 
+  /// Returns the time until all `nodes` have caught up, none with fewer than `expected_count`.
+  Duration await_catch_up(std::vector<NodeId> nodes, size_t expected_count) {
+    Duration elapsed{};
+    for (; !nodes.empty() && elapsed < 20s; elapsed += 2ms) {
+      std::erase_if(nodes, [&](NodeId node) {
+        const bool has_caught_up = !simulation_.find_core(node)->get_revocations().is_catching_up();
+        EXPECT_TRUE(!has_caught_up || count_revocations(node) == expected_count);
+        return has_caught_up;
+      });
+      simulation_.run_for(2ms);
+    }
+    EXPECT_THAT(nodes, IsEmpty());
+    return elapsed;
+  }
+
   void set_site_isolated(SiteId site, bool is_isolated) {
     simulation_.set_node_isolated({site, 0}, is_isolated);
     simulation_.set_node_isolated({site, 1}, is_isolated);
@@ -153,6 +168,40 @@ TEST_F(RevocationServiceTest, NodeWithAnEmptyDiskIsUnhealthyWhileItFetchesTheBac
   EXPECT_GT(partial_step_count, 20);
   EXPECT_TRUE(simulation_.find_core(distant_node)->is_healthy());
   EXPECT_EQ(count_revocations(distant_node), max_count);
+}
+
+TEST_F(RevocationServiceTest, RestartedNodeCatchesUpOnlyWithEveryRevocation) {
+  size_t count = 0;
+  for (const DiskState disk : {DiskState::kept, DiskState::empty}) {
+    for (const NodeId node : {root, distant_node, NodeId{distant_node.site, 0}}) {
+      simulation_.kill_node(node);
+      revoke_token(origin, ++count);
+      revoke_token(origin, ++count);
+      simulation_.run_for(3s);
+      simulation_.restart_node(node, disk);
+      EXPECT_LT(await_catch_up({node}, count), 4s);
+      simulation_.run_for(10s);
+    }
+  }
+}
+
+TEST_F(RevocationServiceTest, NoNodeCatchesUpAfterAFullRestartWithoutTheLastDisk) {
+  for (size_t number = 0; number < 30; ++number) {
+    revoke_token(origin, number);
+  }
+  simulation_.run_for(5s);
+  for (const NodeId node : scenario_.list_nodes()) {
+    simulation_.restart_node(node, node == distant_node ? DiskState::kept : DiskState::empty);
+  }
+  await_catch_up(scenario_.list_nodes(), 30);
+}
+
+TEST_F(RevocationServiceTest, IsolatedSiteStartsWithItsOwnDisks) {
+  revoke_token(origin, 1);
+  simulation_.run_for(2s);
+  set_site_isolated(distant_node.site, true);
+  simulation_.restart_node(distant_node, DiskState::kept);
+  EXPECT_LE(await_catch_up({distant_node}, 1), 5100ms);
 }
 
 TEST_F(RevocationServiceTest, RefusesAtTheLimitUntilRevocationsExpire) {

@@ -62,6 +62,22 @@ TEST_F(ModerationTest, StopClosesTheSessionAndVoidsItsTicket) {
   EXPECT_TRUE(keeps_lease_for(establish_session(first_edge, 0), 20s));
 }
 
+TEST_F(ModerationTest, RegistrarThatMissedAStopLearnsItDuringTheNextBroadcast) {
+  establish_session(first_edge, 0);
+  cluster_.disconnect_node(third_edge, {registrar_a});
+  const uint64_t generation = stop_stream().value().generation;
+  ticket_ = cluster_.obtain_ticket(first_edge, stream);
+  establish_session(first_edge, 0);
+  cluster_.restore_links();
+  cluster_.run_for(2s);
+  for (const size_t registrar : {registrar_a, registrar_b}) {
+    const StreamRecord record =
+        cluster_.get_sessions(registrar).find_record(StreamName::parse(stream).value()).value();
+    EXPECT_GT(record.epoch.generation, generation);
+    EXPECT_EQ(record.stop_generation, generation);
+  }
+}
+
 TEST_F(ModerationTest, StopWaitsForTheLeaseOfAnIsolatedEdge) {
   const PublisherId publisher = establish_session(first_edge, 0);
   cluster_.isolate_node(first_edge);

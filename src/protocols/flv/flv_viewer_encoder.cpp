@@ -170,7 +170,7 @@ void FlvViewerEncoder::write_stream_state(const Epoch& epoch, StreamState state,
                                           OutputBatch& output) {
   has_seen_broadcast_ |= configuration_ || state == StreamState::live;
   // A viewer that arrives after one broadcast waits for the next.
-  if (!has_seen_broadcast_ || connection_ == nullptr || epoch < epoch_) {
+  if (!has_seen_broadcast_ || connection_ == nullptr || (epoch < epoch_ && !is_stop_epoch(epoch))) {
     return;
   }
   if (state != StreamState::ended) {
@@ -183,7 +183,10 @@ void FlvViewerEncoder::write_stream_state(const Epoch& epoch, StreamState state,
     properties.push_back({"reason", "stopped"});
   }
   write_cue_point(std::move(properties), 0, output);
-  connection_->set_timer(republish_timeout);
+  // Frames of the next broadcast can overtake a stop.
+  if (epoch >= epoch_) {
+    connection_->set_timer(republish_timeout);
+  }
 }
 
 void FlvViewerEncoder::write_event(const std::string& name, const AmfObject& properties,

@@ -86,8 +86,10 @@ std::optional<StreamName> parse_http_stream_name(HttpExchange& exchange, std::st
 
 bool check_http_authorization(HttpExchange& exchange, const Result<void>& authorization) {
   if (!authorization) {
-    exchange.send_response(
-        make_text_response(HttpStatus::forbidden, authorization.error().message));
+    const Error& error = authorization.error();
+    exchange.send_response(error.is_temporary
+                               ? make_unavailable_response(exchange, error.message)
+                               : make_text_response(HttpStatus::forbidden, error.message));
   }
   return authorization.has_value();
 }

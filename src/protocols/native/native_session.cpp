@@ -318,7 +318,7 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
   const auto credential =
       worker_.get_authorizer().authorize_viewer(*name, request.token(), request.grant());
   if (!credential) {
-    return make_refusal(CloseReason::rejected, credential.error().message);
+    return make_refusal(get_refusal_reason(credential.error()), credential.error().message);
   }
   SubscriptionOptions options{.prefers_low_delay = request.prefers_low_delay(),
                               .uses_fast_start = request.uses_fast_start(),
@@ -445,7 +445,7 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
                      GenerationRange{fetch.key().generation(), fetch.key().generation()})
                : worker_.get_authorizer().authorize_replay(*name, listing.token(), std::nullopt);
   if (!authorization) {
-    return make_refusal(CloseReason::rejected, authorization.error().message);
+    return make_refusal(get_refusal_reason(authorization.error()), authorization.error().message);
   }
   if (transport_ != nullptr && connection_ == nullptr) {
     return make_refusal(CloseReason::rejected, "replay needs a TCP or WebSocket connection");

@@ -120,7 +120,12 @@ std::expected<void, SrtRejection> SrtEndpoint::open_connection(const Caller& cal
   }
   // Before `create_receiver`, whose key derivation takes a millisecond.
   const Authorizer& authorize = worker_.get_config().authorize_publisher;
-  if (!authorize || !authorize(address->name, address->token)) {
+  const Result<void> authorization =
+      authorize ? authorize(address->name, address->token) : std::unexpected(Error());
+  if (!authorization && authorization.error().is_temporary) {
+    return reject_srt_caller(SrtRejectCode::unavailable, authorization.error().message);
+  }
+  if (!authorization) {
     return reject_srt_caller(SrtRejectCode::unauthorized, "the token is missing or invalid");
   }
   if (edge_connection_count_ >= max_connection_count || server_.is_full()) {

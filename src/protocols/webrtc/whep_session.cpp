@@ -70,9 +70,10 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
   /// RTP cannot carry a reason, so the close tells the peer to ask for it.
   void check_stop() {
     const StreamStateChanged& state = subscription_->get_stream().get_state();
-    if (!is_stop_epoch(state.epoch)) {
-      has_seen_broadcast_ |= state.state == StreamState::live;
-    } else if (has_seen_broadcast_) {
+    if (state.state == StreamState::live) {
+      first_generation_ = std::min(first_generation_, state.epoch.generation);
+    }
+    if (state.stop_generation >= first_generation_) {
       close_session(std::string(stop_notice));
     }
   }
@@ -192,7 +193,8 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
   TimePoint start_time_;
   PlaybackChecker probe_;
   uint64_t probe_index_ = 0;
-  bool has_seen_broadcast_ = false;
+  /// Of the broadcasts that were live during the session.
+  uint64_t first_generation_ = UINT64_MAX;
   Duration probe_timeout_ = offline_probe_timeout;
   RtpTransmitter transmitter_;
   RtpSender sender_;

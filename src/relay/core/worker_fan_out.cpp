@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/prefetch.h"
-#include "base/stop_epoch.h"
 
 namespace zephyr {
 
@@ -54,7 +53,7 @@ void WorkerFanOut::prefetch_stream(StreamId id) const {
 // A stop can overtake the last frames, which viewers must not get once they have learned of it.
 WorkerFanOut::Stream* WorkerFanOut::find_session_stream(StreamId id, const Epoch& epoch) {
   Stream* const stream = streams_.find_by_session(id, epoch);
-  return stream != nullptr && epoch < stream->stop_epoch ? nullptr : stream;
+  return stream != nullptr && epoch.generation < stream->first_generation ? nullptr : stream;
 }
 
 void WorkerFanOut::deliver_frame(const FramePtr& frame, TimePoint now) {
@@ -96,11 +95,13 @@ void WorkerFanOut::deliver_state(const StreamName& name, const StreamRecord& rec
   if (Stream* const stream = streams_.find_by_name(name)) {
     StreamStateChanged state{name.get_id(), record.epoch, record.state, record.end_sequence};
     state.is_current = stream->state.value_or(state).is_current;
+    state.stop_generation = record.stop_generation;
     stream->state = state;
-    if (is_stop_epoch(state.epoch)) {
-      stream->stop_epoch = state.epoch;
-      std::erase_if(stream->recent_frames,
-                    [&](const FramePtr& frame) { return frame->epoch < state.epoch; });
+    if (state.stop_generation > 0) {
+      stream->first_generation = state.stop_generation + 1;
+      std::erase_if(stream->recent_frames, [&](const FramePtr& frame) {
+        return frame->epoch.generation < stream->first_generation;
+      });
     }
     post_to_workers(*stream, state);
   }

@@ -59,8 +59,8 @@ class WorkerFanOut {
     StreamName name;
     absl::InlinedVector<WorkerViewers, 2> workers;
     std::optional<StreamStateChanged> state;
-    /// Of the latest stop that `state` has had.
-    Epoch stop_epoch;
+    /// Lower generations have been stopped.
+    uint64_t first_generation = 0;
     DeliveryStatistics statistics;
     /// The newest frames since the last gap.
     std::deque<FramePtr> recent_frames;
