@@ -180,7 +180,8 @@ def check_with_ffmpeg(source, case, packets, checksums, directory, is_padded=Tru
 def check_with_hls_js(browser, url, case, seek_time_s=None):
     report = play_with_hls_js(browser, url, seek_time_s)
     assert report["errors"] == [], fetch_playlist(url)
-    assert report["end_time_s"] == pytest.approx(case.duration_s, abs=TOLERANCE_S)
+    # A browser's playlist ends with the spacing that precedes a later broadcast.
+    assert report["end_time_s"] == pytest.approx(case.duration_s + 0.1, abs=TOLERANCE_S)
     assert report["has_audio"] and report["has_video"]
     assert seek_time_s or report["range_count"] == 1
 
