@@ -99,6 +99,7 @@ void MediaEgress::handle_packet(const Packet& packet, const Arrival& arrival, Ti
   Stream* const stream = find_stream(packet.get_stream());
   if (stream == nullptr || stream->is_draining) {
     unsubscribed_count_ += is_in_overflow ? 0 : 1;
+    unsubscribed_bytes_ += is_in_overflow ? 0 : packet.body.size();
     if (stream != nullptr) {
       stream->newest_deadline = std::max(stream->newest_deadline, packet.deadline);
     }
@@ -242,6 +243,8 @@ void MediaEgress::collect_metrics(MetricsSink& sink) const {
   sink.add_counter("egress_frames_total", "Frames passed to the edge.", delivered_frame_count_);
   sink.add_counter("egress_gap_frames_total", "Frames reported to the edge as gaps.",
                    gap_frame_count_);
+  sink.add_counter("egress_unsubscribed_bytes_total", "Media that arrived after its watch ended.",
+                   unsubscribed_bytes_);
   sink.add_counter("egress_requested_frames_total", "Frames requested from their ingest node.",
                    requested_frame_count_);
   for (const auto& [reason, count] : {std::pair{"duplicate", duplicate_count_},

@@ -119,6 +119,7 @@ class MediaEgress {
   uint64_t gap_frame_count_ = 0;
   uint64_t duplicate_count_ = 0;
   uint64_t unsubscribed_count_ = 0;
+  uint64_t unsubscribed_bytes_ = 0;
   uint64_t malformed_count_ = 0;
   uint64_t requested_frame_count_ = 0;
 };

@@ -11,7 +11,7 @@ namespace {
 
 /// The magic and the format version. The file ends with the SHA-256 digest of all that precedes it.
 constexpr std::string_view file_header = "zephyr-history 6\n";
-/// Version 5 lacks the hosts and the stalled clients at the end.
+/// Version 5 lacks the hosts, the stalled clients and the egress counters at the end.
 constexpr std::string_view version_5_header = "zephyr-history 5\n";
 /// Version 4 lacks the captures and last miles that follow the `LinkTraffic`.
 constexpr std::string_view version_4_header = "zephyr-history 4\n";
@@ -74,6 +74,9 @@ void visit_fields(auto& visit, NodeHomeLoad& value) {
 void visit_fields(auto& visit, LinkTraffic& value) {
   visit(value.sent_bytes, value.media_bytes, value.storage_bytes, value.report_bytes,
         value.retransmitted_bytes, value.parity_bytes);
+}
+void visit_egress_fields(auto& visit, LinkTraffic& value) {
+  visit(value.watched_bytes, value.lingering_bytes, value.unsubscribed_bytes);
 }
 void visit_fields(auto& visit, NodeTraffic& value) {
   visit(value.node, value.in_site_bytes, value.link_bytes, value.ingested_bytes,
@@ -230,6 +233,7 @@ void write_run_record(const std::filesystem::path& path, RunRecord& record) {
   writer(record, record.measurements.link_traffic, record.history.captures,
          record.history.last_miles, record.measurements.node_traffic, record.measurements.hosts,
          record.history.stalled_clients);
+  visit_egress_fields(writer, record.measurements.link_traffic);
   ByteWriter(bytes).write_bytes(compute_sha256(bytes));
   write_file_atomically(path, to_string_view(bytes));
 }
@@ -259,6 +263,7 @@ RunRecord read_run_record(const std::filesystem::path& path) {
   }
   if (version >= 6) {
     reader(record.measurements.hosts, record.history.stalled_clients);
+    visit_egress_fields(reader, record.measurements.link_traffic);
   }
   if (!reader.is_complete()) {
     throw_error("{} is malformed", path.string());

@@ -84,10 +84,13 @@ zephyr_channel_storage_bytes_total{neighbor="fra/0"} 550
 zephyr_channel_report_bytes_total{neighbor="fra/0"} 50
 zephyr_channel_retransmitted_bytes_total{neighbor="fra/0"} 150
 zephyr_channel_parity_bytes_total{neighbor="fra/0"} 300
+zephyr_egress_watched_bytes_total 400
+zephyr_egress_lingering_bytes_total 70
+zephyr_egress_unsubscribed_bytes_total 50
 )");
   EXPECT_THAT(format_summary(make_report(record)),
-              HasSubstr("2.000: media 0.500, recording 0.550, detours 0.200, headers 0.250, "
-                        "feedback 0.050, retransmission 0.150, parity 0.300"));
+              HasSubstr("2.000: media 0.500, recording 0.550, lingering 0.150, detours 0.050, "
+                        "headers 0.250, feedback 0.050, retransmission 0.150, parity 0.300"));
 }
 
 TEST_F(ReportTest, OmitsJoinFromPairLatency) {

@@ -111,6 +111,7 @@ void NodeCore::set_edge_status(bool is_accepting_clients, uint8_t load_percent,
 
 void NodeCore::collect_metrics(MetricsSink& sink) const {
   backbone_.collect_metrics(sink);
+  fan_out_.collect_metrics(sink);
   reference_frames_.collect_metrics(sink);
   directory_.collect_metrics(sink);
   sessions_.collect_metrics(sink);

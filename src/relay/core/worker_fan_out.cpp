@@ -62,6 +62,7 @@ void WorkerFanOut::deliver_frame(const FramePtr& frame, TimePoint now) {
     return;
   }
   ++stream->statistics.frame_count;
+  (stream->workers.empty() ? lingering_bytes_ : watched_bytes_) += frame->media.payload.size();
   stream->statistics.frame_age = now - frame->ingest_time;
   stream->recent_frames.push_back(frame);
   stream->discard_expired_frames(now);
@@ -121,6 +122,13 @@ void WorkerFanOut::set_state_current(const StreamName& name, bool is_current) {
 std::optional<DeliveryStatistics> WorkerFanOut::find_statistics(const StreamName& name) const {
   const Stream* const stream = streams_.find_by_name(name);
   return stream == nullptr ? std::nullopt : std::optional(stream->statistics);
+}
+
+void WorkerFanOut::collect_metrics(MetricsSink& sink) const {
+  sink.add_counter("egress_watched_bytes_total", "Payload received for this node's viewers.",
+                   watched_bytes_);
+  sink.add_counter("egress_lingering_bytes_total",
+                   "Payload received while a watch outlived its last viewer.", lingering_bytes_);
 }
 
 void WorkerFanOut::Stream::discard_expired_frames(TimePoint now) {

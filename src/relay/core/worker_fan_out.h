@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/metrics.h"
 #include "base/stream_map.h"
 #include "relay/core/core_event_sink.h"
 
@@ -45,6 +46,7 @@ class WorkerFanOut {
   void set_state_current(const StreamName& name, bool is_current);
 
   [[nodiscard]] std::optional<DeliveryStatistics> find_statistics(const StreamName& name) const;
+  void collect_metrics(MetricsSink& sink) const;
 
  private:
   /// Beyond this count a new worker waits for the next keyframe.
@@ -74,6 +76,8 @@ class WorkerFanOut {
 
   CoreEventSink& sink_;
   StreamMap<Stream, &Stream::name> streams_;
+  uint64_t watched_bytes_ = 0;
+  uint64_t lingering_bytes_ = 0;
 };
 
 }  // namespace zephyr

@@ -17,6 +17,9 @@ constexpr std::pair<std::string_view, uint64_t LinkTraffic::*> traffic_metrics[]
     {"channel_report_bytes_total", &LinkTraffic::report_bytes},
     {"channel_retransmitted_bytes_total", &LinkTraffic::retransmitted_bytes},
     {"channel_parity_bytes_total", &LinkTraffic::parity_bytes},
+    {"egress_watched_bytes_total", &LinkTraffic::watched_bytes},
+    {"egress_lingering_bytes_total", &LinkTraffic::lingering_bytes},
+    {"egress_unsubscribed_bytes_total", &LinkTraffic::unsubscribed_bytes},
 };
 
 }  // namespace
@@ -68,13 +71,14 @@ void LinkTrafficSink::add_prometheus_text(std::string_view text) {
   constexpr std::string_view label_prefix = "{neighbor=\"";
   for (const auto range : std::views::split(text, '\n')) {
     const std::string_view line(range);
-    const size_t name_end = line.find(label_prefix);
+    const size_t name_end = line.find_first_of("{ ");
     double value = 0;
     if (line.starts_with(name_prefix) && name_end != std::string_view::npos &&
         absl::SimpleAtod(std::string(line.substr(line.rfind(' ') + 1)), &value)) {
-      const std::string_view labels = line.substr(name_end + label_prefix.size());
+      std::string_view neighbor = line.substr(name_end);
+      neighbor = neighbor.starts_with(label_prefix) ? neighbor.substr(label_prefix.size()) : "";
       add_counter(line.substr(name_prefix.size(), name_end - name_prefix.size()), "", value,
-                  {{"neighbor", labels.substr(0, labels.find('"'))}});
+                  {{"neighbor", neighbor.substr(0, neighbor.find('"'))}});
     }
   }
 }
@@ -83,8 +87,8 @@ void LinkTrafficSink::add_counter(std::string_view name, std::string_view /*help
                                   const MetricLabels& labels) {
   for (const auto& [metric_name, field] : traffic_metrics) {
     if (name == metric_name) {
-      // The first label is the neighbor, as SITE/INDEX.
-      const std::string_view neighbor = labels.at(0).second;
+      // A channel's first label is the neighbor, as SITE/INDEX.
+      const std::string_view neighbor = labels.empty() ? std::string_view() : labels[0].second;
       if (neighbor.substr(0, neighbor.rfind('/')) != site_name_) {
         traffic_.*field += static_cast<uint64_t>(value);
       }
@@ -114,10 +118,15 @@ nlohmann::ordered_json describe_link_cost(uint64_t ip_bytes, const RequiredBytes
     return ratio * static_cast<double>(byte_count) / static_cast<double>(traffic.sent_bytes);
   };
   const double media = static_cast<double>(media_bytes) / required_bytes;
+  // An unwatched byte is taken to cross as many links as a watched one.
+  const double lingering =
+      media * static_cast<double>(traffic.lingering_bytes + traffic.unsubscribed_bytes) /
+      static_cast<double>(std::max<uint64_t>(traffic.watched_bytes, 1));
   figures["link_cost_parts"] = {
       {"media", media},
       {"recording", compute_part(traffic.storage_bytes)},
-      {"detours", compute_part(traffic.media_bytes) - media},
+      {"lingering", lingering},
+      {"detours", compute_part(traffic.media_bytes) - media - lingering},
       {"headers",
        ratio - compute_part(traffic.media_bytes + traffic.storage_bytes + traffic.report_bytes +
                             traffic.retransmitted_bytes + traffic.parity_bytes)},

@@ -34,6 +34,10 @@ struct LinkTraffic {
   uint64_t report_bytes = 0;
   uint64_t retransmitted_bytes = 0;
   uint64_t parity_bytes = 0;
+  /// What the relays received for their viewers, during lingers, and after the end of a watch.
+  uint64_t watched_bytes = 0;
+  uint64_t lingering_bytes = 0;
+  uint64_t unsubscribed_bytes = 0;
 
   LinkTraffic& operator+=(const LinkTraffic& other);
 };
