@@ -1,0 +1,180 @@
+#include "simulated_phone.h"
+
+#include "wire/common_codec.h"
+
+namespace zephyr {
+namespace {
+
+constexpr last_mile::ReceiverLimits receiver_limits{size_t{16} << 20, size_t{64} << 20};
+
+}  // namespace
+
+SimulatedPhone::SimulatedPhone(Simulation& simulation, SimulatedEdge& edge,
+                               const LastMileProfile& profile, uint64_t seed, ViewFigures& figures)
+    : WriteTarget(edge.get_scheduler()),
+      simulation_(simulation),
+      edge_(edge),
+      figures_(figures),
+      round_trip_(from_milliseconds(profile.conditions.round_trip_ms)),
+      connection_time_(simulation.get_time() + round_trip_),
+      model_(profile, seed, edge.get_time()),
+      edge_session_(round_trip_, receiver_limits, create_gap_notice),
+      client_session_(round_trip_, receiver_limits, nullptr) {}
+
+void SimulatedPhone::open_view(std::span<const SimulatedSource* const> sources,
+                               SubscriptionOptions options) {
+  for (const SimulatedSource* const source : sources) {
+    subscribe_view({source, options});
+  }
+}
+
+void SimulatedPhone::start_view() {
+  const TimePoint now = edge_.get_time();
+  for (auto [channel, view] : std::map(views_)) {
+    if (view.start_time != never) {
+      if (!view.has_picture && now - view.start_time >= ViewFigures::min_failed_wait &&
+          simulation_.get_time() < view.source->get_stop_time()) {
+        record_join(view);
+      }
+      unsubscribe_view(channel);
+      continue;
+    }
+    view.start_time = now;
+    view.is_swipe = has_started_;
+    if (view.is_prefetch_interrupted) {
+      view.options.prefetch = PrefetchMode::none;
+      subscribe_view({view.source, view.options, now, view.is_swipe});
+      unsubscribe_view(channel);
+      continue;
+    }
+    views_.at(channel) = view;
+    send_request([this, id = channel] {
+      channels_.at(id).subscription->try_end_prefetch(edge_.get_time());
+    });
+  }
+  has_started_ = true;
+}
+
+void SimulatedPhone::subscribe_view(const View& view) {
+  const ChannelId channel{++channel_count_};
+  views_.emplace(channel, view);
+  send_request([this, channel, view] {
+    NativeViewerChannel& encoder = channels_.try_emplace(channel, carrier_, channel).first->second;
+    subscription_count = channels_.size();
+    encoder.subscription =
+        std::make_unique<Subscription>(edge_.get_streams().open_stream(view.source->get_name()),
+                                       *this, encoder, view.options, edge_.get_time());
+  });
+}
+
+void SimulatedPhone::unsubscribe_view(ChannelId channel) {
+  views_.erase(channel);
+  send_request([this, channel] {
+    channels_.erase(channel);
+    subscription_count = channels_.size();
+  });
+}
+
+void SimulatedPhone::send_request(std::function<void()> request) {
+  simulation_.schedule_action(std::max(simulation_.get_time(), connection_time_) + round_trip_ / 2,
+                              std::move(request));
+}
+
+void SimulatedPhone::flush_output(TimePoint now) {
+  OutputBatch output;
+  last_mile::MediaSender& sender = edge_session_.get_sender();
+  collect_output(output, SIZE_MAX, estimate_downlink(sender, now), now);
+  carrier_.queue_output(output, sender, now);
+  send_packets();
+}
+
+void SimulatedPhone::advance_time() {
+  const TimePoint now = edge_.get_time();
+  if (now < wakeup_) {
+    return;
+  }
+  for (; !packets_.empty() && packets_.begin()->first <= now; packets_.erase(packets_.begin())) {
+    const auto& [direction, bytes] = packets_.begin()->second;
+    get_value_or_throw((direction == LastMileDirection::downlink ? client_session_ : edge_session_)
+                           .handle_packet(bytes, packets_.begin()->first,
+                                          [this](ByteSpan message) { handle_message(message); }));
+  }
+  send_packets();
+}
+
+void SimulatedPhone::send_packets() {
+  const TimePoint now = edge_.get_time();
+  const auto send_from = [&](last_mile::MediaSession& session, LastMileDirection direction) {
+    return session.send_packets(
+        [&](ByteSpan packet) {
+          const size_t size =
+              packet.size() + last_mile::CongestionController::packet_overhead_bytes;
+          figures_.downlink_bytes += direction == LastMileDirection::downlink ? size : 0;
+          if (const auto arrival_time = model_.transmit_packet(direction, size, now)) {
+            packets_.emplace(*arrival_time, std::pair(direction, to_bytes(packet)));
+          }
+        },
+        now);
+  };
+  wakeup_ = std::min({send_from(edge_session_, LastMileDirection::downlink),
+                      send_from(client_session_, LastMileDirection::uplink),
+                      packets_.empty() ? never : packets_.begin()->first});
+}
+
+void SimulatedPhone::handle_message(ByteSpan bytes) {
+  const NativeMessage message = split_native_message(bytes);
+  const auto entry = views_.find(message.channel);
+  if (entry == views_.end()) {
+    return;
+  }
+  View& view = entry->second;
+  if (message.type == NativeMessageType::control) {
+    if (const auto control = parse_message<proto::native::EdgeMessage>(message.body);
+        control && control->has_gap()) {
+      handle_gap(view, control->gap());
+    }
+    return;
+  }
+  const Frame frame = get_value_or_throw(parse_delivered_frame(SharedBytes(nullptr, message.body)));
+  if (message.type == NativeMessageType::frame && view.start_time != never) {
+    handle_frame(view, frame);
+  } else if (frame.media.is_keyframe) {
+    view.is_decodable = true;
+    view.is_prefetch_interrupted = false;
+  }
+}
+
+void SimulatedPhone::handle_gap(View& view, const proto::native::GapReport& gap) {
+  view.is_prefetch_interrupted = view.start_time == never;
+  for (uint64_t sequence = gap.first(); sequence <= gap.last(); ++sequence) {
+    if (view.source->get_track({sequence}) == Track::video) {
+      view.is_decodable = false;
+      figures_.expected_count += view.has_picture ? 1 : 0;
+    }
+  }
+}
+
+void SimulatedPhone::handle_frame(View& view, const Frame& frame) {
+  if (frame.media.track != Track::video) {
+    return;
+  }
+  // A client knows the edge's clock only to half the round trip, and assumes the worst.
+  const bool is_on_time =
+      edge_.get_time() + round_trip_ / 2 - frame.ingest_time <= DownlinkBudget::max_arrival_age;
+  view.is_decodable = is_on_time && (view.is_decodable || frame.media.is_keyframe);
+  if (view.is_decodable && !std::exchange(view.has_picture, true) && frame.sequence.value > 0) {
+    record_join(view);
+  }
+  figures_.expected_count += view.has_picture ? 1 : 0;
+  figures_.decodable_counts.at(frame.media.rendition) += view.is_decodable ? 1 : 0;
+}
+
+void SimulatedPhone::record_join(const View& view) {
+  const Duration delay = edge_.get_time() - view.start_time;
+  figures_.join.add_sample(delay);
+  if (view.is_swipe) {
+    figures_.swipe_join.add_sample(delay);
+  }
+}
+
+}  // namespace zephyr
