@@ -27,6 +27,13 @@ struct SetViewerCount {
   bool has_resumed_viewer = false;
 };
 
+/// A viewer has started or stopped watching, for the live list. Prefetches and previews send none.
+struct ChangeWatchingCount {
+  /// The published stream, not a rendition.
+  StreamId stream{};
+  int32_t change = 0;
+};
+
 /// Asks the publisher of a subscribed stream for a keyframe. The core coalesces requests.
 struct RequestKeyframe {
   StreamName name;
@@ -148,9 +155,9 @@ struct CancelRequest {
 };
 
 using EdgeCommand =
-    std::variant<SetViewerCount, RequestKeyframe, FetchReferenceFrames, RequestTicket, ClaimStream,
-                 PublishFrame, KeepUnclaimedFrame, DropFrame, UploadSegment, ClosePublisher,
-                 ListSegments, FetchSegment, CancelRequest>;
+    std::variant<SetViewerCount, ChangeWatchingCount, RequestKeyframe, FetchReferenceFrames,
+                 RequestTicket, ClaimStream, PublishFrame, KeepUnclaimedFrame, DropFrame,
+                 UploadSegment, ClosePublisher, ListSegments, FetchSegment, CancelRequest>;
 
 /// Frames and gaps of one stream arrive in `(epoch, sequence)` order without duplicates.
 struct FrameDelivered {

@@ -6,7 +6,7 @@
 namespace zephyr {
 namespace {
 
-/// The live list shows audiences, so only a change of up to 10% waits for a refresh.
+/// Audiences rank streams for shedding, so only a change of up to 10% waits for a refresh.
 bool is_significant_change(uint32_t old_audience, uint32_t audience) {
   return std::max(old_audience, audience) - std::min(old_audience, audience) > old_audience / 10;
 }

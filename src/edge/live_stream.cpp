@@ -270,6 +270,14 @@ void LiveStream::remove_viewer() {
   table_.mark_changed(*this);
 }
 
+void LiveStream::change_watching_count(int32_t change) {
+  std::vector<ChangeWatchingCount>& changes = table_.watching_changes_;
+  if (changes.empty() || changes.back().stream != name_.get_main_id()) {
+    changes.push_back({name_.get_main_id()});
+  }
+  changes.back().change += change;
+}
+
 void LiveStream::request_keyframe(TimePoint now) {
   if (now >= next_keyframe_request_time_) {
     next_keyframe_request_time_ = now + keyframe_request_interval;
@@ -356,6 +364,8 @@ void StreamTable::report_changes() {
     }
   }
   requests_.clear();
+  std::ranges::for_each(watching_changes_, std::ref(send_command_));
+  watching_changes_.clear();
 }
 
 void StreamTable::advance_time(TimePoint now) {

@@ -39,6 +39,8 @@ class LiveStream {
 
   void add_viewer(bool is_resuming, TimePoint now);
   void remove_viewer();
+  /// See `ChangeWatchingCount`.
+  void change_watching_count(int32_t change);
   /// Calls `subscription.schedule_write` at the next entry or state change.
   void add_idle_subscription(Subscription& subscription) { idle_.push_back(subscription); }
   /// Calls `switcher.handle_candidate_entry` at each entry, until it unlinks itself.
@@ -171,6 +173,7 @@ class StreamTable {
   StreamMap<LiveStream, &LiveStream::get_name> streams_;
   std::vector<LiveStream*> changed_streams_;
   std::vector<std::pair<StreamName, EdgeCommand>> requests_;
+  std::vector<ChangeWatchingCount> watching_changes_;
   /// A frame does not move its stream's entry, which is renewed when it expires.
   TimerQueue<StreamId> timers_;
   TokenBucket recovery_request_budget_;

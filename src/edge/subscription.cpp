@@ -58,7 +58,15 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
   } else {
     start_at_keyframe(now);
   }
+  if (prefetch_ == PrefetchMode::none && !options.is_preview) {
+    start_watching();
+  }
   target_.add_ready_subscription(*this, now);
+}
+
+void Subscription::start_watching() {
+  is_watching_ = true;
+  stream_->change_watching_count(1);
 }
 
 void Subscription::start_at_keyframe(TimePoint now) {
@@ -119,6 +127,7 @@ bool Subscription::try_end_prefetch(TimePoint now) {
     fast_start_ = std::make_unique<FastStart>(now);
     cursor_ = stream_->find_start_index(now).value_or(stream_->get_end_index());
   }
+  start_watching();
   wake_if_idle(now, now);
   return true;
 }
@@ -160,6 +169,9 @@ bool Subscription::try_queue_reference_frames(const Frame& frame, TimePoint now)
 Subscription::~Subscription() {
   target_.load.add_load(load_, -1);
   stream_->get_statistics().viewers.add(-1);
+  if (is_watching_) {
+    stream_->change_watching_count(-1);
+  }
   stream_->remove_viewer();
 }
 

@@ -57,6 +57,8 @@ struct SubscriptionOptions {
   bool is_adaptive = true;
   /// Until `try_end_prefetch`. Implies `uses_fast_start`; ignored with `resume_after`.
   PrefetchMode prefetch = PrefetchMode::none;
+  /// The live list does not count it as a viewer.
+  bool is_preview = false;
 };
 
 /// One viewer of one stream: a cursor into the stream's recent frames, which all viewers share.
@@ -158,6 +160,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// Reports the rest of the viewer's session. That is an `UnknownGap` if its end is unknown, or if
   /// `next_epoch` resumes its broadcast.
   void finish_session(const Epoch& next_epoch, OutputBatch& output);
+  void start_watching();
   /// After the last entry: writes the changes of the flow state and the stream state.
   void write_states(OutputBatch& output);
   /// Writes the stream's latest stop once, if the viewer knows of a broadcast before it.
@@ -205,6 +208,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   bool accepts_decode_only_frames_;
   bool is_adaptive_;
   PrefetchMode prefetch_ = PrefetchMode::none;
+  /// Neither a prefetch nor a preview.
+  bool is_watching_ = false;
   /// The subscription is in its stream's list of idle ones.
   bool is_idle_ = false;
   bool has_picture_ = false;

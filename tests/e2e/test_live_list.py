@@ -2,13 +2,16 @@
 
 import contextlib
 import json
+import socket
 import subprocess
 import time
 
 import pytest
 from control_client import ControlClient
-from native_client import NativeClient, native
+from native_client import NativeClient, encode_field, native
 from test_token_validity import sign_token
+
+PREFETCH_FIELD = 22
 
 
 def claim_streams(connection, names, key):
@@ -83,3 +86,45 @@ def test_pages_cover_a_node_with_many_streams_once(start_relay, tmp_path, sort):
             listed_names += [stream["name"] for stream in page["streams"]]
             cursor = page["next_cursor"]
     assert listed_names == names
+
+
+def test_viewer_counts_are_current_and_omit_prefetches_and_previews(start_relay, tmp_path):
+    def list_counts():
+        """Wait until no cached list is older than the last change."""
+        change_time = time.monotonic()
+        while True:
+            request_time = time.monotonic()
+            page = client.call_operation("GET", "/v1/streams?limit=10000")
+            if request_time - page["age_ms"] / 1000 > change_time + 0.1:
+                return [stream["viewer_count"] for stream in page["streams"]]
+            time.sleep(0.1)
+
+    relay = start_relay()
+    client = ControlClient(relay.get_http_url("admin"))
+    # The streams and the viewer counts each need several pages.
+    names = [f"show-{number:04}" for number in range(2500)]
+    with contextlib.ExitStack() as cleanup:
+        publisher = NativeClient(relay.get_address("native"))
+        cleanup.callback(publisher.close)
+        publisher.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        claim_streams(publisher, names[:550], (tmp_path / "token.key").read_bytes().strip())
+        viewer, feed = (NativeClient(relay.get_address("native")) for _ in range(2))
+        cleanup.callback(feed.close)
+        viewer.subscribe_to_streams(names + names[:1] * 20)
+        assert viewer.count_closed_channels() == 0
+        host, port = relay.get_http_url().removeprefix("http://").split(":")
+        preview = cleanup.enter_context(socket.create_connection((host, int(port))))
+        preview.sendall(f"GET /live/{names[1]}/keyframe.mp4 HTTP/1.1\r\nHost: a\r\n\r\n".encode())
+        prefetch = encode_field(1, names[0].encode()) + encode_field(PREFETCH_FIELD, 1)
+        body = encode_field(native.SUBSCRIBE, prefetch)
+        feed.channel = 1
+        feed.socket.sendall(native.HEADER.pack(native.CONTROL, 1, len(body)) + body)
+        assert feed.count_closed_channels() == 0
+        assert list_counts() == [21] + [1] * 549
+
+        # A change of under 10%, which the directory reports only with its next refresh.
+        feed.send_control(native.REQUEST_KEYFRAME)
+        assert feed.count_closed_channels() == 0
+        assert list_counts()[0] == 22
+        viewer.close()
+        assert list_counts() == [1] + [0] * 549

@@ -10,8 +10,9 @@ TEST(StreamTableTest, CoalescesViewerCountsAndForgetsUnwatchedStreams) {
   worker.commands.clear();
   worker.viewers.clear();
   worker.advance_time({});
-  ASSERT_EQ(worker.commands.size(), 1);
+  ASSERT_EQ(worker.commands.size(), 2);
   EXPECT_EQ(std::get<SetViewerCount>(worker.commands[0]).viewer_count, 0);
+  EXPECT_EQ(std::get<ChangeWatchingCount>(worker.commands[1]).change, -2);
   EXPECT_EQ(worker.table.find_stream(worker.name), nullptr);
   EXPECT_EQ(worker.statistics.streams.get(), 0);
   EXPECT_EQ(worker.statistics.viewers.get(), 0);

@@ -32,7 +32,7 @@ class PreviewRequest final : public WriteTarget,
 
   Result<void> subscribe_to_stream(const StreamName& name) {
     auto subscription = connection_.get_worker().open_subscription(
-        *this, name, *this, {.uses_fast_start = true, .is_adaptive = false});
+        *this, name, *this, {.uses_fast_start = true, .is_adaptive = false, .is_preview = true});
     if (!subscription) {
       return std::unexpected(subscription.error());
     }

@@ -1,5 +1,6 @@
 #include "relay/admin/live_list_collection.h"
 
+#include <ranges>
 #include <set>
 
 #include "topology/cell_map.h"
@@ -71,17 +72,23 @@ std::vector<LiveListCollection::OutgoingQuery> LiveListCollection::take_queries(
 void LiveListCollection::handle_page(ByteSpan payload) {
   auto page = parse_message<proto::live_list::Page>(payload);
   const auto found = page ? open_queries_.find(page->query_id()) : open_queries_.end();
-  if (!page || found == open_queries_.end() || streams_.size() >= max_listed_stream_count) {
+  if (!page || found == open_queries_.end() ||
+      std::max(streams_.size(), viewer_counts_.size()) >= max_listed_stream_count) {
     return;
   }
   const Query query = open_queries_.extract(found).mapped();
   for (proto::live_list::Stream& stream : *page->mutable_streams()) {
-    if (StreamName::parse(stream.name())) {
+    if (const Result<StreamName> name = StreamName::parse(stream.name())) {
+      stream_ids_.push_back(name->get_id());
       streams_.push_back(
           {std::move(*stream.mutable_name()), stream.generation(), stream.start_time_s(),
-           stream.bitrate_bps(), stream.attempt(), stream.viewer_count(), query.node_index,
+           stream.bitrate_bps(), stream.attempt(), /*viewer_count=*/0, query.node_index,
            static_cast<Codec>(stream.video_codec()), static_cast<Codec>(stream.audio_codec())});
     }
+  }
+  for (const auto index :
+       std::views::iota(0, std::min(page->watched_streams_size(), page->viewer_counts_size()))) {
+    viewer_counts_[StreamId{page->watched_streams(index)}] += page->viewer_counts(index);
   }
   if (page->next_stream() > query.first_stream && page->next_stream() <= query.last_stream) {
     add_remaining_queries(query, page->next_stream());
@@ -117,6 +124,9 @@ LiveList LiveListCollection::take_list() {
   for (const uint32_t index : silent_indexes) {
     coverage_.unreachable_nodes.push_back(coverage_.node_names[index]);
     coverage_.is_complete = false;
+  }
+  for (size_t index = 0; index < streams_.size(); ++index) {
+    streams_[index].viewer_count = viewer_counts_[stream_ids_[index]];
   }
   return {std::move(coverage_), std::move(streams_)};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <map>
 
@@ -9,7 +11,8 @@
 
 namespace zephyr {
 
-/// Asks every node once for the streams that it ingests. Sans-I/O; see docs/control-api.md.
+/// Asks every node once for the streams that it ingests, and for its viewers. Sans-I/O; see
+/// docs/control-api.md.
 class LiveListCollection {
  public:
   static constexpr Duration timeout = 3s;
@@ -56,6 +59,9 @@ class LiveListCollection {
   std::map<uint64_t, Query> open_queries_;
   uint64_t next_query_id_;
   std::vector<LiveStreamSummary> streams_;
+  /// Parallel to `streams_`.
+  std::vector<StreamId> stream_ids_;
+  absl::flat_hash_map<StreamId, uint32_t> viewer_counts_;
 };
 
 }  // namespace zephyr

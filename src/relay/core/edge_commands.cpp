@@ -57,6 +57,11 @@ void NodeCore::execute_command(WorkerIndex worker, const SetViewerCount& command
   }
 }
 
+void NodeCore::execute_command(WorkerIndex /*worker*/, const ChangeWatchingCount& command,
+                               TimePoint /*now*/) {
+  ingest_reporter_.change_watching_count(command);
+}
+
 void NodeCore::execute_command(WorkerIndex /*worker*/, const RequestKeyframe& command,
                                TimePoint now) {
   directory_.request_keyframe(command.name, now);

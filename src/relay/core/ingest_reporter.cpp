@@ -6,10 +6,30 @@ namespace zephyr {
 namespace {
 
 constexpr int max_live_page_size = 500;
-/// Several times the cost of reporting one stream.
+/// About 20 kB, as the streams of a page.
+constexpr int max_page_viewer_counts = 2000;
+/// Several times the cost of reporting one stream, and one viewer count.
 constexpr Duration report_time_per_stream = 4us;
+constexpr auto report_time_per_count = 500ns;
 /// Further queries are dropped, and repeated by their senders.
 constexpr size_t max_live_query_count = 512;
+
+bool is_in_page(StreamId id, const proto::live_list::Query& query,
+                const proto::live_list::Page& page) {
+  return page.has_next_stream() ? id < StreamId{page.next_stream()}
+                                : id <= StreamId{query.last_stream()};
+}
+
+void describe_live_stream(const PublisherEntry& publisher, proto::live_list::Stream& output,
+                          TimePoint now) {
+  output.set_name(publisher.name.get_text());
+  output.set_generation(publisher.epoch.generation);
+  output.set_attempt(publisher.epoch.attempt);
+  output.set_start_time_s(publisher.start_time_s);
+  output.set_video_codec(std::to_underlying(publisher.meter.get_video_codec()));
+  output.set_audio_codec(std::to_underlying(publisher.meter.get_audio_codec()));
+  output.set_bitrate_bps(publisher.meter.compute_bitrate_bps(now));
+}
 
 }  // namespace
 
@@ -23,20 +43,36 @@ void IngestReporter::handle_query(NodeId source, ByteSpan payload, TimePoint now
   next_reply_time_ = std::max(next_reply_time_, now);
 }
 
-void IngestReporter::describe_stream(const PublisherEntry& publisher,
-                                     proto::live_list::Stream& output, TimePoint now) const {
-  output.set_name(publisher.name.get_text());
-  output.set_generation(publisher.epoch.generation);
-  output.set_attempt(publisher.epoch.attempt);
-  output.set_start_time_s(publisher.start_time_s);
-  output.set_video_codec(std::to_underlying(publisher.meter.get_video_codec()));
-  output.set_audio_codec(std::to_underlying(publisher.meter.get_audio_codec()));
-  output.set_bitrate_bps(publisher.meter.compute_bitrate_bps(now));
-  const auto rendition_count = static_cast<RenditionIndex>(publisher.list_streams().size());
-  for (RenditionIndex rendition = 0; rendition < rendition_count; ++rendition) {
-    if (const WatchEntry* entry = directory_.find_entry(
-            publisher.name.derive_rendition_name(rendition), WatchLevel::ingest)) {
-      output.set_viewer_count(output.viewer_count() + entry->reported.audience);
+void IngestReporter::change_watching_count(const ChangeWatchingCount& command) {
+  if (const auto count = watching_counts_.try_emplace(command.stream).first;
+      (count->second += command.change) == 0) {
+    watching_counts_.erase(count);
+  }
+}
+
+void IngestReporter::add_streams(const proto::live_list::Query& query, proto::live_list::Page& page,
+                                 TimePoint now) const {
+  const auto& index = publishers_.get_accepted_publishers();
+  for (auto item = index.lower_bound({StreamId{query.first_stream()}, PublisherId{}});
+       item != index.end() && is_in_page(item->first, query, page); ++item) {
+    if (page.streams_size() >= max_live_page_size && std::prev(item)->first != item->first) {
+      page.set_next_stream(std::to_underlying(item->first));
+    } else if (const PublisherEntry& publisher = publishers_.get_publisher(item->second);
+               !publisher.has_left()) {
+      describe_live_stream(publisher, *page.add_streams(), now);
+    }
+  }
+}
+
+void IngestReporter::add_viewer_counts(const proto::live_list::Query& query,
+                                       proto::live_list::Page& page) const {
+  for (auto item = watching_counts_.lower_bound(StreamId{query.first_stream()});
+       item != watching_counts_.end() && is_in_page(item->first, query, page); ++item) {
+    if (page.viewer_counts_size() >= max_page_viewer_counts) {
+      page.set_next_stream(std::to_underlying(item->first));
+    } else {
+      page.add_watched_streams(std::to_underlying(item->first));
+      page.add_viewer_counts(item->second);
     }
   }
 }
@@ -49,19 +85,16 @@ void IngestReporter::advance_time(TimePoint now) {
   queries_.pop_front();
   proto::live_list::Page page;
   page.set_query_id(query.id());
-  const auto& index = publishers_.get_accepted_publishers();
-  for (auto item = index.lower_bound({StreamId{query.first_stream()}, PublisherId{}});
-       item != index.end() && item->first <= StreamId{query.last_stream()}; ++item) {
-    if (page.streams_size() >= max_live_page_size && std::prev(item)->first != item->first) {
-      page.set_next_stream(std::to_underlying(item->first));
-      break;
-    }
-    if (const PublisherEntry& publisher = publishers_.get_publisher(item->second);
-        !publisher.has_left()) {
-      describe_stream(publisher, *page.add_streams(), now);
-    }
+  add_viewer_counts(query, page);
+  add_streams(query, page, now);
+  // The streams can have ended the page earlier.
+  while (!page.watched_streams().empty() &&
+         !is_in_page(StreamId{*page.watched_streams().rbegin()}, query, page)) {
+    page.mutable_watched_streams()->RemoveLast();
+    page.mutable_viewer_counts()->RemoveLast();
   }
-  next_reply_time_ = now + report_time_per_stream * page.streams_size();
+  next_reply_time_ = now + report_time_per_stream * page.streams_size() +
+                     std::chrono::ceil<Duration>(report_time_per_count * page.viewer_counts_size());
   sender_.send_message(destination, Service::live_page, serialize_message(page),
                        {.traffic_class = TrafficClass::storage}, now);
 }

@@ -1,23 +1,26 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 
+#include "base/message_sender.h"
 #include "base/metrics.h"
-#include "directory/directory.h"
 #include "relay/core/publisher_table.h"
 #include "wire/live_list.pb.h"
 
 namespace zephyr {
 
-/// Tells a node that collects the live list which streams this node ingests. The replies are short,
-/// paced and of the lowest priority, so that they delay no frame.
+/// Tells a node that collects the live list which streams this node ingests, and how many viewers
+/// it has of each stream. The replies are short, paced and of the lowest priority, so that they
+/// delay no frame.
 class IngestReporter {
  public:
   /// The references outlive this object.
-  IngestReporter(const PublisherTable& publishers, const Directory& directory,
-                 MessageSender& sender)
-      : publishers_(publishers), directory_(directory), sender_(sender) {}
+  IngestReporter(const PublisherTable& publishers, MessageSender& sender)
+      : publishers_(publishers), sender_(sender) {}
 
+  void change_watching_count(const ChangeWatchingCount& command);
   /// Queues a `Service::live_query` message.
   void handle_query(NodeId source, ByteSpan payload, TimePoint now);
   void advance_time(TimePoint now);
@@ -27,12 +30,14 @@ class IngestReporter {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  void describe_stream(const PublisherEntry& publisher, proto::live_list::Stream& output,
-                       TimePoint now) const;
+  /// Both end before `page.next_stream`, which they set or lower if the page is full.
+  void add_streams(const proto::live_list::Query& query, proto::live_list::Page& page,
+                   TimePoint now) const;
+  void add_viewer_counts(const proto::live_list::Query& query, proto::live_list::Page& page) const;
 
   const PublisherTable& publishers_;
-  const Directory& directory_;
   MessageSender& sender_;
+  absl::btree_map<StreamId, int32_t> watching_counts_;
   std::deque<std::pair<NodeId, proto::live_list::Query>> queries_;
   TimePoint next_reply_time_ = TimePoint::min();
   uint64_t dropped_query_count_ = 0;

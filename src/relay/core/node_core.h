@@ -128,6 +128,7 @@ class NodeCore final : BackboneListener,
 
  private:
   void execute_command(WorkerIndex worker, const SetViewerCount& command, TimePoint now);
+  void execute_command(WorkerIndex worker, const ChangeWatchingCount& command, TimePoint now);
   void execute_command(WorkerIndex worker, const RequestKeyframe& command, TimePoint now);
   void execute_command(WorkerIndex worker, const FetchReferenceFrames& command, TimePoint now);
   void execute_command(WorkerIndex worker, const RequestTicket& command, TimePoint now);
@@ -257,7 +258,7 @@ class NodeCore final : BackboneListener,
   StorageClient storage_;
   ConfigurationService configuration_;
   RevocationService revocations_;
-  IngestReporter ingest_reporter_{publishers_, directory_, backbone_};
+  IngestReporter ingest_reporter_{publishers_, backbone_};
   bool is_site_drained_ = is_local_site_drained(backbone_.get_network_view());
 };
 
