@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "configuration/catalog_steps.h"
 #include "configuration/configuration_codec.h"
 #include "topology/cell_map.h"
 
@@ -55,19 +56,9 @@ const std::string& find_nearest_region(const Topology& topology, const SiteSpec&
       ->region;
 }
 
-/// Sets the sites and links of `next.topology` to those of the target. While a cell has a member
-/// that the target lacks, every leaving node stays, because it may be on the only path to that
-/// member.
-void apply_target_network(Configuration& next) {
+/// Adds the nodes and links of `previous` that `next.target` lacks to `next.topology`.
+void keep_leaving_nodes(const Topology& previous, Configuration& next) {
   Topology& topology = next.topology;
-  const Topology previous = topology;
-  topology.sites = next.target.sites;
-  topology.links = next.target.links;
-  if (std::ranges::all_of(topology.cells, [&](const CellSpec& cell) {
-        return count_remaining_members(cell, next.target) == cell.members.size();
-      })) {
-    return;
-  }
   for (const SiteSpec& former : previous.sites) {
     const auto site = std::ranges::find(topology.sites, former.id, &SiteSpec::id);
     if (site == topology.sites.end()) {
@@ -82,6 +73,29 @@ void apply_target_network(Configuration& next) {
       topology.links.push_back(link);
     }
   }
+}
+
+/// Sets the sites and links of `next.topology` to those of the target. While a cell or a catalog
+/// shard has a member that the target lacks, every leaving node stays, because it may be on the
+/// only path to that member. Of the sites with a replica, only `resized_site` changes its catalog
+/// width.
+void apply_target_network(Configuration& next, std::optional<SiteId> resized_site = {}) {
+  Topology& topology = next.topology;
+  const Topology previous = topology;
+  const CatalogWidths widths = list_retained_widths(next, resized_site);
+  topology.sites = next.target.sites;
+  topology.links = next.target.links;
+  const auto has_leaving_member = [&](const CellSpec& cell) {
+    return count_remaining_members(cell, next.target) != cell.members.size();
+  };
+  const auto has_leaving_replica = [&](const SiteSpec& site) {
+    return widths.contains(site.id) && widths.at(site.id) > site.nodes.size();
+  };
+  if (std::ranges::any_of(topology.cells, has_leaving_member) ||
+      std::ranges::any_of(topology.sites, has_leaving_replica)) {
+    keep_leaving_nodes(previous, next);
+  }
+  set_catalog_widths(widths, topology);
 }
 
 bool has_recovering_member(const Configuration& configuration, const CellSpec& cell) {
@@ -289,6 +303,10 @@ CellStep plan_cell_step(const Configuration& current, size_t index, const CellMa
       }
     }
   }
+  if (const std::optional<NodeId> node =
+          find_busy_catalog_node(current.topology, cell, next, view)) {
+    return {.awaited_node = node};
+  }
   const auto absent_member = std::ranges::find_if_not(next.members, has_current_version);
   if (absent_member == next.members.end()) {
     // Members that lack a recovered quorum recover from all others.
@@ -462,11 +480,16 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
     set_recovering_members(next, cell.region, recovering_members);
   }
   next.voters = select_voters(current, &view);
+  std::optional<SiteId> resized_site;
   if (next.topology == current.topology && next.recovering_members == current.recovering_members &&
       next.voters.size() <= current.voters.size()) {
-    return std::nullopt;
+    const std::optional<CatalogStep> step = plan_catalog_step(current, view);
+    if (!step || step->awaited_node) {
+      return std::nullopt;
+    }
+    resized_site = step->site;
   }
-  apply_target_network(next);
+  apply_target_network(next, resized_site);
   ++next.topology.version;
   return next;
 }
@@ -488,6 +511,15 @@ std::vector<std::string> describe_pending_steps(const Configuration& current,
       lines.push_back(fmt::format(R"(cell "{}" has {}, and waits for the next commit)", cell.region,
                                   format_cell(cell, topology)));
     }
+  }
+  if (const std::optional<CatalogStep> step = plan_catalog_step(current, view)) {
+    const std::optional<NodeId> node = step->awaited_node;
+    lines.push_back(fmt::format(
+        R"(the catalog at site "{}" moves to other nodes, and waits {})",
+        topology.find_site(step->site)->name,
+        node ? fmt::format("until {} {}", topology.format_node(*node),
+                           view.find_node_status(*node) ? "has caught up" : "is running")
+             : "for the next commit"));
   }
   return lines;
 }

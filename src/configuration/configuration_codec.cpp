@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/byte_codec.h"
+#include "topology/catalog_placement.h"
 #include "topology/cell_map.h"
 #include "wire/common_codec.h"
 
@@ -23,6 +24,7 @@ void to_proto(const Topology& topology, configuration_proto::Topology* output) {
     encoded.set_latitude(site.latitude);
     encoded.set_longitude(site.longitude);
     encoded.set_is_drained(site.is_drained);
+    encoded.set_catalog_width(site.catalog_width);
     for (const NodeSpec& node : site.nodes) {
       configuration_proto::Node& encoded_node = *encoded.add_nodes();
       encoded_node.set_backbone_address(node.backbone_address);
@@ -62,7 +64,8 @@ Topology from_proto(const configuration_proto::Topology& input,
                               site.latitude(),
                               site.longitude(),
                               {},
-                              site.is_drained()});
+                              site.is_drained(),
+                              static_cast<NodeIndex>(site.catalog_width())});
     for (const configuration_proto::Node& node : site.nodes()) {
       topology.sites.back().nodes.push_back(
           {node.backbone_address(), node.native_address(), node.rtmp_url(), node.http_url()});
@@ -89,8 +92,10 @@ bool is_valid_topology(const Topology& topology) {
   const auto is_valid_site = [&](const SiteSpec& site) {
     return std::to_underlying(site.id) < max_site_count && topology.find_site(site.id) == &site &&
            topology.find_site(site.name) == &site && !site.nodes.empty() &&
-           site.nodes.size() <= max_nodes_per_site && std::abs(site.latitude) <= 90 &&
-           std::abs(site.longitude) <= 180 &&
+           site.nodes.size() <= max_nodes_per_site && site.catalog_width <= site.nodes.size() &&
+           (site.catalog_width == 0 ||
+            site.catalog_width == get_default_catalog_width(site.catalog_width)) &&
+           std::abs(site.latitude) <= 90 && std::abs(site.longitude) <= 180 &&
            std::ranges::count(topology.cells, site.region, &CellSpec::region) != 0;
   };
   const auto is_valid_link = [&](const LinkSpec& link) {

@@ -73,6 +73,7 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_is_repair_pending(status.is_repair_pending);
   output->set_has_unreachable_segments(status.has_unreachable_segments);
   output->set_is_counting_segments(status.is_counting_segments);
+  output->set_is_catalog_catching_up(status.is_catalog_catching_up);
 }
 
 NodeStatus from_proto(const proto::site::NodeStatus& status) {
@@ -95,7 +96,8 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .founding_digest = status.founding_digest(),
           .is_repair_pending = status.is_repair_pending(),
           .has_unreachable_segments = status.has_unreachable_segments(),
-          .is_counting_segments = status.is_counting_segments()};
+          .is_counting_segments = status.is_counting_segments(),
+          .is_catalog_catching_up = status.is_catalog_catching_up()};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {

@@ -54,8 +54,8 @@ struct Storage::Components {
 
   void count_unreachable_cells(TimePoint now) {
     unreachable_cell_count =
-        std::ranges::count_if(context.cells.get_cells(), [&](const CellSpec& cell) {
-          return std::ranges::all_of(cell.members, [&](NodeId member) {
+        std::ranges::count_if(context.catalog.get_shard_map().get_shards(), [&](const auto& shard) {
+          return std::ranges::all_of(shard.second, [&](NodeId member) {
             return context.peers.find_absence(member, now).has_value();
           });
         });

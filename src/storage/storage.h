@@ -52,7 +52,8 @@ struct StorageStatus {
   uint64_t unreachable_segment_count = 0;
   /// `unreachable_segment_count` may be too low, because a scan of the catalog is in progress.
   bool is_counting_segments = false;
-  /// Cells without a reachable member, whose unreachable segments no reachable node counts.
+  /// Catalog shards without a reachable member, whose unreachable segments no reachable node
+  /// counts.
   uint64_t unreachable_cell_count = 0;
   /// Further local segments with one copy, which the retention of every store in another region
   /// excludes.

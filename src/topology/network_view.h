@@ -50,6 +50,8 @@ struct NodeStatus {
   bool has_unreachable_segments = false;
   /// `has_unreachable_segments` does not reflect the last arrival or departure of a node yet.
   bool is_counting_segments = false;
+  /// A catalog shard of the node does not vote yet, and needs no absent member to get there.
+  bool is_catalog_catching_up = false;
 
   /// The site's other nodes take over the node's streams and transit.
   [[nodiscard]] bool is_bypassed() const { return is_slow || is_draining; }

@@ -30,6 +30,8 @@ struct SiteSpec {
   std::vector<NodeSpec> nodes;
   /// The site takes no new clients, and routes avoid it.
   bool is_drained = false;
+  /// Only during a change: replaces `get_default_catalog_width` unless it is 0.
+  NodeIndex catalog_width = 0;
 
   [[nodiscard]] std::vector<NodeId> list_nodes() const;
 

@@ -68,6 +68,7 @@ void NodeCore::advance_time(TimePoint now) {
       storage.unreachable_segment_count;
   status_.has_unreachable_segments = storage.unreachable_segment_count > 0;
   status_.is_counting_segments = storage.is_counting_segments;
+  status_.is_catalog_catching_up = !storage_.is_recovered();
   status_.configuration_version = version;
   status_.founding_digest = configuration_.get_founding_digest();
   NodeStatus status = status_;

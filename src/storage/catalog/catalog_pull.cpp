@@ -10,7 +10,11 @@ constexpr size_t max_active_task_count = 16;
 }  // namespace
 
 void CatalogPull::start_pull(TimePoint now) {
-  tasks_.push_back({.last_stream = UINT64_MAX});
+  const std::vector<ShardId>& shards = filter_->get_shards();
+  tasks_.push_back({.last_stream = std::to_underlying(
+                        std::ranges::max(shards, {}, &ShardId::last_stream).last_stream)});
+  tasks_.back().cursor.set_stream(
+      std::to_underlying(std::ranges::min(shards, {}, &ShardId::first_stream).first_stream));
   start_tasks(now);
 }
 

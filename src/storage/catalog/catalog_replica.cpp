@@ -178,7 +178,8 @@ void CatalogReplica::handle_pull(const Caller& caller, const catalog_pb::Pull& r
   // A node that lacks an added region assigns that region's names to other shards.
   if (request.region_digest() != map.get_region_digest() ||
       !std::ranges::all_of(request.shards(), [&](const catalog_pb::Shard& shard) {
-        return map.get_shards().contains(shard.region());
+        return std::ranges::count(map.get_cells().get_cells(), shard.region(), &CellSpec::region) !=
+               0;
       })) {
     send_response(caller, pb::STATUS_UNAVAILABLE, {}, now);
     return;

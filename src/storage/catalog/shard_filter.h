@@ -1,33 +1,33 @@
 #pragma once
 
-#include <set>
-
 #include "storage/catalog/record_store.h"
 #include "storage/catalog/shard_map.h"
 
 namespace zephyr::storage {
 
-/// Selects the streams of some shards. It owns a copy of the map, so a transaction can use it.
+/// Selects the streams of some shards. It owns a copy of the cells, so a transaction can use it.
 class ShardFilter {
  public:
   /// Selects the shards of `request`.
-  ShardFilter(ShardMap map, const catalog_pb::Pull& request) : map_(std::move(map)) {
-    for (const catalog_pb::Shard& shard : request.shards()) {
-      shards_.insert(shard.region());
-    }
+  ShardFilter(const ShardMap& map, const catalog_pb::Pull& request) : cells_(map.get_cells()) {
+    std::ranges::transform(request.shards(), std::back_inserter(shards_), decode_shard_id);
   }
 
   /// Selects the shards of which `member` is a member.
-  ShardFilter(ShardMap map, NodeId member) : map_(std::move(map)) {
-    for (const auto& [id, members] : map_.get_shards()) {
+  ShardFilter(const ShardMap& map, NodeId member) : cells_(map.get_cells()) {
+    for (const auto& [id, members] : map.get_shards()) {
       if (members.contains(member)) {
-        shards_.insert(id);
+        shards_.push_back(id);
       }
     }
   }
 
+  [[nodiscard]] const std::vector<ShardId>& get_shards() const { return shards_; }
   [[nodiscard]] bool contains(const StreamName& name) const {
-    return shards_.contains(map_.get_shard(name));
+    const std::string& region = cells_.get_home_cell(name).region;
+    return std::ranges::any_of(shards_, [&](const ShardId& shard) {
+      return shard.region == region && shard.contains(name.get_id());
+    });
   }
   /// A nameless record may belong to any shard.
   [[nodiscard]] bool may_contain(const RecordKey& key) const {
@@ -40,8 +40,8 @@ class ShardFilter {
   }
 
  private:
-  ShardMap map_;
-  std::set<ShardId> shards_;
+  CellMap cells_;
+  std::vector<ShardId> shards_;
 };
 
 }  // namespace zephyr::storage

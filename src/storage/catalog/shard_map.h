@@ -2,13 +2,26 @@
 
 #include <map>
 
-#include "storage/extent.h"
+#include "storage/catalog/catalog_codec.h"
 #include "topology/cell_map.h"
 
 namespace zephyr::storage {
 
-/// The region of a shard's cell.
-using ShardId = std::string;
+/// The streams of a cell that have the ids from `first_stream` to `last_stream`.
+struct ShardId {
+  std::string region;
+  StreamId first_stream{};
+  StreamId last_stream{UINT64_MAX};
+
+  [[nodiscard]] bool contains(StreamId stream) const {
+    return first_stream <= stream && stream <= last_stream;
+  }
+
+  auto operator<=>(const ShardId&) const = default;
+};
+
+void encode_shard(const ShardId& id, const HolderSet& members, catalog_pb::Shard& output);
+ShardId decode_shard_id(const catalog_pb::Shard& shard);
 
 inline size_t get_write_quorum_size(size_t member_count) {
   return member_count / 2 + 1;
@@ -27,23 +40,26 @@ inline size_t exclude_older_members(size_t quorum_size, size_t member_count, siz
 
 /// Maps stream names to the members of their catalog shards. A pure function of the topology.
 ///
-/// A shard has the members of its region's cell, so a running deployment changes one member at a
-/// time. A cell of fewer than three is widened by nodes of other sites.
+/// See `place_catalog_shards`. A cell of fewer than three is widened by nodes of other sites.
 class ShardMap {
  public:
   explicit ShardMap(const Topology& topology);
 
   [[nodiscard]] const ShardId& get_shard(const StreamName& name) const {
-    return cells_.get_home_cell(name).region;
+    return find_shard(name)->first;
   }
   [[nodiscard]] const HolderSet& get_members(const StreamName& name) const {
-    return shards_.at(get_shard(name));
+    return find_shard(name)->second;
   }
+  [[nodiscard]] const CellMap& get_cells() const { return cells_; }
   [[nodiscard]] const std::map<ShardId, HolderSet>& get_shards() const { return shards_; }
   /// Two maps with the same digest and shards assign each name to the same one.
   [[nodiscard]] uint64_t get_region_digest() const { return cells_.get_region_digest(); }
 
  private:
+  [[nodiscard]] std::map<ShardId, HolderSet>::const_iterator find_shard(
+      const StreamName& name) const;
+
   CellMap cells_;
   std::map<ShardId, HolderSet> shards_;
 };

@@ -34,7 +34,7 @@ ShardRecovery::ShardRecovery(StorageContext& context, CatalogTable& table, BootI
       parse_message<catalog_pb::History>(marker_.value_or(Bytes())).value_or(catalog_pb::History());
   region_digest_ = history.region_digest();
   for (const catalog_pb::Shard& shard : history.shards()) {
-    shards_[shard.region()] = {.members = decode_nodes(shard.members()), .is_intact = true};
+    shards_[decode_shard_id(shard)] = {.members = decode_nodes(shard.members()), .is_intact = true};
   }
   reload_topology(now);
 }
@@ -49,14 +49,10 @@ void ShardRecovery::reload_topology(TimePoint now) {
     if (!members.contains(context_.view.get_local_node())) {
       continue;
     }
-    const auto previous = previous_shards.find(id);
-    if (has_same_regions && previous != previous_shards.end() &&
-        (previous->second.members == members ||
-         is_single_step(previous->second.members, members))) {
-      shards_[id] = previous->second;
-    } else {
-      needs_round = true;
-    }
+    const std::optional<Shard> inherited =
+        has_same_regions ? inherit_shard(previous_shards, id, members) : std::nullopt;
+    needs_round |= !inherited;
+    shards_[id] = inherited.value_or(Shard());
     shards_[id].members = members;
   }
   if (needs_round) {
@@ -64,6 +60,28 @@ void ShardRecovery::reload_topology(TimePoint now) {
   } else {
     start_pulls(now);
   }
+}
+
+std::optional<ShardRecovery::Shard> ShardRecovery::inherit_shard(
+    const std::map<ShardId, Shard>& previous_shards, const ShardId& id, const HolderSet& members) {
+  Shard shard{.is_recovered = true, .is_settled = true, .is_intact = true};
+  StreamId next_stream = id.first_stream;
+  for (const auto& [previous_id, previous] : previous_shards) {
+    if (previous_id.region != id.region || !previous_id.contains(next_stream)) {
+      continue;
+    }
+    if (previous.members != members && !is_single_step(previous.members, members)) {
+      break;
+    }
+    shard.is_recovered &= previous.is_recovered;
+    shard.is_settled &= previous.is_settled;
+    shard.is_intact &= previous.is_intact;
+    if (previous_id.contains(id.last_stream)) {
+      return shard;
+    }
+    next_stream = StreamId{std::to_underlying(previous_id.last_stream) + 1};
+  }
+  return std::nullopt;
 }
 
 void ShardRecovery::handle_loss(TimePoint now) {
@@ -159,8 +177,8 @@ void ShardRecovery::finish_pull(NodeId node, bool is_inventory,
     source.has_seen_restart = state->has_seen_restart();
     source.shards.clear();
     for (const catalog_pb::Shard& shard : state->shards()) {
-      source.shards[shard.region()] = {decode_nodes(shard.members()), shard.is_recovered(),
-                                       shard.is_settled(), shard.is_intact()};
+      source.shards[decode_shard_id(shard)] = {decode_nodes(shard.members()), shard.is_recovered(),
+                                               shard.is_settled(), shard.is_intact()};
     }
   }
   const bool had_records = std::exchange(source.has_records, source.has_records || state);
@@ -194,12 +212,6 @@ void ShardRecovery::update_shard(const ShardId& id, Shard& shard) {
       (settled_count >= quorum_size ||
        std::ranges::all_of(context_.view.get_topology().list_nodes(),
                            [&](NodeId node) { return get_source(node).has_inventory; }));
-}
-
-void ShardRecovery::encode_shard(const ShardId& id, const HolderSet& members,
-                                 catalog_pb::Shard& output) {
-  output.set_region(id);
-  encode_nodes(members, output.mutable_members());
 }
 
 void ShardRecovery::save_marker(TimePoint now) {

@@ -64,6 +64,10 @@ class ShardRecovery {
     [[nodiscard]] bool is_answering() const { return pull && !has_failed && !is_older_release; }
   };
 
+  /// The state that shard `id` with `members` takes over from those of `previous_shards` that have
+  /// its streams. Empty unless they have all of them, and each is one step away.
+  static std::optional<Shard> inherit_shard(const std::map<ShardId, Shard>& previous_shards,
+                                            const ShardId& id, const HolderSet& members);
   /// Forgets the sources, and pulls again.
   void start_round(TimePoint now);
   void start_pulls(TimePoint now);
@@ -72,7 +76,6 @@ class ShardRecovery {
                    const Reply& reply, TimePoint now);
   void update_shard(const ShardId& id, Shard& shard);
   void save_marker(TimePoint now);
-  static void encode_shard(const ShardId& id, const HolderSet& members, catalog_pb::Shard& output);
   /// The state of `id` at `node`, if that has been pulled and has the same members.
   [[nodiscard]] const Shard* find_peer_shard(NodeId node, const ShardId& id) const;
   [[nodiscard]] const Source& get_source(NodeId node) const;
