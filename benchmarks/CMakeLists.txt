@@ -14,6 +14,9 @@ zephyr_add_benchmark(backbone_peer SOURCES backbone_peer.cpp ../src/cli/allocato
                      DEPENDS zephyr_relay mimalloc)
 zephyr_add_benchmark(capacity_drop SOURCES capacity_drop.cpp ../tests/relay/simulated_workload.cpp
                      DEPENDS zephyr_simulator)
+zephyr_add_benchmark(catalog_benchmark
+                     SOURCES storage/catalog_benchmark.cpp ../src/cli/allocator.cpp
+                     DEPENDS zephyr_storage mimalloc)
 zephyr_add_benchmark(cell_benchmark SOURCES session/cell_benchmark.cpp DEPENDS zephyr_testbed)
 zephyr_add_benchmark(configuration_spread SOURCES configuration_spread.cpp DEPENDS zephyr_simulator)
 zephyr_add_benchmark(fill_segment_log SOURCES storage/fill_segment_log.cpp DEPENDS zephyr_storage)
