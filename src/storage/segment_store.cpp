@@ -542,6 +542,8 @@ void SegmentStore::insert_segment(const SegmentRecord& record, DiskLocation loca
       {location, record.size_bytes}, record.checksum,  record.is_salvaged, record.duration,
       record.recorded_uptime,        record.media_info};
   extent.size_bytes += record.size_bytes;
+  extent.last_location = std::max(extent.last_location, location);
+  last_write_ = std::max(last_write_, {location, record.id});
   highest_generation_ = std::max(highest_generation_, record.id.generation);
   stored_bytes_ += record.size_bytes;
   ++stored_segment_count_;

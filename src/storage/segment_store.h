@@ -26,6 +26,8 @@ struct StoredExtent {
   /// On the `RecordingClock`.
   Duration newest_time = Duration::min();
   uint64_t size_bytes = 0;
+  /// Of the last segment that was written.
+  DiskLocation last_location{};
   /// Retention is about to remove the extent from this store.
   bool is_evicting = false;
 };
@@ -111,6 +113,11 @@ class SegmentStore {
     return extents_;
   }
   [[nodiscard]] const StoredExtent* find_extent(const ExtentId& id) const;
+  [[nodiscard]] const StoredSegment* find_segment(const SegmentId& id) const;
+  /// The last segment that was written, which may have been erased since.
+  [[nodiscard]] const std::pair<DiskLocation, SegmentId>& get_last_write() const {
+    return last_write_;
+  }
   /// Of all segments that this boot has seen, and of the trim points, below which no new
   /// broadcast may start.
   [[nodiscard]] uint64_t get_highest_generation() const {
@@ -124,7 +131,6 @@ class SegmentStore {
     std::vector<StatusCallback> callbacks;
   };
 
-  [[nodiscard]] const StoredSegment* find_segment(const SegmentId& id) const;
   void insert_segment(const SegmentRecord& record, DiskLocation location);
   /// Creates the extent of `record` or renews its times.
   StoredExtent& insert_extent(const SegmentRecord& record);
@@ -168,6 +174,7 @@ class SegmentStore {
   absl::btree_set<SegmentId> unverified_ids_;
   size_t verification_read_count_ = 0;
   uint64_t highest_generation_ = 0;
+  std::pair<DiskLocation, SegmentId> last_write_;
   absl::btree_map<SegmentId, PendingWrite> pending_writes_;
   /// By serial number.
   absl::btree_map<uint64_t, LoadCallback> pending_loads_;

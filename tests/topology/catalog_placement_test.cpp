@@ -31,7 +31,7 @@ size_t count_missing(const std::set<NodeId>& nodes, const std::set<NodeId>& othe
 
 TEST(CatalogPlacementTest, OnlyLargeSitesSpreadTheirReplicas) {
   const CellSpec cell{.members = {{SiteId{0}, 2}, {SiteId{1}, 0}, {SiteId{2}, 0}}};
-  EXPECT_EQ(place_catalog_shards(create_sites({7, 7, 1}), cell), std::vector{cell.members});
+  EXPECT_EQ(place_catalog_shards(create_sites({7, 7, 1}), cell), std::vector(1, cell.members));
   const auto shards = place_catalog_shards(create_sites({7, 15, 128}), cell);
   ASSERT_EQ(shards.size(), 16);
   EXPECT_EQ(shards[15], (std::vector<NodeId>{{SiteId{0}, 2}, {SiteId{1}, 7}, {SiteId{2}, 15}}));

@@ -102,6 +102,12 @@ void CatalogReplica::handle_request(const Caller& caller, const catalog_pb::Requ
     handle_pull(caller, request.pull(), now);
     return;
   }
+  if (request.has_get_store_position()) {
+    catalog_pb::Response response;
+    add_store_position(store_, response);
+    send_response(caller, pb::STATUS_OK, std::move(response), now);
+    return;
+  }
   const auto name = StreamName::parse(request.name());
   // Quorums of two memberships need not intersect, so a replica serves only its own.
   if (!name || !filter_->contains(*name) ||

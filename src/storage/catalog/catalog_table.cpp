@@ -61,4 +61,10 @@ void CatalogTable::merge_record(RecordKey key, CatalogRecord delta,
   start_transaction(std::move(merge_delta), std::move(callback), now, SyncMode::await);
 }
 
+void CatalogTable::write_state(StateKind kind, Bytes value, TimePoint now) {
+  start_body(
+      [kind, value = std::move(value)](RecordStore& records) { records.write_state(kind, value); },
+      [](TransactionStatus, TimePoint) {}, SyncMode::skip, now);
+}
+
 }  // namespace zephyr::storage

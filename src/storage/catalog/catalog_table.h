@@ -46,6 +46,9 @@ class CatalogTable {
   void merge_record(RecordKey key, CatalogRecord delta, Callback<CatalogRecord> callback,
                     TimePoint now);
 
+  /// The disk gets `value` no earlier than the writes of earlier transactions.
+  void write_state(StateKind kind, Bytes value, TimePoint now);
+
   [[nodiscard]] uint64_t get_entry_count() const { return *entry_count_; }
   /// Since the boot.
   [[nodiscard]] uint64_t get_loss_count() const { return loss_count_; }

@@ -5,8 +5,8 @@
 namespace zephyr::storage {
 namespace {
 
-/// In an inventory, an extent of another shard takes this share of a page.
-constexpr size_t skip_cost = 1;
+/// The extents that one page of an inventory examines, in about a millisecond.
+constexpr size_t max_examined_extent_count = 16'384;
 /// The name of a stream is as large as this many values.
 constexpr size_t name_cost = 2;
 /// The records or parts that one transaction compares.
@@ -74,7 +74,25 @@ size_t add_unknown_record(RecordStore& records, const RecordKey& key, const Reco
   return add_record(key, record, page);
 }
 
+std::optional<DiskLocation> find_known_location(const SegmentStore& store,
+                                                const catalog_pb::Pull& request) {
+  const catalog_pb::StorePosition& position = request.known_position();
+  const StoredSegment* segment =
+      store.find_segment(decode_key(StreamId{position.stream()}, position.id()));
+  const DiskLocation location{position.location()};
+  return segment && segment->range.location == location ? std::optional(location) : std::nullopt;
+}
+
 }  // namespace
+
+void add_store_position(const SegmentStore& store, catalog_pb::Response& response) {
+  if (const auto& [location, id] = store.get_last_write(); store.find_segment(id)) {
+    catalog_pb::StorePosition& position = *response.mutable_store_position();
+    position.set_stream(std::to_underlying(id.stream));
+    encode_key(id, position.mutable_id());
+    position.set_location(std::to_underlying(location));
+  }
+}
 
 void add_known_digests(RecordStore& records, const ShardFilter& filter, catalog_pb::Pull& request) {
   const RecordKey first = decode_cursor_key(request.cursor());
@@ -132,20 +150,21 @@ void add_inventory_page(const StorageContext& context, const SegmentStore& store
                         TimePoint now) {
   const ShardFilter filter(context.catalog.get_shard_map(), request);
   const SegmentId start = decode_key(StreamId{request.cursor().stream()}, request.cursor().first());
+  const std::optional<DiskLocation> known_location = find_known_location(store, request);
   size_t value_count = 0;
+  size_t extent_count = 0;
   for (auto extent = store.get_extents().lower_bound({start}); extent != store.get_extents().end();
        ++extent) {
     const auto& [id, stored] = *extent;
     if (id.first_segment.stream > StreamId{request.last_stream()}) {
       return;
     }
-    if (value_count >= max_page_value_count) {
+    if (value_count >= max_page_value_count || ++extent_count > max_examined_extent_count) {
       encode_cursor({id.first_segment.stream}, get_extent_part(id.first_segment),
                     *page.mutable_next_cursor());
       return;
     }
-    if (!filter.contains(stored.name)) {
-      value_count += skip_cost;
+    if (stored.last_location <= known_location || !filter.contains(stored.name)) {
       continue;
     }
     CatalogRecord record;

@@ -15,8 +15,10 @@ void add_known_digests(RecordStore& records, const ShardFilter& filter, catalog_
 void add_record_page(RecordStore& records, const ShardFilter& filter,
                      const catalog_pb::Pull& request, catalog_pb::Response& page);
 
-/// Adds an entry for each local segment of the requested shards. A salvaged segment is left out:
-/// only an existing entry can prove that it is no part of another segment's payload.
+void add_store_position(const SegmentStore& store, catalog_pb::Response& response);
+
+/// Adds an entry for each local segment of the requested shards and extents. A salvaged segment is
+/// left out: only an existing entry can prove that it is no part of another segment's payload.
 void add_inventory_page(const StorageContext& context, const SegmentStore& store,
                         const catalog_pb::Pull& request, catalog_pb::Response& page, TimePoint now);
 

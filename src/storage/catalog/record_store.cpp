@@ -8,10 +8,9 @@
 namespace zephyr::storage {
 namespace {
 
-/// The byte after `catalog_key_prefix`.
+/// The byte after `catalog_key_prefix`, unless that is a `StateKind`.
 enum class KeyKind : char {
   entry_count = 'c',
-  history = 'h',
   /// Then the stream id, the length-prefixed name and the `PartId`.
   part_summary = 'p',
   /// Then the stream id and the name.
@@ -25,7 +24,7 @@ constexpr size_t part_id_bytes = 1 + 8 + 8 + 4;
 /// Above every `PartId` of a record.
 constexpr PartId end_part{PartKind{UINT8_MAX}};
 
-std::string format_key_prefix(KeyKind kind) {
+std::string format_key_prefix(auto kind) {
   return std::string(catalog_key_prefix) + std::to_underlying(kind);
 }
 
@@ -369,12 +368,12 @@ void RecordStore::scan_parts(const RecordKey& key, const PartId& first, PartVisi
                      });
 }
 
-std::optional<Bytes> RecordStore::find_history() {
-  return buffer_.find_value(format_key_prefix(KeyKind::history));
+std::optional<Bytes> RecordStore::find_state(StateKind kind) {
+  return buffer_.find_value(format_key_prefix(kind));
 }
 
-void RecordStore::write_history(Bytes history) {
-  buffer_.write_value(format_key_prefix(KeyKind::history), std::move(history));
+void RecordStore::write_state(StateKind kind, Bytes value) {
+  buffer_.write_value(format_key_prefix(kind), std::move(value));
 }
 
 uint64_t RecordStore::read_entry_count() {

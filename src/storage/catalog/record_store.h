@@ -62,6 +62,9 @@ struct PartSummary {
   Duration min_age{};
 };
 
+/// The values that belong to no record. Each is the message of its name.
+enum class StateKind : char { history = 'h', store_positions = 's' };
+
 struct RecordPage {
   CatalogRecord record;
   /// Empty on the last page.
@@ -95,9 +98,8 @@ class RecordStore {
   void scan_records(const RecordKey& first, RecordVisitor visitor);
   void scan_parts(const RecordKey& key, const PartId& first, PartVisitor visitor);
 
-  /// The `History` message of `ShardRecovery`.
-  std::optional<Bytes> find_history();
-  void write_history(Bytes history);
+  std::optional<Bytes> find_state(StateKind kind);
+  void write_state(StateKind kind, Bytes value);
 
   /// Of all records.
   uint64_t read_entry_count();

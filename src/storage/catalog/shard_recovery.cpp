@@ -26,9 +26,15 @@ bool is_single_step(const HolderSet& current, const HolderSet& next) {
 
 ShardRecovery::ShardRecovery(StorageContext& context, CatalogTable& table, BootId boot_id,
                              bool has_index, TimePoint now)
-    : context_(context), table_(table), boot_id_(boot_id) {
+    : context_(context),
+      table_(table),
+      positions_(
+          context, table, [this] { return !shards_.empty() && count_unsettled_shards() == 0; },
+          now),
+      boot_id_(boot_id) {
   recent_boots_.add_boot(context.view.get_local_node(), boot_id, now + RecentBoots::lifetime);
-  table.run_transaction([this](RecordStore& records) { marker_ = records.find_history(); }, now);
+  table.run_transaction(
+      [this](RecordStore& records) { marker_ = records.find_state(StateKind::history); }, now);
   has_earlier_state_ = marker_ || has_index;
   const auto history =
       parse_message<catalog_pb::History>(marker_.value_or(Bytes())).value_or(catalog_pb::History());
@@ -51,7 +57,10 @@ void ShardRecovery::reload_topology(TimePoint now) {
     }
     const std::optional<Shard> inherited =
         has_same_regions ? inherit_shard(previous_shards, id, members) : std::nullopt;
-    needs_round |= !inherited;
+    if (!inherited) {
+      needs_round = true;
+      positions_.clear_positions(now);
+    }
     shards_[id] = inherited.value_or(Shard());
     shards_[id].members = members;
   }
@@ -89,6 +98,7 @@ void ShardRecovery::handle_loss(TimePoint now) {
     shard = {shard.members};
   }
   marker_.reset();
+  positions_.clear_positions(now);
   has_earlier_state_ = false;
   // The boot id stays, so `RecentBoots` cannot revoke those votes.
   first_pull_time_ = now + RecentBoots::lifetime;
@@ -149,6 +159,9 @@ void ShardRecovery::start_pull(NodeId node, bool is_inventory, TimePoint now) {
   request.set_region_digest(region_digest_);
   request.set_boot_id(std::to_underlying(boot_id_));
   request.set_is_inventory(is_inventory);
+  if (const catalog_pb::StorePosition* position = positions_.find_position(node)) {
+    *request.mutable_known_position() = *position;
+  }
   for (const auto& [id, shard] : shards_) {
     if (!shard.is_settled) {
       encode_shard(id, {}, *request.add_shards());
@@ -223,15 +236,9 @@ void ShardRecovery::save_marker(TimePoint now) {
     }
     encode_shard(id, shard.members, *history.add_shards());
   }
-  // The disk gets it no earlier than what has been pulled.
   if (Bytes marker = serialize_message(history); marker != marker_) {
     marker_ = marker;
-    auto write_marker = [marker = std::move(marker)](RecordStore& records) {
-      records.write_history(marker);
-      return true;
-    };
-    table_.start_transaction(
-        std::move(write_marker), [](std::optional<bool>, bool, TimePoint) {}, now);
+    table_.write_state(StateKind::history, std::move(marker), now);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "storage/catalog/catalog_pull.h"
 #include "storage/catalog/recent_boots.h"
+#include "storage/catalog/store_positions.h"
 
 namespace zephyr::storage {
 
@@ -82,6 +83,7 @@ class ShardRecovery {
 
   StorageContext& context_;
   CatalogTable& table_;
+  StorePositions positions_;
   std::map<ShardId, Shard> shards_;
   std::map<NodeId, Source> sources_;
   uint64_t region_digest_ = 0;

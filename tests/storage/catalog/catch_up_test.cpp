@@ -108,6 +108,82 @@ TEST_F(CatchUpTest, MemberThatLosesItsDatabaseStopsVotingUntilItHasCaughtUp) {
   EXPECT_EQ(cluster.list_segments(0, name).value().size(), 1);
 }
 
+/// Every node is a member and a store, and has polled the others' positions twice.
+class QuorumRestartTest : public testing::Test {
+ protected:
+  QuorumRestartTest() {
+    upload_segments(0, 500);
+    cluster.run_for(21min);
+  }
+
+  void upload_segments(size_t site, uint32_t count) {
+    for (; count > 0; --count) {
+      cluster.upload_segment(site, name, segment_count++, 100);
+      cluster.run_for(10ms);
+    }
+    cluster.run_for(1s);
+  }
+
+  /// Restarts all nodes, and returns the number of entries in their inventory pages.
+  size_t restart_nodes(const std::vector<MemoryKeyValueStore::Entries>& backups = {}) {
+    size_t entry_count = 0;
+    cluster.edit_envelope = [&](proto::storage::Envelope& envelope) {
+      for (const catalog_pb::Record& record : envelope.response().catalog().records()) {
+        entry_count += record.broadcasts().empty() ? decode_record(record).entries.size() : 0;
+      }
+    };
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      cluster.kill_node(site);
+      if (!backups.empty()) {
+        cluster.get_node(site).metadata.restore_snapshot(backups[site]);
+      }
+    }
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      cluster.start_node(site);
+    }
+    // The stores verify their own extents later.
+    cluster.run_for(2500ms);
+    cluster.edit_envelope = nullptr;
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      EXPECT_EQ(cluster.get_metric(site, "storage_catalog_entries"), segment_count);
+      EXPECT_EQ(cluster.get_metric(site, "storage_catalog_unsettled_shards"), 0);
+    }
+    return entry_count;
+  }
+
+  std::vector<MemoryKeyValueStore::Entries> take_backups() {
+    std::vector<MemoryKeyValueStore::Entries> backups;
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      backups.push_back(cluster.get_node(site).metadata.get_snapshot());
+    }
+    return backups;
+  }
+
+  StorageCluster cluster{{}, /*region_count=*/1, /*sites_per_region=*/3};
+  const StreamName name = make_stream_name("show");
+  uint32_t segment_count = 0;
+};
+
+TEST_F(QuorumRestartTest, ReadsNoInventoryOfEarlierSegments) {
+  EXPECT_EQ(restart_nodes(), 0);
+}
+
+TEST_F(QuorumRestartTest, BackupRegainsOnlyTheLaterExtents) {
+  const auto backups = take_backups();
+  upload_segments(0, 20);
+  cluster.run_for(21min);
+  // Two members read the extents from index 384 on from node 0.
+  EXPECT_EQ(restart_nodes(backups), 2 * (520 - 384));
+}
+
+TEST_F(QuorumRestartTest, BackupRegainsTheSegmentsOfAReplacedStore) {
+  const auto backups = take_backups();
+  cluster.wipe_node(0);
+  cluster.run_for(3s);
+  upload_segments(0, 20);
+  EXPECT_EQ(restart_nodes(backups), 2 * 20);
+}
+
 TEST(LoneCatalogMemberTest, RebuildsADamagedDatabaseFromItsStore) {
   StorageCluster cluster({}, /*region_count=*/1, /*sites_per_region=*/1);
   const StreamName name = make_stream_name("show");
