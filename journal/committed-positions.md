@@ -76,7 +76,7 @@ In each case two executions look the same to the node that must answer.
 
 | Case | The two executions | What the product does |
 | --- | --- | --- |
-| One of two sites is cut off and replaced | The other site has failed, or it has replaced this one and acknowledged more. No message arrives in either. A lease would end both alike, and with it the replay after a site's failure. | Answers, as the durability promise demands for the first. |
+| One of two sites is cut off and removed with `--force` | The other site has failed, or it has replaced this one and acknowledged more. No message arrives in either. A lease would end both alike, and with it the replay after a site's failure. | Answers, as the durability promise demands for the first. Without `--force` the second cannot occur: refusing the change while a site is absent left the time in which it still seems reachable, so the change waits until both have stored its announcement. |
 | One member of three is down, and another restarts | The restarted disk is intact, or it is a snapshot from before a commit that only it and the absent member had. The third member saw that commit in neither. 0.3.1 answered both, the second wrongly. | Refuses without the partial option. For a long absence, the two could promise each other to count no vote of the third, so that either has every commit. That is not built: if one of them then fails, the other and the returned third commit nothing. |
 | A store of 0.3.0 was renumbered before the upgrade | Store 5 became store 3; or store 5 was removed with a segment, and store 3 has one that it could not register. That index marks no segments, and a disk does not have its node's id. | Refuses without the partial option. Two tests build both histories. |
 | A salvaged segment after a break, without salt and catalog | A short damaged record precedes an intact one, or a long one has these bytes in its payload. | States it as missing, and serves it only with the partial option. |

@@ -224,12 +224,16 @@ Result<void> validate_nodes(const Topology& target, bool is_forced, const Networ
   return validate_live_addresses(target, view);
 }
 
+bool changes_two_sites(const Topology& current, const Topology& target) {
+  return current.sites.size() == 2 && !std::ranges::is_permutation(current.sites, target.sites, {},
+                                                                   &SiteSpec::id, &SiteSpec::id);
+}
+
 /// Either of two sites lists recordings alone, so one that misses a change of the sites would omit
 /// every later segment.
 Result<void> validate_second_site(const Topology& current, const Topology& target, bool is_forced,
                                   const NetworkView& view) {
-  if (current.sites.size() != 2 ||
-      std::ranges::is_permutation(current.sites, target.sites, {}, &SiteSpec::id, &SiteSpec::id)) {
+  if (!changes_two_sites(current, target)) {
     return {};
   }
   for (const SiteSpec& site : current.sites) {
@@ -330,6 +334,61 @@ CellStep plan_cell_step(const Configuration& current, size_t index, const CellMa
   return {.awaited_node = *absent_member};
 }
 
+/// Applies the parts of `next.target` that need no further step.
+Result<Configuration> begin_change(Configuration next, bool is_forced, const NetworkView& view) {
+  const Topology& target = next.target;
+  next.topology.is_site_change_announced = false;
+  for (size_t index = 0; index < target.cells.size(); ++index) {
+    const CellSpec& target_cell = target.cells[index];
+    if (index == next.topology.cells.size()) {
+      next.topology.cells.emplace_back(target_cell).phase = CellPhase::importing;
+      set_recovering_members(next, target_cell.region, target_cell.members);
+      continue;
+    }
+    CellSpec& cell = next.topology.cells[index];
+    const size_t available_count = std::ranges::count_if(cell.members, [&](NodeId member) {
+      return target.find_node(member) || view.find_node_status(member);
+    });
+    if (available_count >= get_recovery_quorum_size(cell)) {
+      continue;
+    }
+    if (!is_forced) {
+      return make_error(
+          "the cell of region \"{}\" has {}, and the new topology removes a quorum of them that is "
+          "not running; start them until the change is complete, or if they are lost for good, use "
+          "`zephyr topology apply --force`",
+          cell.region, format_cell(cell, next.topology));
+    }
+    cell.members = target_cell.members;
+    cell.version = std::max(cell.version + 1, target_cell.version);
+    ++cell.term;
+    cell.phase = CellPhase::rebuilding;
+    set_recovering_members(next, cell.region, cell.members);
+  }
+  apply_target_network(next);
+  add_site_ids(next.topology, next.site_ids);
+  next.voters = select_voters(next, &view);
+  return next;
+}
+
+/// A member of the catalog of two sites that has not applied the announcement of their change.
+std::optional<NodeId> find_unaware_member(const Topology& topology, const NetworkView& view) {
+  std::vector<NodeId> members;
+  for (const CellSpec& cell : topology.cells) {
+    if (cell.members.size() <= 2) {
+      members.insert(members.end(), cell.members.begin(), cell.members.end());
+    }
+  }
+  for (const SiteSpec& site : topology.sites) {
+    members.push_back({site.id, 0});
+  }
+  const auto member = std::ranges::find_if(members, [&](NodeId node) {
+    return view.find_node_status(node).value_or(NodeStatus{}).configuration_version !=
+           topology.version;
+  });
+  return member == members.end() ? std::nullopt : std::optional(*member);
+}
+
 }  // namespace
 
 Result<Topology> resolve_target(const Configuration& current, Topology file) {
@@ -388,36 +447,18 @@ Result<Configuration> start_change(const Configuration& current, const Topology&
   if (next.deployment_id == 0) {
     next.deployment_id = compute_founding_digest(current.topology);
   }
-  for (size_t index = 0; index < target.cells.size(); ++index) {
-    const CellSpec& target_cell = target.cells[index];
-    if (index == next.topology.cells.size()) {
-      next.topology.cells.emplace_back(target_cell).phase = CellPhase::importing;
-      set_recovering_members(next, target_cell.region, target_cell.members);
-      continue;
-    }
-    CellSpec& cell = next.topology.cells[index];
-    const size_t available_count = std::ranges::count_if(cell.members, [&](NodeId member) {
-      return target.find_node(member) || view.find_node_status(member);
-    });
-    if (available_count >= get_recovery_quorum_size(cell)) {
-      continue;
-    }
-    if (!is_forced) {
-      return make_error(
-          "the cell of region \"{}\" has {}, and the new topology removes a quorum of them that is "
-          "not running; start them until the change is complete, or if they are lost for good, use "
-          "`zephyr topology apply --force`",
-          cell.region, format_cell(cell, current.topology));
-    }
-    cell.members = target_cell.members;
-    cell.version = std::max(cell.version + 1, target_cell.version);
-    ++cell.term;
-    cell.phase = CellPhase::rebuilding;
-    set_recovering_members(next, cell.region, cell.members);
+  Result<Configuration> begun = begin_change(next, is_forced, view);
+  const auto is_reachable = [&](const SiteSpec& site) {
+    return view.find_node_status({site.id, 0}).has_value();
+  };
+  if (!begun || !changes_two_sites(current.topology, target) ||
+      !std::ranges::all_of(current.topology.sites, is_reachable)) {
+    return begun;
   }
-  apply_target_network(next);
-  add_site_ids(next.topology, next.site_ids);
-  next.voters = select_voters(next, &view);
+  // A site that seems reachable may have been cut off just now.
+  next.topology.is_site_change_announced = true;
+  next.site_ids = begun->site_ids;
+  next.voters = select_voters({.target = current.topology, .voters = current.voters}, &view);
   return next;
 }
 
@@ -452,6 +493,12 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
                                             bool have_leases_expired) {
   const CellMap cells(current.topology);
   Configuration next = current;
+  if (current.topology.is_site_change_announced) {
+    ++next.topology.version;
+    Result<Configuration> begun = begin_change(std::move(next), /*is_forced=*/false, view);
+    return begun && !find_unaware_member(current.topology, view) ? std::optional(std::move(*begun))
+                                                                 : std::nullopt;
+  }
   for (size_t index = 0; index < current.topology.cells.size(); ++index) {
     CellStep step = plan_cell_step(current, index, cells, view);
     if (step.awaited_node) {
@@ -497,6 +544,12 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
 std::vector<std::string> describe_pending_steps(const Configuration& current,
                                                 const NetworkView& view) {
   const Topology& topology = current.topology;
+  if (topology.is_site_change_announced) {
+    const std::optional<NodeId> member = find_unaware_member(topology, view);
+    return {member ? fmt::format("the change of the two sites waits until {} has received it",
+                                 topology.format_node(*member))
+                   : "the change of the two sites waits for the next commit"};
+  }
   const CellMap cells(topology);
   std::vector<std::string> lines;
   for (size_t index = 0; index < topology.cells.size(); ++index) {

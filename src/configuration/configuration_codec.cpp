@@ -3,6 +3,7 @@
 #include <zlib.h>
 
 #include <cmath>
+#include <ranges>
 
 #include "base/byte_codec.h"
 #include "topology/catalog_placement.h"
@@ -16,6 +17,7 @@ constexpr size_t max_uncompressed_bytes = size_t{16} << 20;
 
 void to_proto(const Topology& topology, configuration_proto::Topology* output) {
   output->set_version(topology.version);
+  output->set_is_site_change_announced(topology.is_site_change_announced);
   for (const SiteSpec& site : topology.sites) {
     configuration_proto::Site& encoded = *output->add_sites();
     encoded.set_id(std::to_underlying(site.id));
@@ -56,7 +58,8 @@ void to_proto(const Topology& topology, configuration_proto::Topology* output) {
 /// Takes the sites and links from `network`, and the cells and the version from `input`.
 Topology from_proto(const configuration_proto::Topology& input,
                     const configuration_proto::Topology& network) {
-  Topology topology{.version = input.version()};
+  Topology topology{.version = input.version(),
+                    .is_site_change_announced = input.is_site_change_announced()};
   for (const configuration_proto::Site& site : network.sites()) {
     topology.sites.push_back({static_cast<SiteId>(site.id()),
                               site.name(),
@@ -117,8 +120,13 @@ bool is_valid_topology(const Topology& topology) {
 }
 
 bool is_valid_configuration(const Configuration& configuration) {
+  // An announced change has not added its cells yet.
+  const size_t cell_count = configuration.topology.is_site_change_announced
+                                ? configuration.topology.cells.size()
+                                : configuration.target.cells.size();
   return is_valid_topology(configuration.topology) && is_valid_topology(configuration.target) &&
-         std::ranges::equal(configuration.topology.cells, configuration.target.cells, {},
+         std::ranges::equal(configuration.topology.cells,
+                            configuration.target.cells | std::views::take(cell_count), {},
                             &CellSpec::region, &CellSpec::region) &&
          !configuration.voters.empty() && configuration.voters.size() <= max_voter_count;
 }

@@ -81,6 +81,8 @@ struct Topology {
   std::vector<CellSpec> cells;
   /// Rises with each committed change. 0 while the node has only its file, and must not vote.
   uint64_t version = 1;
+  /// The next version changes the two sites, so neither lists recordings without the other.
+  bool is_site_change_announced = false;
 
   [[nodiscard]] bool is_provisional() const { return version == 0; }
 

@@ -279,7 +279,7 @@ TEST(StaleMemberReplayTest, MemberOfASmallCellThatMissesItsReplacementAnswersNoL
   EXPECT_FALSE(cluster.list_segments(3, name));
 }
 
-TEST(StaleMemberReplayTest, KnownIssueOneOfTwoSitesThatMissesItsReplacementOmitsNoSegment) {
+TEST(StaleMemberReplayTest, OneOfTwoSitesThatMissesItsReplacementOmitsNoSegment) {
   StorageCluster cluster({}, 3, 1);
   const StreamName name = make_stream_name("r0.show");
   cluster.topology.sites[2].region = "r1";
@@ -294,12 +294,16 @@ TEST(StaleMemberReplayTest, KnownIssueOneOfTwoSitesThatMissesItsReplacementOmits
     cluster.run_for(1s);
   };
   set_second_site(1);
+  // No change of the two sites starts before both have this version; see `TwoSiteChangeTest`.
+  cluster.topology.is_site_change_announced = true;
+  cluster.announce_change();
+  EXPECT_EQ(cluster.list_segments(1, name).value().size(), 1);
   cluster.get_node(1).topology = cluster.topology;
   cluster.set_isolated(1, true);
+  cluster.topology.is_site_change_announced = false;
   set_second_site(2);
   ASSERT_EQ(cluster.acknowledged_ids.size(), 2);
-  const auto segments = cluster.list_segments(1, name);
-  expect_known_issue([&] { EXPECT_TRUE(!segments || segments->size() == 2); });
+  EXPECT_FALSE(cluster.list_segments(1, name));
 }
 
 TEST(StaleMemberReplayTest, BackupOfASoleMemberAnswersNoListingBeforeItsPeersCanFindIt) {

@@ -76,6 +76,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     member.boot_id = reply.boot_id;
     member.is_synced &= page.is_synced();
     member.has_history &= page.has_history();
+    needs_write_quorum_ |= page.needs_write_quorum();
     member.is_older_release = is_older_release(reply);
     result_.has_older_release |= page.has_older_release() || member.is_older_release;
     result_.entry_count = std::max<size_t>(result_.entry_count, page.entry_count());
@@ -139,9 +140,10 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
         (result_.voters.size() < write_quorum_size || !has_history)) {
       return;
     }
-    result_.has_quorum =
-        has_history &&
-        result_.voters.size() >= std::min(write_quorum_size, get_read_quorum_size(members_.size()));
+    const size_t read_quorum_size =
+        needs_write_quorum_ ? write_quorum_size
+                            : std::min(write_quorum_size, get_read_quorum_size(members_.size()));
+    result_.has_quorum = has_history && result_.voters.size() >= read_quorum_size;
     result_.is_order_committed = order_vote_count >= write_quorum_size && !is_order_stale_;
     result_.are_entries_committed = entry_vote_count >= write_quorum_size;
     std::exchange(callback_, {})(std::move(result_), now);
@@ -157,6 +159,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
   CatalogRead result_;
   /// A trim has erased entries since the order was read.
   bool is_order_stale_ = false;
+  bool needs_write_quorum_ = false;
 };
 
 }  // namespace

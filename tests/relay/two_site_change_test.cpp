@@ -1,0 +1,80 @@
+// One of two sites lists recordings alone, so it must not miss a change of the sites.
+
+#include <gmock/gmock.h>
+
+#include "configuration/change_planner.h"
+#include "relay/simulated_workload.h"
+
+namespace zephyr {
+namespace {
+
+constexpr std::string_view replaced_site_network = R"(
+name = "two-sites"
+duration_s = 120
+sites = [
+  {name = "a", region = "east", latitude = 0, longitude = 0},
+  {name = "b", region = "west", latitude = 0, longitude = 20},
+  {name = "c", region = "south", latitude = -20, longitude = 0},
+]
+links = [
+  {sites = ["a", "b"], delay_ms = 30, capacity_mbps = 1000},
+  {sites = ["a", "c"], delay_ms = 30, capacity_mbps = 1000},
+]
+publishers = [{group = "s", count = 1, sites = ["a"], bitrate_kbps = 100}]
+)";
+
+class TwoSiteChangeTest : public testing::Test {
+ protected:
+  static constexpr NodeId first_node{SiteId{0}, 0};
+  static constexpr NodeId second_node{SiteId{1}, 0};
+
+  TwoSiteChangeTest() { workload_.run_until(6s); }
+
+  /// Has site `a` and the site `other_index`.
+  [[nodiscard]] Topology create_topology(size_t other_index) const {
+    Topology topology = scenario_.make_topology();
+    topology.sites = {topology.sites[0], topology.sites[other_index]};
+    topology.links = {topology.links[other_index - 1]};
+    topology.cells = {{.region = "east", .members = {first_node}},
+                      {.region = "west", .members = {first_node}}};
+    return topology;
+  }
+
+  const Configuration& get_document() {
+    return *simulation_.find_core(first_node)->get_configuration().get_local().find_configuration();
+  }
+
+  const Scenario scenario_ = parse_scenario(replaced_site_network, "two-sites");
+  SimulatedWorkload workload_{{.step_interval = 2ms, .initial_topology = create_topology(1)},
+                              scenario_};
+  Simulation& simulation_ = workload_.get_simulation();
+};
+
+TEST_F(TwoSiteChangeTest, WaitsForASiteThatWasCutOffJustBefore) {
+  simulation_.set_node_isolated(second_node, true);
+  simulation_.apply_topology(first_node, create_topology(2));
+  simulation_.run_for(10s);
+  EXPECT_THAT(
+      describe_pending_steps(get_document(),
+                             simulation_.find_core(first_node)->get_backbone().get_network_view()),
+      testing::ElementsAre(testing::HasSubstr("waits until b/0 has received it")));
+  EXPECT_EQ(get_document().topology.sites, create_topology(1).sites);
+  simulation_.set_node_isolated(second_node, false);
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_document().topology.sites, create_topology(2).sites);
+  EXPECT_FALSE(get_document().topology.is_site_change_announced);
+}
+
+TEST_F(TwoSiteChangeTest, ForceEndsTheWaitForALostSite) {
+  simulation_.kill_node(second_node);
+  simulation_.apply_topology(first_node, create_topology(2));
+  simulation_.run_for(10s);
+  ASSERT_TRUE(get_document().topology.is_site_change_announced);
+  simulation_.apply_topology(first_node, create_topology(2), /*is_forced=*/true);
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_document().topology.sites, create_topology(2).sites);
+  EXPECT_FALSE(get_document().topology.is_site_change_announced);
+}
+
+}  // namespace
+}  // namespace zephyr
