@@ -109,6 +109,8 @@ TEST_F(CatalogResizeTest, ShardsSurviveTheLossOfASite) {
   for (const NodeId node : scenario_.make_topology().sites[0].list_nodes()) {
     get_simulation().kill_node(node);
   }
+  // Until then, each listing waits for the absent registrar.
+  get_simulation().run_for(3s);
   list_streams_for(6s);
 }
 

@@ -168,7 +168,7 @@ TEST_F(RecordStoreTest, FullDiskKeepsWritesReadableAndSyncsThemLater) {
 TEST_F(RecordStoreTest, FullDiskRefusesWritesBeyondTheLimitOfUnsyncedBytes) {
   member.disk.set_full(true);
   member.run_transaction([](RecordStore& records) {
-    records.write_history(Bytes(TransactionRunner::max_unsynced_bytes));
+    records.write_state(StateKind::history, Bytes(TransactionRunner::max_unsynced_bytes));
   });
   EXPECT_EQ(member.merge_record(key, make_typical_record(key.stream, 0, 1)),
             TransactionStatus::failed);
