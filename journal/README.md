@@ -151,6 +151,7 @@ Each entry records a design decision: the problem, the options with their number
 - [100 nodes on separate machines](hundred-machines.md)
 - [Independent check of the catalog, the spool and the shared configuration](independent-check-catalog.md)
 - [Independent check of failures at peak and the control API](independent-check-peak-and-control.md)
+- [Independent check of the impossibility proofs](independent-check-of-proofs.md)
 - [Tests of open bugs](known-issue-tests.md)
 - [The last mile in the testbed](last-mile-testbed.md)
 - [Measuring the link cost and the latency of each pair](link-cost.md)
