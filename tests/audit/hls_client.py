@@ -99,8 +99,9 @@ class HlsClient:
 
     async def fetch_ended_playlist(self) -> None:
         for _ in range(FINAL_ATTEMPT_COUNT):
-            _, playlist = await self.load_playlist(self.original_url)
-            if playlist["is_ended"]:
+            url, playlist = await self.load_playlist(self.original_url)
+            # The target of a redirect omits the late parts.
+            if url == self.original_url and playlist["is_ended"]:
                 break
             await asyncio.sleep(RETRY_DELAY_S)
         for entry in playlist["entries"]:
