@@ -28,6 +28,7 @@ class Broadcast:
     attempt_count: int = 0
     next_segment_index: int = 0
     unacknowledged_segments: dict[int, bytes] = field(default_factory=dict)
+    claimants: list[PublisherSession] = field(default_factory=list)
 
 
 class NativeSession(PublisherSession):
@@ -74,6 +75,11 @@ class NativeSession(PublisherSession):
         claim = encode_field(3, self.broadcast.ticket)
         claim += encode_field(4, self.broadcast.attempt_count)
         claim += encode_field(5, self.stream.is_recorded) + encode_field(6, True)
+        if self.broadcast.claimants and self.stream.generator.random() < self.stream.closing_ratio:
+            for session in self.broadcast.claimants:
+                session.is_silent = True
+            claim += encode_field(10, True)
+        self.broadcast.claimants.append(self)
         self.broadcast.attempt_count += 1
         connection.open_channel(native.CLAIM, credentials + claim)
         reply = await connection.receive_control(native.ACCEPTED)

@@ -24,6 +24,8 @@ class StreamContext:
     publisher_protocols: tuple[str, ...] = ("native",)
     has_audio: bool = False
     quic_probability: float = 0
+    # Of the native reconnects, those that set Claim.has_closed_earlier_attempts.
+    closing_ratio: float = 0
     last_id: int = 0
 
     def allocate_id(self) -> int:

@@ -30,6 +30,7 @@ DIRECTED_VIEWER_PROTOCOLS = (*VIEWER_PROTOCOLS, "library", "native_live_only")
 UDP_VIEWER_PROTOCOLS = ("native", "native", "flv", "library", "library", "whep")
 UDP_PUBLISHER_PROTOCOLS = (("library", "whip", "native"), ("whip", "library"))
 WATCH_DURATION_RANGE_S = (15.0, 120.0)
+CLOSING_RATIO = 0.5
 REJOIN_DELAY_S = 0.3
 LAG_POLL_INTERVAL_S = 0.01
 MIN_RECORDED_LAG_S = 0.01
@@ -99,6 +100,8 @@ async def run_workload(
     asyncio.get_running_loop().set_exception_handler(handle_task_exception)
     streams = [create_stream(deployment, directory, n, RECORD_SUFFIX) for n in stream_numbers]
     viewer_protocols = DIRECTED_VIEWER_PROTOCOLS if fault_times else VIEWER_PROTOCOLS
+    for stream in streams:
+        stream.closing_ratio = CLOSING_RATIO if fault_times or uses_udp else 0
     if uses_udp:
         viewer_protocols = UDP_VIEWER_PROTOCOLS
         for number, stream in zip(stream_numbers, streams):
