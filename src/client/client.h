@@ -62,12 +62,6 @@ class Client {
   void widen_tcp_window(const std::string& address, TimePoint now) {
     acquire_connection(address, now).widen_tcp_window(now);
   }
-  /// Sends `message` on channel 0, over a new connection if necessary.
-  void send_connection_control(const std::string& address,
-                               const proto::native::ClientMessage& message, TimePoint now) {
-    append_control_message(acquire_connection(address, now).get_stream().prepare_output(),
-                           connection_channel, message);
-  }
 
   [[nodiscard]] AccessMonitor& get_access_monitor() { return access_monitor_; }
   [[nodiscard]] const ClientConfig& get_config() const { return config_; }

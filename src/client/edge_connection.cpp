@@ -205,6 +205,9 @@ void EdgeConnection::confirm_access(TimePoint now) {
   suspicion_->reply_deadline =
       std::max((is_prompt ? start_time : now) + round_trip, now) + reply_margin;
   stream_->probe_path();
+  // The pong of the unanswered ping ends this hold-down.
+  health_.failure_time = now;
+  health_.probe_start_time = start_time;
   visit_channels([&](ChannelListener& listener) { listener.handle_edge_silence(start_time, now); });
 }
 
@@ -358,6 +361,7 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
     });
   } else {
     health_.failure_time.reset();
+    health_.probe_start_time.reset();
   }
   return {};
 }

@@ -32,7 +32,9 @@ void EdgeSelector::connect_after_refusal(TimePoint now) {
 bool EdgeSelector::select_next_edge(Duration retry_delay, TimePoint now) {
   cancel_retry();
   const EdgeConnection::Health health = client_.get_edge_health((*edges_)[index_]);
-  const bool has_connection_failed = health.consecutive_failure_count > 0;
+  const bool has_just_failed = health.failure_time == now;
+  const bool has_connection_failed =
+      health.consecutive_failure_count > 0 || (has_just_failed && health.probe_start_time);
   // After a success the search restarts at the best rank, so a client does not drift away.
   std::optional<size_t> healthy = client_.find_healthy_edge(edges_, 0, now);
   if (failure_count_ > 0 || healthy == index_) {
@@ -48,9 +50,14 @@ bool EdgeSelector::select_next_edge(Duration retry_delay, TimePoint now) {
     client_.probe_edge((*edges_)[index_], now);
   }
   // The next edge may have been probed already, while the failed one was silent.
-  const bool has_just_failed = health.failure_time == now;
   start_attempt(has_just_failed ? health.probe_start_time.value_or(now) : now, now);
   return false;
+}
+
+void EdgeSelector::return_to_edge(const std::string& address) {
+  cancel_retry();
+  // `add_alternate_edge` can have removed it from a full list.
+  index_ = (std::ranges::find(*edges_, address) - edges_->begin()) % edges_->size();
 }
 
 void EdgeSelector::cancel_retry() {

@@ -29,6 +29,9 @@ class EdgeSelector {
   /// crowd leave a full edge the time for its viewers.
   void connect_after_refusal(TimePoint now);
 
+  /// Abandons the current attempt for the earlier one at `address`, which still runs.
+  void return_to_edge(const std::string& address);
+
   /// The current attempt works, so the next failure is retried without a delay.
   void record_success() { failure_count_ = refusal_count_ = 0; }
 

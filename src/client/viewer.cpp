@@ -57,9 +57,9 @@ struct Viewer::Source final : ChannelListener {
     viewer.handle_source_failure(*this, error, now);
   }
 
-  void handle_edge_silence(TimePoint start_time, TimePoint now) override {
+  void handle_edge_silence(TimePoint /*start_time*/, TimePoint now) override {
     if (this == viewer.source_.get()) {
-      viewer.prepare_next_edge(start_time, now);
+      viewer.start_standby(now);
     }
   }
 
@@ -79,6 +79,8 @@ struct Viewer::Source final : ChannelListener {
   /// During a handover: the time from which the edge no longer skips frames.
   TimePoint join_end_time = never;
   std::optional<TimePoint> last_frame_time;
+  /// The edge fell silent, so a handover has started, which its next timely frame cancels.
+  bool is_suspected = false;
   /// During a prefetch: the edge has left out a frame that its next one may need.
   bool is_prefetch_interrupted = false;
 };
@@ -159,6 +161,11 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
     source.is_prefetch_interrupted = true;
     return;
   }
+  if (message.has_gap() && source.is_suspected) {
+    // The stall has cost frames, which the next edge may have.
+    complete_handover(now);
+    return;
+  }
   if (message.has_gap() && &source == source_.get() && draining_source_ &&
       !draining_source_->is_delivering(now)) {
     complete_handover(now);
@@ -180,6 +187,9 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
     }
   } else if (message.has_play_grant()) {
     grant_ = message.play_grant().grant();
+  } else if (is_rejection(message) && draining_source_ && draining_source_->is_suspected &&
+             &source == source_.get()) {
+    cancel_standby(now);
   } else if (is_rejection(message)) {
     complete_handover(now);
     source_.reset();
@@ -204,6 +214,13 @@ void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now)
     source.is_prefetch_interrupted = !sequencer_.needs_decode_only_frame(received.frame);
     sequencer_.add_decode_only_frame(received.frame, now);
     return;
+  }
+  if (source.is_suspected) {
+    if (now > received.expiry_time || sequencer_.would_skip_frames(received.frame)) {
+      complete_handover(now);
+      return;
+    }
+    cancel_standby(now);
   }
   const bool is_first_frame = !std::exchange(source.last_frame_time, now);
   if (&source == source_.get()) {
@@ -279,16 +296,28 @@ void Viewer::handle_source_failure(Source& source, const Error& error, TimePoint
   }
 }
 
-void Viewer::prepare_next_edge(TimePoint silence_start_time, TimePoint now) {
-  const std::string* address = selector_.find_responsive_edge(silence_start_time, now);
-  if (address != nullptr && sequencer_.get_position()) {
-    proto::native::ClientMessage message;
-    message.mutable_prepare_stream()->set_stream(name_.get_text());
-    message.mutable_prepare_stream()->set_token(config_.token);
-    message.mutable_prepare_stream()->set_grant(grant_);
-    message.mutable_prepare_stream()->set_rendition(sequencer_.get_rendition());
-    client_.send_connection_control(*address, message, now);
+void Viewer::start_standby(TimePoint now) {
+  if (!draining_source_ && source_->is_delivering(now) && selector_.has_healthy_alternative(now)) {
+    source_->is_suspected = true;
+    start_handover({"the edge is silent"}, now);
   }
+}
+
+void Viewer::cancel_standby(TimePoint now) {
+  source_ = std::move(draining_source_);
+  source_->is_suspected = false;
+  held_frames_.clear();
+  handover_timer_.cancel_expiry();
+  sequencer_.cancel_decode_only_frames();
+  selector_.return_to_edge(source_->address);
+  listener_.handle_edge_change(source_->address, now);
+}
+
+void Viewer::start_handover(const Error& error, TimePoint now) {
+  draining_source_ = std::move(source_);
+  sequencer_.cancel_decode_only_frames();
+  listener_.handle_edge_error(error);
+  selector_.connect_next_edge(now);
 }
 
 void Viewer::handle_edge_unavailable(const std::string& alternate_address, TimePoint now) {
@@ -298,10 +327,7 @@ void Viewer::handle_edge_unavailable(const std::string& alternate_address, TimeP
   }
   const Error error{"the edge is isolated or draining"};
   if (!draining_source_ && source_->is_delivering(now)) {
-    draining_source_ = std::move(source_);
-    sequencer_.cancel_decode_only_frames();
-    listener_.handle_edge_error(error);
-    selector_.connect_next_edge(now);
+    start_handover(error, now);
   } else {
     handle_source_failure(*source_, error, now);
   }

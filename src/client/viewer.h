@@ -47,8 +47,11 @@ class Viewer {
   void handle_decode_only_frame(const Source& source, const Frame& frame, TimePoint now);
   void handle_source_failure(Source& source, const Error& error, TimePoint now,
                              bool is_refusal = false);
-  /// Lets the next edge fetch the stream while the current one is silent.
-  void prepare_next_edge(TimePoint silence_start_time, TimePoint now);
+  /// Subscribes at the next edge too, while the current one is silent.
+  void start_standby(TimePoint now);
+  /// Closes that subscription, since the silent edge delivers again.
+  void cancel_standby(TimePoint now);
+  void start_handover(const Error& error, TimePoint now);
   void handle_edge_unavailable(const std::string& alternate_address, TimePoint now);
   /// Delivers the held frames that continue the sequence, and completes the handover if it can.
   void advance_handover(TimePoint now);
@@ -68,7 +71,8 @@ class Viewer {
   FrameSequencer sequencer_;
   /// The newest subscription; null while waiting to retry.
   std::unique_ptr<Source> source_;
-  /// Make before break: a draining edge keeps delivering until `source_` continues its sequence.
+  /// Make before break: a draining or silent edge may deliver until `source_` continues its
+  /// sequence.
   std::unique_ptr<Source> draining_source_;
   /// The frames of `source_` that are ahead of the draining source.
   std::vector<ReceivedFrame> held_frames_;

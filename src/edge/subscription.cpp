@@ -408,7 +408,11 @@ bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output,
   const Frame& frame = *entry.frame;
   const FramePosition position{frame.epoch, frame.sequence};
   detect_late_join(position, frame.ingest_time, output);
-  const bool is_expired = now - frame.ingest_time > relay_frame_deadline;
+  // A resumed viewer's backlog starts at a frame that surely arrives in time. The transport would
+  // drop an older one together with all video up to the next keyframe.
+  const bool is_expired = now - frame.ingest_time > relay_frame_deadline ||
+                          (skip_reason_ == GapReason::failover && frame.ingest_time < join_time_ &&
+                           budget.compute_slack(frame) < budget.get_estimate().min_round_trip);
   if (!next_) {
     // A keyframe from before the join may be too old for a downlink that delivers later ones.
     const bool is_stale =

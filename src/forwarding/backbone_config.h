@@ -40,8 +40,8 @@ struct ForwardingConfig {
   /// The most nodes of its own site that a node sends one packet to.
   size_t site_fan_out = 8;
 
-  /// A new destination gets the recent frames that can arrive with this much time left for repair.
-  Duration history_slack = 100ms;
+  /// A new destination gets the recent frames that can arrive with this much time left.
+  Duration history_slack = 25ms;
   /// Source repair retransmits at most this share of the bytes ingested.
   double source_repair_budget_ratio = 0.05;
 };

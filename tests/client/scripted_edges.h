@@ -15,7 +15,6 @@ struct ScriptedEdge {
 
   /// The requests on the channels, without pings.
   std::vector<proto::native::ClientMessage> requests;
-  std::vector<std::string> prepared_streams;
   std::vector<PublishedFrame> frames;
   std::vector<TimePoint> frame_arrival_times;
   /// The complete backfill uploads.
@@ -202,8 +201,6 @@ class ScriptedEdgeTest : public testing::Test, private Transport {
                 .count());
       };
       send_control(address, fill_pong, connection_channel);
-    } else if (request->has_prepare_stream()) {
-      edge.prepared_streams.push_back(request->prepare_stream().stream());
     } else if (message.channel != connection_channel) {
       edge.channel = std::max(edge.channel, message.channel);
       edge.requests.push_back(*request);

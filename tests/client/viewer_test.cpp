@@ -171,9 +171,9 @@ TEST_F(ViewerTest, ResumesAtNextEdgeAfterSilenceTimeout) {
   start_viewer({"a", "b"});
   send_frame("a", {7, true});
   edges["a"].is_paused = true;
-  advance_time(240ms);
+  advance_time(100ms);
   EXPECT_TRUE(edges["b"].requests.empty());
-  advance_time(30ms);
+  advance_time(170ms);
   ASSERT_EQ(edges["b"].requests.size(), 1);
   EXPECT_EQ(edges["b"].requests[0].subscribe().resume_sequence(), 7);
   send_frame("b", {7, true});
@@ -181,17 +181,66 @@ TEST_F(ViewerTest, ResumesAtNextEdgeAfterSilenceTimeout) {
   EXPECT_THAT(events, ElementsAre("1:7", "1:8"));
 }
 
-TEST_F(ViewerTest, NextEdgeFetchesTheStreamFromTheFirstMissingKeepalives) {
-  start_viewer({"a", "b"});
-  send_frame("a", {7, true});
-  edges["a"].is_paused = true;
-  advance_time(130ms);
-  edges["a"].listener->handle_silence(now);
-  advance_time(2 * Client::tick_interval);
-  EXPECT_THAT(edges["b"].prepared_streams, ElementsAre("show"));
-  edges["a"].is_paused = false;
-  advance_time(1s);
-  EXPECT_THAT(edges["b"].requests, IsEmpty());
+class StandbyTest : public ViewerTest {
+ protected:
+  /// Edge `a` delivers frame 7, and then misses its keepalives.
+  StandbyTest() {
+    start_viewer({"a", "b", "c"});
+    send_frame("a", {7, true});
+    edges["a"].is_paused = true;
+    advance_time(130ms);
+    edges["a"].listener->handle_silence(now);
+    advance_time(2 * Client::tick_interval);
+  }
+
+  void resume_first_edge() {
+    edges["a"].is_paused = false;
+    advance_time();
+  }
+};
+
+TEST_F(StandbyTest, NextEdgeDeliversBeforeTheSilenceTimeout) {
+  ASSERT_EQ(edges["b"].requests.size(), 1);
+  EXPECT_EQ(edges["b"].requests[0].subscribe().resume_sequence(), 7);
+  send_frame("b", {8});
+  EXPECT_THAT(events, ElementsAre("1:7", "1:8"));
+  advance_time(200ms);
+  send_frame("b", {9});
+  EXPECT_THAT(events, ElementsAre("1:7", "1:8", "1:9"));
+  EXPECT_EQ(edges["b"].requests.size(), 1);
+}
+
+TEST_F(StandbyTest, ViewerStaysWithAnEdgeThatDeliversAgain) {
+  send_frame("b", {8});
+  resume_first_edge();
+  send_frame("a", {8});
+  send_frame("a", {9});
+  advance_time();
+  EXPECT_THAT(events, ElementsAre("1:7", "1:8", "1:9"));
+  EXPECT_TRUE(edges["b"].requests.back().has_close());
+  EXPECT_EQ(edges["a"].requests.size(), 1);
+}
+
+TEST_F(StandbyTest, ViewerLeavesAnEdgeThatReturnsWithoutAFrame) {
+  resume_first_edge();
+  send_frame("a", {9});
+  send_frame("b", {8});
+  advance_time();
+  EXPECT_THAT(events, ElementsAre("1:7", "1:8"));
+  EXPECT_TRUE(edges["a"].requests.back().has_close());
+}
+
+TEST_F(StandbyTest, RefusalLeadsToTheThirdEdgeBeforeTheSilenceTimeout) {
+  send_closed("b", CloseReason::unavailable);
+  ASSERT_EQ(edges["c"].requests.size(), 1);
+  EXPECT_EQ(edges["c"].requests[0].subscribe().resume_sequence(), 7);
+}
+
+TEST_F(StandbyTest, RejectionDoesNotEndAViewerWhoseEdgeReturns) {
+  send_closed("b", CloseReason::rejected);
+  resume_first_edge();
+  send_frame("a", {8});
+  EXPECT_THAT(events, ElementsAre("1:7", "1:8"));
 }
 
 TEST_F(ViewerTest, LeavesAnEdgeWhoseStallsWithinASecondAddUpToTheTimeout) {
@@ -216,7 +265,7 @@ TEST_F(ViewerTest, LeavesAnEdgeWhoseStallsWithinASecondAddUpToTheTimeout) {
   EXPECT_THAT(events, ElementsAre("1:0", "1:1", "1:2", "1:3"));
 }
 
-TEST_F(ViewerTest, PreparesNoEdgeWhileTheAccessLinkStalls) {
+TEST_F(ViewerTest, StartsNoStandbyWhileTheAccessLinkStalls) {
   start_viewer({"a", "b"});
   send_frame("a", {7, true});
   edges["a"].is_paused = edges["b"].is_paused = true;
@@ -224,7 +273,7 @@ TEST_F(ViewerTest, PreparesNoEdgeWhileTheAccessLinkStalls) {
   edges["a"].is_paused = edges["b"].is_paused = false;
   advance_time(1s);
   EXPECT_EQ(edges["b"].connection_count, 1);
-  EXPECT_THAT(edges["b"].prepared_streams, IsEmpty());
+  EXPECT_THAT(edges["b"].requests, IsEmpty());
 }
 
 TEST_F(ViewerTest, RefusedViewerBacksOffAndSendsNoPingsMeanwhile) {
