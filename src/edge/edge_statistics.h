@@ -53,8 +53,6 @@ struct EdgeStatistics {
   Statistic evicted_connections;
   Statistic refused_viewers;
   Statistic evicted_viewers;
-  Statistic prepared_streams;
-  Statistic unprepared_streams;
   Statistic refused_publishers;
   Statistic revoked_clients;
   Statistic protocol_errors;

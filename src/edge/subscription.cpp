@@ -16,6 +16,8 @@ constexpr Duration scheduled_keyframe_allowance = 1s;
 /// The downlink of a lower rendition has little spare rate, so more missed video than this would
 /// keep all frames near their deadline, and the next keyframe would make them late.
 constexpr Duration max_slow_resume_backlog = 200ms;
+/// For the pacing of a new session, whose rate is not measured yet.
+constexpr Duration resume_margin = 10ms;
 
 }  // namespace
 
@@ -408,11 +410,12 @@ bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output,
   const Frame& frame = *entry.frame;
   const FramePosition position{frame.epoch, frame.sequence};
   detect_late_join(position, frame.ingest_time, output);
-  // A resumed viewer's backlog starts at a frame that surely arrives in time. The transport would
-  // drop an older one together with all video up to the next keyframe.
-  const bool is_expired = now - frame.ingest_time > relay_frame_deadline ||
-                          (skip_reason_ == GapReason::failover && frame.ingest_time < join_time_ &&
-                           budget.compute_slack(frame) < budget.get_estimate().min_round_trip);
+  // A resumed viewer's backlog starts at a frame that is in time even by the client's pessimistic
+  // clock. The transport would drop an older one together with all video up to the next keyframe.
+  const bool is_expired =
+      now - frame.ingest_time > relay_frame_deadline ||
+      (skip_reason_ == GapReason::failover && frame.ingest_time < join_time_ &&
+       budget.compute_slack(frame) < budget.get_estimate().min_round_trip / 2 + resume_margin);
   if (!next_) {
     // A keyframe from before the join may be too old for a downlink that delivers later ones.
     const bool is_stale =

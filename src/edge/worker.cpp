@@ -436,12 +436,6 @@ Result<std::unique_ptr<Subscription>> Worker::open_subscription(WriteTarget& tar
                                            std::move(evict), get_time());
 }
 
-void Worker::prepare_stream(const StreamName& name) {
-  if (check_availability(/*is_running=*/true) && !viewer_limit_.is_reached(/*is_resuming=*/true)) {
-    prepared_streams_.prepare_stream(name, get_time());
-  }
-}
-
 void Worker::restart_subscription(std::unique_ptr<Subscription>& subscription, WriteTarget& target,
                                   ViewerEncoder& encoder, const SubscriptionOptions& options) {
   target.reserve_viewer_cost(viewer_limit_);
@@ -569,7 +563,6 @@ void Worker::run_maintenance() {
   if (now >= monitor_.get_sample_time() + maintenance_interval / 2) {
     sample_utilization(now);
   }
-  prepared_streams_.release_expired_streams(now);
   if (now >= next_eviction_time_) {
     next_eviction_time_ = now + eviction_interval;
     streams_.evict_expired_entries(now);

@@ -13,7 +13,6 @@
 #include "base/loop_monitor.h"
 #include "edge/connection.h"
 #include "edge/live_stream.h"
-#include "edge/prepared_streams.h"
 #include "edge/publication.h"
 #include "edge/replay_queue.h"
 #include "edge/shared_edge_state.h"
@@ -44,8 +43,6 @@ class Worker {
                                                           ViewerEncoder& encoder,
                                                           const SubscriptionOptions& options = {},
                                                           EvictionHandler evict = nullptr);
-  /// Fetches the stream for a viewer that may soon resume here; see `PreparedStreams`.
-  void prepare_stream(const StreamName& name);
   /// Replaces `subscription` by one that starts anew. The viewer stays admitted.
   void restart_subscription(std::unique_ptr<Subscription>& subscription, WriteTarget& target,
                             ViewerEncoder& encoder, const SubscriptionOptions& options);
@@ -177,7 +174,6 @@ class Worker {
   ViewerQuota viewer_quota_;
   WatchPacer watch_pacer_;
   StreamTable streams_;
-  PreparedStreams prepared_streams_{streams_, statistics_};
   absl::flat_hash_map<PublisherId, Publication*> publications_;
   absl::flat_hash_map<RequestId, std::function<void(CoreEvent&)>> requests_;
   absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;

@@ -42,8 +42,6 @@ struct ForwardingConfig {
 
   /// A new destination gets the recent frames that can arrive with this much time left.
   Duration history_slack = 25ms;
-  /// Source repair retransmits at most this share of the bytes ingested.
-  double source_repair_budget_ratio = 0.05;
 };
 
 struct ShardConfig {

@@ -13,11 +13,6 @@ constexpr Duration retention_margin = 120ms;
 /// a short link, and keep their priority. Nearly all older ones have arrived, and yield to media.
 constexpr Duration urgent_replay_span = 60ms;
 
-/// Second copies add at most these shares to a node's traffic over about 4 s, so one failure can
-/// replay 1 s of it. The lower share keeps low-priority copies from using up the budget.
-constexpr double max_media_replay_ratio = 0.25;
-constexpr double max_storage_replay_ratio = 0.12;
-
 }  // namespace
 
 void PacketForwarder::replay_pending_packets(const Hop& failed_hop, Channel& channel,
@@ -206,8 +201,7 @@ void PacketForwarder::copy_to_suspect_channel(const Hop& hop, RouteSpan subtree,
                                               const ExcludedLinks& excluded_links, Packet packet,
                                               TimePoint now) {
   if (hop.status.state == ChannelState::suspect && packet.traffic_class == TrafficClass::media &&
-      context_.exchange.replay_budget.try_charge_copy(packet.body.size(), max_storage_replay_ratio,
-                                                      now)) {
+      try_charge_spare_copy(packet.body.size(), now)) {
     packet.is_duplicate = true;
     send_subtree(hop, subtree, excluded_links, packet, now);
   }
@@ -263,13 +257,13 @@ void PacketForwarder::replay_packet(const Hop& failed_hop, const OutgoingPacket&
   }
 }
 
+bool PacketForwarder::try_charge_spare_copy(size_t bytes, TimePoint now) {
+  return context_.exchange.copy_budget.try_charge_copy(bytes, TrafficClass::storage, now);
+}
+
 bool PacketForwarder::try_charge_replay(const Packet& packet, TimePoint now) {
-  std::optional<double> max_ratio;
-  if (packet.traffic_class != TrafficClass::control) {
-    max_ratio = packet.traffic_class == TrafficClass::media ? max_media_replay_ratio
-                                                            : max_storage_replay_ratio;
-  }
-  if (!context_.exchange.replay_budget.try_charge_copy(packet.body.size(), max_ratio, now)) {
+  if (!context_.exchange.copy_budget.try_charge_copy(packet.body.size(), packet.traffic_class,
+                                                     now)) {
     ++refused_replay_count_;
     return false;
   }

@@ -26,8 +26,6 @@ constexpr Duration watermark_interval = 400ms;
 constexpr Duration max_keyframe_wait = 2s;
 /// The repetitions of a finished session's watermark outlast a stalled node on the path.
 constexpr int end_watermark_count = 8;
-/// The burst that the source repair budget allows.
-constexpr double max_repair_budget_bytes = 4 << 20;
 
 }  // namespace
 
@@ -37,8 +35,7 @@ MediaIngest::MediaIngest(const ForwardingConfig& config, Router& router, PacketF
       router_(router),
       forwarder_(forwarder),
       egress_(egress),
-      local_node_(router.get_local_node()),
-      repair_budget_bytes_(max_repair_budget_bytes) {}
+      local_node_(router.get_local_node()) {}
 
 void MediaIngest::start_sending(StreamId stream, const Epoch& epoch, TimePoint now) {
   // A finished session with a higher epoch belongs to another name with the same id.
@@ -102,8 +99,6 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
   session.history.push_back(frame);
 
   const size_t size = frame->media.payload.size();
-  repair_budget_bytes_ = std::min(max_repair_budget_bytes,
-                                  repair_budget_bytes_ + config_.source_repair_budget_ratio * size);
   router_.place_frame(stream.placement, stream.demand, size, now);
   const SiteSet shed_sites = select_shed_sites(stream, frame->media, now);
   if (shed_sites != session.shed_sites) {
@@ -308,13 +303,12 @@ void MediaIngest::handle_repair_request(NodeId requester, ByteSpan payload, Time
           frame->sequence.value - missing.first() >= missing.count()) {
         continue;
       }
-      if (is_path_full || repair_budget_bytes_ <= 0 ||
-          !can_arrive(*frame, requester.site, 0ms, now)) {
+      if (is_path_full || !can_arrive(*frame, requester.site, 0ms, now) ||
+          !forwarder_.try_charge_spare_copy(frame->media.payload.size(), now)) {
         ++refused_repair_count_;
         continue;
       }
       ++repaired_frame_count_;
-      repair_budget_bytes_ -= frame->media.payload.size();
       send_frame_along(path, session, *frame, now);
     }
   }

@@ -117,7 +117,6 @@ class MediaIngest {
   NodeId local_node_;
   absl::node_hash_map<StreamId, Stream> streams_;
   TimerQueue<StreamId> timers_;
-  double repair_budget_bytes_;
   bool is_input_delayed_ = false;
 
   uint64_t frame_count_ = 0;

@@ -131,7 +131,7 @@ void PacketForwarder::send_to_node(const std::optional<Hop>& hop,
 
 void PacketForwarder::flush_packets(TimePoint now) {
   if (original_bytes_ > 0) {
-    context_.exchange.replay_budget.record_originals(std::exchange(original_bytes_, 0), now);
+    context_.exchange.copy_budget.record_originals(std::exchange(original_bytes_, 0), now);
   }
   context_.outbox.flush_messages();
 }

@@ -22,6 +22,9 @@ class PacketForwarder {
   /// Originates a packet. `route` is rooted at the local site, and is not a planner's memory.
   void send_along_route(RouteSpan route, const Packet& packet, TimePoint now);
 
+  /// Charges the `CopyBudget` at its lowest priority, for a copy whose original may still arrive.
+  bool try_charge_spare_copy(size_t bytes, TimePoint now);
+
   /// `route` is rooted at the local site.
   void forward_route(RouteSpan route, const ExcludedLinks& excluded_links, const Packet& packet,
                      NodeId previous_hop, TimePoint now);
@@ -143,7 +146,7 @@ class PacketForwarder {
   RouteView& routes_;
   const NeighborTable& neighbors_;
   NodeId local_node_;
-  /// Not yet recorded in the `ReplayBudget`.
+  /// Not yet recorded in the `CopyBudget`.
   size_t original_bytes_ = 0;
   TimePoint next_traffic_notice_time_ = TimePoint::min();
   /// See `is_repeated_control_packet`.

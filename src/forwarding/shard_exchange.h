@@ -5,9 +5,9 @@
 #include <mutex>
 
 #include "base/batch_queue.h"
+#include "forwarding/copy_budget.h"
 #include "forwarding/shard_host.h"
 #include "forwarding/shard_messages.h"
-#include "link/repair_budget.h"
 #include "routing/route_snapshot.h"
 
 namespace zephyr {
@@ -38,34 +38,6 @@ class Mailbox {
  private:
   BatchQueue<Message> queue_;
   std::atomic<bool> is_urgent_ = false;
-};
-
-/// Bounds the second copies of local repair by the traffic of the whole node. Thread-safe.
-class ReplayBudget {
- public:
-  void record_originals(size_t bytes, TimePoint now) {
-    const std::lock_guard lock(mutex_);
-    budget_.advance_time(now);
-    budget_.record_original(bytes);
-  }
-
-  /// Returns false if `bytes` would raise the copies above `max_ratio` times the originals.
-  bool try_charge_copy(size_t bytes, std::optional<double> max_ratio, TimePoint now) {
-    const std::lock_guard lock(mutex_);
-    budget_.advance_time(now);
-    if (max_ratio && budget_.get_available_bytes(*max_ratio) < bytes) {
-      return false;
-    }
-    budget_.record_repair(bytes);
-    return true;
-  }
-
- private:
-  /// A node that carries little traffic can still replay this much.
-  static constexpr double free_bytes = 1 << 20;
-
-  std::mutex mutex_;
-  RepairBudget budget_{free_bytes};
 };
 
 /// The latest routes, from the control part to the shards. Thread-safe.
@@ -107,7 +79,7 @@ struct ShardExchange {
   Mailbox<ControlMessage> control_mailbox;
   Mailbox<StoragePortMessage> storage_mailbox;
   RoutePublisher routes;
-  ReplayBudget replay_budget;
+  CopyBudget copy_budget;
 };
 
 }  // namespace zephyr

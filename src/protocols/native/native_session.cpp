@@ -18,9 +18,6 @@ constexpr size_t min_request_burst_bytes = RequestReader::max_read_bytes / 2;
 constexpr Duration play_grant_renewal_interval = ViewerAuthorizer::play_grant_lifetime / 3;
 /// At one ping in 4 s, this visits `max_channel_count` channels in about one renewal interval.
 constexpr size_t max_renewals_per_ping = 256;
-/// A connection prepares as many streams at once as the library puts on it, and then 20 per second.
-constexpr Duration preparation_cost = 50ms;
-constexpr Duration max_preparation_debt = 256 * preparation_cost;
 /// Keeps an arbitrary time from a client from overflowing later arithmetic.
 constexpr Duration max_claimed_frame_age = 1min;
 
@@ -219,8 +216,6 @@ Result<void> NativeSession::handle_connection_control(const ClientMessage& messa
     }
     send_control(connection_channel, reply);
     renew_play_grants();
-  } else if (message.has_prepare_stream()) {
-    prepare_stream(message.prepare_stream());
   }
   return {};
 }
@@ -350,20 +345,6 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
   viewers_.emplace(channel, std::move(viewer));
   send_play_grant(channel, *name, *credential);
   return {};
-}
-
-void NativeSession::prepare_stream(const proto::native::PrepareStream& request) {
-  const TimePoint now = worker_.get_time();
-  if (preparation_budget_.get_debt(now) >= max_preparation_debt) {
-    return;
-  }
-  preparation_budget_.consume_tokens(preparation_cost, now);
-  const Result<StreamName> name = StreamName::parse(request.stream());
-  if (name && request.rendition() < max_rendition_count &&
-      worker_.get_authorizer().authorize_viewer(*name, request.token(), request.grant())) {
-    worker_.prepare_stream(
-        name->derive_rendition_name(static_cast<RenditionIndex>(request.rendition())));
-  }
 }
 
 void NativeSession::send_play_grant(ChannelId channel, const StreamName& name,

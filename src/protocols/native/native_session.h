@@ -65,8 +65,6 @@ class NativeSession {
 
   std::expected<void, PublisherClosed> open_viewer(ChannelId channel,
                                                    const proto::native::Subscribe& request);
-  /// Ignores a request that is invalid, unauthorized or beyond `preparation_budget_`.
-  void prepare_stream(const proto::native::PrepareStream& request);
   /// Does nothing if `credential` yields no grant; see `ViewerAuthorizer::create_play_grant`.
   void send_play_grant(ChannelId channel, const StreamName& name, std::string_view credential);
   void renew_play_grants();
@@ -102,7 +100,6 @@ class NativeSession {
   bool has_published_ = false;
   bool has_reported_unavailability_ = false;
   TimePoint last_status_time_;
-  TokenBucket preparation_budget_;
   ChannelId last_opened_channel_ = connection_channel;
 
   absl::flat_hash_map<ChannelId, std::unique_ptr<NativeViewerChannel>> viewers_;

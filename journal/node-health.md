@@ -1,0 +1,36 @@
+# One decision on a node's health
+
+## Problem
+
+`SiteAdvertiser` had 583 lines, in which twelve predicates with three timers decided whether a node keeps its clients, is excluded, or floods. The selector of slow nodes
+wrote loss, flapping and a long path into a copy of `lag_percent`. Two hysteresis stages followed each other: a stalled host first had to be found slow, and then had to stay so for
+2 s. At 100 nodes its viewers waited for over 1 s meanwhile. A site of one node never moved them, since it has no node to compare with.
+
+## Design
+
+| Part | Job |
+| --- | --- |
+| `ChannelTable` | Turns channel reports into observations |
+| `assess_node` | Pure: observations to a fault and a confirmation period for each of four capabilities |
+| `NodeCapabilities` | The only timers of that decision |
+| `assess_impairments` | Pure: the advertiser's measure of each node, from lag, loss and outages |
+| `OriginationSchedule` | The flooding budgets |
+
+The conditions themselves remain, since each has a simulator test that needs it. Only the stalled host lost its confirmation period: the site's verdict already takes several stalls.
+
+## Repeated stalls
+
+| Option | Verdict |
+| --- | --- |
+| A node moves its clients by its own lag alone | Not built: on a slow site or a shared host, all nodes would withdraw. |
+| A viewer moves after 400 ms of gaps | Not built: its own downlink or the publisher may be the cause, and then every viewer of the stream moves. |
+| **A silence that another edge's reply has attributed to the edge counts toward the next timeout for 1 s** | Chosen. The probe is the comparison that a single node lacks, and it needs no new timeout. |
+
+The only node of a site stopped for 100 to 240 ms at a time, with 30 to 200 ms between, for 7 s. It had 240 phones, 170 ms from their publishers. One run each, on a busy machine:
+
+| Client | Longest stall | Stalls over 1 s | Decodable |
+| --- | --- | --- | --- |
+| Before | 3,320 ms | 21 | 91.3% |
+| Silences add up | 580 ms | 0 | 98.4% |
+
+With three nodes, the same fault stalled viewers for 444 ms before any change, so it does not show the gain of the shorter confirmation. A client does not notice stalls of under about 150 ms.
