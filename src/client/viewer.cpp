@@ -299,7 +299,8 @@ void Viewer::handle_source_failure(Source& source, const Error& error, TimePoint
 void Viewer::start_standby(TimePoint now) {
   if (!draining_source_ && source_->is_delivering(now) && selector_.has_healthy_alternative(now)) {
     source_->is_suspected = true;
-    start_handover({"the edge is silent"}, now);
+    start_handover({fmt::format("edge {}: silent while another edge replies", source_->address)},
+                   now);
   }
 }
 

@@ -236,7 +236,7 @@ TEST_P(SlowNodeTest, TellsItsClientsToMoveWhileItKeepsLagging) {
                                      [&] { get_simulation().pause_node(slow_node, 130ms); });
   }
   const std::pair<Duration, bool> expected_health[] = {
-      {3900ms, true}, {5900ms, false}, {8500ms, true}};
+      {2450ms, true}, {3300ms, false}, {5900ms, false}, {8500ms, true}};
   for (const auto& [time, is_healthy] : expected_health) {
     workload->run_until(time);
     EXPECT_EQ(get_simulation().find_core(slow_node)->is_healthy(), is_healthy) << to_seconds(time);
