@@ -2,6 +2,7 @@ import typescriptEslint from "typescript-eslint";
 
 export default typescriptEslint.config({
   files: ["**/*.ts"],
+  ignores: ["dist/**"],
   extends: [typescriptEslint.configs.strictTypeChecked],
   languageOptions: { parserOptions: { projectService: true } },
   rules: {

@@ -16,12 +16,18 @@ export type CarrierEvent =
   | { type: "message"; message: Uint8Array }
   | { type: "close"; detail: string };
 
+/** Only the npm package defines it. */
+declare const INLINE_WORKER_SOURCE: string | undefined;
+
 let worker: Worker | undefined;
 
 /** Starts the page's worker if it is not running. */
 export function acquireWorker(): Worker {
   // A page of another origin cannot name the script directly.
-  const source = `import ${JSON.stringify(new URL("transport_worker.js", import.meta.url))};`;
+  const source =
+    typeof INLINE_WORKER_SOURCE === "string"
+      ? INLINE_WORKER_SOURCE
+      : `import ${JSON.stringify(new URL("transport_worker.js", import.meta.url))};`;
   return (worker ??= new Worker(
     URL.createObjectURL(new Blob([source], { type: "text/javascript" })),
     { type: "module" },
