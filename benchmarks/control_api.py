@@ -15,7 +15,7 @@ import tempfile
 import threading
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from benchmark_tools import BUILD_DIRECTORY
@@ -197,17 +197,12 @@ def run_measurements(nodes: list[Node], stream_count: int, revocation_count: int
         print_duration("one more revocation", lambda: revoke_token(-2))
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario")
-    parser.add_argument("--binary", default=BUILD_DIRECTORY / "zephyr")
-    parser.add_argument("--streams", type=int, default=250_000, help="sessions without frames")
-    parser.add_argument("--revocations", type=int, default=10_000)
-    arguments = parser.parse_args()
+@contextlib.contextmanager
+def run_cluster(binary: str, scenario: str, *settings: str) -> Iterator[list[Node]]:
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory())
-        command = [arguments.binary, "up", arguments.scenario, "--state-dir", directory]
-        command += ["--set", "auth.anonymous_publish=true"]
+        command = [binary, "up", scenario, "--state-dir", directory]
+        command += [f"--set={setting}" for setting in ("auth.anonymous_publish=true", *settings)]
         cluster = stack.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
         stack.callback(cluster.terminate)
         cluster_path = pathlib.Path(directory, "cluster.json")
@@ -215,7 +210,17 @@ def main() -> None:
             if cluster.poll() is not None:
                 raise SystemExit(f"zephyr up exited with code {cluster.returncode}")
             time.sleep(0.1)
-        nodes = json.loads(cluster_path.read_text())["nodes"]
+        yield json.loads(cluster_path.read_text())["nodes"]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario")
+    parser.add_argument("--binary", default=BUILD_DIRECTORY / "zephyr")
+    parser.add_argument("--streams", type=int, default=250_000, help="sessions without frames")
+    parser.add_argument("--revocations", type=int, default=10_000)
+    arguments = parser.parse_args()
+    with run_cluster(arguments.binary, arguments.scenario) as nodes:
         run_measurements(nodes, arguments.streams, arguments.revocations)
 
 

@@ -338,6 +338,18 @@ Result<void> TokenVerifier::verify_token(std::string_view token, TokenScope scop
                 : std::unexpected(claims.error());
 }
 
+std::optional<std::string> TokenVerifier::find_viewer_id(std::string_view credential) const {
+  const json claims = read_unverified_claims(credential);
+  const auto id = claims.find("uid");
+  const auto policy = get_policy();
+  // The credential of an anonymous viewer has not been verified.
+  if (id == claims.end() || !(id->is_string() || id->is_number_integer()) ||
+      (policy->allows_anonymous_play && !find_signer(credential, *policy))) {
+    return std::nullopt;
+  }
+  return id->is_string() ? id->get<std::string>() : id->dump();
+}
+
 bool TokenVerifier::has_only_expired(std::string_view token, TokenScope scope,
                                      const StreamName& name, WallTime now) const {
   const auto policy = get_policy();

@@ -110,6 +110,9 @@ class TokenVerifier {
   [[nodiscard]] Result<void> verify_token(std::string_view token, TokenScope scope,
                                           const StreamName& name, WallTime now) const;
 
+  /// The `uid` claim of `credential`, with which a live viewer has been admitted, if it is signed.
+  [[nodiscard]] std::optional<std::string> find_viewer_id(std::string_view credential) const;
+
   /// True if `verify_token` refuses `token` only because it has expired.
   [[nodiscard]] bool has_only_expired(std::string_view token, TokenScope scope,
                                       const StreamName& name, WallTime now) const;

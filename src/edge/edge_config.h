@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/stream_name.h"
 #include "base/time.h"
+#include "base/view_record.h"
 #include "net/tls_session.h"
 #include "topology/topology.h"
 
@@ -53,6 +54,9 @@ struct EdgeConfig {
   Authorizer authorize_viewer;
   /// Authorizes replays, and issues and verifies grants. If null, every replay is permitted.
   const TokenVerifier* token_verifier = nullptr;
+  /// Called from every worker thread: whether a new view is measured, and with finished ones.
+  std::function<bool()> are_views_recorded = [] { return false; };
+  std::function<void(std::vector<ViewRecord> records)> report_views;
   /// Chooses the edge that a refused client is sent to. Called from every worker thread.
   std::function<std::optional<NodeSpec>()> find_alternate_edge = [] { return std::nullopt; };
   /// Chooses another node of the site for a viewer of a stream. Called from every worker thread.

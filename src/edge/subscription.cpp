@@ -120,9 +120,19 @@ void Subscription::try_start_in_lower_rendition(TimePoint now) {
   }
 }
 
+void Subscription::set_meter(std::unique_ptr<ViewMeter> meter) {
+  meter_ = std::move(meter);
+  if (prefetch_ == PrefetchMode::none) {
+    meter_->start_view(join_time_);
+  }
+}
+
 bool Subscription::try_end_prefetch(TimePoint now) {
   if (prefetch_ == PrefetchMode::none) {
     return false;
+  }
+  if (meter_) {
+    meter_->start_view(now);
   }
   if (std::exchange(prefetch_, PrefetchMode::none) == PrefetchMode::edge) {
     join_time_ = now;
@@ -350,6 +360,9 @@ void Subscription::write_states(OutputBatch& output) {
     flow_state_ = flow_state;
     stream_->get_statistics().overdue_reports.add(flow_state == FlowState::overdue ? 1 : 0);
     encoder_.write_flow_state(flow_state, output);
+    if (meter_ && flow_state == FlowState::overdue) {
+      meter_->record_overdue_frames();
+    }
   }
   // A viewer may leave at `ended`, so the state follows the last frame or its gap.
   if (state_version_ != stream_->get_state_version() && !awaits_closed_session()) {
@@ -367,7 +380,7 @@ void Subscription::write_states(OutputBatch& output) {
     if (state.state == StreamState::ended && next_ && next_->epoch <= state.epoch) {
       finish_session(state.epoch, output);
     }
-    encoder_.write_stream_state(state.epoch, state.state, output);
+    write_stream_state(state.epoch, state.state, output);
   }
 }
 
@@ -384,7 +397,7 @@ void Subscription::write_stop_notice(OutputBatch& output) {
   if (next_ && next_->epoch < stop_epoch) {
     finish_session(stop_epoch, output);
   }
-  encoder_.write_stream_state(stop_epoch, StreamState::ended, output);
+  write_stream_state(stop_epoch, StreamState::ended, output);
   // The current state follows again.
   state_version_ = 0;
 }
@@ -504,6 +517,9 @@ void Subscription::deliver_frame(const StreamFrame& entry, OutputBatch& output,
   }
   budget.add_bytes(media.payload.size());
   stream_->get_statistics().delivered_frames.add();
+  if (meter_) {
+    meter_->record_frame(*entry.frame, budget.get_time());
+  }
 }
 
 bool Subscription::is_admitted(const Frame& frame, const DownlinkBudget& budget) const {
@@ -591,7 +607,7 @@ void Subscription::start_after_loss(const FramePosition& position, GapReason rea
                                     OutputBatch& output) {
   next_ = position;
   if (position.sequence.value > 0) {
-    encoder_.write_unknown_gap({stream_->get_name().get_main_id(), position.epoch, reason}, output);
+    write_unknown_gap(position.epoch, reason, output);
   }
 }
 
@@ -652,8 +668,7 @@ void Subscription::finish_session(const Epoch& next_epoch, OutputBatch& output) 
                           next_epoch.generation == next_->epoch.generation &&
                           next_epoch.start_nonce == next_->epoch.start_nonce;
   if ((!is_end_known || is_resumed) && !std::exchange(has_unknown_end_, true)) {
-    encoder_.write_unknown_gap(
-        {stream_->get_name().get_main_id(), next_->epoch, GapReason::failover}, output);
+    write_unknown_gap(next_->epoch, GapReason::failover, output);
   }
 }
 
@@ -701,11 +716,28 @@ void Subscription::skip_until(FrameSequence end, GapReason reason, OutputBatch& 
   }
 }
 
+void Subscription::write_unknown_gap(const Epoch& epoch, GapReason reason, OutputBatch& output) {
+  encoder_.write_unknown_gap({stream_->get_name().get_main_id(), epoch, reason}, output);
+  if (meter_) {
+    meter_->record_gap(reason, 0);
+  }
+}
+
+void Subscription::write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) {
+  encoder_.write_stream_state(epoch, state, output);
+  if (meter_ && state == StreamState::ended) {
+    meter_->record_broadcast_end();
+  }
+}
+
 void Subscription::write_pending_gap(OutputBatch& output) {
   if (pending_gap_) {
     encoder_.write_gap(*pending_gap_, output);
     stream_->get_statistics().gap_frames.add(
         static_cast<int64_t>(pending_gap_->last - pending_gap_->first) + 1);
+    if (meter_) {
+      meter_->record_gap(pending_gap_->reason, pending_gap_->last - pending_gap_->first + 1);
+    }
     pending_gap_.reset();
   }
 }

@@ -10,6 +10,7 @@
 #include "edge/flow_monitor.h"
 #include "edge/output_batch.h"
 #include "edge/stream_frame.h"
+#include "edge/view_meter.h"
 
 namespace zephyr {
 
@@ -82,6 +83,9 @@ class Subscription : public boost::intrusive::list_base_hook<
 
   /// The viewer starts to watch. Returns false if it was not prefetching.
   bool try_end_prefetch(TimePoint now);
+
+  /// Call it before the first write.
+  void set_meter(std::unique_ptr<ViewMeter> meter);
 
   /// The stream of the current rendition.
   [[nodiscard]] LiveStream& get_stream() const { return *stream_; }
@@ -171,6 +175,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   void skip_until(FrameSequence end, GapReason reason, OutputBatch& output,
                   bool is_disposable = false);
   void write_pending_gap(OutputBatch& output);
+  void write_unknown_gap(const Epoch& epoch, GapReason reason, OutputBatch& output);
+  void write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output);
 
   LiveStream* stream_;
   WriteTarget& target_;
@@ -221,6 +227,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   std::unique_ptr<RenditionSwitcher> switcher_;
   /// Null once the viewer has started.
   std::unique_ptr<FastStart> fast_start_;
+  /// Null unless views are recorded.
+  std::unique_ptr<ViewMeter> meter_;
   BandwidthProber prober_;
   /// Included in `WriteTarget::load`.
   DownlinkLoad load_;

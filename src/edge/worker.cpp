@@ -436,6 +436,17 @@ Result<std::unique_ptr<Subscription>> Worker::open_subscription(WriteTarget& tar
                                            std::move(evict), get_time());
 }
 
+void Worker::record_view(Subscription& subscription, std::string_view transport,
+                         std::string_view credential) {
+  if (config_.are_views_recorded()) {
+    ViewRecord record{subscription.get_stream().get_name().derive_rendition_name(0), transport};
+    if (config_.token_verifier != nullptr) {
+      record.user_id = config_.token_verifier->find_viewer_id(credential);
+    }
+    subscription.set_meter(std::make_unique<ViewMeter>(std::move(record), view_records_, clock_));
+  }
+}
+
 void Worker::restart_subscription(std::unique_ptr<Subscription>& subscription, WriteTarget& target,
                                   ViewerEncoder& encoder, const SubscriptionOptions& options) {
   target.reserve_viewer_cost(viewer_limit_);
@@ -562,6 +573,9 @@ void Worker::run_maintenance() {
   const TimePoint now = record_activity();
   if (now >= monitor_.get_sample_time() + maintenance_interval / 2) {
     sample_utilization(now);
+  }
+  if (!view_records_.empty()) {
+    config_.report_views(std::exchange(view_records_, {}));
   }
   if (now >= next_eviction_time_) {
     next_eviction_time_ = now + eviction_interval;

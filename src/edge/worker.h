@@ -46,6 +46,10 @@ class Worker {
   /// Replaces `subscription` by one that starts anew. The viewer stays admitted.
   void restart_subscription(std::unique_ptr<Subscription>& subscription, WriteTarget& target,
                             ViewerEncoder& encoder, const SubscriptionOptions& options);
+  /// Adapters call it for the new `subscription` of a viewer that `credential` has authorized.
+  /// `transport` is a string literal.
+  void record_view(Subscription& subscription, std::string_view transport,
+                   std::string_view credential);
 
   /// Verifies `token`. The error's reason is `rejected` for an invalid token, and `unavailable`
   /// if the edge is full or draining. `listener` outlives the publication.
@@ -155,6 +159,8 @@ class Worker {
   EdgeStatus status_;
   EdgeStatistics statistics_;
   ViewerAuthorizer authorizer_{config_, clock_, statistics_};
+  /// Since the last maintenance.
+  std::vector<ViewRecord> view_records_;
 
   boost::asio::io_context io_context_{1};
   boost::asio::steady_timer maintenance_timer_{io_context_};

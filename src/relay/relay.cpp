@@ -58,10 +58,10 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
             {shards_, *this, metadata_, *catalog_, *segments_, spool_, *this}, clock_.get_time()),
       admin_api_(core_, tasks_, peer_resolver_, damage_report_, spool_),
-      webhooks_(config_.webhook, config_.topology.format_node(config_.node), clock_),
       next_status_time_(clock_.get_time()) {
   shards_.set_peer_addresses(peer_resolver_.get_addresses());
   token_verifier_.set_revocations(core_.get_revocations().get_list());
+  event_api_.set_webhook(config_.webhook);
   shards_.attach_backbone(core_.get_backbone());
   shards_.set_storage_waker(storage_thread_.get_waker());
 }
@@ -84,7 +84,6 @@ void Relay::collect_metrics(MetricsBuffer core_metrics, MetricsSink& sink) const
                  to_seconds(config_.core.storage.retention_age));
   sink.add_gauge("storage_retention_bytes", "The value of record.retention_bytes.",
                  config_.core.storage.retention_bytes);
-  webhooks_.collect_metrics(sink);
   sink.add_gauge("core_heap_reserve_bytes", "Heap memory made resident for failovers.",
                  heap_reserve_.get_reserved_bytes());
 }
@@ -115,6 +114,10 @@ EdgeConfig Relay::create_edge_config() {
     return token_verifier_.verify_token(token, TokenScope::play, name, clock_.get_wall_time());
   };
   edge.token_verifier = &token_verifier_;
+  edge.are_views_recorded = [this] { return event_api_.is_selected(event_pb::VIEW_ENDED); };
+  edge.report_views = [this](const std::vector<ViewRecord>& records) {
+    event_api_.add_views(records);
+  };
   edge.resumption_keys = {last_mile::derive_resumption_key(config_.cluster_secret)};
   if (const std::optional<Bytes>& secret = config_.core.session.secondary_secret) {
     edge.resumption_keys.push_back(last_mile::derive_resumption_key(*secret));
@@ -267,12 +270,12 @@ void Relay::update_status(TimePoint now) {
 }
 
 void Relay::advance_stop_sequence(TimePoint now) {
-  stop_sequence_.advance_time(
-      {.has_publishers = core_.has_publishers(),
-       .has_viewers = edge_.get_viewer_count() > 0,
-       .has_pending_segments = core_.has_pending_segments(),
-       .has_pending_webhooks = webhooks_.has_pending_events() || core_.has_queued_recordings()},
-      now);
+  stop_sequence_.advance_time({.has_publishers = core_.has_publishers(),
+                               .has_viewers = edge_.get_viewer_count() > 0,
+                               .has_pending_segments = core_.has_pending_segments(),
+                               .has_pending_webhooks = event_api_.has_undelivered_events() ||
+                                                       core_.has_queued_recordings()},
+                              now);
   if (stop_sequence_.get_phase() == StopPhase::closing) {
     core_.close_all_publishers(now);
   } else if (stop_sequence_.get_phase() == StopPhase::reporting) {
@@ -295,6 +298,7 @@ void Relay::update_edge_candidates(TimePoint now) {
 void Relay::set_admin_handlers(AdminRouter& router) {
   admin_api_.set_handlers(router);
   live_list_api_.set_handlers(router);
+  event_api_.set_handlers(router);
   set_moderation_handlers(router, admin_api_, core_, clock_);
   router.set_handler("getMetrics", [this](const AdminRequest& request, const auto& respond) {
     MetricsBuffer shard_metrics;
@@ -344,7 +348,7 @@ void Relay::apply_config(const RelayConfig& config, const ReloadCallback& report
   if (config.edge.tls_context) {
     edge_.set_tls_context(config.edge.tls_context);
   }
-  webhooks_.set_config(config.webhook);
+  event_api_.set_webhook(config.webhook);
   drain_timeout_ = config.drain_timeout;
 }
 
@@ -372,7 +376,7 @@ void Relay::post_event(WorkerIndex worker, CoreEvent event) {
 }
 
 void Relay::handle_publication_event(const PublicationEvent& event) {
-  webhooks_.send_event(event);
+  event_api_.add_publication_event(event);
 }
 
 void Relay::handle_admin_message(NodeId source, ByteSpan payload, TimePoint now) {

@@ -7,6 +7,7 @@
 #include "base/metrics_buffer.h"
 #include "edge/edge_server.h"
 #include "relay/admin/admin_api.h"
+#include "relay/admin/event_api.h"
 #include "relay/admin/live_list_api.h"
 #include "relay/core_task_queue.h"
 #include "relay/edge_selection.h"
@@ -100,7 +101,8 @@ class Relay final : CoreEventSink, ConfigurationHost {
   NodeCore core_;
   AdminApi admin_api_;
   LiveListApi live_list_api_{core_, tasks_, clock_};
-  WebhookSender webhooks_;
+  EventApi event_api_{core_.get_storage().get_actor().get_events(), storage_thread_.get_tasks(),
+                      config_.topology.format_node(config_.node), clock_};
   LinkLogger link_logger_;
   HeapReserve heap_reserve_;
 

@@ -1,5 +1,7 @@
 #include "relay/relay_config.h"
 
+#include <fmt/ranges.h>
+
 #include <bit>
 #include <cmath>
 
@@ -261,6 +263,17 @@ void read_admin(TomlTable table, RelayConfig& config) {
 std::optional<WebhookConfig> read_webhook(TomlTable table) {
   const std::optional<std::string> url = table.find_string("url");
   const std::optional<path> secret_file = find_path(table, "secret_file");
+  EventTypeSet types;
+  // A receiver that was written for these may fail at any other type.
+  for (const std::string& pattern :
+       table.find_strings("events").value_or(std::vector<std::string>{"session.*", "segment.*"})) {
+    if (match_event_types(pattern).none()) {
+      table.throw_key_error(
+          "events", fmt::format("has \"{}\"; expected a prefix followed by *, or one of {}",
+                                pattern, fmt::join(std::span(event_type_names).subspan(1), ", ")));
+    }
+    types |= match_event_types(pattern);
+  }
   table.reject_unknown_keys();
   if (!url) {
     return std::nullopt;
@@ -271,7 +284,7 @@ std::optional<WebhookConfig> read_webhook(TomlTable table) {
   if (!secret_file) {
     table.throw_key_error("url", "needs webhook.secret_file");
   }
-  return WebhookConfig{*url, read_secret_file(*secret_file)};
+  return WebhookConfig{*url, read_secret_file(*secret_file), types};
 }
 
 void read_backbone(TomlTable table, RelayConfig& config) {

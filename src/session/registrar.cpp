@@ -278,6 +278,9 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   const EntryKey key = entry.key;
   const Epoch epoch = from_proto(claim.epoch());
   const NodeId ingest_node = requester.edge.node;
+  if (claim.phase() == session_proto::PHASE_LIVE || claim.end_sequence() > 0) {
+    report_acceptance(entry, epoch);
+  }
   if (claim.phase() >= session_proto::PHASE_RELEASED) {
     const bool has_ended = claim.phase() == session_proto::PHASE_ENDED;
     const auto holder = holders_.find(key);
@@ -290,6 +293,10 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
     }
     const FrameSequence end_sequence{claim.end_sequence()};
     if ((has_ended || end_sequence.value > 0) && !may_be_forgotten(entry, epoch)) {
+      // This member may have missed the claim.
+      if (has_ended && epoch > entry.record.epoch) {
+        context_.listener.handle_broadcast_fact(entry.name, {epoch, StreamState::ended});
+      }
       merge_record(
           entry,
           {epoch, has_ended ? StreamState::ended : StreamState::live, ingest_node, end_sequence},
@@ -345,6 +352,16 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   holder.phase = std::max(holder.phase, claim.phase());
   orphans_.remove_orphan(key);
   answer_requests(key);
+}
+
+void Registrar::report_acceptance(const RegistrarEntry& entry, const Epoch& epoch) {
+  if (epoch != entry.record.epoch || entry.record.state != StreamState::live) {
+    context_.listener.handle_broadcast_fact(
+        entry.name, {epoch, StreamState::live, {}, {}, entry.record.stop_generation});
+  }
+  if (epoch <= entry.record.epoch && entry.record.state == StreamState::ended) {
+    context_.listener.handle_broadcast_fact(entry.name, entry.record);
+  }
 }
 
 void Registrar::answer_requests(EntryKey key) {
@@ -435,6 +452,11 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   }
   if (!is_same_broadcast(record.epoch, entry.record.epoch)) {
     entry.start_time_s = 0;
+  }
+  // An entry that a recovery brings has ended long ago.
+  if (record.state == StreamState::ended && entry.record.state != StreamState::ended &&
+      entry.record.state != StreamState::unknown) {
+    context_.listener.handle_broadcast_fact(entry.name, record);
   }
   entry.record = record;
   // The step from CLAIMED to LIVE is not stored: the holder repeats it after a reboot.

@@ -102,6 +102,8 @@ class Registrar {
                    bool sets_ban, TimePoint now);
   void handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
                           const session_proto::Claim& query, TimePoint now);
+  /// The edge has stated that the session of `epoch` was accepted.
+  void report_acceptance(const RegistrarEntry& entry, const Epoch& epoch);
   /// Sends the vote and the reservations of `key` that no longer wait for anything.
   void answer_requests(EntryKey key);
   /// A lower session may hold a lease and still get frames from its client.

@@ -34,6 +34,11 @@ class SessionListener {
   virtual void handle_record_change(const StreamName& name, const StreamRecord& record,
                                     TimePoint now) = 0;
 
+  /// If `record` is live, its edge has told a local registrar that the session was accepted, which
+  /// may have been superseded since. If it has ended, so has every earlier session. Can be
+  /// repeated.
+  virtual void handle_broadcast_fact(const StreamName& /*name*/, const StreamRecord& /*record*/) {}
+
   /// The cell has ended a broadcast that had no session, or has stopped one.
   /// Called at the stream's root registrar.
   virtual void handle_orphan_end(const StreamName& /*name*/, const Epoch& /*epoch*/) {}

@@ -1,6 +1,7 @@
 #include "storage/storage.h"
 
 #include "storage/catalog/catalog_replica.h"
+#include "storage/events/event_service.h"
 #include "storage/evictor.h"
 #include "storage/media_info_loader.h"
 #include "storage/obsolete_metadata.h"
@@ -32,6 +33,7 @@ struct Storage::Components {
         selector(context),
         store(context, disk, std::bind_front(&Components::handle_extent_change, this), now),
         catalog(context, catalog_database, store, boot_id, now),
+        events(context, catalog.get_table(), boot_id, listener, now),
         scrubber(context, store, now),
         service(context, store, now),
         media_info_loader(context, store),
@@ -118,6 +120,8 @@ struct Storage::Components {
             now);
       case pb::Request::kCatalog:
         return catalog.handle_request(caller, request.catalog(), now);
+      case pb::Request::kEvents:
+        return events.handle_request(caller, request.events(), now);
       case pb::Request::kWriteChunk:
         return service.handle_write(caller, request.write_chunk(), attachment, now);
       case pb::Request::kReadChunk:
@@ -150,6 +154,7 @@ struct Storage::Components {
   StoreSelector selector;
   SegmentStore store;
   CatalogReplica catalog;
+  EventService events;
   Scrubber scrubber;
   StoreService service;
   MediaInfoLoader media_info_loader;
@@ -262,6 +267,10 @@ void Storage::cancel_request(RequestId request) {
   components_->replayer.cancel_request(request);
 }
 
+EventService& Storage::get_events() const {
+  return components_->events;
+}
+
 void Storage::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
   components_->context.rpc.handle_message(source, payload, now);
 }
@@ -274,6 +283,7 @@ void Storage::handle_network_change(TimePoint now) {
   const PeerTracker::Changes changes = context.peers.update_peers(now);
   context.rpc.handle_departures(changes.departed_nodes, now);
   components_->catalog.handle_network_change(now);
+  components_->events.handle_network_change(now);
   components_->repairer.handle_peer_changes(changes, now);
   components_->policies.handle_arrivals(changes.arrived_nodes, now);
   components_->unreachable_segments.handle_network_change(now);
@@ -325,6 +335,7 @@ StorageStatus Storage::get_status() const {
 void Storage::collect_metrics(MetricsSink& sink) const {
   components_->context.rpc.collect_metrics(sink);
   components_->catalog.collect_metrics(sink);
+  components_->events.collect_metrics(sink);
   components_->store.collect_metrics(sink);
   components_->service.collect_metrics(sink);
   components_->repairer.collect_metrics(sink);

@@ -15,6 +15,8 @@
 
 namespace zephyr {
 
+class EventService;
+
 enum class SegmentOutcome : uint8_t {
   /// Synced in two regions, and registered at a quorum.
   acknowledged,
@@ -145,6 +147,8 @@ class Storage {
                          TimePoint now);
   /// Ends the work for `request`, which then gets no answer, unless it has had one.
   void cancel_request(RequestId request);
+
+  [[nodiscard]] EventService& get_events() const;
 
   /// Receives `Service::storage`.
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);

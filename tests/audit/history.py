@@ -112,6 +112,7 @@ class History:
         self.hls_fetches: list[Event] = []
         self.edge_lists: list[Event] = []
         self.lags: list[Event] = []
+        self.event_pages: list[Event] = []
         # The confirmed stops, bans and revocations.
         self.moderations: list[Event] = []
         self.idle_intervals: list[Event] = []
@@ -139,6 +140,8 @@ class History:
             self.edge_lists.append(event)
         elif kind == "moderation":
             self.moderations.append(event)
+        elif kind == "event_page":
+            self.event_pages.append(event)
         elif kind == "lag":
             self.lags.append(event)
         elif kind == "durable_segments":

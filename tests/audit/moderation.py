@@ -11,6 +11,7 @@ from typing import Any
 from .broadcaster import Broadcaster
 from .carrier import Carrier
 from .deployment import ADMIN_PORT, Deployment
+from .event_client import EventClient
 from .native_viewer import NativeViewer
 from .stream_context import EdgeSelector, StreamContext
 from .workload import RECORD_SUFFIX, create_stream, record_lag
@@ -80,6 +81,7 @@ async def run_moderated_workload(
                 stream.publisher_protocols = tuple(p for p in protocols if p != "library")
                 tasks.create_task(Broadcaster(stream, tasks).run_sessions())
                 tasks.create_task(moderate_stream(stream))
+                tasks.create_task(EventClient(stream, "live").poll_events())
                 for viewer_id in [stream.allocate_id() for _ in range(VIEWER_COUNT)]:
                     stream.recorder.write_event("viewer_start", viewer=viewer_id, protocol="native")
                     tasks.create_task(NativeViewer(stream, viewer_id, True).watch_stream())

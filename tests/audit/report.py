@@ -17,6 +17,7 @@ from .check_broadcast_ends import check_broadcast_ends
 from .check_decode_only import check_decode_only_frames
 from .check_durability import check_durability, check_final_replay
 from .check_edge_lists import check_edge_lists
+from .check_events import check_events
 from .check_exclusivity import check_exclusivity
 from .check_moderation import check_moderation
 from .check_order import check_order
@@ -56,6 +57,7 @@ def check_history(
     yield from check_decode_only_frames(history)
     yield from check_exclusivity(history)
     yield from check_durability(history)
+    yield from check_events(history)
     yield from check_playlists(history)
     if is_complete:
         yield from check_final_replay(history)
@@ -96,6 +98,8 @@ def count_events(history: History) -> collections.Counter[str]:
     counts["confirmed_segments"] = len(history.confirmation_times)
     counts.update(f"confirmed/{request['action']}" for request in history.moderations)
     counts["stop_notices"] = sum(len(viewer.stop_notices) for viewer in history.viewers.values())
+    for page in history.event_pages:
+        counts.update(f"events/{page['reader']}/{event['type']}" for event in page["events"])
     counts["listings"] = len(history.listings)
     counts["playlists"] = sum(not playlist["error"] for playlist in history.playlists)
     counts["hls_frames"] = sum(len(fetch["frames"]) for fetch in history.hls_fetches)

@@ -8,8 +8,9 @@ from pathlib import Path
 
 import pytest
 
+from .check_events import check_events
 from .check_timing import Measurements
-from .history import History, has_edge_failed
+from .history import History, Session, has_edge_failed
 from .last_mile_probe import load_unscheduled_outages
 from .media import FrameType, create_payload, identify_payload
 from .record import Event, Recorder
@@ -490,3 +491,32 @@ def test_moderation_rules(
     viewers = (NATIVE_VIEWER, FLV_VIEWER)
     notices = [insert_event("stop_notice", notice_time, viewer=viewer) for viewer in viewers]
     assert find_rules(request, *notices) == {f"moderation/{rule}" for rule in expected_rules}
+
+
+@pytest.mark.parametrize(
+    "live_types, final_types, expected_rules",
+    [
+        ("started ended", "started ended", set()),
+        ("started started ended", "started ended", set()),
+        ("ended started", "started ended", {"event_out_of_order"}),
+        ("started ended ended-2", "started ended ended-2", {"event_out_of_order"}),
+        ("started ended", "started", {"lost_event"}),
+        ("started", "started ended", {"skipped_event"}),
+        ("", "", {"missing_start"}),
+    ],
+)
+def test_event_rules(live_types: str, final_types: str, expected_rules: set[str]) -> None:
+    def create_page(reader: str, ids: str) -> Event:
+        epoch = {"generation": 7, "start_nonce": "a"}
+        events = [
+            {"id": name, "type": "broadcast." + name.partition("-")[0], "time": 0, "epoch": epoch}
+            for name in ids.split()
+        ]
+        page = {"reader": reader, "events": events, "is_complete": True, "unix_time": 100}
+        return {"kind": "event_page", "time": 9.0} | page
+
+    history = History([create_page("live", live_types), create_page("final", final_types)], [])
+    history.accepted_sessions = [
+        Session(1, "native", "tcp", "a", "start", 0.0, 1.0, epoch=[7, 10, 1, 0], send_times=[5.0])
+    ]
+    assert {violation.rule for violation in check_events(history)} == expected_rules

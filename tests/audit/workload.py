@@ -12,6 +12,7 @@ from .admin_client import poll_durable_segments
 from .broadcaster import Broadcaster
 from .deployment import Deployment
 from .edge_list_client import poll_edge_lists
+from .event_client import EventClient
 from .flv_viewers import watch_tags
 from .history import NATIVE_VIEWER_PROTOCOLS, get_key
 from .hls_client import HlsClient
@@ -114,6 +115,7 @@ async def run_workload(
             for stream in streams:
                 stream.recorder.write_event("start", unix_time=time.time())
                 tasks.create_task(Broadcaster(stream, tasks, fault_times).run_sessions())
+                tasks.create_task(EventClient(stream, "live").poll_events())
                 for protocol in viewer_protocols:
                     tasks.create_task(run_viewers(stream, protocol))
                 if stream.is_recorded:
@@ -122,6 +124,12 @@ async def run_workload(
                     tasks.create_task(HlsClient(stream, is_final=False).follow_playlists())
     for stream in streams:
         stream.recorder.end_record()
+
+
+async def read_final_events(stream: StreamContext, directory: Path) -> None:
+    pages = list(read_events(directory / (stream.name + RECORD_SUFFIX), "event_page"))
+    await EventClient(stream, "final").read_to_end()
+    await EventClient(stream, "live", pages[-1]["cursor"] if pages else "").read_to_end()
 
 
 async def run_final_replay(
@@ -145,6 +153,7 @@ async def run_final_replay(
                 tasks.create_task(client.fetch_segments(iter(keys)))
             else:
                 tasks.create_task(client.fetch_all_segments())
+                tasks.create_task(read_final_events(stream, directory))
                 if stream.is_recorded:
                     tasks.create_task(HlsClient(stream, is_final=True).fetch_ended_playlist())
     for stream in streams:

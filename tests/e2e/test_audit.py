@@ -46,7 +46,7 @@ def test_promises_hold_under_random_faults(zephyr_binary, host_stall_probe, tmp_
         *count_names, "frames/native", "frames/flv", "frames/library", "received_audio_frames",
         "accepted/library", "playlists", "hls_frames",
         "faults/stale_disk", "faults/lost_disk", "faults/pause", "faults/kill",
-        "faults/link_removal",
+        "faults/link_removal", "events/live/broadcast.started", "events/final/broadcast.ended",
     ):
         assert counts[name] > 0, f"the run has no {name}: {counts}"
     assert counts["confirmed_segments"] > counts["acknowledged_segments"]
@@ -75,7 +75,7 @@ def test_stops_bans_and_revocations_hold_under_random_faults(
     for name in (
         "confirmed/stop", "confirmed/ban", "confirmed/revocation", "stop_notices",
         "accepted/native", "accepted/rtmp", "accepted/srt", "fetched_segments/final",
-        "faults/stale_disk",
+        "faults/stale_disk", "events/live/broadcast.ended", "events/final/recording.completed",
     ):
         assert counts[name] > 0, f"the run has no {name}: {counts}"
 

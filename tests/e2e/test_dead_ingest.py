@@ -48,4 +48,5 @@ def test_survivors_end_the_broadcast_and_post_one_event(
     restarted = deployment.start_node("sin", *webhook)
     deployment.wait_until_connected()
     assert read_registrar_state(restarted) == "ended"
-    assert receiver.list_events("session.ended") == [start_event | {"type": "session.ended"}]
+    [end_event] = receiver.list_events("session.ended")
+    assert (end_event["stream"], end_event["epoch"]) == (STREAM, start_event["epoch"])

@@ -40,9 +40,9 @@ std::optional<Duration> StorageCluster::Node::find_path_delay(SiteId id) const {
 void StorageCluster::Node::send_message(NodeId destination, Service, Bytes payload,
                                         const SendOptions&, TimePoint now) {
   ASSERT_LE(payload.size(), max_message_bytes);
+  ByteReader reader(payload);
+  auto envelope = parse_message<proto::storage::Envelope>(reader.read_length_prefixed()).value();
   if (cluster.edit_envelope) {
-    ByteReader reader(payload);
-    auto envelope = parse_message<proto::storage::Envelope>(reader.read_length_prefixed()).value();
     cluster.edit_envelope(envelope);
     Bytes edited_payload;
     ByteWriter writer(edited_payload);
@@ -50,7 +50,9 @@ void StorageCluster::Node::send_message(NodeId destination, Service, Bytes paylo
     writer.write_bytes(reader.get_remaining());
     payload = std::move(edited_payload);
   }
-  cluster.sent_bytes += payload.size();
+  if (!envelope.request().has_events() && !envelope.response().has_events()) {
+    cluster.sent_bytes += payload.size();
+  }
   const size_t peer_site = std::to_underlying(destination.site);
   const std::optional<Duration> extra_delay =
       cluster.filter ? cluster.filter(site, peer_site) : 0ms;

@@ -124,6 +124,7 @@ class StorageCluster {
   bool allows_partial = false;
   /// For a test that skips indexes: `missing_segments` omits the ids that were never uploaded.
   bool ignores_skipped_indexes = false;
+  /// Without the periodic comparison of the event logs.
   uint64_t sent_bytes = 0;
   double loss_ratio = 0;
   double duplicate_ratio = 0;

@@ -8,17 +8,7 @@ namespace zephyr {
 namespace {
 
 std::string get_reason_name(GapReason reason) {
-  switch (reason) {
-    case GapReason::expired:
-      return "expired";
-    case GapReason::overload:
-      return "overload";
-    case GapReason::slow_viewer:
-      return "slow_viewer";
-    case GapReason::failover:
-      return "failover";
-  }
-  return "unknown";
+  return gap_reason_names.at(std::to_underlying(reason));
 }
 
 Bytes serialize_record(Codec codec, ByteSpan record) {

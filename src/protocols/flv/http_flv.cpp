@@ -38,6 +38,7 @@ class HttpFlvViewer final : public FlvFileEncoder,
       return std::unexpected(subscription.error());
     }
     subscription_ = std::move(*subscription);
+    connection.get_worker().record_view(*subscription_, "http_flv", token);
     revocation_watch_ = connection.get_worker().get_authorizer().get_revocations().watch_credential(
         token, [&connection] { connection.close_socket(); });
     return {};

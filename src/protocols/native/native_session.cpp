@@ -338,6 +338,8 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
     return make_refusal(CloseReason::unavailable, subscription.error().message);
   }
   viewer->subscription = std::move(*subscription);
+  worker_.record_view(*viewer->subscription, connection_ == nullptr ? "native_udp" : "native_tcp",
+                      *credential);
   viewer->revocation_watch =
       worker_.get_authorizer().get_revocations().watch_credential(*credential, [this, channel] {
         send_closed(channel, CloseReason::rejected, std::string(revoked_token_message));

@@ -277,7 +277,7 @@ class RtmpConnection final : public ConnectionHandler {
       close_with_error("NetStream.Play.Failed", result.error().message);
       return;
     }
-    auto viewer = RtmpViewer::start_playback(connection_, address.name);
+    auto viewer = RtmpViewer::start_playback(connection_, address.name, address.token);
     if (!viewer) {
       refuse_with_redirect("NetStream.Play.Failed", viewer.error().message);
       return;

@@ -13,13 +13,15 @@ RtmpMessageHeader make_header(FlvTagType type, uint32_t timestamp_ms) {
 }  // namespace
 
 Result<std::unique_ptr<RtmpViewer>> RtmpViewer::start_playback(Connection& connection,
-                                                               const StreamName& name) {
+                                                               const StreamName& name,
+                                                               std::string_view token) {
   auto viewer = std::make_unique<RtmpViewer>(&connection);
   auto subscription = connection.get_worker().open_subscription(connection, name, *viewer);
   if (!subscription) {
     return std::unexpected(subscription.error());
   }
   viewer->subscription_ = std::move(*subscription);
+  connection.get_worker().record_view(*viewer->subscription_, "rtmp", token);
   connection.send_bytes(
       serialize_rtmp_user_event(RtmpUserEvent::stream_begin, rtmp_media_stream_id));
   connection.send_bytes(serialize_rtmp_status(

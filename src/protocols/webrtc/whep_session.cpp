@@ -52,6 +52,7 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
     has_connected_ = true;
     get_worker().restart_subscription(subscription_, *this, sender_,
                                       {.prefers_low_delay = get_request().prefers_low_delay});
+    get_worker().record_view(*subscription_, "whep", get_request().viewer_credential);
   }
 
   void close_target(const std::string& reason) override { close_session(reason); }

@@ -218,6 +218,9 @@ class NodeCore final : BackboneListener,
   void handle_publisher_closed(PublisherClosed event, TimePoint now) override;
   void handle_record_change(const StreamName& name, const StreamRecord& record,
                             TimePoint now) override;
+  void handle_broadcast_fact(const StreamName& name, const StreamRecord& record) override {
+    storage_.add_broadcast_fact(name, record);
+  }
   void handle_orphan_end(const StreamName& name, const Epoch& epoch) override {
     events_.handle_publication_event({PublicationEventType::ended, name, epoch});
   }

@@ -2,6 +2,7 @@
 
 #include "forwarding/storage_port.h"
 #include "session/entry_table.h"
+#include "storage/events/event_service.h"
 
 namespace zephyr {
 namespace {
@@ -181,6 +182,10 @@ void StorageActor::execute_command(const QueuePosition& command, TimePoint /*now
 
 void StorageActor::execute_command(const SessionRecordChanged& command, TimePoint /*now*/) {
   merge_session({command.name, command.record, find_boot_id(command.record.ingest_node)});
+}
+
+void StorageActor::execute_command(const BroadcastFact& command, TimePoint now) {
+  get_events().add_broadcast_fact(command.name, command.record, now);
 }
 
 void StorageActor::merge_session(const OpenSession& update) {

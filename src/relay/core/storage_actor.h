@@ -34,6 +34,7 @@ class StorageActor final : StorageListener, KeyValueStore {
   [[nodiscard]] const std::vector<HeldSession>& get_restored_sessions() const {
     return storage_.get_restored_sessions();
   }
+  [[nodiscard]] EventService& get_events() const { return storage_.get_events(); }
   /// As last sent to the control part.
   [[nodiscard]] const StorageState& get_state() const { return state_; }
   void collect_metrics(MetricsSink& sink) const;
@@ -72,6 +73,7 @@ class StorageActor final : StorageListener, KeyValueStore {
   void execute_command(const MetadataCompletion& command, TimePoint now);
   void execute_command(const QueuePosition& command, TimePoint now);
   void execute_command(const SessionRecordChanged& command, TimePoint now);
+  void execute_command(const BroadcastFact& command, TimePoint now);
 
   [[nodiscard]] StorageState read_state() const;
   void flush_events();

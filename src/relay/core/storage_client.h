@@ -59,6 +59,9 @@ class StorageClient {
   void handle_record_change(const StreamName& name, const StreamRecord& record) {
     queue_command(SessionRecordChanged{name, record});
   }
+  void add_broadcast_fact(const StreamName& name, const StreamRecord& record) {
+    queue_command(BroadcastFact{name, record});
+  }
 
   /// Delivers the actor's events, and passes on the commands that are due.
   void advance_time(TimePoint now);

@@ -60,11 +60,17 @@ struct SessionRecordChanged {
   StreamRecord record;
 };
 
+/// See `SessionListener::handle_broadcast_fact`.
+struct BroadcastFact {
+  StreamName name;
+  StreamRecord record;
+};
+
 using StorageCommand =
     std::variant<StartRecording, PublishFrame, HoldFrame, ResolveHeldFrames, SpoolUnclaimedFrame,
                  FinishUnclaimedFrames, UploadSegment, StopRecording, AbandonSegments, ListSegments,
                  FetchSegment, CancelRequest, ReceivedMessage, NetworkSnapshot, MetadataCompletion,
-                 QueuePosition, SessionRecordChanged>;
+                 QueuePosition, SessionRecordChanged, BroadcastFact>;
 
 struct SegmentOutcomeReported {
   StreamName name;

@@ -32,6 +32,7 @@ class CatalogReplica {
   /// A shard does not vote yet, and needs no absent member to get there.
   [[nodiscard]] bool is_catching_up() const { return recovery_.is_catching_up(); }
   [[nodiscard]] uint64_t get_entry_count() const { return table_.get_entry_count(); }
+  [[nodiscard]] CatalogTable& get_table() { return table_; }
   void collect_metrics(MetricsSink& sink) const;
 
  private:

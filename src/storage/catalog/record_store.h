@@ -106,6 +106,9 @@ class RecordStore {
   /// Set if this object has changed the count.
   [[nodiscard]] std::optional<uint64_t> get_new_entry_count() const { return new_entry_count_; }
 
+  /// For the other tables of the database.
+  [[nodiscard]] WriteBuffer& get_buffer() const { return buffer_; }
+
  private:
   /// The value of a part before a merge; empty if it does not exist.
   struct StoredPart {

@@ -25,22 +25,27 @@ ShardMap::ShardMap(const Topology& topology) : cells_(topology) {
   for (const SiteSpec& site : topology.sites) {
     sites.insert(site.id);
   }
+  const auto widen_members = [&](const std::vector<NodeId>& nodes) {
+    HolderSet members;
+    members.insert_all(nodes);
+    for (const SiteId site : sites) {
+      if (members.size() < min_member_count &&
+          std::ranges::count(members, site, &NodeId::site) == 0) {
+        members.insert({site, 0});
+      }
+    }
+    return members;
+  };
   for (const CellSpec& cell : cells_.get_cells()) {
+    event_members_[cell.region] = widen_members(cell.members);
     const std::vector<std::vector<NodeId>> placement = place_catalog_shards(topology, cell);
     // The shard count is a power of two.
     const uint64_t last_offset = UINT64_MAX / placement.size();
     uint64_t first_stream = 0;
     for (const std::vector<NodeId>& nodes : placement) {
-      HolderSet& members =
-          shards_[{cell.region, StreamId{first_stream}, StreamId{first_stream + last_offset}}];
+      shards_[{cell.region, StreamId{first_stream}, StreamId{first_stream + last_offset}}] =
+          widen_members(nodes);
       first_stream += last_offset + 1;
-      members.insert_all(nodes);
-      for (const SiteId site : sites) {
-        if (members.size() < min_member_count &&
-            std::ranges::count(members, site, &NodeId::site) == 0) {
-          members.insert({site, 0});
-        }
-      }
     }
   }
 }

@@ -53,6 +53,10 @@ class ShardMap {
   }
   [[nodiscard]] const CellMap& get_cells() const { return cells_; }
   [[nodiscard]] const std::map<ShardId, HolderSet>& get_shards() const { return shards_; }
+  /// By region: the holders of its event log, which are its cell's members, widened likewise.
+  [[nodiscard]] const std::map<std::string, HolderSet>& get_event_members() const {
+    return event_members_;
+  }
   /// Two maps with the same digest and shards assign each name to the same one.
   [[nodiscard]] uint64_t get_region_digest() const { return cells_.get_region_digest(); }
 
@@ -62,6 +66,7 @@ class ShardMap {
 
   CellMap cells_;
   std::map<ShardId, HolderSet> shards_;
+  std::map<std::string, HolderSet> event_members_;
 };
 
 }  // namespace zephyr::storage

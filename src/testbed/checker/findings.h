@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/view_record.h"
 #include "testbed/checker/link_cost.h"
 #include "testbed/checker/pair_latency.h"
 #include "testbed/checker/view_figures.h"
@@ -18,9 +19,6 @@ enum class Promise : uint8_t { order, deadline, single_publisher, durability, st
 
 inline constexpr std::array<std::string_view, 5> promise_names{
     "order", "deadline", "single_publisher", "durability", "stall"};
-
-/// In the order of `GapReason`.
-inline constexpr std::array gap_reason_names{"expired", "overload", "slow_viewer", "failover"};
 
 struct Violation {
   Duration time{};

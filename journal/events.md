@@ -1,0 +1,46 @@
+# Events that survive the backend and a site
+
+## Problem
+
+Webhooks were held in an edge's memory and tried for 4 s. A 15 s outage of the backend lost them, a dead edge sent no end, and a reconnect looked like a new start.
+The target: at least once, in order for each stream, one start and one end id for each broadcast, across 24 h and the loss of a site. At 250,000 streams of 10 minutes that is about 1,250 events per second.
+
+## Options
+
+Only the last was built; the others were rejected on paper.
+
+| Option | Verdict |
+| --- | --- |
+| A consensus log for each cell | One order and a trivial cursor, but a second replication protocol with a leader and reconfiguration. A total order is more than anyone needs. |
+| The edge commits its events to a quorum, like catalog entries | The edge is dead when the most important event is due. |
+| Events as values of the catalog's records | Those merge and catch up already, but they are keyed by stream, so "everything after this cursor" would scan them all. |
+| One log ordered by time, read up to a settled watermark | A late write behind the watermark is never delivered, and a wrong clock makes one. |
+| **Each member derives the events from its registrar, with ids that depend only on the broadcast** | The registrars' quorum has decided the facts. A log is copied with the request that serves the API, and a duplicate is dropped by its id. |
+
+Session and segment events stay with their node, on its disk. Replicating them would cost 125,000 events per second for segments alone, and receivers rely on getting `session.closed` from an edge that is cut off.
+
+The new types are not posted by default, because a receiver that follows the earlier documentation may fail at an unknown type, and a failed batch now blocks the later ones.
+
+## What the design had to cover
+
+| Case | Answer |
+| --- | --- |
+| A member sees generation 9 and has missed 8 | A round first reads a read quorum's logs and unlogged facts. |
+| A recovering registrar merges millions of ended entries | A start is derived only from an edge's own statement, never from a merged entry. |
+| A native publisher returns after the orphan timeout | No timeout can be final while tickets stay valid. A second start id would break "exactly one", and silence would leave the backend wrong; so there are two further types. |
+| A crash or a restore loses the end of a log | A position names the boot that wrote it, and is cut at the first number of the next boot. |
+| A member with an empty disk has the lowest id | It would post 36 h of events again. So the member that posts keeps that role. |
+| A member copies events whose ids the others have erased | It copies only those of up to 36 h. The first version judged that by the event's wall time, and the random fault test, whose clocks differ by up to 1,000 h, lost events in 2 of 6 seeds. Ages now count in uptime. |
+| `recording.completed` from a listing | A listing seals and commits positions, which would make a returning publisher's segments late although nobody watches. The event only reads the catalog. |
+
+## Measurements
+
+`benchmarks/events.py scenarios/small.toml`, one run each on 24 cores of a machine with a load average of about 100. The streams start as fast as the registrars accept them. No webhook event was repeated.
+
+| Streams | From an acceptance to its webhook | From the last acceptance to the last webhook | Reading the whole list |
+| --- | --- | --- | --- |
+| 1 | 0.04 to 0.19 s | | 0.02 s |
+| 100,000 | | 2.8 s | 5.2 to 6.0 s |
+| 250,000 | | 1.1 s | 14.7 to 16.6 s |
+
+A reader gets about 16,000 events per second, since a page of a cell has at most 1,000 and takes a round trip. So a backlog of 24 h at 1,250 per second takes two hours. A log of that size, and an outage of that length, have not been run.

@@ -1,0 +1,179 @@
+#include "storage/events/broadcast_monitor.h"
+
+#include "storage/session_lookup.h"
+#include "wire/segment_format.h"
+
+namespace zephyr::storage {
+namespace {
+
+constexpr Duration monitor_scan_interval = 1s;
+/// For each scan: 62,500 open broadcasts take half a minute.
+constexpr size_t max_scanned_open_count = 2000;
+constexpr size_t max_scanned_recording_count = 20'000;
+constexpr size_t max_monitor_read_count = 1000;
+/// Exceeds the orphan timeout, so that the registrars report an ordinary end first.
+constexpr Duration min_suspicion_duration = 20s;
+/// A suspicion of this age is of a broadcast that has ended.
+constexpr Duration max_suspicion_duration = 10min;
+/// The delay between two checks of a recording doubles up to this check, about 32 s after the end.
+/// From then on the recording counts as complete without a seal: its edge or publisher is gone.
+constexpr uint32_t last_seal_check = 6;
+/// Until this check, only the stream's root registrar reads the catalog.
+constexpr uint32_t first_shared_check = 4;
+
+struct LogScan {
+  std::vector<event_pb::Event> openings;
+  std::vector<std::pair<std::string, event_pb::PendingRecording>> due_recordings;
+  std::string next_open_key;
+  std::string next_recording_key;
+};
+
+LogScan scan_indexes(EventLog& log, const std::string& open_key, const std::string& recording_key,
+                     size_t max_due_count) {
+  LogScan scan;
+  log.scan_values<event_pb::Event>(EventLog::Table::open_broadcasts, open_key,
+                                   [&](std::string_view key, event_pb::Event& opening) {
+                                     if (scan.openings.size() == max_scanned_open_count) {
+                                       scan.next_open_key = key;
+                                       return false;
+                                     }
+                                     scan.openings.push_back(std::move(opening));
+                                     return true;
+                                   });
+  size_t scanned_count = 0;
+  log.scan_values<event_pb::PendingRecording>(
+      EventLog::Table::pending_recordings, recording_key,
+      [&](std::string_view key, event_pb::PendingRecording& pending) {
+        if (scan.due_recordings.size() == max_due_count ||
+            ++scanned_count > max_scanned_recording_count) {
+          scan.next_recording_key = key;
+          return false;
+        }
+        if (Duration(pending.check_uptime_us()) <= log.get_uptime()) {
+          scan.due_recordings.emplace_back(key, std::move(pending));
+        }
+        return true;
+      });
+  for (auto& [key, pending] : scan.due_recordings) {
+    pending.set_check_count(pending.check_count() + 1);
+    const Duration delay =
+        first_recording_check_delay * (1 << std::min(pending.check_count(), last_seal_check));
+    pending.set_check_uptime_us((log.get_uptime() + delay).count());
+    log.write_value(EventLog::Table::pending_recordings, key, pending);
+  }
+  return scan;
+}
+
+}  // namespace
+
+BroadcastMonitor::BroadcastMonitor(StorageContext& context, EventReplica& replica,
+                                   const StorageListener& listener, TimePoint now)
+    : context_(context), replica_(replica), listener_(listener) {
+  scan_log(now);
+}
+
+void BroadcastMonitor::scan_log(TimePoint now) {
+  const auto handle_scan = [this](std::optional<LogScan> scan, TimePoint time) {
+    context_.timers.schedule_timer(time + monitor_scan_interval,
+                                   std::bind_front(&BroadcastMonitor::scan_log, this));
+    if (!scan) {
+      return;
+    }
+    next_open_key_ = scan->next_open_key;
+    next_recording_key_ = scan->next_recording_key;
+    for (const auto& [key, pending] : scan->due_recordings) {
+      check_recording(key, pending, time);
+    }
+    for (const event_pb::Event& opening : scan->openings) {
+      check_open_broadcast(opening, time);
+    }
+    absl::erase_if(suspicion_times_,
+                   [&](const auto& item) { return time - item.second > max_suspicion_duration; });
+  };
+  if (!replica_.is_recovered()) {
+    handle_scan(std::nullopt, now);
+    return;
+  }
+  replica_.get_table().start_transaction(
+      [open_key = next_open_key_, recording_key = next_recording_key_,
+       max_due_count = max_monitor_read_count -
+                       std::min(active_read_count_, max_monitor_read_count)](EventLog& log) {
+        return scan_indexes(log, open_key, recording_key, max_due_count);
+      },
+      handle_scan, now);
+}
+
+void BroadcastMonitor::check_open_broadcast(const event_pb::Event& opening, TimePoint now) {
+  const StreamName name = StreamName::parse(opening.stream()).value();
+  const CellSpec& cell = context_.cells.get_home_cell(name);
+  const uint64_t generation = opening.epoch().generation();
+  // A shard can have members that are no registrars, and a name can have moved to another cell.
+  if (listener_.find_live_generation(name.get_id(), name.get_text(), now) == generation ||
+      (cell.region == replica_.get_table().get_name() &&
+       !is_cell_member(cell, context_.view.get_local_node()))) {
+    suspicion_times_.erase(opening.stream());
+    return;
+  }
+  const auto suspicion = suspicion_times_.try_emplace(opening.stream(), now).first;
+  if (now - suspicion->second < min_suspicion_duration ||
+      active_read_count_ >= max_monitor_read_count) {
+    return;
+  }
+  suspicion_times_.erase(suspicion);
+  ++active_read_count_;
+  auto handle_lookup = [this, generation, fact = opening](const SessionLookup& lookup,
+                                                          TimePoint time) mutable {
+    --active_read_count_;
+    if (lookup.has_quorum && lookup.live_generation != generation) {
+      fact.set_type(event_pb::BROADCAST_ENDED);
+      fact.set_time_us(get_wall_time_us(context_, time));
+      replica_.add_fact(fact, time);
+    }
+  };
+  look_up_session(context_, name, std::move(handle_lookup), now);
+}
+
+void BroadcastMonitor::check_recording(const std::string& key,
+                                       const event_pb::PendingRecording& pending, TimePoint now) {
+  const StreamName name = StreamName::parse(pending.end().stream()).value();
+  if (pending.check_count() < first_shared_check &&
+      context_.cells.find_root(name, context_.view) != context_.view.get_local_node()) {
+    return;
+  }
+  const uint64_t generation = pending.end().epoch().generation();
+  const auto handle_read = [this, key, pending, generation](const CatalogRead& read,
+                                                            TimePoint time) {
+    --active_read_count_;
+    const auto broadcast = read.record.broadcasts.find(generation);
+    const bool is_sealed = broadcast != read.record.broadcasts.end() && broadcast->second.is_sealed;
+    if (!read.has_quorum || (!is_sealed && pending.check_count() < last_seal_check)) {
+      return;
+    }
+    event_pb::Event fact = pending.end();
+    fact.set_type(event_pb::RECORDING_COMPLETED);
+    fact.set_time_us(get_wall_time_us(context_, time));
+    for (const auto& [id, entry] : read.record.entries) {
+      if (entry.has_bytes() && id.generation == generation && !read.record.is_trimmed(id) &&
+          !(is_incomplete_id(id) && read.record.entries.contains(get_complete_id(id)))) {
+        fact.set_segment_count(fact.segment_count() + 1);
+        fact.set_duration_us(fact.duration_us() + entry.duration.count());
+      }
+    }
+    if (fact.segment_count() > 0) {
+      replica_.add_fact(fact, time);
+      return;
+    }
+    replica_.get_table().start_transaction(
+        [key](EventLog& log) {
+          log.erase_value(EventLog::Table::pending_recordings, key);
+          return true;
+        },
+        [](std::optional<bool>, TimePoint) {}, time);
+  };
+  ++active_read_count_;
+  context_.catalog.read_range(
+      name, {get_first_id(name.get_id(), generation), get_first_id(name.get_id(), generation + 1)},
+      handle_read, now);
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,301 @@
+#include "storage/events/event_replica.h"
+
+#include <absl/container/btree_set.h>
+
+namespace zephyr::storage {
+namespace {
+
+/// Without facts, a round only copies what this member has missed, and the webhook's position.
+constexpr Duration idle_round_interval = 2s;
+/// Facts that arrive within this time share a round.
+constexpr Duration fact_batch_delay = 20ms;
+/// With names of the maximum length, they fit in one message beside a page.
+constexpr size_t max_round_fact_count = 600;
+constexpr size_t max_unlogged_fact_count = 1'000'000;
+/// Below the retention, so that no member restores an event whose id the others have erased.
+constexpr Duration max_copied_event_age = 36h;
+
+void copy_page(EventLog& log, const event_pb::Page& page, const HolderSet& members) {
+  for (const event_pb::Event& event : page.events()) {
+    if (event.age_s() <= max_copied_event_age / 1s && is_valid_shard_event(event)) {
+      copy_event(log, event);
+    }
+  }
+  EventPositions& positions = *log.get_head().mutable_peer_positions();
+  positions.erase(std::remove_if(positions.begin(), positions.end(),
+                                 [&](const event_pb::Position& position) {
+                                   return !members.contains(unpack_node_id(position.node()));
+                                 }),
+                  positions.end());
+  const auto position =
+      std::ranges::find(positions, page.position().node(), &event_pb::Position::node);
+  *(position == positions.end() ? positions.Add() : &*position) = page.position();
+}
+
+}  // namespace
+
+EventReplica::EventReplica(StorageContext& context, EventTable table, TimePoint now)
+    : context_(context),
+      table_(std::move(table)),
+      webhooks_(context, table_, /*erases_delivered_events=*/false) {
+  webhooks_.set_enabled(false);
+  schedule_tick(now);
+}
+
+HolderSet EventReplica::get_members() const {
+  const auto& shards = context_.catalog.get_shard_map().get_event_members();
+  const auto shard = shards.find(table_.get_name());
+  return shard != shards.end() && shard->second.contains(context_.view.get_local_node())
+             ? shard->second
+             : HolderSet();
+}
+
+bool EventReplica::is_recovered() const {
+  return is_recovered_ && run_id_ == table_.get_run_id() && !get_members().empty();
+}
+
+void EventReplica::add_fact(const event_pb::Event& fact, TimePoint now) {
+  if (facts_.size() >= max_unlogged_fact_count) {
+    ++overflow_count_;
+    return;
+  }
+  facts_.try_emplace(get_fact_key(fact), fact);
+  if (phase_ == Phase::idle) {
+    schedule_tick(now + fact_batch_delay);
+  }
+}
+
+void EventReplica::schedule_tick(TimePoint time) {
+  if (time < timer_.first) {
+    context_.timers.cancel_timer(timer_);
+    timer_ =
+        context_.timers.schedule_timer(time, std::bind_front(&EventReplica::handle_tick, this));
+  }
+}
+
+void EventReplica::handle_tick(TimePoint now) {
+  timer_.first = never;
+  const HolderSet members = get_members();
+  if (std::exchange(run_id_, table_.get_run_id()) != table_.get_run_id() || members.empty()) {
+    is_recovered_ = false;
+    webhooks_.set_enabled(false);
+    for (auto& [node, peer] : peers_) {
+      peer.completed_round = 0;
+    }
+  }
+  for (const auto& [node, peer] : peers_) {
+    if (!members.contains(node)) {
+      webhooks_.set_peer_status(node, {});
+    }
+  }
+  if (members.empty()) {
+    facts_.clear();
+    return;
+  }
+  schedule_tick(now + idle_round_interval);
+  // A member that is catching up asks every peer again, since that may have recovered.
+  if (phase_ == Phase::idle || (phase_ == Phase::pulling && round_facts_.empty())) {
+    start_round();
+  }
+  for (const NodeId node : members) {
+    start_pull(node, now);
+  }
+  try_finish_round(now);
+}
+
+void EventReplica::start_round() {
+  ++round_;
+  phase_ = Phase::pulling;
+  auto fact = facts_.lower_bound({last_stream_ + '\0', {}, {}});
+  for (fact = fact == facts_.end() ? facts_.begin() : fact;
+       is_recovered_ && fact != facts_.end() && round_facts_.size() < max_round_fact_count;
+       ++fact) {
+    round_facts_.insert(*fact);
+    last_stream_ = fact->second.stream();
+  }
+  if (fact == facts_.end()) {
+    last_stream_.clear();
+  }
+}
+
+void EventReplica::start_pull(NodeId node, TimePoint now) {
+  if (node == context_.view.get_local_node() || !get_members().contains(node)) {
+    return;
+  }
+  Peer& peer = peers_[node];
+  if (!context_.view.find_node_status(node)) {
+    webhooks_.set_peer_status(node, {});
+    return;
+  }
+  if ((peer.completed_round == round_ && peer.is_recovered) ||
+      std::exchange(peer.is_pulling, true)) {
+    return;
+  }
+  table_.start_transaction(
+      [node](EventLog& log) {
+        const event_pb::Position* position = find_position(log.get_head().peer_positions(), node);
+        return position == nullptr ? event_pb::Position() : *position;
+      },
+      [this, node](const std::optional<event_pb::Position>& position, TimePoint time) {
+        if (position) {
+          send_pull(node, *position, time);
+        } else {
+          peers_.at(node).is_pulling = false;
+        }
+      },
+      now);
+}
+
+void EventReplica::send_pull(NodeId node, const event_pb::Position& position, TimePoint now) {
+  pb::Request request;
+  event_pb::Request& pull = *request.mutable_events();
+  pull.set_region(table_.get_name());
+  *pull.mutable_position() = position;
+  pull.set_limit(EventLog::max_page_event_count);
+  pull.set_is_from_member(true);
+  for (const auto& [key, fact] : round_facts_) {
+    *pull.add_facts() = fact;
+  }
+  const auto handle_reply = [this, node, round = round_, run_id = table_.get_run_id()](
+                                const Reply& reply, TimePoint time) {
+    // After a loss of the database, the page does not continue the log.
+    handle_pull_reply(node, round, run_id == table_.get_run_id() ? reply : Reply(), time);
+  };
+  context_.rpc.start_call(node, std::move(request), {}, {}, handle_reply, now);
+}
+
+void EventReplica::handle_pull_reply(NodeId node, uint64_t round, const Reply& reply,
+                                     TimePoint now) {
+  const auto response = std::make_shared<const event_pb::Response>(reply.response.events());
+  webhooks_.set_peer_status(node, response->webhook());
+  if (!reply.is_ok() || response->page().position().node() != pack_node_id(node)) {
+    peers_.at(node).is_pulling = false;
+    webhooks_.deliver_events(now);
+    return;
+  }
+  const auto continue_pull = [this, node, round, response](std::optional<bool> result,
+                                                           TimePoint time) {
+    Peer& peer = peers_.at(node);
+    peer.is_pulling = false;
+    if (!result) {
+      return;
+    }
+    if (response->page().is_last()) {
+      peer.completed_round = round;
+      peer.is_recovered = response->is_recovered();
+    }
+    for (const event_pb::Event& fact : response->facts()) {
+      if (round == round_ && phase_ == Phase::pulling && is_valid_shard_event(fact)) {
+        earlier_facts_.try_emplace(get_fact_key(fact), fact);
+      }
+    }
+    if (peer.completed_round != round_ || !response->page().is_last()) {
+      start_pull(node, time);
+    }
+    try_finish_round(time);
+    webhooks_.deliver_events(time);
+  };
+  table_.start_transaction(
+      [response, members = get_members()](EventLog& log) {
+        copy_page(log, response->page(), members);
+        return true;
+      },
+      continue_pull, now);
+}
+
+void EventReplica::try_finish_round(TimePoint now) {
+  const HolderSet members = get_members();
+  if (phase_ != Phase::pulling || members.empty() || run_id_ != table_.get_run_id()) {
+    return;
+  }
+  size_t answer_count = 0;
+  size_t vote_count = is_recovered_ ? 1 : 0;
+  for (const auto& [node, peer] : peers_) {
+    if (members.contains(node) && peer.completed_round == round_) {
+      ++answer_count;
+      vote_count += peer.is_recovered ? 1 : 0;
+    }
+  }
+  if (vote_count < get_read_quorum_size(members.size()) && answer_count + 1 < members.size()) {
+    return;
+  }
+  is_recovered_ = true;
+  webhooks_.set_enabled(true);
+  phase_ = Phase::logging;
+  const auto finish_round = [this](std::optional<bool> result, TimePoint time) {
+    phase_ = Phase::idle;
+    for (const auto& [key, fact] : std::exchange(round_facts_, {})) {
+      if (result) {
+        facts_.erase(key);
+      }
+    }
+    if (result && !facts_.empty()) {
+      schedule_tick(time);
+    }
+    webhooks_.deliver_events(time);
+  };
+  if (round_facts_.empty()) {
+    finish_round(true, now);
+    return;
+  }
+  context_.uptime.ensure_checkpoint(now);
+  Facts facts = std::exchange(earlier_facts_, {});
+  facts.insert(round_facts_.begin(), round_facts_.end());
+  table_.start_transaction(
+      [facts = std::move(facts)](EventLog& log) {
+        for (const auto& [key, fact] : facts) {
+          apply_fact(log, fact);
+        }
+        return true;
+      },
+      finish_round, now);
+}
+
+void EventReplica::handle_request(const Caller& caller, const event_pb::Request& request,
+                                  TimePoint now) {
+  if (request.is_from_member() ? get_members().empty() : !is_recovered()) {
+    context_.rpc.send_status(caller, pb::STATUS_UNAVAILABLE, now);
+    return;
+  }
+  pb::Response response;
+  event_pb::Response& result = *response.mutable_events();
+  result.set_is_recovered(is_recovered());
+  *result.mutable_webhook() = webhooks_.get_status();
+  absl::btree_set<FactKey> known_keys;
+  for (event_pb::Event fact : request.facts()) {
+    const FactKey key = get_fact_key(fact);
+    for (auto other = facts_.lower_bound({fact.stream(), {}, {}});
+         other != facts_.end() && other->first < key &&
+         std::cmp_less(result.facts_size(), max_round_fact_count);
+         ++other) {
+      if (known_keys.insert(other->first).second) {
+        *result.add_facts() = other->second;
+      }
+    }
+    known_keys.insert(key);
+    if (!fact.is_adopted() && is_valid_shard_event(fact)) {
+      fact.set_is_adopted(true);
+      add_fact(fact, now);
+    }
+  }
+  const auto read_log = [position = request.position(), limit = request.limit(),
+                         requires_position = request.requires_position()](EventLog& log) {
+    const std::optional<uint64_t> sequence = log.resolve_position(position);
+    if (!sequence && requires_position) {
+      return event_pb::Page();
+    }
+    return log.read_page(sequence.value_or(0), limit);
+  };
+  auto send_page = [this, caller, response = std::move(response)](
+                       std::optional<event_pb::Page> page, TimePoint time) mutable {
+    if (page && page->has_position()) {
+      response.set_status(pb::STATUS_OK);
+      *response.mutable_events()->mutable_page() = std::move(*page);
+    }
+    context_.rpc.send_response(caller, std::move(response), {}, time);
+  };
+  // A start that a reader has seen must not be lost in a crash, or it would have no end.
+  table_.start_transaction(read_log, std::move(send_page), now, SyncMode::await);
+}
+
+}  // namespace zephyr::storage

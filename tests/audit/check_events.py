@@ -1,0 +1,74 @@
+"""The promises of docs/events.md."""
+
+from collections.abc import Iterator
+
+from .history import History, Violation
+from .record import Event
+
+PROMISE = "events"
+OPENING_TYPES = ("broadcast.started", "broadcast.resumed")
+END_TYPES = ("broadcast.ended", "broadcast.resumption_ended")
+# A session that is lost within a round trip of its acceptance may have no events.
+MIN_SESSION_S = 1.0
+# Two members need not agree on an event that is this recent.
+MAX_SPREAD_S = 5.0
+
+
+def get_broadcast(event: Event) -> tuple[int, int]:
+    return event["epoch"]["generation"], int(event["epoch"]["start_nonce"], 16)
+
+
+def list_first_occurrences(history: History, reader: str) -> dict[str, Event]:
+    events: dict[str, Event] = {}
+    for page in history.event_pages:
+        for event in page["events"] if page["reader"] == reader else []:
+            events.setdefault(event["id"], event | {"read_time": page["time"]})
+    return events
+
+
+def check_sequence(events: dict[str, Event]) -> Iterator[Violation]:
+    """Openings and ends alternate, and each broadcast starts once, after the earlier ones."""
+    last_broadcast, is_open, ended_broadcasts = (0, 0), False, set()
+    for event in events.values():
+        broadcast, event_type = get_broadcast(event), event["type"]
+        is_valid = {
+            "broadcast.started": not is_open and broadcast > last_broadcast,
+            "broadcast.ended": is_open and broadcast not in ended_broadcasts,
+            "broadcast.resumed": not is_open and broadcast == last_broadcast,
+            "broadcast.resumption_ended": is_open and broadcast in ended_broadcasts,
+            "recording.completed": broadcast in ended_broadcasts,
+        }[event_type]
+        if not is_valid or (event_type in END_TYPES and broadcast != last_broadcast):
+            yield Violation(PROMISE, "event_out_of_order", event["read_time"], str(event))
+        if event_type in OPENING_TYPES:
+            last_broadcast, is_open = broadcast, True
+        elif event_type in END_TYPES:
+            is_open = False
+            ended_broadcasts.add(broadcast)
+
+
+def check_events(history: History) -> Iterator[Violation]:
+    """The reader "live" has followed the run. The reader "final" has started after its end."""
+    live, final = (list_first_occurrences(history, reader) for reader in ("live", "final"))
+    yield from check_sequence(live)
+    yield from check_sequence(final)
+    last_pages = {page["reader"]: page for page in history.event_pages}
+    if "final" not in last_pages:
+        return
+    if not all(page["is_complete"] for page in last_pages.values()):
+        yield Violation(PROMISE, "events_unavailable", history.end_time, "after the run")
+        return
+    end_time = min(page["unix_time"] for page in last_pages.values()) - MAX_SPREAD_S
+    for rule, events, others in (("lost_event", live, final), ("skipped_event", final, live)):
+        for event in events.values():
+            if event["id"] not in others and event["time"] < end_time:
+                yield Violation(PROMISE, rule, event["read_time"], str(event))
+    started = {get_broadcast(event) for event in final.values()}
+    for session in history.accepted_sessions:
+        last_send_time = max(session.send_times, default=0.0)
+        served_s = min(last_send_time, session.supersession_time) - session.accept_time
+        is_undisturbed = not history.list_faults(session.accept_time, session.accept_time)
+        if session.epoch and (served_s >= MIN_SESSION_S or is_undisturbed and served_s > 0):
+            if (session.epoch[0], session.epoch[1]) not in started:
+                detail = f"session {session.id} with epoch {session.epoch}"
+                yield Violation(PROMISE, "missing_start", session.accept_time, detail)

@@ -1,0 +1,288 @@
+// The event list and the webhooks of docs/events.md, on whole nodes.
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "simulator/random_source.h"
+#include "simulator/simulation.h"
+#include "storage/events/event_service.h"
+
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// Fully linked sites of one node. All but the last, which is only an edge, form the cell.
+Scenario create_event_scenario(int site_count) {
+  std::string text = "name = \"mesh\"\nduration_s = 60\n";
+  for (int index = 0; index < site_count; ++index) {
+    text += fmt::format("[[sites]]\nname = \"s{}\"\nregion = \"asia\"\nlatitude = {}\n", index,
+                        index == 3 ? 40 : index);
+    text += "longitude = 0\n";
+    for (int other = 0; other < index; ++other) {
+      text +=
+          fmt::format("[[links]]\nsites = [\"s{}\", \"s{}\"]\ndelay_ms = 20\ncapacity_mbps = 400\n",
+                      index, other);
+    }
+  }
+  return parse_scenario(text, "mesh.toml");
+}
+
+/// What a backend has received.
+struct EventBackend {
+  void add_events(const std::vector<event_pb::Event>& events) {
+    for (const event_pb::Event& event : events) {
+      if (ids.insert(event.id()).second) {
+        const std::string_view name = event_type_names.at(event.type());
+        histories[event.stream()].push_back(
+            fmt::format("{} {}", name.substr(name.find('.') + 1), event.epoch().generation()));
+      } else {
+        ++duplicate_count;
+      }
+    }
+  }
+
+  std::set<std::string> ids;
+  /// By stream, without the duplicates.
+  std::map<std::string, std::vector<std::string>> histories;
+  size_t duplicate_count = 0;
+  event_pb::Cursor cursor;
+};
+
+class BroadcastEventTest : public testing::Test, SimulationListener {
+ protected:
+  static constexpr NodeId edge{SiteId{3}, 0};
+  static constexpr std::array<NodeId, 3> members{{{SiteId{0}, 0}, {SiteId{1}, 0}, {SiteId{2}, 0}}};
+
+  explicit BroadcastEventTest(int site_count = 4, uint64_t seed = 1)
+      : scenario_(create_event_scenario(site_count)),
+        simulation_({.step_interval = 2ms}, scenario_, seed, *this) {
+    spdlog::set_level(spdlog::level::off);
+    for (const NodeId node : scenario_.list_nodes()) {
+      set_webhook(node);
+    }
+    simulation_.run_for(5s);
+  }
+
+  static EventService& get_service(const NodeCore& core) {
+    return core.get_storage().get_actor().get_events();
+  }
+
+  void set_webhook(NodeId node) {
+    const auto post_events = [this, node](const std::vector<event_pb::Event>& events,
+                                          const WebhookTarget::Callback& callback) {
+      const bool is_delivered = !blocked_nodes_.contains(node);
+      if (is_delivered) {
+        receiver_.add_events(events);
+      }
+      simulation_.run_core_task(node,
+                                [=](NodeCore&, TimePoint now) { callback(is_delivered, now); });
+    };
+    simulation_.run_core_task(node, [post_events](NodeCore& core, TimePoint now) {
+      get_service(core).set_webhook(WebhookTarget{1, match_event_types("*"), post_events}, now);
+    });
+  }
+
+  void restart_node(NodeId node, DiskState disk) {
+    simulation_.restart_node(node, disk);
+    set_webhook(node);
+  }
+
+  /// Adds the broadcast's two events to `expected_` once it is accepted.
+  PublisherId start_broadcast(const std::string& stream, NodeId node = edge) {
+    const PublisherId publisher{publishers_.size() + 1};
+    publishers_.emplace(publisher, StreamName::parse(stream).value());
+    simulation_.submit_command(node, RequestTicket{publisher, publishers_.at(publisher)});
+    return publisher;
+  }
+
+  void run_broadcast(const std::string& stream, NodeId node = edge) {
+    const PublisherId publisher = start_broadcast(stream, node);
+    simulation_.run_for(1s);
+    simulation_.submit_command(node, ClosePublisher{publisher, /*ends_stream=*/true});
+    simulation_.run_for(200ms);
+  }
+
+  /// Returns the unreachable regions.
+  std::vector<std::string> read_events(EventBackend& backend, NodeId node, size_t limit = 1000) {
+    std::optional<EventList> list;
+    do {
+      list.reset();
+      simulation_.run_core_task(node, [&](NodeCore& core, TimePoint now) {
+        get_service(core).read_events(
+            backend.cursor, limit, [&](EventList result) { list = std::move(result); }, now);
+      });
+      while (!list) {
+        simulation_.run_for(20ms);
+      }
+      backend.add_events(list->events);
+      backend.cursor = parse_event_cursor(format_event_cursor(list->next_cursor)).value();
+    } while (list->has_more);
+    return list->unreachable_regions;
+  }
+
+  void expect_all_events(NodeId node = edge) {
+    EXPECT_THAT(read_events(poller_, node), IsEmpty());
+    EXPECT_EQ(poller_.histories, expected_);
+    EXPECT_EQ(receiver_.histories, expected_);
+  }
+
+  void handle_core_event(NodeId node, const CoreEvent& event) override {
+    if (const auto* issued = std::get_if<TicketIssued>(&event)) {
+      simulation_.submit_command(
+          node, ClaimStream{issued->publisher, publishers_.at(issued->publisher), issued->ticket});
+    } else if (const auto* accepted = std::get_if<ClaimAccepted>(&event)) {
+      for (const char* type : {"started", "ended"}) {
+        expected_[publishers_.at(accepted->publisher).get_text()].push_back(
+            fmt::format("{} {}", type, accepted->epoch.generation));
+      }
+    }
+  }
+
+  Scenario scenario_;
+  Simulation simulation_;
+  std::map<PublisherId, StreamName> publishers_;
+  std::map<std::string, std::vector<std::string>> expected_;
+  /// Their webhook requests fail.
+  std::set<NodeId> blocked_nodes_;
+  EventBackend receiver_;
+  EventBackend poller_;
+};
+
+TEST_F(BroadcastEventTest, WithoutFaultsEachEventArrivesOnce) {
+  for (int index = 0; index < 6; ++index) {
+    run_broadcast(index % 2 == 0 ? "a" : "b");
+    read_events(poller_, members.at(index % members.size()), /*limit=*/1);
+  }
+  simulation_.run_for(1s);
+  ASSERT_EQ(expected_.at("a").size(), 6);
+  expect_all_events();
+  EXPECT_EQ(poller_.duplicate_count, 0);
+  EXPECT_EQ(receiver_.duplicate_count, 0);
+}
+
+TEST_F(BroadcastEventTest, DeadEdgeEndsItsBroadcast) {
+  start_broadcast("a");
+  simulation_.run_for(1s);
+  simulation_.kill_node(edge);
+  simulation_.run_for(13s);
+  ASSERT_THAT(expected_.at("a"), ElementsAre("started 1", "ended 1"));
+  expect_all_events(members[0]);
+}
+
+TEST_F(BroadcastEventTest, BacklogSurvivesTheLossOfEveryDiskInTurn) {
+  blocked_nodes_.insert(members.begin(), members.end());
+  for (const NodeId member : members) {
+    run_broadcast("a");
+    restart_node(member, DiskState::empty);
+    simulation_.run_for(8s);
+  }
+  simulation_.kill_node(members[0]);
+  blocked_nodes_.clear();
+  simulation_.run_for(6s);
+  ASSERT_EQ(expected_.at("a").size(), 6);
+  expect_all_events();
+}
+
+TEST_F(BroadcastEventTest, SuccessorRepeatsNothingThatItHasCompared) {
+  for (const NodeId member : members) {
+    run_broadcast("a");
+    simulation_.run_for(6s);
+    read_events(poller_, edge);
+    simulation_.kill_node(member);
+    run_broadcast("a");
+    simulation_.run_for(6s);
+    expect_all_events();
+    restart_node(member, DiskState::empty);
+    simulation_.run_for(8s);
+  }
+  EXPECT_EQ(poller_.duplicate_count, 0);
+  EXPECT_EQ(receiver_.duplicate_count, 0);
+}
+
+TEST_F(BroadcastEventTest, AnotherMemberPostsIfOneCannotReachTheReceiver) {
+  blocked_nodes_ = {members[0], members[1]};
+  run_broadcast("a");
+  simulation_.run_for(8s);
+  expect_all_events();
+}
+
+TEST_F(BroadcastEventTest, CellWithoutAQuorumIsNamed) {
+  run_broadcast("a");
+  simulation_.kill_node(members[0]);
+  simulation_.kill_node(members[1]);
+  simulation_.run_for(3s);
+  EXPECT_THAT(read_events(poller_, edge), ElementsAre("asia"));
+  EXPECT_EQ(poller_.histories, expected_);
+}
+
+class LoneRelayEventTest : public BroadcastEventTest {
+ protected:
+  LoneRelayEventTest() : BroadcastEventTest(1) {}
+};
+
+TEST_F(LoneRelayEventTest, BroadcastEndsAlthoughTheRegistrarHasLostIt) {
+  start_broadcast("a", members[0]);
+  simulation_.run_for(1s);
+  simulation_.kill_node(members[0]);
+  MemoryKeyValueStore& store = simulation_.get_metadata_store(members[0]);
+  auto entries = store.get_snapshot();
+  std::erase_if(entries, [](const auto& entry) { return entry.first.starts_with("session/1/"); });
+  store.restore_snapshot(std::move(entries));
+  restart_node(members[0], DiskState::kept);
+  simulation_.run_for(25s);
+  ASSERT_EQ(expected_.at("a").size(), 2);
+  expect_all_events(members[0]);
+}
+
+class RandomFaultEventTest : public BroadcastEventTest, public testing::WithParamInterface<int> {
+ protected:
+  RandomFaultEventTest() : BroadcastEventTest(4, GetParam()) {}
+};
+
+TEST_P(RandomFaultEventTest, EventsAreCompleteAndInOrder) {
+  RandomSource random(GetParam());
+  for (int round = 0; round < 6; ++round) {
+    const NodeId member = members.at(random.draw_index(members.size()));
+    const size_t fault = random.draw_index(5);
+    if (fault == 0) {
+      simulation_.pause_storage(member, 3s);
+    } else if (fault == 1) {
+      simulation_.set_node_isolated(member, true);
+    } else {
+      simulation_.kill_node(member);
+    }
+    blocked_nodes_ =
+        random.draw_index(2) == 0 ? std::set(members.begin(), members.end()) : std::set<NodeId>();
+    // Starts supersede each other while the member is absent, and while it returns.
+    for (int step = 0; step < 24; ++step) {
+      if (step == 8 && fault >= 2) {
+        restart_node(member,
+                     std::array{DiskState::kept, DiskState::stale, DiskState::empty}.at(fault - 2));
+      }
+      simulation_.set_node_isolated(member, fault == 1 && step < 8);
+      start_broadcast(random.draw_index(2) == 0 ? "a" : "b");
+      simulation_.run_for(400ms);
+      read_events(poller_, edge, 1 + random.draw_index(4));
+    }
+  }
+  blocked_nodes_.clear();
+  for (const auto& [publisher, name] : publishers_) {
+    simulation_.submit_command(edge, ClosePublisher{publisher, /*ends_stream=*/true});
+  }
+  simulation_.run_for(15s);
+  EXPECT_GT(expected_.at("a").size() + expected_.at("b").size(), 200);
+  expect_all_events();
+  for (const NodeId member : members) {
+    EventBackend new_backend;
+    read_events(new_backend, member);
+    EXPECT_EQ(new_backend.histories, expected_);
+    EXPECT_EQ(new_backend.duplicate_count, 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultEventTest, testing::Range(1, 13));
+
+}  // namespace
+}  // namespace zephyr
