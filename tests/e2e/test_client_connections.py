@@ -25,6 +25,15 @@ def test_clients_with_own_connections_fail_over(run_scenario, tmp_path, uses_tls
     assert bool(re.search(r"native [1-9]", log)) != uses_tls
 
 
+def test_scenario_shares_connections_without_an_option(run_scenario, tmp_path):
+    scenario = write_small_scenario(tmp_path, 10, [])
+    scenario.write_text("shared_connections = true\n" + scenario.read_text())
+
+    report = run_scenario(scenario)
+
+    assert report["clients"]["connections"] < report["clients"]["subscriptions"]
+
+
 def test_clients_with_shared_connections_fail_over(run_scenario, tmp_path):
     scenario = write_small_scenario(tmp_path, 10, ['at_s = 5\ntype = "restart_site"\nsite = "lon"'])
 

@@ -123,9 +123,12 @@ void define_run_command(CLI::App& command) {
       "Keep the relays' logs, metrics and data here; default: a temporary directory");
   command.add_option("--load-threads", options->run.load_thread_count,
                      "Threads of the load generator; default: derived from the workload");
-  command.add_flag("--shared-connections,!--connection-per-client", options->has_shared_connections,
-                   "Replaces the scenario's shared_connections: 64 clients share a TCP connection, "
-                   "or each connects as a phone does");
+  // `add_flag` would take the optional for a counter, and set it to 0.
+  command.add_flag_function(
+      "--shared-connections,!--connection-per-client",
+      [options](int64_t count) { options->has_shared_connections = count > 0; },
+      "Replaces the scenario's shared_connections: 64 clients share a TCP connection, "
+      "or each connects as a phone does");
   command
       .add_option("--tls-certificate", options->run.cluster.certificate_file,
                   "Connect the clients over TLS, with this self-signed PEM certificate and key")
