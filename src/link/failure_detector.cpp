@@ -37,6 +37,7 @@ void FailureDetector::record_progress(TimePoint arrival_time, bool follows_loss,
   }
   answer_time_ = never;
   peak_probe_backoff_ = 1;
+  probe_count_ = 0;
   state_ = ChannelState::up;
   is_probing_ = false;
   progress_time_ += advance;
@@ -44,6 +45,11 @@ void FailureDetector::record_progress(TimePoint arrival_time, bool follows_loss,
 
 void FailureDetector::discount_local_pause(Duration duration, TimePoint now) {
   progress_time_ = std::min(progress_time_ + duration, now);
+}
+
+void FailureDetector::record_probe(TimePoint now) {
+  ++probe_count_;
+  last_probe_time_ = now;
 }
 
 TimePoint FailureDetector::update_state(const SendHistory& history, const Expectation& expectation,
@@ -68,8 +74,10 @@ TimePoint FailureDetector::update_state(const SendHistory& history, const Expect
     return probe_time;
   }
   peak_probe_backoff_ = std::max(peak_probe_backoff_, expectation.probe_backoff);
+  const size_t required_count = min_unanswered_count / peak_probe_backoff_;
   const TimePoint last_request_time =
-      history.find_unanswered_request_time(min_unanswered_count / peak_probe_backoff_);
+      std::min(history.find_unanswered_request_time(required_count),
+               probe_count_ >= required_count ? last_probe_time_ : never);
   is_probing_ = last_request_time == never;
   const TimePoint suspect_time =
       add_duration(answer_time_, extend_timeout(config_.suspect_timeout, suspect_jitter_factor));

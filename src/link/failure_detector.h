@@ -36,6 +36,9 @@ class FailureDetector {
   /// Keeps `duration`, in which this process did not run, from counting as silence.
   void discount_local_pause(Duration duration, TimePoint now);
 
+  /// Counts a probe. A late event loop sends several at once, which `SendHistory` counts as one.
+  void record_probe(TimePoint now);
+
   /// Returns when to call again.
   TimePoint update_state(const SendHistory& history, const Expectation& expectation, TimePoint now);
 
@@ -49,8 +52,11 @@ class FailureDetector {
   ChannelState state_ = ChannelState::up;
   bool is_probing_ = false;
   TimePoint progress_time_;
-  /// Since that time.
+  /// Maximum `Expectation::probe_backoff` since `progress_time_`.
   int peak_probe_backoff_ = 1;
+  /// The probes since `progress_time_`, and the send time of the last one.
+  size_t probe_count_ = 0;
+  TimePoint last_probe_time_;
   /// When the answer to the oldest unanswered request is expected.
   TimePoint answer_time_ = never;
   /// A decaying peak of the lateness of answers.

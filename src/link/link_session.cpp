@@ -18,8 +18,10 @@ constexpr Duration timeout_margin = 4ms;
 /// Added to the suspect timeout on a link with frequent long bursts, where replays for false
 /// suspicions would lose more frames than the bursts.
 constexpr Duration burst_margin = 70ms;
-/// A timer that fires later than this means that the process was not running.
+/// A timer that is later than this plus the scheduling margin means that the process was paused.
 constexpr Duration local_pause_threshold = 10ms;
+/// A late event loop sends the probes that it has missed, up to this many in one iteration.
+constexpr int64_t max_probes_per_iteration = 8;
 /// With a longer queue on the link or in the channel, loss and lateness are due to overload.
 constexpr Duration max_queue_delay = 40ms;
 /// Hold time of the overload state, since the queues of a saturated host are intermittent.
@@ -245,6 +247,9 @@ void LinkSession::send_report(bool allows_delayed_feedback, TimePoint now) {
   sender_.send_report(report_writer_.write_report(sent_flags_, now), sent_flags_.requests_report,
                       now);
   last_report_time_ = now;
+  if (failure_detector_.is_probing()) {
+    failure_detector_.record_probe(now);
+  }
   decoder_.expire_blocks(now - block_retention);
   assembler_.expire_packets(now);
 }
@@ -252,7 +257,8 @@ void LinkSession::send_report(bool allows_delayed_feedback, TimePoint now) {
 void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelUsage usage,
                                TimePoint now) {
   const bool has_new_usage = std::exchange(usage_, usage) != usage;
-  if (now - timer_time_ > local_pause_threshold) {
+  const bool was_probing = failure_detector_.is_probing();
+  if (now - timer_time_ > local_pause_threshold + get_scheduling_margin()) {
     failure_detector_.discount_local_pause(now - timer_time_, now);
   }
   SendHistory& history = sender_.get_history();
@@ -285,6 +291,12 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   // A report after the symbols ends their train, which saves a train but shares their fate at a
   // router with a smaller MTU.
   const bool is_report_first = is_mtu_probe_due || get_state() != ChannelState::up;
+  if (was_probing && failure_detector_.is_probing()) {
+    const int64_t due_count = (now - last_report_time_) / (probe_backoff_ * probe_interval);
+    for (int64_t count = 1; count < std::min(due_count, max_probes_per_iteration); ++count) {
+      send_report(allows_delayed_feedback, now);
+    }
+  }
   if (is_report_due && is_report_first) {
     send_report(allows_delayed_feedback, now);
   }

@@ -29,6 +29,35 @@ TEST_F(ChannelTest, DetectsFailureOfIdleLink) {
   EXPECT_LE(run_until_state(ChannelState::down, false), 400ms);
 }
 
+TEST_F(ChannelTest, DetectsFailureInTimeWithLongIterations) {
+  for (const auto& [iteration, max_detection_time] :
+       {std::pair{8ms, 260ms}, {20ms, 340ms}, {40ms, 560ms}}) {
+    start_link({.delay_ms = 5});
+    const auto run_iteration = [&, length = iteration] {
+      link->ends[0].resume_time = link->get_time() + length;
+      run_traffic(10, length);
+    };
+    for (int count = 0; count < 100; ++count) {
+      run_iteration();
+    }
+    const TimePoint failure_time = link->get_time();
+    link->ends[0].outgoing_model.set_failed(true);
+    while (get_sender().get_state() != ChannelState::down && link->get_time() < failure_time + 5s) {
+      run_iteration();
+    }
+    EXPECT_LE(to_milliseconds(link->get_time() - failure_time), max_detection_time.count());
+  }
+}
+
+TEST_F(ChannelTest, StaysUpThroughLossBurstsWithLongIterations) {
+  start_link({.delay_ms = 60, .loss_percent = 2.5, .loss_burst_packets = 4});
+  for (int count = 0; count < 10'000; ++count) {
+    link->ends[0].resume_time = link->get_time() + 40ms;
+    link->run_for(40ms);
+  }
+  EXPECT_EQ(get_sender().get_counters().failures, 0);
+}
+
 TEST_F(ChannelTest, SendsOnlyTheProbesThatProveAFailure) {
   start_link({.delay_ms = 150});
   link->ends[1].outgoing_model.set_failed(true);
