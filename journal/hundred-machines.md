@@ -88,3 +88,7 @@ four relays that grew most also had the largest metadata databases, 7 to 15 MB, 
 1. Twelve nodes: what does a delivered Gbit cost on such machines, and which limit does a machine reach first?
 2. 100 nodes: with a probe that reads the steal counters, which violations remain in the second verdict, and what causes each?
 3. 300 and then 1,000 nodes, each after the smaller size has passed: does any promise break with the size?
+
+That density saturated the tunnels at 100 nodes, so the next cluster returns to two relays per machine, and leaves out the machines with the most steal.
+
+With idle polling on all three cores, every machine lost 10% under load, which looks like a quota. The next cluster has four cores and polls on three. Its question: do the takeover without the lease wait, and the faster move from a stalled host, remove the remaining stalls?

@@ -164,9 +164,11 @@ class SummaryWriter {
     size_t stalled_host_count = 0;
     double max_stall_ms = 0;
     for (const Report& host : report_["hosts"]) {
-      stalled_host_count +=
-          host["processor_stalls"].empty() && host["network_stalls"].empty() ? 0 : 1;
-      for (const char* key : {"processor_stalls", "network_stalls"}) {
+      stalled_host_count += host["processor_stalls"].empty() && host["steal_stalls"].empty() &&
+                                    host["network_stalls"].empty()
+                                ? 0
+                                : 1;
+      for (const char* key : {"processor_stalls", "steal_stalls", "network_stalls"}) {
         for (const Report& stall : host[key]) {
           max_stall_ms = std::max(max_stall_ms, stall["length_ms"].get<double>());
         }

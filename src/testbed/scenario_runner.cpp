@@ -193,6 +193,7 @@ RunRecord run_on_one_host(const Scenario& scenario, const RunOptions& options) {
 void add_host_record(HostRecord host, RunRecord& record) {
   History& history = record.history;
   StalledClients clients{.stalls = host.processor_stalls};
+  std::ranges::copy(host.steal_stalls, std::back_inserter(clients.stalls));
   std::ranges::copy(host.network_stalls, std::back_inserter(clients.stalls));
   std::ranges::transform(history.viewers, std::back_inserter(clients.viewer_ids),
                          &ViewerHistory::viewer_id);

@@ -8,8 +8,7 @@
 
 namespace zephyr {
 
-HostCounters read_host_counters() {
-  HostCounters counters;
+ProcessorTicks read_processor_ticks() {
   std::ifstream processor_file("/proc/stat");
   std::string name;
   processor_file >> name;
@@ -18,15 +17,19 @@ HostCounters read_host_counters() {
   for (uint64_t& value : ticks) {
     processor_file >> value;
   }
-  counters.total_ticks = std::reduce(ticks.begin(), ticks.end());
-  counters.idle_ticks = ticks[3] + ticks[4];
-  counters.steal_ticks = ticks[7];
+  return {.total = std::reduce(ticks.begin(), ticks.end()),
+          .idle = ticks[3] + ticks[4],
+          .steal = ticks[7]};
+}
 
+HostCounters read_host_counters() {
+  HostCounters counters{.ticks = read_processor_ticks()};
   std::ifstream device_file("/proc/net/dev");
   for (std::string line; std::getline(device_file, line);) {
     std::istringstream fields(line);
     // Eight receive counters precede the transmit counters; each group starts with its bytes.
     std::array<uint64_t, 9> values{};
+    std::string name;
     std::getline(fields >> std::ws, name, ':');
     for (uint64_t& value : values) {
       fields >> value;
@@ -41,9 +44,9 @@ HostCounters read_host_counters() {
 void append_host_load(const HostCounters& previous, const HostCounters& current,
                       HostRecord& record) {
   constexpr uint64_t bytes_per_megabit = 125'000;
-  const uint64_t ticks = std::max<uint64_t>(current.total_ticks - previous.total_ticks, 1);
-  const uint64_t steal_ticks = current.steal_ticks - previous.steal_ticks;
-  const uint64_t unused_ticks = current.idle_ticks - previous.idle_ticks + steal_ticks;
+  const uint64_t ticks = std::max<uint64_t>(current.ticks.total - previous.ticks.total, 1);
+  const uint64_t steal_ticks = current.ticks.steal - previous.ticks.steal;
+  const uint64_t unused_ticks = current.ticks.idle - previous.ticks.idle + steal_ticks;
   record.busy_percent.push_back(100 * (ticks - std::min(ticks, unused_ticks)) / ticks);
   record.steal_percent.push_back(100 * steal_ticks / ticks);
   HostCounters::DeviceBytes maximum;

@@ -8,6 +8,13 @@
 
 namespace zephyr {
 
+/// The kernel's totals over all cores.
+struct ProcessorTicks {
+  uint64_t total = 0;
+  uint64_t idle = 0;
+  uint64_t steal = 0;
+};
+
 /// The kernel's totals for the machine and for the network namespace of this process.
 struct HostCounters {
   struct DeviceBytes {
@@ -15,13 +22,12 @@ struct HostCounters {
     uint64_t sent = 0;
   };
 
-  uint64_t total_ticks = 0;
-  uint64_t idle_ticks = 0;
-  uint64_t steal_ticks = 0;
+  ProcessorTicks ticks;
   /// By name, without the loopback device.
   std::map<std::string, DeviceBytes> devices;
 };
 
+ProcessorTicks read_processor_ticks();
 HostCounters read_host_counters();
 
 /// Appends the second between `previous` and `current` to the series of `record`.

@@ -37,6 +37,7 @@ HostProbe::HostProbe(const std::vector<HostSpec>& hosts, const HostOptions& opti
       });
     }
   }
+  threads_.emplace_back([this](const std::stop_token& stop) { monitor_steal(stop); });
   threads_.emplace_back([this](const std::stop_token& stop) { exchange_echoes(stop); });
 }
 
@@ -48,6 +49,7 @@ HostRecord HostProbe::get_record(Duration end) const {
     std::ranges::copy(detector.list_stalls(now), std::back_inserter(record.processor_stalls));
   }
   record.processor_stalls = merge_time_ranges(record.processor_stalls, {0s, end});
+  record.steal_stalls = merge_time_ranges(steal_detector_.get_stalls(), {0s, end});
   if (!peers_.empty()) {
     record.network_stalls = merge_time_ranges(network_detector_.list_stalls(now), {0s, end});
   }
@@ -63,6 +65,16 @@ void HostProbe::monitor_core(const std::stop_token& stop, int core, StallDetecto
     std::this_thread::sleep_for(StallDetector::heartbeat_interval);
     const std::lock_guard lock(mutex_);
     detector.record_heartbeat(get_run_time());
+  }
+}
+
+void HostProbe::monitor_steal(const std::stop_token& stop) {
+  raise_thread_priority();
+  while (!stop.stop_requested()) {
+    std::this_thread::sleep_for(StallDetector::heartbeat_interval);
+    const ProcessorTicks ticks = read_processor_ticks();
+    const std::lock_guard lock(mutex_);
+    steal_detector_.add_sample(get_run_time(), ticks);
   }
 }
 

@@ -9,12 +9,14 @@
 #include "testbed/cluster_layout.h"
 #include "testbed/hosts/host_record.h"
 #include "testbed/hosts/stall_detector.h"
+#include "testbed/hosts/steal_detector.h"
 
 namespace zephyr {
 
 /// Detects stalls of this machine without its relays, emulator or clients: a thread on each core
-/// records heartbeats, and another one exchanges UDP echoes with three other machines. It has a
-/// network stall only while all three are silent, so a peer's stall is not attributed to it.
+/// records heartbeats, one samples the kernel's steal counter, and one exchanges UDP echoes with
+/// three other machines. It has a network stall only while all three are silent, so a peer's stall
+/// is not attributed to it.
 class HostProbe {
  public:
   /// An echo is timely if its round trip exceeds the peer's minimum by at most this much.
@@ -34,6 +36,7 @@ class HostProbe {
 
   [[nodiscard]] Duration get_run_time() const { return clock_.get_time() - start_time_; }
   void monitor_core(const std::stop_token& stop, int core, StallDetector& detector);
+  void monitor_steal(const std::stop_token& stop);
   void exchange_echoes(const std::stop_token& stop);
   void send_echo(const SocketAddress& destination, bool is_reply, uint8_t peer_index,
                  Duration send_time);
@@ -48,6 +51,7 @@ class HostProbe {
   HostRecord record_;
   StallDetector network_detector_;
   std::list<StallDetector> core_detectors_;
+  StealDetector steal_detector_;
   std::vector<std::jthread> threads_;
 };
 

@@ -18,6 +18,8 @@ struct HostRecord {
   bool has_clients = false;
   /// A core ran no probe thread. Sorted and disjoint.
   std::vector<TimeRange> processor_stalls;
+  /// The cores lost most of their time to steal. Sorted and disjoint.
+  std::vector<TimeRange> steal_stalls;
   /// No peer's echo arrived in time. Sorted and disjoint.
   std::vector<TimeRange> network_stalls;
   uint64_t sent_echo_count = 0;
