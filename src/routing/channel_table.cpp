@@ -55,6 +55,12 @@ bool ChannelTable::has_failed_channel(SiteId neighbor) const {
   });
 }
 
+bool ChannelTable::has_unsuspected_channel(SiteId neighbor) const {
+  return std::ranges::any_of(list_channels(neighbor), [](const auto& entry) {
+    return entry.second.is_up && !entry.second.is_suspect;
+  });
+}
+
 bool ChannelTable::has_failing_link(TimePoint now) const {
   return now < link_failure_time_ + link_failure_margin ||
          std::ranges::any_of(

@@ -31,6 +31,8 @@ class ChannelTable {
   [[nodiscard]] LinkSample sample_link(SiteId neighbor, double configured_capacity_bps) const;
   /// A channel to a live node of `neighbor` is down.
   [[nodiscard]] bool has_failed_channel(SiteId neighbor) const;
+  /// A channel to `neighbor` is up and not suspect.
+  [[nodiscard]] bool has_unsuspected_channel(SiteId neighbor) const;
   /// A channel to another site is suspect, or has just gone down.
   [[nodiscard]] bool has_failing_link(TimePoint now) const;
   /// A link is timely up to `max_path_delay`.

@@ -19,6 +19,10 @@ constexpr double urgent_delivery_ratio = 0.85;
 constexpr Duration pause_threshold = 400ms;
 constexpr Duration grace_period = 1s;
 
+/// A link failure at other nodes confirms a local suspicion for this long. Afterwards it is a
+/// partial failure, in which one false suspicion of a gateway must not take the link down.
+constexpr Duration link_failure_confirmation_window = 2s;
+
 /// Smaller changes of a node's edge load and `PriorityHistogram` are not advertised.
 constexpr double node_load_threshold = 0.15;
 
@@ -121,6 +125,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   }
   // A node joins once it can carry traffic, since streams move to it as soon as it is live.
   NodeReport report = build_report();
+  confirm_link_failures(report, now);
   const bool is_in_grace = now < grace_end_ && !is_site_restarting(report);
   is_joined_ =
       is_joined_ || site_node_count_ == 1 || !is_in_grace ||
@@ -337,6 +342,23 @@ NodeReport SiteAdvertiser::build_report() const {
   report.has_gateway = !has_working_link(report) && has_remote_gateway();
   report.status.is_accepting_clients = is_accepting_clients();
   return report;
+}
+
+void SiteAdvertiser::confirm_link_failures(NodeReport& report, TimePoint now) {
+  const std::map<NodeIndex, NodeReport>& reports = membership_.get_reports();
+  for (auto& [neighbor, link] : links_) {
+    const size_t failure_count = std::ranges::count_if(reports, [&](const auto& entry) {
+      const auto sample = entry.second.links.find(neighbor);
+      return entry.first != local_node_.index && sample != entry.second.links.end() &&
+             !sample->second.is_up;
+    });
+    if (failure_count == 0 || 2 * failure_count < reports.size()) {
+      link.majority_up_time = now;
+    } else if (now < link.majority_up_time + link_failure_confirmation_window &&
+               !channels_.has_unsuspected_channel(neighbor)) {
+      report.links[neighbor] = {};
+    }
+  }
 }
 
 std::map<NodeIndex, NodeStatus> SiteAdvertiser::update_nodes(const NodeSet& advertised_slow_nodes,

@@ -58,9 +58,14 @@ class SiteAdvertiser {
   struct Link {
     double configured_capacity_bps = 0;
     LinkMonitor monitor;
+    /// When fewer than half of the site's nodes last reported the link as down.
+    TimePoint majority_up_time = TimePoint::min();
   };
 
   [[nodiscard]] NodeReport build_report() const;
+  /// Marks a link of the local `report` as down if all its channels are suspect, and half of the
+  /// site has just lost it. A busy node has long timeouts, and would keep the link up for all.
+  void confirm_link_failures(NodeReport& report, TimePoint now);
   /// Requires the local report in `membership_`.
   [[nodiscard]] NodeObservations collect_observations(TimePoint now) const;
   [[nodiscard]] bool is_accepting_clients() const {

@@ -32,6 +32,31 @@ TEST(LinkStateTest, EveryNodeLearnsNodesAndDelays) {
             std::nullopt);
 }
 
+/// Site 0 has four nodes. The first `failed_node_count` lose their channels to site 1, and after
+/// `suspicion_delay` the others suspect theirs. Returns whether the link is then still in use.
+bool is_link_up_after_suspicion(int failed_node_count, Duration suspicion_delay) {
+  RouterNetwork network({4, 2}, {{0, 1}});
+  const TimePoint suspicion_time = network.now + suspicion_delay;
+  network.modify_channel_report = [&](NodeId node, NodeId peer, ChannelReport& report) {
+    if (node.site == to_site(0) && peer.site == to_site(1)) {
+      report.is_up = node.index >= failed_node_count;
+      report.is_suspect = report.is_up && network.now >= suspicion_time;
+    }
+  };
+  network.run_for(suspicion_delay + 200ms);
+  return network.get_router(to_node(0, 3)).find_path_delay(to_site(1)).has_value();
+}
+
+TEST(LinkStateTest, FailureAtHalfOfTheSiteConfirmsTheSuspicionsOfTheOtherNodes) {
+  EXPECT_FALSE(is_link_up_after_suspicion(2, 0ms));
+  EXPECT_FALSE(is_link_up_after_suspicion(3, 300ms));
+}
+
+TEST(LinkStateTest, FailureAtFewNodesOrLongAgoConfirmsNoSuspicion) {
+  EXPECT_TRUE(is_link_up_after_suspicion(1, 0ms));
+  EXPECT_TRUE(is_link_up_after_suspicion(3, 5s));
+}
+
 TEST(LinkStateTest, RestoresProtocolVersionsThatAnOlderRelayHasRemoved) {
   RouterNetwork network = make_chain();
   const auto find_version = [&](NodeId observer) {

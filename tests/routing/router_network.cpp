@@ -197,6 +197,7 @@ void RouterNetwork::report_channels(Node& node) {
       report.delivered_bps = std::min(report.sent_bps, bottleneck_bps) * (1 - direction.loss_ratio);
       report.is_queued = report.sent_bps > bottleneck_bps;
     }
+    modify_channel_report(node.id, peer, report);
     node.router->handle_channel_report(peer, report, now);
   }
 }

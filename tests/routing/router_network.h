@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cmath>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -76,6 +77,9 @@ class RouterNetwork {
   /// Payload bytes of the messages between sites.
   uint64_t inter_site_message_bytes = 0;
   bool drops_messages = false;
+  /// Changes a node's report of its channel to a peer before its router gets it.
+  std::function<void(NodeId node, NodeId peer, ChannelReport& report)> modify_channel_report =
+      [](NodeId, NodeId, ChannelReport&) {};
 
  private:
   class Node;
