@@ -94,3 +94,5 @@ That density saturated the tunnels at 100 nodes, so the next cluster returns to 
 With idle polling on all three cores, every machine lost 10% under load, which looks like a quota. The next cluster has four cores and polls on three. Its question: do the takeover without the lease wait, and the faster move from a stalled host, remove the remaining stalls?
 
 Next question, for two seeds, with and without polling: does the faster detection at a busy node remove the stalls after the hub's death?
+
+Next: one relay per machine, so that a stalled machine is a single fault, and the failover site shares no machine with the new transit site.
