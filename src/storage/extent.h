@@ -75,6 +75,11 @@ inline uint32_t get_segment_offset(uint32_t segment_index) {
   return segment_index % segments_per_extent;
 }
 
+/// The digests of an extent's segments add up to that of the extent.
+inline uint64_t compute_segment_digest(uint32_t index, uint32_t size_bytes, uint32_t checksum) {
+  return mix_bits(mix_bits(uint64_t{index} + 1) + (uint64_t{size_bytes} << 32 | checksum));
+}
+
 /// The lowest index among the `segments` of extent `id`.
 std::optional<uint32_t> find_first_index(const ExtentId& id, const SegmentSet& segments);
 std::optional<uint32_t> find_last_index(const ExtentId& id, const SegmentSet& segments);

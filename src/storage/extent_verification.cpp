@@ -126,7 +126,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
     if (const StoredExtent* extent = store_.find_extent(request_.id)) {
       // A segment without an entry is newer than the others, or its age is unknown.
       Duration committed_age = Duration::max();
-      for (const auto& [index, segment] : extent->segments) {
+      for (const auto& [index, segment] : extent->segments.list_segments()) {
         const CatalogEntry* entry = record_.find_entry(request_.id.get_segment_id(index));
         committed_age = std::min(committed_age, entry != nullptr ? entry->age : 0s);
         compare_segment(index, segment, entry, now);

@@ -36,7 +36,10 @@ std::optional<SegmentId> MediaInfoLoader::find_next_segment(
   const auto& extents = store_.get_extents();
   for (auto extent = extents.lower_bound(get_extent_id(previous.value_or(SegmentId{stream})));
        extent != extents.end() && extent->first.first_segment.stream == stream; ++extent) {
-    for (const auto& [index, segment] : extent->second.segments) {
+    if (extent->second.segments.has_all_media_info()) {
+      continue;
+    }
+    for (const auto& [index, segment] : extent->second.segments.list_segments()) {
       if (!segment.media_info && extent->first.get_segment_id(index) > previous) {
         return extent->first.get_segment_id(index);
       }

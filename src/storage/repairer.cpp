@@ -251,7 +251,7 @@ void Repairer::start_repair(Pass pass, const ExtentStatus& status,
            [&](NodeId holder) { return context_.are_in_different_regions(holder, local_node); }));
   SegmentSet segments;
   if (const StoredExtent* extent = store_.find_extent(pass.id)) {
-    for (const auto& [index, segment] : extent->segments) {
+    for (const auto& [index, segment] : extent->segments.list_segments()) {
       const uint32_t offset = get_segment_offset(index);
       const bool is_due =
           state.adopted_segments.test(offset) ||

@@ -21,8 +21,10 @@ void Scrubber::scrub_segment(const SegmentId& first, TimePoint now) {
   const auto& extents = store_.get_extents();
   const ExtentId first_extent = get_extent_id(first);
   for (auto extent = extents.lower_bound(first_extent); extent != extents.end(); ++extent) {
-    const auto& segments = extent->second.segments;
-    const auto segment = segments.lower_bound(extent->first == first_extent ? first.index : 0);
+    const PackedSegments::SegmentList segments = extent->second.segments.list_segments();
+    const auto segment =
+        std::ranges::lower_bound(segments, extent->first == first_extent ? first.index : 0, {},
+                                 &PackedSegments::SegmentList::value_type::first);
     if (segment == segments.end()) {
       continue;
     }

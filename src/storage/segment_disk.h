@@ -63,7 +63,8 @@ class SegmentDisk {
 
   virtual ~SegmentDisk() = default;
 
-  /// Visits the synced segments in write order. Call it once, at start-up.
+  /// Visits the synced segments in write order, apart from those whose names were damaged. Call it
+  /// once, at start-up.
   virtual void scan_segments(const Visitor& visitor) = 0;
 
   /// `callback` gets the parts of the medium that have failed as a whole, such as deleted files.

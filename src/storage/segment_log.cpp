@@ -1,5 +1,6 @@
 #include "storage/segment_log.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
@@ -31,6 +32,7 @@ constexpr Duration file_check_interval = 1s;
 /// senders have chosen other stores.
 constexpr Duration max_operation_duration = 5s;
 
+using OptionalManifest = std::optional<storage::Manifest>;
 using SteadyTime = std::chrono::steady_clock::time_point;
 
 DiskLocation pack_location(uint64_t file_number, uint64_t offset) {
@@ -70,15 +72,14 @@ class SegmentLog final : public SegmentDisk {
         file_number_ = std::max(file_number_, number);
       }
     }
-    Records records = scan_files();
-    restore_stream_names(records);
-    set_last_file_uptime(records);
+    scan_erasures_.emplace();
+    scan_files(visitor);
     remove_empty_files();
     update_writability(check_free_space(0));
+    // From here on the writer thread owns the file table.
     writer_.enable_idle_batches();
-    // The visitor may erase segments, and from then on the writer thread owns the file table.
-    for (; !records.empty(); records.pop_front()) {
-      visitor(records.front().first, records.front().second);
+    if (auto ranges = std::exchange(scan_erasures_, std::nullopt); !ranges->empty()) {
+      erase_segments(std::move(*ranges));
     }
   }
 
@@ -101,7 +102,11 @@ class SegmentLog final : public SegmentDisk {
   }
 
   void erase_segments(std::vector<DiskRange> ranges) override {
-    writer_.submit_operation(std::move(ranges));
+    if (scan_erasures_) {
+      scan_erasures_->insert(scan_erasures_->end(), ranges.begin(), ranges.end());
+    } else {
+      writer_.submit_operation(std::move(ranges));
+    }
   }
 
   [[nodiscard]] bool is_hung() const override {
@@ -119,8 +124,6 @@ class SegmentLog final : public SegmentDisk {
   }
 
  private:
-  using Records = std::deque<std::pair<SegmentRecord, DiskLocation>>;
-
   struct FileState {
     uint64_t record_count = 0;
     LogRemainder remainder = LogRemainder::none;
@@ -153,80 +156,100 @@ class SegmentLog final : public SegmentDisk {
     return directory_ / fmt::format("{:010}.log", file_number);
   }
 
-  Records scan_files() {
-    Records records;
-    std::deque<std::future<storage::LogScan>> scans;
+  /// Holds the records of only a few files at a time.
+  void scan_files(const Visitor& visitor) {
     const auto manifest = storage::read_manifest(directory_, damage_report_);
     if (manifest && !manifest->empty()) {
       file_number_ = std::max(file_number_, manifest->rbegin()->first);
     }
     storage::Manifest adopted_salts;
-    const auto find_salt = [&](uint64_t number) {
-      return manifest && manifest->contains(number) ? std::optional(manifest->at(number))
-                                                    : std::nullopt;
-    };
+    // The last files come first, up to one that has a record of known age.
+    std::map<uint64_t, storage::LogScan> last_scans;
+    Duration last_file_uptime = Duration::min();
+    for (auto file = files_.rbegin(); file != files_.rend() && last_file_uptime == Duration::min();
+         ++file) {
+      const storage::LogScan& scan = last_scans[file->first] = scan_file(file->first, manifest);
+      for (const auto& [record, offset] : scan.records) {
+        if (record.recorded_uptime != unknown_uptime) {
+          last_file_uptime = std::max(last_file_uptime, record.recorded_uptime);
+        }
+      }
+    }
+    absl::flat_hash_map<StreamId, StreamName> names;
+    std::vector<std::pair<SegmentRecord, DiskLocation>> nameless_records;
+    std::deque<std::future<storage::LogScan>> scans;
     auto next_file = files_.begin();
     for (auto& [number, state] : files_) {
-      for (; next_file != files_.end() && scans.size() < max_parallel_scans; ++next_file) {
-        scans.push_back(std::async(std::launch::async, storage::scan_log_file,
-                                   get_path(next_file->first), find_salt(next_file->first),
-                                   std::ref(damage_report_)));
+      for (; !last_scans.contains(next_file->first) && scans.size() < max_parallel_scans;
+           ++next_file) {
+        scans.push_back(std::async(std::launch::async, &SegmentLog::scan_file, this,
+                                   next_file->first, std::cref(manifest)));
       }
-      storage::LogScan scan = scans.front().get();
-      scans.pop_front();
+      storage::LogScan scan;
+      if (scans.empty()) {
+        scan = std::move(last_scans.at(number));
+      } else {
+        scan = scans.front().get();
+        scans.pop_front();
+      }
       state = {.record_count = scan.records.size(), .remainder = scan.remainder, .salt = scan.salt};
-      const bool is_unlisted = scan.salt && scan.salt != find_salt(number);
-      const bool is_foreign = is_unlisted && manifest && !config_.was_used_by_older_release;
-      if (is_unlisted && !is_foreign) {
+      if (is_unlisted(number, scan, manifest) && !is_foreign(number, scan, manifest)) {
         adopted_salts[number] = *scan.salt;
       }
       for (auto& [record, offset] : scan.records) {
-        record.recorded_uptime = is_foreign ? unknown_uptime : record.recorded_uptime;
+        record.last_file_uptime = last_file_uptime;
         if (!record.is_suspect) {
           state.last_record_offset = offset;
           state.last_record_size_bytes = storage::log_header_bytes + record.size_bytes;
         }
-        records.emplace_back(std::move(record), pack_location(number, offset));
+        if (record.name.get_text().empty()) {
+          nameless_records.emplace_back(std::move(record), pack_location(number, offset));
+        } else {
+          names.try_emplace(record.id.stream, record.name);
+          visitor(record, pack_location(number, offset));
+        }
       }
     }
     storage::append_to_manifest(directory_, adopted_salts);
-    return records;
-  }
-
-  static void set_last_file_uptime(Records& records) {
-    std::pair<uint64_t, Duration> maximum{0, Duration::min()};
-    for (const auto& [record, location] : records) {
-      if (record.recorded_uptime != unknown_uptime) {
-        maximum = std::max(maximum, {get_file_number(location), record.recorded_uptime});
-      }
-    }
-    for (auto& [record, location] : records) {
-      record.last_file_uptime = maximum.second;
-    }
-  }
-
-  /// Names each salvaged record after another record of its stream, or leaves it to be set aside.
-  void restore_stream_names(Records& records) {
-    const auto lacks_name = [](const auto& entry) { return entry.first.name.get_text().empty(); };
-    if (std::ranges::none_of(records, lacks_name)) {
-      return;
-    }
-    std::map<StreamId, StreamName> names;
-    for (const auto& [record, location] : records) {
-      if (!record.name.get_text().empty()) {
-        names.try_emplace(record.id.stream, record.name);
-      }
-    }
-    for (auto& [record, location] : records) {
+    // A salvaged record is named after another of its stream, or left to be set aside.
+    for (auto& [record, location] : nameless_records) {
       if (const auto name = names.find(record.id.stream); name != names.end()) {
         record.name = name->second;
+        visitor(record, location);
       } else {
         FileState& state = files_.at(get_file_number(location));
         --state.record_count;
         state.remainder = std::max(state.remainder, LogRemainder::damaged);
       }
     }
-    std::erase_if(records, lacks_name);
+  }
+
+  static std::optional<uint64_t> find_salt(uint64_t number, const OptionalManifest& manifest) {
+    return manifest && manifest->contains(number) ? std::optional(manifest->at(number))
+                                                  : std::nullopt;
+  }
+
+  static bool is_unlisted(uint64_t number, const storage::LogScan& scan,
+                          const OptionalManifest& manifest) {
+    return scan.salt && scan.salt != find_salt(number, manifest);
+  }
+
+  /// The file is from another data directory, whose uptimes mean nothing here.
+  [[nodiscard]] bool is_foreign(uint64_t number, const storage::LogScan& scan,
+                                const OptionalManifest& manifest) const {
+    return is_unlisted(number, scan, manifest) && manifest && !config_.was_used_by_older_release;
+  }
+
+  [[nodiscard]] storage::LogScan scan_file(uint64_t number,
+                                           const OptionalManifest& manifest) const {
+    storage::LogScan scan =
+        storage::scan_log_file(get_path(number), find_salt(number, manifest), damage_report_);
+    if (is_foreign(number, scan, manifest)) {
+      for (auto& [record, offset] : scan.records) {
+        record.recorded_uptime = unknown_uptime;
+      }
+    }
+    return scan;
   }
 
   void extend_operation_deadline() {
@@ -491,6 +514,8 @@ class SegmentLog final : public SegmentDisk {
   DamageReport& damage_report_;
   const PostCompletion post_;
   FailureCallback failure_callback_;
+  /// Set during `scan_segments`: what its visitor has erased.
+  std::optional<std::vector<DiskRange>> scan_erasures_;
   std::atomic<bool> is_writable_ = true;
   /// Of the writer thread's current operation.
   std::atomic<SteadyTime> operation_deadline_ = SteadyTime::max();

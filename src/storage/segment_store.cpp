@@ -47,17 +47,18 @@ void SegmentStore::scan_disk(TimePoint now) {
   absl::btree_map<ExtentId, Duration> stored_uptimes;
   const auto add_record = [&](const SegmentRecord& record, DiskLocation location) {
     highest_generation_ = std::max(highest_generation_, record.id.generation);
+    StoredExtent& extent = insert_extent(record);
     if (record.is_suspect) {
       ++corrupt_segment_count_;
-      insert_extent(record);
       add_suspect(record, location);
       return;
     }
     // Repair has replaced the earlier, corrupt copy.
-    if (find_segment(record.id) != nullptr) {
-      disk_.erase_segments({remove_segment(record.id)});
+    if (extent.segments.contains(record.id.index)) {
+      disk_.erase_segments(
+          remove_segments(extent, SegmentSet().set(get_segment_offset(record.id.index))));
     }
-    insert_segment(record, location);
+    add_segment(extent, record, location);
   };
   disk_.scan_segments([&](const SegmentRecord& record, DiskLocation location) {
     if (record.recorded_uptime == unknown_uptime) {
@@ -145,7 +146,10 @@ void SegmentStore::adopt_extents(const absl::btree_set<ExtentId>& ids, TimePoint
 void SegmentStore::handle_disk_failure(const std::vector<LocationInterval>& intervals,
                                        TimePoint now) {
   for (const auto& [id, extent] : extents_) {
-    for (const auto& [index, segment] : extent.segments) {
+    if (extent.last_location < intervals.front().first) {
+      continue;
+    }
+    for (const auto& [index, segment] : extent.segments.list_segments()) {
       const DiskLocation location = segment.range.location;
       const auto interval =
           std::ranges::upper_bound(intervals, location, {}, &LocationInterval::end);
@@ -160,7 +164,7 @@ void SegmentStore::handle_disk_failure(const std::vector<LocationInterval>& inte
 void SegmentStore::verify_queued_segments(TimePoint now) {
   while (!unverified_ids_.empty() && verification_read_count_ < max_verification_read_count) {
     const SegmentId id = unverified_ids_.extract(unverified_ids_.begin()).value();
-    if (find_segment(id) == nullptr) {
+    if (!has_segment(id)) {
       continue;
     }
     ++verification_read_count_;
@@ -182,13 +186,8 @@ void SegmentStore::remove_suspect(DiskLocation location) {
 }
 
 SegmentSet SegmentStore::get_segments(const ExtentId& id) const {
-  SegmentSet segments;
-  if (const StoredExtent* extent = find_extent(id)) {
-    for (const auto& [index, segment] : extent->segments) {
-      segments.set(get_segment_offset(index));
-    }
-  }
-  return segments;
+  const StoredExtent* extent = find_extent(id);
+  return extent != nullptr ? extent->segments.get_offsets() : SegmentSet();
 }
 
 SegmentSet SegmentStore::get_suspect_segments(const ExtentId& id) const {
@@ -213,7 +212,7 @@ void SegmentStore::review_suspect(DiskLocation first, TimePoint now) {
   const SegmentRecord record = suspect->second;
   const DiskRange range{suspect->first, record.size_bytes};
   const auto next = static_cast<DiskLocation>(std::to_underlying(range.location) + 1);
-  if (find_segment(record.id) != nullptr) {
+  if (has_segment(record.id)) {
     disk_.erase_segments({range});
     remove_suspect(range.location);
     schedule_review(next, now + 1ms);
@@ -222,8 +221,7 @@ void SegmentStore::review_suspect(DiskLocation first, TimePoint now) {
   disk_.read_segment(range, [=, this](const Result<SharedBytes>& bytes, TimePoint time) {
     const bool is_restored = suspects_.contains(range.location) && bytes &&
                              is_intact_copy(*bytes, record.id, record.checksum) &&
-                             find_segment(record.id) == nullptr &&
-                             !pending_writes_.contains(record.id);
+                             !has_segment(record.id) && !pending_writes_.contains(record.id);
     if (is_restored) {
       remove_suspect(range.location);
       insert_segment(record, range.location);
@@ -235,8 +233,8 @@ void SegmentStore::review_suspect(DiskLocation first, TimePoint now) {
 
 pb::Status SegmentStore::check_segment(const SegmentId& id, uint32_t size_bytes,
                                        uint32_t checksum) const {
-  const StoredSegment* segment = find_segment(id);
-  if (segment == nullptr) {
+  const std::optional<StoredSegment> segment = find_segment(id);
+  if (!segment) {
     return pb::STATUS_NOT_FOUND;
   }
   const bool is_equal = segment->checksum == checksum && segment->range.size_bytes == size_bytes;
@@ -299,8 +297,8 @@ void SegmentStore::finish_write(const SegmentRecord& record, const Result<DiskLo
 }
 
 void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, TimePoint now) {
-  const StoredSegment* segment = find_segment(id);
-  if (segment == nullptr) {
+  const std::optional<StoredSegment> segment = find_segment(id);
+  if (!segment) {
     callback(pb::STATUS_NOT_FOUND, {}, now);
     return;
   }
@@ -326,9 +324,9 @@ void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, Time
       return;
     }
     // Retention or another read may have removed this copy in the meantime.
-    if (const StoredSegment* current = find_segment(id);
-        current != nullptr && current->range.location == expected.range.location) {
-      const StoredExtent& extent = *find_extent(get_extent_id(id));
+    if (const std::optional<StoredSegment> current = find_segment(id);
+        current && current->range.location == expected.range.location) {
+      StoredExtent& extent = extents_.at(get_extent_id(id));
       const StreamName& name = extent.name;
       if (++corrupt_segment_count_ <= max_logged_corruption_count) {
         spdlog::warn("the copy of segment {} of stream {} is corrupt or unreadable",
@@ -338,7 +336,8 @@ void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, Time
           {name, id, expected.range.size_bytes, expected.checksum, expected.duration,
            expected.recorded_uptime, expected.media_info, extent.newest_time, expected.is_salvaged},
           expected.range.location);
-      disk_.report_corruption(remove_segment(id));
+      remove_segments(extent, SegmentSet().set(get_segment_offset(id.index)));
+      disk_.report_corruption(expected.range);
       report_change_(get_extent_id(id), ExtentChange::segment_lost, time);
     }
     finish_load(pb::STATUS_NOT_FOUND, {}, time);
@@ -350,15 +349,12 @@ void SegmentStore::erase_segments(const ExtentId& id, const SegmentSet& segments
   if (extent == extents_.end()) {
     return;
   }
-  std::vector<DiskRange> ranges;
+  std::vector<DiskRange> ranges = remove_segments(extent->second, segments);
   for (uint32_t offset = 0; offset < segments_per_extent; ++offset) {
     if (!segments.test(offset)) {
       continue;
     }
     const SegmentId segment_id = id.get_segment_id(id.first_segment.index + offset);
-    if (extent->second.segments.contains(segment_id.index)) {
-      ranges.push_back(remove_segment(segment_id));
-    }
     for (auto suspect = suspects_by_id_.lower_bound({segment_id, {}});
          suspect != suspects_by_id_.end() && suspect->first == segment_id;
          suspect = suspects_by_id_.erase(suspect)) {
@@ -413,8 +409,9 @@ void SegmentStore::add_trim_point(const std::string& stream_name, pb::Response& 
 }
 
 void SegmentStore::set_media_info(const SegmentId& id, const MediaInfo& info) {
-  if (find_segment(id) != nullptr) {
-    extents_.at(get_extent_id(id)).segments.at(id.index).media_info = info;
+  if (std::optional<StoredSegment> segment = find_segment(id)) {
+    segment->media_info = info;
+    extents_.at(get_extent_id(id)).segments.insert_segment(id.index, *segment);
   }
 }
 
@@ -517,30 +514,40 @@ void SegmentStore::collect_metrics(MetricsSink& sink) const {
                    "Extents that retention removed from this node.", erased_extent_count_);
 }
 
-const StoredSegment* SegmentStore::find_segment(const SegmentId& id) const {
+std::optional<StoredSegment> SegmentStore::find_segment(const SegmentId& id) const {
   const StoredExtent* extent = find_extent(get_extent_id(id));
-  if (extent == nullptr) {
-    return nullptr;
-  }
-  const auto segment = extent->segments.find(id.index);
-  return segment == extent->segments.end() ? nullptr : &segment->second;
+  return extent != nullptr ? extent->segments.find_segment(id.index) : std::nullopt;
+}
+
+bool SegmentStore::has_segment(const SegmentId& id) const {
+  return get_segments(get_extent_id(id)).test(get_segment_offset(id.index));
 }
 
 StoredExtent& SegmentStore::insert_extent(const SegmentRecord& record) {
-  const ExtentId id = get_extent_id(record.id);
-  StoredExtent& extent = extents_[id];
+  StoredExtent& extent = extents_[get_extent_id(record.id)];
   extent.name = record.name;
   extent.newest_uptime = std::max(extent.newest_uptime, record.recorded_uptime);
-  set_newest_time(id, extent,
-                  std::max(extent.newest_time, record.recording_time.value_or(Duration::min())));
+  extent.newest_time =
+      std::max(extent.newest_time, record.recording_time.value_or(Duration::min()));
   return extent;
 }
 
 void SegmentStore::insert_segment(const SegmentRecord& record, DiskLocation location) {
+  const ExtentId id = get_extent_id(record.id);
+  extents_by_time_.erase({extents_[id].newest_time, id});
   StoredExtent& extent = insert_extent(record);
-  extent.segments[record.id.index] = {
-      {location, record.size_bytes}, record.checksum,  record.is_salvaged, record.duration,
-      record.recorded_uptime,        record.media_info};
+  extents_by_time_.emplace(extent.newest_time, id);
+  add_segment(extent, record, location);
+}
+
+void SegmentStore::add_segment(StoredExtent& extent, const SegmentRecord& record,
+                               DiskLocation location) {
+  extent.segments.insert_segment(record.id.index, {{location, record.size_bytes},
+                                                   record.checksum,
+                                                   record.is_salvaged,
+                                                   record.duration,
+                                                   record.recorded_uptime,
+                                                   record.media_info});
   extent.size_bytes += record.size_bytes;
   extent.last_location = std::max(extent.last_location, location);
   last_write_ = std::max(last_write_, {location, record.id});
@@ -549,20 +556,22 @@ void SegmentStore::insert_segment(const SegmentRecord& record, DiskLocation loca
   ++stored_segment_count_;
 }
 
-DiskRange SegmentStore::remove_segment(const SegmentId& id) {
-  StoredExtent& extent = extents_.at(get_extent_id(id));
-  const DiskRange range = extent.segments.extract(id.index).mapped().range;
-  extent.size_bytes -= range.size_bytes;
-  stored_bytes_ -= range.size_bytes;
-  --stored_segment_count_;
-  return range;
+std::vector<DiskRange> SegmentStore::remove_segments(StoredExtent& extent,
+                                                     const SegmentSet& segments) {
+  std::vector<DiskRange> ranges = extent.segments.erase_segments(segments);
+  for (const DiskRange& range : ranges) {
+    extent.size_bytes -= range.size_bytes;
+    stored_bytes_ -= range.size_bytes;
+    --stored_segment_count_;
+  }
+  return ranges;
 }
 
 void SegmentStore::probe_disk() {
   for (const auto& [id, extent] : extents_) {
     if (!extent.segments.empty()) {
       is_probe_pending_ = true;
-      disk_.read_segment(extent.segments.begin()->second.range,
+      disk_.read_segment(extent.segments.list_segments().front().second.range,
                          [this](const Result<SharedBytes>&, TimePoint) {
                            is_probe_pending_ = false;
                            hang_start_time_.reset();

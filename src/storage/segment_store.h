@@ -2,26 +2,17 @@
 
 #include <absl/container/btree_set.h>
 
+#include "storage/packed_segments.h"
 #include "storage/recording_clock.h"
-#include "storage/segment_disk.h"
 #include "storage/storage_context.h"
 #include "storage/trim_point_cache.h"
 
 namespace zephyr::storage {
 
-struct StoredSegment {
-  DiskRange range;
-  uint32_t checksum = 0;
-  bool is_salvaged = false;
-  Duration duration{};
-  Duration recorded_uptime{};
-  std::optional<MediaInfo> media_info;
-};
-
 struct StoredExtent {
   StreamName name;
-  /// By segment index. Empty if every copy was corrupt.
-  absl::btree_map<uint32_t, StoredSegment> segments;
+  /// Empty if every copy was corrupt.
+  PackedSegments segments;
   Duration newest_uptime = Duration::min();
   /// On the `RecordingClock`.
   Duration newest_time = Duration::min();
@@ -109,11 +100,10 @@ class SegmentStore {
   [[nodiscard]] bool is_writable() const {
     return disk_.is_writable() && is_readable_ && !is_quota_exceeded_;
   }
-  [[nodiscard]] const absl::btree_map<ExtentId, StoredExtent>& get_extents() const {
-    return extents_;
-  }
+  [[nodiscard]] const std::map<ExtentId, StoredExtent>& get_extents() const { return extents_; }
   [[nodiscard]] const StoredExtent* find_extent(const ExtentId& id) const;
-  [[nodiscard]] const StoredSegment* find_segment(const SegmentId& id) const;
+  [[nodiscard]] std::optional<StoredSegment> find_segment(const SegmentId& id) const;
+  [[nodiscard]] bool has_segment(const SegmentId& id) const;
   /// The last segment that was written, which may have been erased since.
   [[nodiscard]] const std::pair<DiskLocation, SegmentId>& get_last_write() const {
     return last_write_;
@@ -132,10 +122,11 @@ class SegmentStore {
   };
 
   void insert_segment(const SegmentRecord& record, DiskLocation location);
-  /// Creates the extent of `record` or renews its times.
+  /// Creates the extent of `record` or renews its times, without `extents_by_time_`.
   StoredExtent& insert_extent(const SegmentRecord& record);
-  /// Removes the segment from the table, not from the disk.
-  DiskRange remove_segment(const SegmentId& id);
+  void add_segment(StoredExtent& extent, const SegmentRecord& record, DiskLocation location);
+  /// Removes the segments from the table, not from the disk.
+  std::vector<DiskRange> remove_segments(StoredExtent& extent, const SegmentSet& segments);
   void set_newest_time(const ExtentId& id, StoredExtent& extent, Duration time);
   void scan_disk(TimePoint now);
   /// Dates the extents whose records have no `recording_time`, and limits the others' times.
@@ -162,7 +153,7 @@ class SegmentStore {
   ChangeCallback report_change_;
   RecordingClock clock_;
   TrimPointCache trim_points_;
-  absl::btree_map<ExtentId, StoredExtent> extents_;
+  std::map<ExtentId, StoredExtent> extents_;
   absl::btree_set<std::pair<Duration, ExtentId>> extents_by_time_;
   /// For the extents with records of unknown age: the uptime of the first boot that found them.
   absl::btree_map<ExtentId, Duration> adoption_uptimes_;

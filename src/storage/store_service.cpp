@@ -215,7 +215,7 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
     if (!response.has_newest_age_us() || age_us < response.newest_age_us()) {
       response.set_newest_age_us(age_us);
     }
-    for (const auto& [index, segment] : extent->second.segments) {
+    for (const auto& [index, segment] : extent->second.segments.list_segments()) {
       pb::ListedSegment& listed = *response.add_segments();
       to_proto(extent->first.get_segment_id(index), listed.mutable_id());
       listed.set_duration_us(segment.duration.count());
@@ -296,7 +296,7 @@ void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory
                                        store_.get_suspect_segments(id).any());
   }
   if (extent != nullptr && store_.is_readable()) {
-    for (const auto& [index, segment] : extent->segments) {
+    for (const auto& [index, segment] : extent->segments.list_segments()) {
       response.add_segment_indexes(index);
       response.add_segment_checksums(segment.checksum);
     }

@@ -1,6 +1,6 @@
 #include "storage/catalog/entry_codec.h"
 
-#include "base/byte_codec.h"
+#include "storage/delta_codec.h"
 #include "wire/segment_timeline.h"
 
 namespace zephyr::storage {
@@ -33,42 +33,16 @@ struct Predecessor {
   MediaInfo media_info;
 };
 
-/// Differences wrap around, so that no input overflows.
-void write_difference(ByteWriter& writer, uint64_t value, uint64_t prediction) {
-  writer.write_signed_varint(static_cast<int64_t>(value - prediction));
-}
-
-int64_t read_difference(ByteReader& reader, uint64_t prediction) {
-  return static_cast<int64_t>(prediction + static_cast<uint64_t>(reader.read_signed_varint()));
-}
-
-uint64_t predict_start_time(const TrackInfo& previous) {
-  return static_cast<uint64_t>(previous.start_time.count()) + previous.duration_us;
-}
-
 uint64_t predict_age_ms(int64_t previous_age_ms, const CatalogEntry& entry) {
   return static_cast<uint64_t>(previous_age_ms) - entry.duration / 1ms;
 }
 
-uint32_t pack_format(const TrackInfo& track) {
-  return uint32_t{track.record_checksum} << 16 | uint32_t{std::to_underlying(track.codec)} << 8 |
-         std::to_underlying(track.keyframe_position);
-}
-
-void unpack_format(uint64_t format, TrackInfo& track) {
-  track.record_checksum = static_cast<uint16_t>(format >> 16);
-  track.codec = static_cast<Codec>(static_cast<uint8_t>(format >> 8));
-  track.keyframe_position = static_cast<KeyframePosition>(static_cast<uint8_t>(format));
-}
-
 uint8_t compute_flags(const SegmentId& id, const CatalogEntry& entry, const Predecessor& previous) {
-  const auto has_new_format = [&](Track track) {
-    return pack_format((*entry.media_info)[track]) != pack_format(previous.media_info[track]);
-  };
   const bool is_consecutive = id.generation == previous.id.generation &&
                               id.start_nonce == previous.id.start_nonce &&
                               id.index == previous.id.index + 1;
-  const bool has_formats = entry.media_info && std::ranges::any_of(all_tracks, has_new_format);
+  const bool has_formats =
+      entry.media_info && has_new_formats(*entry.media_info, previous.media_info);
   return (is_consecutive ? 0 : entry_flags::has_id) |
          (entry.ballot == previous.entry.ballot ? 0 : entry_flags::has_ballot) |
          (entry.holders == previous.entry.holders ? 0 : entry_flags::has_holders) |
@@ -100,16 +74,8 @@ void write_packed_entry(ByteWriter& writer, const SegmentId& id, const CatalogEn
     writer.write_varint(entry.size_bytes);
     writer.write_uint<4>(entry.checksum);
   }
-  for (const Track track : all_tracks) {
-    if ((flags & entry_flags::has_formats) != 0) {
-      writer.write_uint<4>(pack_format((*entry.media_info)[track]));
-    }
-    if (entry.media_info) {
-      const TrackInfo& info = (*entry.media_info)[track];
-      write_difference(writer, info.start_time.count(),
-                       predict_start_time(previous.media_info[track]));
-      write_difference(writer, info.duration_us, previous.media_info[track].duration_us);
-    }
+  if (entry.media_info) {
+    write_media_difference(writer, *entry.media_info, previous.media_info);
   }
   write_difference(writer, entry.duration.count(), previous.entry.duration.count());
 }
@@ -136,15 +102,8 @@ void read_packed_entry(ByteReader& reader, Predecessor& state) {
   entry.size_bytes = (flags & entry_flags::has_bytes) != 0 ? reader.read_varint() : 0;
   entry.checksum = entry.has_bytes() ? reader.read_uint<4>() : 0;
   const bool has_media_info = (flags & entry_flags::has_media_info) != 0;
-  for (const Track track : all_tracks) {
-    TrackInfo& info = state.media_info[track];
-    if ((flags & entry_flags::has_formats) != 0) {
-      unpack_format(reader.read_uint<4>(), info);
-    }
-    if (has_media_info) {
-      info.start_time = Duration(read_difference(reader, predict_start_time(info)));
-      info.duration_us = read_difference(reader, info.duration_us);
-    }
+  if (has_media_info) {
+    read_media_difference(reader, (flags & entry_flags::has_formats) != 0, state.media_info);
   }
   entry.media_info = has_media_info && is_valid_media_info(state.media_info)
                          ? std::optional(state.media_info)

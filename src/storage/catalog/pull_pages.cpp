@@ -77,7 +77,7 @@ size_t add_unknown_record(RecordStore& records, const RecordKey& key, const Reco
 std::optional<DiskLocation> find_known_location(const SegmentStore& store,
                                                 const catalog_pb::Pull& request) {
   const catalog_pb::StorePosition& position = request.known_position();
-  const StoredSegment* segment =
+  const std::optional<StoredSegment> segment =
       store.find_segment(decode_key(StreamId{position.stream()}, position.id()));
   const DiskLocation location{position.location()};
   return segment && segment->range.location == location ? std::optional(location) : std::nullopt;
@@ -86,7 +86,7 @@ std::optional<DiskLocation> find_known_location(const SegmentStore& store,
 }  // namespace
 
 void add_store_position(const SegmentStore& store, catalog_pb::Response& response) {
-  if (const auto& [location, id] = store.get_last_write(); store.find_segment(id)) {
+  if (const auto& [location, id] = store.get_last_write(); store.has_segment(id)) {
     catalog_pb::StorePosition& position = *response.mutable_store_position();
     position.set_stream(std::to_underlying(id.stream));
     encode_key(id, position.mutable_id());
@@ -168,7 +168,7 @@ void add_inventory_page(const StorageContext& context, const SegmentStore& store
       continue;
     }
     CatalogRecord record;
-    for (const auto& [index, segment] : stored.segments) {
+    for (const auto& [index, segment] : stored.segments.list_segments()) {
       if (!segment.is_salvaged) {
         record.entries[id.get_segment_id(index)] = {
             .size_bytes = segment.range.size_bytes,
