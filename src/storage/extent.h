@@ -28,6 +28,13 @@ struct ExtentId {
   }
 
   auto operator<=>(const ExtentId&) const = default;
+
+  template <typename State>
+  friend State AbslHashValue(State state, const ExtentId& id) {  // NOLINT(*-identifier-naming)
+    const SegmentId& first = id.first_segment;
+    return State::combine(std::move(state), first.stream, first.generation, first.start_nonce,
+                          first.index);
+  }
 };
 
 inline ExtentId get_extent_id(SegmentId id) {
@@ -95,6 +102,15 @@ inline void to_proto(const SegmentId& id, pb::SegmentId* output) {
 
 inline SegmentId from_proto(const pb::SegmentId& id) {
   return {static_cast<StreamId>(id.stream()), id.generation(), id.start_nonce(), id.index()};
+}
+
+inline void to_proto(const SegmentSet& segments, pb::SegmentSet* output) {
+  output->set_low_bits((segments & SegmentSet(UINT64_MAX)).to_ullong());
+  output->set_high_bits((segments >> 64).to_ullong());
+}
+
+inline SegmentSet from_proto(const pb::SegmentSet& segments) {
+  return SegmentSet(segments.high_bits()) << 64 | SegmentSet(segments.low_bits());
 }
 
 /// Metadata keys that end with an extent's id.

@@ -100,29 +100,31 @@ class ResultBuilder {
     }
   }
 
-  /// Null if no store has listed the bytes of `id`.
-  [[nodiscard]] const CatalogEntry* find_copy(const SegmentId& id) const {
-    for (const CatalogEntries* copies :
-         {&listing_.answers.copies, &listing_.answers.uncommitted_copies}) {
-      if (const auto copy = copies->find(id); copy != copies->end()) {
-        return &copy->second;
-      }
+  /// Whether stores in two regions have listed the bytes of `id`; empty if none has.
+  [[nodiscard]] std::optional<bool> find_durability(const SegmentId& id) const {
+    const StoreAnswers& answers = listing_.answers;
+    if (answers.copies.contains(id)) {
+      return answers.copies.is_durable(id);
     }
-    return nullptr;
+    const auto copy = answers.uncommitted_copies.find(id);
+    return copy == answers.uncommitted_copies.end() ? std::nullopt
+                                                    : std::optional(copy->second.is_durable);
   }
 
   void add_segments() {
-    for (const auto& [id, stored_id] : list_current_versions(record_)) {
-      const CatalogEntry& entry = record_.entries.at(stored_id);
-      const CatalogEntry* copy = find_copy(stored_id);
-      if (!entry.has_bytes() || (copy == nullptr && !listing_.later_ids.contains(stored_id))) {
+    event_.segments->reserve(record_.entries.size());
+    for (const auto* version : list_current_versions(record_)) {
+      const auto& [stored_id, entry] = *version;
+      const SegmentId id = get_complete_id(stored_id);
+      const std::optional<bool> is_durable = find_durability(stored_id);
+      if (!entry.has_bytes() || (!is_durable && !listing_.later_ids.contains(stored_id))) {
         add_missing_segment(stored_id, entry);
       } else if (id == stored_id ||
                  !listing_.answers.recording_generations.contains(id.generation) ||
                  id < record_.order.next_id) {
         // Otherwise the publisher of the open session will upload the complete segment.
         SegmentInfo& info = event_.segments->emplace_back(describe_entry(stored_id, entry));
-        info.is_durable = copy != nullptr ? copy->is_durable && id == stored_id : info.is_durable;
+        info.is_durable = is_durable.value_or(info.is_durable) && id == stored_id;
       }
     }
   }

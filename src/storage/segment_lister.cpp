@@ -47,14 +47,12 @@ HolderSet list_known_nodes(const CatalogRecord& record) {
 
 /// Records of release 0.2.0 have no `MediaInfo` until their store reads them. Returns the entries
 /// that have gained it.
-CatalogEntries add_media_info(const CatalogEntries& copies, CatalogRecord& record) {
+CatalogEntries add_media_info(const StoreAnswers& answers, CatalogRecord& record) {
   CatalogEntries completed_entries;
-  for (auto& [id, entry] : record.entries) {
-    if (const auto copy = entry.media_info ? copies.end() : copies.find(id);
-        copy != copies.end() && copy->second.media_info) {
-      entry.media_info = copy->second.media_info;
-      completed_entries[id] = entry;
-    }
+  for (const auto& [id, media_info] : answers.media_infos) {
+    CatalogEntry& entry = record.entries.at(id);
+    entry.media_info = media_info;
+    completed_entries[id] = entry;
   }
   return completed_entries;
 }
@@ -62,14 +60,13 @@ CatalogEntries add_media_info(const CatalogEntries& copies, CatalogRecord& recor
 /// Gaps for the positions whose entries or bytes `record` lacks.
 CatalogEntries list_unread_entries(const CatalogRecord& record) {
   CatalogEntries gaps;
-  for (const SegmentOrder::Run& run : record.order.runs) {
-    for (uint32_t offset = 0; offset < run.count; ++offset) {
-      const auto entry = record.entries.find(run.get_id(offset));
-      if (entry == record.entries.end() || (!run.gap_duration && !entry->second.has_bytes())) {
-        gaps.try_emplace(run.get_id(offset));
-      }
-    }
-  }
+  visit_positions(
+      record, [&](const SegmentOrder::Run& run, const SegmentId& id, const CatalogEntry* entry) {
+        if (entry == nullptr || (!run.gap_duration && !entry->has_bytes())) {
+          gaps.try_emplace(id);
+        }
+        return true;
+      });
   return gaps;
 }
 
@@ -214,7 +211,7 @@ void SegmentLister::handle_answers(const ListingPtr& listing, StoreAnswers answe
     await_lookup(listing, now);
     return;
   }
-  if (CatalogEntries entries = add_media_info(listing->answers.copies, record); !entries.empty()) {
+  if (CatalogEntries entries = add_media_info(listing->answers, record); !entries.empty()) {
     context_.catalog.merge_entries(name, std::move(entries), [](bool, TimePoint) {}, now);
   }
   if (const HolderSet stores = find_hiding_stores(context_, *listing); !stores.empty()) {

@@ -40,7 +40,9 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
 
   void start_nodes(const HolderSet& nodes, TimePoint now) {
     for (const auto& [id, entry] : record_.lock()->entries) {
-      extent_ids_.insert(extent_ids_.end(), get_extent_id(id));
+      if (extent_ids_.empty() || *extent_ids_.rbegin() != get_extent_id(id)) {
+        extent_ids_.insert(extent_ids_.end(), get_extent_id(id));
+      }
     }
     for (const NodeId node : nodes) {
       start_range({node, {name_.get_id()}}, now);
@@ -57,6 +59,8 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
     SegmentId first;
     /// Exclusive; empty for the end of the stream.
     std::optional<SegmentId> end;
+    /// The page from `first` has each segment, because a summary did not match the catalog.
+    bool needs_details = false;
   };
 
   void start_range(const Range& range, TimePoint now) {
@@ -77,7 +81,7 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
     for (size_t part = 1; part < part_count; ++part) {
       boundary = std::prev(boundary, static_cast<ptrdiff_t>(extent_count / part_count));
       const SegmentId& first = boundary->first_segment;
-      start_range({range.node, first, std::exchange(range.end, first)}, now);
+      start_range({range.node, first, std::exchange(range.end, first), range.needs_details}, now);
     }
     request_page(range, now);
   }
@@ -88,6 +92,11 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
     request.mutable_list_segments()->set_stream_name(name_.get_text());
     request.mutable_list_segments()->set_requests_incomplete_segments(true);
     request.mutable_list_segments()->set_requests_ages(true);
+    // The last extent may have segments that are not committed yet.
+    if (!range.needs_details && !extent_ids_.empty()) {
+      to_proto(extent_ids_.rbegin()->first_segment,
+               request.mutable_list_segments()->mutable_summary_end());
+    }
     context_.rpc.start_call(range.node, std::move(request), {}, {},
                             std::bind_front(&StoreProbe::add_checksums, shared_from_this(), range),
                             now);
@@ -132,6 +141,12 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
     for (const pb::ListedSegment& segment : page.segments()) {
       add_copy(*record, range.node, segment);
     }
+    std::optional<SegmentId> mismatch_id;
+    for (const pb::ExtentSummary& summary : page.extent_summaries()) {
+      if (!mismatch_id && !try_add_summary(*record, range.node, summary)) {
+        mismatch_id = from_proto(summary.id());
+      }
+    }
     for (const pb::SegmentId& id : page.suspect_ids()) {
       answers_.suspect_ids.insert(from_proto(id));
     }
@@ -143,9 +158,16 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
       record_.reset();
       return;
     }
+    if (mismatch_id && !range.needs_details && (!range.end || *mismatch_id < *range.end)) {
+      ++mismatch_counts_[range.node];
+      request_page({range.node, *mismatch_id, range.end, /*needs_details=*/true}, now);
+      return;
+    }
     if (const SegmentId next = from_proto(page.next());
         page.has_next() && (!range.end || next < *range.end)) {
-      continue_range({range.node, next, range.end}, now);
+      // After a second mismatch, more are likely.
+      const bool needs_details = mismatch_counts_[range.node] > 1;
+      continue_range({range.node, next, range.end, needs_details}, now);
       return;
     }
     if (!reply.is_ok()) {
@@ -155,6 +177,30 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
     if (--total_range_count_ == 0) {
       callback_(std::move(answers_), now);
     }
+  }
+
+  /// Returns false unless `record` has the same bytes, and a `MediaInfo`, for each segment.
+  bool try_add_summary(const CatalogRecord& record, NodeId node, const pb::ExtentSummary& summary) {
+    const ExtentId id = get_extent_id(from_proto(summary.id()));
+    const SegmentSet segments = from_proto(summary.segments());
+    if (record.is_trimmed(id.get_segment_id(id.first_segment.index + segments_per_extent - 1))) {
+      return true;
+    }
+    uint64_t digest = 0;
+    SegmentSet retained_segments;
+    for (auto entry = record.entries.lower_bound(id.first_segment);
+         entry != record.entries.end() && get_extent_id(entry->first) == id; ++entry) {
+      const uint32_t index = entry->first.index;
+      if (segments.test(get_segment_offset(index)) && entry->second.media_info) {
+        digest += compute_segment_digest(index, entry->second.size_bytes, entry->second.checksum);
+        retained_segments.set(get_segment_offset(index), !record.is_trimmed(entry->first));
+      }
+    }
+    if (digest != summary.digest()) {
+      return false;
+    }
+    answers_.copies.add_copies(context_, node, id, retained_segments);
+    return true;
   }
 
   void add_copy(const CatalogRecord& record, NodeId node, const pb::ListedSegment& segment) {
@@ -173,12 +219,18 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
                           : parse_media_info(to_byte_span(segment.media_info())),
         .holders = {node},
         .age = Duration(segment.age_us())};
-    if (is_committed && entry->conflicts_with(copy)) {
+    if (is_committed) {
+      if (!entry->conflicts_with(copy)) {
+        answers_.copies.add_copies(context_, node, get_extent_id(id),
+                                   SegmentSet().set(get_segment_offset(id.index)));
+        if (!entry->media_info && copy.media_info) {
+          answers_.media_infos.emplace(id, *copy.media_info);
+        }
+      }
       return;
     }
-    const bool is_verified = is_committed || (segment.has_checksum() && !segment.is_salvaged());
-    CatalogEntries& copies = is_committed ? answers_.copies : answers_.uncommitted_copies;
-    const auto [merged, is_first] = copies.try_emplace(id, copy);
+    const bool is_verified = segment.has_checksum() && !segment.is_salvaged();
+    const auto [merged, is_first] = answers_.uncommitted_copies.try_emplace(id, copy);
     if (is_first && !is_verified) {
       answers_.unverified_ids.insert(id);
     } else if (is_verified && answers_.unverified_ids.erase(id) != 0 &&
@@ -218,6 +270,7 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
   std::function<void(StoreAnswers, TimePoint)> callback_;
   absl::btree_set<ExtentId> extent_ids_;
   absl::btree_map<NodeId, size_t> range_counts_;
+  absl::btree_map<NodeId, size_t> mismatch_counts_;
   size_t total_range_count_ = 0;
   StoreAnswers answers_;
 };

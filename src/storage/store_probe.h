@@ -3,15 +3,17 @@
 #include <absl/container/btree_set.h>
 
 #include "base/stream_name.h"
-#include "storage/storage_context.h"
+#include "storage/copy_table.h"
 
 namespace zephyr::storage {
 
 /// What some nodes have of one stream at this moment.
 struct StoreAnswers {
-  /// The copies that match their catalog entries. `is_durable` is set for those in two regions.
-  CatalogEntries copies;
-  /// The copies of which the catalog has no bytes.
+  /// The copies that match their catalog entries.
+  CopyTable copies;
+  /// Of those whose entries have none.
+  absl::btree_map<SegmentId, MediaInfo> media_infos;
+  /// The copies of which the catalog has no bytes. `is_durable` is set for those in two regions.
   CatalogEntries uncommitted_copies;
   /// Those of `uncommitted_copies` that no entry may be made of: the store has salvaged them, or
   /// runs a release that reports no checksum.

@@ -201,7 +201,8 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   }
   for (auto extent = extents.lower_bound(get_extent_id(first));
        extent != extents.end() && extent->first.first_segment.stream == first.stream; ++extent) {
-    if (response.segments_size() + response.suspect_ids_size() >= page_segment_count) {
+    if (response.segments_size() + response.suspect_ids_size() + response.extent_summaries_size() >=
+        page_segment_count) {
       to_proto(extent->first.first_segment, response.mutable_next());
       break;
     }
@@ -214,6 +215,13 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
     const int64_t age_us = (context_.uptime.get_uptime(now) - extent->second.newest_uptime).count();
     if (!response.has_newest_age_us() || age_us < response.newest_age_us()) {
       response.set_newest_age_us(age_us);
+    }
+    if (extent->first.first_segment < from_proto(request.summary_end())) {
+      pb::ExtentSummary& summary = *response.add_extent_summaries();
+      to_proto(extent->first.first_segment, summary.mutable_id());
+      to_proto(extent->second.segments.get_offsets(), summary.mutable_segments());
+      summary.set_digest(extent->second.segments.get_digest());
+      continue;
     }
     for (const auto& [index, segment] : extent->second.segments.list_segments()) {
       pb::ListedSegment& listed = *response.add_segments();

@@ -80,12 +80,15 @@ void CatalogRecord::merge_record(const CatalogRecord& other) {
       broadcasts[generation].merge_broadcast(broadcast);
     }
   }
+  auto hint = entries.end();
   for (const auto& [id, entry] : other.entries) {
     if (get_complete_id(id) < compaction_point) {
       continue;
     }
-    const auto [merged, is_new] = entries.try_emplace(id, entry);
-    if (!is_new) {
+    const size_t entry_count = entries.size();
+    const auto merged = entries.try_emplace(hint, id, entry);
+    hint = std::next(merged);
+    if (entries.size() == entry_count) {
       merged->second.merge_entry(entry);
     }
     if (const auto promise = promises.find(id);

@@ -55,8 +55,8 @@ ReadResult read_record(const RecordKey& key, const catalog_pb::Read& request,
   ReadResult result{.has_broadcasts = summary->broadcast_count > 0};
   const auto end =
       request.has_end() ? std::optional(decode_key(key.stream, request.end())) : std::nullopt;
-  RecordPage page =
-      records.read_page(key, summary->head, decode_key(key.stream, request.first()), end);
+  const SegmentId first = decode_key(key.stream, request.first());
+  RecordPage page = records.read_page(key, summary->head, first, end, &result.response);
   if (page.next) {
     encode_key(*page.next, result.response.mutable_next());
   }
@@ -67,9 +67,15 @@ ReadResult read_record(const RecordKey& key, const catalog_pb::Read& request,
       add_split_points(records, key, *page.next, end, result.response);
     }
   }
-  for (const auto& [id, entry] : page.record.entries) {
-    result.holders.insert_all(entry.holders);
-  }
+  const std::optional<SegmentId> page_end = page.next ? page.next : end;
+  records.scan_parts(key, get_extent_part(std::max(first, summary->head.compaction_point)),
+                     [&](const PartId& id, const PartSummary& part) {
+                       if (id.kind != PartKind::extent || (page_end && id.first >= *page_end)) {
+                         return false;
+                       }
+                       result.holders.insert_all(part.holders);
+                       return true;
+                     });
   encode_record(key.stream, page.record, result.response.add_records());
   return result;
 }

@@ -24,20 +24,14 @@ struct IndexedStream {
   CatalogRecord record;
 };
 
-bool contains_offset(const pb::SegmentSet& segments, uint32_t offset) {
-  constexpr uint32_t word_bits = 64;
-  return ((offset < word_bits ? segments.low_bits() : segments.high_bits()) >> offset % word_bits &
-          1U) != 0;
-}
-
 void add_marked_segments(const pb::Extent& marks, IndexedStream& stream) {
   const ExtentId id = get_extent_id(from_proto(marks.id()));
   IndexedExtent& extent = stream.extents[id];
   extent.is_described |= marks.is_expired();
   for (uint32_t offset = 0; offset < segments_per_extent; ++offset) {
-    const bool is_durable = contains_offset(marks.durable_segments(), offset);
-    if ((is_durable || contains_offset(marks.stored_segments(), offset)) &&
-        (!marks.is_expired() || contains_offset(marks.retained_segments(), offset))) {
+    const bool is_durable = from_proto(marks.durable_segments()).test(offset);
+    if ((is_durable || from_proto(marks.stored_segments()).test(offset)) &&
+        (!marks.is_expired() || from_proto(marks.retained_segments()).test(offset))) {
       extent.is_described = true;
       stream.record.entries[id.get_segment_id(id.first_segment.index + offset)].merge_entry(
           {.holders = extent.holders, .is_durable = is_durable, .age = extent.age});

@@ -1,6 +1,10 @@
 #include "storage/catalog/quorum_read.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "storage/catalog/catalog_codec.h"
+#include "storage/catalog/entry_codec.h"
+#include "wire/common_codec.h"
 
 namespace zephyr::storage {
 namespace {
@@ -84,6 +88,9 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     for (const catalog_pb::Record& encoded : page.records()) {
       merge_page(member, decode_record(encoded), includes_order);
     }
+    for (const catalog_pb::StoredExtent& extent : page.extents()) {
+      merge_extent(member, extent, decode_duration(page.age_offset_us()));
+    }
     if (result_.entry_count > range_.max_entry_count ||
         (range_.is_cancelled && range_.is_cancelled())) {
       std::exchange(callback_, {})(std::move(result_), now);
@@ -113,6 +120,24 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
       is_order_stale_ = true;
     }
     result_.record.merge_record(page);
+  }
+
+  void merge_extent(Member& member, const catalog_pb::StoredExtent& extent, Duration age_offset) {
+    const auto [digest, is_new] = entry_digests_.try_emplace(extent.digest());
+    // A listing needs only some lower bound of each age, so one member's copy suffices.
+    if (is_new || !range_.includes_order || range_.end) {
+      auto encoded = parse_message<catalog_pb::Record>(to_byte_span(extent.record()));
+      if (!encoded) {
+        member.is_voter = false;
+        entry_digests_.erase(digest);
+        return;
+      }
+      encoded->set_stream(std::to_underlying(stream_));
+      const CatalogRecord values = decode_record(*encoded, age_offset);
+      digest->second = compute_entry_digest(values.entries);
+      result_.record.merge_record(values);
+    }
+    member.entry_digest += digest->second;
   }
 
   void try_finish(TimePoint now) {
@@ -157,6 +182,8 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
   CatalogClient::ReadCallback callback_;
   std::map<NodeId, Member> members_;
   CatalogRead result_;
+  /// The `compute_entry_digest` of each merged extent, by its stored digest.
+  absl::flat_hash_map<uint64_t, uint64_t> entry_digests_;
   /// A trim has erased entries since the order was read.
   bool is_order_stale_ = false;
   bool needs_write_quorum_ = false;

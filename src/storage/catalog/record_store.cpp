@@ -314,7 +314,8 @@ void RecordStore::decode_part(const RecordKey& key, ByteSpan value, CatalogRecor
 }
 
 RecordPage RecordStore::read_page(const RecordKey& key, const CatalogHead& head,
-                                  const SegmentId& first, const std::optional<SegmentId>& end) {
+                                  const SegmentId& first, const std::optional<SegmentId>& end,
+                                  catalog_pb::Response* response) {
   RecordPage page{{head}};
   const auto add_parts = [&](const PartId& first_part) {
     const std::optional<SegmentId> limit = page.next ? page.next : end;
@@ -332,7 +333,17 @@ RecordPage RecordStore::read_page(const RecordKey& key, const CatalogHead& head,
                            return false;
                          }
                          size_bytes += value.size();
-                         decode_part(key, value, page.record);
+                         const PartId id = parse_part_key(key.stream, part_key);
+                         if (response == nullptr || id.kind != PartKind::extent ||
+                             id.first < first || (end && get_last_id(id) >= *end)) {
+                           decode_part(key, value, page.record);
+                           return true;
+                         }
+                         catalog_pb::StoredExtent& extent = *response->add_extents();
+                         ByteReader reader(value);
+                         extent.set_digest(reader.read_uint<part_digest_bytes>());
+                         extent.set_record(std::string(to_string_view(reader.get_remaining())));
+                         response->set_age_offset_us(uptime_.count());
                          return true;
                        });
   };

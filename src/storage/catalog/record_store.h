@@ -92,8 +92,10 @@ class RecordStore {
   /// Adds the values of a part to `record`, and returns their size on disk.
   size_t read_part(const RecordKey& key, const PartId& id, CatalogRecord& record);
   /// Has `head`, and the values from `first` to `end` that fit on a page. Omits the order.
+  /// With `response`, the extents that lie wholly in that range are added to it undecoded instead.
   RecordPage read_page(const RecordKey& key, const CatalogHead& head, const SegmentId& first,
-                       const std::optional<SegmentId>& end);
+                       const std::optional<SegmentId>& end,
+                       catalog_pb::Response* response = nullptr);
 
   void scan_records(const RecordKey& first, RecordVisitor visitor);
   void scan_parts(const RecordKey& key, const PartId& first, PartVisitor visitor);

@@ -101,6 +101,8 @@ class RocksStore final : public storage::SortedStore {
     const rocksdb::Slice upper_bound(end);
     rocksdb::ReadOptions options;
     options.iterate_upper_bound = &upper_bound;
+    // Periodic scans would fill the cache with the blocks of files that compaction then deletes.
+    options.fill_cache = false;
     const std::unique_ptr<rocksdb::Iterator> entry(get_database().NewIterator(options));
     entry->Seek(first);
     while (entry->Valid() && visitor(entry->key().ToStringView(), from_slice(entry->value()))) {

@@ -43,14 +43,16 @@ class PositionIndex {
 absl::btree_map<SegmentId, SegmentId> list_unpositioned_ids(const CatalogRecord& record,
                                                             const SegmentOrder& order) {
   const PositionIndex positions(order);
-  auto ids = list_current_versions(record);
-  absl::erase_if(ids, [&](const auto& version) {
-    const auto& [id, stored_id] = version;
+  absl::btree_map<SegmentId, SegmentId> ids;
+  for (const auto* version : list_current_versions(record)) {
+    const auto& [stored_id, entry] = *version;
+    const SegmentId id = get_complete_id(stored_id);
     // The order can be newer than the entry, whose gap has been filled since.
-    return id < record.order.trim_point || positions.contains(stored_id, /*is_gap=*/false) ||
-           (!record.entries.at(stored_id).has_bytes() &&
-            positions.contains(stored_id, /*is_gap=*/true));
-  });
+    if (id >= record.order.trim_point && !positions.contains(stored_id, /*is_gap=*/false) &&
+        (entry.has_bytes() || !positions.contains(stored_id, /*is_gap=*/true))) {
+      ids.emplace_hint(ids.end(), id, stored_id);
+    }
+  }
   return ids;
 }
 
@@ -133,16 +135,28 @@ void add_missing_gaps(OrderExtension& extension, const SegmentId& id, Duration a
 
 }  // namespace
 
-absl::btree_map<SegmentId, SegmentId> list_current_versions(const CatalogRecord& record) {
-  absl::btree_map<SegmentId, SegmentId> ids;
-  for (const auto& [id, entry] : record.entries) {
-    const SegmentId complete_id = get_complete_id(id);
+std::vector<const CatalogEntries::value_type*> list_current_versions(const CatalogRecord& record) {
+  std::vector<const CatalogEntries::value_type*> versions;
+  versions.reserve(record.entries.size());
+  bool has_incomplete_version = false;
+  for (const auto& version : record.entries) {
+    const auto& [id, entry] = version;
+    const bool is_incomplete = is_incomplete_id(id);
     if (!record.is_trimmed(id) &&
-        (id == complete_id || (entry.has_bytes() && !record.has_bytes(complete_id)))) {
-      ids.insert_or_assign(ids.end(), complete_id, id);
+        (!is_incomplete || (entry.has_bytes() && !record.has_bytes(get_complete_id(id))))) {
+      versions.push_back(&version);
+      has_incomplete_version |= is_incomplete;
     }
   }
-  return ids;
+  if (has_incomplete_version) {
+    // An incomplete version replaces the gap under its complete id.
+    const auto get_id = [](const auto* version) { return get_complete_id(version->first); };
+    std::ranges::sort(versions, {}, [&](const auto* version) {
+      return std::pair(get_id(version), !is_incomplete_id(version->first));
+    });
+    versions.erase(std::ranges::unique(versions, {}, get_id).begin(), versions.end());
+  }
+  return versions;
 }
 
 OrderExtension extend_order(StreamId stream, const CatalogRecord& record, const OrderHints& hints) {
@@ -232,27 +246,25 @@ SegmentId get_compaction_point(const SegmentOrder& order, const SegmentId& trim_
 
 std::vector<TimelineEntry> build_timeline(const CatalogRecord& record) {
   std::vector<TimelineEntry> timeline;
-  for (const Run& run : record.order.runs) {
-    for (uint32_t offset = 0; offset < run.count; ++offset) {
-      const SegmentId id = run.get_id(offset);
-      const auto entry = record.entries.find(id);
-      if (entry == record.entries.end()) {
-        return timeline;
-      }
-      TimelineEntry& position = timeline.emplace_back(
-          TimelineEntry{.position = record.order.first_position + timeline.size(),
-                        .is_late = run.is_late,
-                        .info = run.gap_duration ? SegmentInfo{id, *run.gap_duration}
-                                                 : describe_entry(id, entry->second)});
-      if (record.is_trimmed(id)) {
-        position.state = SegmentState::deleted;
-      } else if (run.gap_duration || !entry->second.has_bytes()) {
-        position.state = SegmentState::lost;
-      } else if (is_incomplete_id(id)) {
-        position.state = SegmentState::truncated;
-      }
+  timeline.reserve(record.entries.size());
+  visit_positions(record, [&](const Run& run, const SegmentId& id, const CatalogEntry* entry) {
+    if (entry == nullptr) {
+      return false;
     }
-  }
+    TimelineEntry& position = timeline.emplace_back(
+        TimelineEntry{.position = record.order.first_position + timeline.size(),
+                      .is_late = run.is_late,
+                      .info = run.gap_duration ? SegmentInfo{id, *run.gap_duration}
+                                               : describe_entry(id, *entry)});
+    if (record.is_trimmed(id)) {
+      position.state = SegmentState::deleted;
+    } else if (run.gap_duration || !entry->has_bytes()) {
+      position.state = SegmentState::lost;
+    } else if (is_incomplete_id(id)) {
+      position.state = SegmentState::truncated;
+    }
+    return true;
+  });
   return timeline;
 }
 

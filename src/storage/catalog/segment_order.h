@@ -32,9 +32,24 @@ struct OrderExtension {
   CatalogEntries missing_gaps;
 };
 
-/// Maps the complete id of each segment that is not trimmed to its stored id: the incomplete one
-/// only if `record` has no bytes under the complete one.
-absl::btree_map<SegmentId, SegmentId> list_current_versions(const CatalogRecord& record);
+/// The entry of each segment that is not trimmed, by ascending complete id: the incomplete one only
+/// if `record` has no bytes under the complete one.
+std::vector<const CatalogEntries::value_type*> list_current_versions(const CatalogRecord& record);
+
+/// Calls `visit(run, id, entry)` for each position of `record.order` until it returns false.
+/// `entry` is null if `record` has none.
+void visit_positions(const CatalogRecord& record, const auto& visit) {
+  for (const SegmentOrder::Run& run : record.order.runs) {
+    auto entry = record.entries.lower_bound(run.first);
+    for (uint32_t offset = 0; offset < run.count; ++offset) {
+      const SegmentId id = run.get_id(offset);
+      const bool has_entry = entry != record.entries.end() && entry->first == id;
+      if (!visit(run, id, has_entry ? &(entry++)->second : nullptr)) {
+        return;
+      }
+    }
+  }
+}
 
 /// Appends the entries of `record` to `record.order`: in id order as far as no earlier segment is
 /// awaited, and late entries between broadcasts.
