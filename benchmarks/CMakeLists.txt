@@ -33,6 +33,9 @@ zephyr_add_benchmark(overlay_simulation
                      DEPENDS zephyr_simulator)
 zephyr_add_benchmark(recording_benchmark SOURCES storage/recording_benchmark.cpp
                      DEPENDS zephyr_storage)
+zephyr_add_benchmark(repair_rate
+                     SOURCES storage/repair_rate.cpp ../tests/relay/simulated_workload.cpp
+                     DEPENDS zephyr_simulator)
 zephyr_add_benchmark(session_cost SOURCES session_cost.cpp DEPENDS zephyr_client)
 
 file(GLOB load_sources CONFIGURE_DEPENDS edge/*.cpp)

@@ -135,6 +135,7 @@ void RpcEndpoint::handle_message(NodeId source, ByteSpan payload, TimePoint now)
     Window& node_window = get_node_window(call->second);
     node_window.reply_time = now;
     node_window.reply_delay = now - send_time;
+    update_repair_credit(call->second, now - send_time);
     const bool is_prompt = now - send_time < get_retry_interval(source, true) / 2;
     if (Window& window = *call->second.window;
         is_prompt && window.sum_in_flight_bytes() * 2 > window.limit_bytes) {
@@ -228,8 +229,22 @@ bool RpcEndpoint::is_path_uncongested(const Call& call, TimePoint now) const {
       reply_delay = window.reply_delay;
     }
   }
-  return reply_delay <
-         2 * view_.find_path_delay(call.destination.site).value_or(0ms) + max_service_time;
+  return reply_delay < get_max_unqueued_delay(call.destination);
+}
+
+Duration RpcEndpoint::get_max_unqueued_delay(NodeId destination) const {
+  return 2 * view_.find_path_delay(destination.site).value_or(0ms) + max_service_time;
+}
+
+void RpcEndpoint::update_repair_credit(const Call& call, Duration reply_delay) {
+  Window& window = *call.window;
+  const size_t step_bytes = call.options.transfer_bytes / 2;
+  if (reply_delay >= get_max_unqueued_delay(call.destination) ||
+      window.queues[std::to_underlying(TransferPriority::repair)].empty()) {
+    window.repair_credit_bytes -= std::min(window.repair_credit_bytes, step_bytes);
+  } else if (background_window_bytes + window.repair_credit_bytes < window.limit_bytes) {
+    window.repair_credit_bytes += step_bytes;
+  }
 }
 
 // Deferred, so that a transfer queues or cancels all its chunks before any is transmitted.
@@ -267,12 +282,13 @@ std::deque<CallId>* RpcEndpoint::Window::select_queue() {
       return &queues[index];
     }
   }
-  size_t priority_limit_bytes = limit_bytes;
-  for (std::deque<CallId>& queue : queues) {
-    if (!queue.empty() && sum_in_flight_bytes() < priority_limit_bytes) {
-      return &queue;
+  const std::array priority_limits{limit_bytes, background_window_bytes,
+                                   background_window_bytes + repair_credit_bytes};
+  for (size_t index = 0; index < queues.size(); ++index) {
+    if (!queues[index].empty() &&
+        sum_in_flight_bytes() < std::min(limit_bytes, priority_limits[index])) {
+      return &queues[index];
     }
-    priority_limit_bytes = std::min(limit_bytes, background_window_bytes);
   }
   return nullptr;
 }

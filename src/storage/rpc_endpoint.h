@@ -104,6 +104,8 @@ class RpcEndpoint {
 
     size_t limit_bytes;
     size_t min_limit_bytes;
+    /// What repair may add to the common limit of replay and repair, while it meets no queue.
+    size_t repair_credit_bytes = 0;
     /// Indexed by `TransferPriority`.
     std::array<size_t, 3> in_flight_bytes{};
     /// In flight or queued.
@@ -122,6 +124,9 @@ class RpcEndpoint {
   /// destination's own, with which a slow store delays no other.
   Window& get_window(const Call& call);
   Window& get_node_window(const Call& call);
+  void update_repair_credit(const Call& call, Duration reply_delay);
+  /// A longer time from a chunk to its reply means that it has waited in a queue.
+  [[nodiscard]] Duration get_max_unqueued_delay(NodeId destination) const;
   void reduce_window(const Call& call, TimePoint now);
   /// Moves all transfers on `path` into one window.
   void merge_windows(TransferPath path, TimePoint now);
