@@ -9,6 +9,8 @@ namespace {
 
 /// Of the calls that await the disk.
 constexpr size_t max_pending_call_bytes = size_t{256} << 20;
+/// A saturated member answers these within `vote_timeout`. In a longer queue no vote would count.
+constexpr size_t max_pending_call_count = 4096;
 /// A call about one extent needs this much memory, and one for a page or an order that much.
 constexpr size_t short_call_bytes = size_t{8} << 10;
 constexpr size_t long_call_bytes = 3 * max_page_bytes;
@@ -221,7 +223,8 @@ void CatalogReplica::handle_pull(const Caller& caller, const catalog_pb::Pull& r
 }
 
 bool CatalogReplica::try_add_call(const Caller& caller, size_t size_bytes) {
-  if (pending_bytes_ + size_bytes > max_pending_call_bytes) {
+  if (pending_bytes_ + size_bytes > max_pending_call_bytes ||
+      pending_calls_.size() >= max_pending_call_count) {
     ++overflow_count_;
     return false;
   }

@@ -96,7 +96,8 @@ SegmentId get_last_id(const PartId& extent) {
   return ExtentId{extent.first}.get_segment_id(extent.first.index + segments_per_extent - 1);
 }
 
-CatalogRecord select_part(const CatalogRecord& record, const PartId& id) {
+/// May move the entries out of `record`.
+CatalogRecord take_part(CatalogRecord& record, const PartId& id) {
   CatalogRecord part;
   if (id.kind == PartKind::order) {
     part.order_promise = record.order_promise;
@@ -106,8 +107,13 @@ CatalogRecord select_part(const CatalogRecord& record, const PartId& id) {
     part.broadcasts.insert(record.broadcasts.lower_bound(id.first.generation),
                            record.broadcasts.upper_bound(id.first.generation));
   } else {
-    part.entries.insert(record.entries.lower_bound(id.first),
-                        record.entries.upper_bound(get_last_id(id)));
+    const auto first = record.entries.lower_bound(id.first);
+    const auto end = record.entries.upper_bound(get_last_id(id));
+    if (first == record.entries.begin() && end == record.entries.end()) {
+      part.entries.swap(record.entries);
+    } else {
+      part.entries.insert(first, end);
+    }
     part.promises.insert(record.promises.lower_bound(id.first),
                          record.promises.upper_bound(get_last_id(id)));
   }
@@ -155,8 +161,9 @@ CatalogRecord RecordStore::merge_record(const RecordKey& key, const CatalogRecor
     }
   }
   record.merge_record(delta);
+  CatalogRecord selection = record.select_values(delta);
   for (const auto& [id, part] : parts) {
-    write_part(key, id, select_part(record, id), part, summary);
+    write_part(key, id, take_part(record, id), part, summary);
   }
 
   const CatalogHead head = remove_order(record);
@@ -174,7 +181,7 @@ CatalogRecord RecordStore::merge_record(const RecordKey& key, const CatalogRecor
     buffer_.write_value(summary_key, serialize_message(encoded));
     change_entry_count(previous ? previous->entry_count : 0, summary.entry_count);
   }
-  return record.select_values(delta);
+  return selection;
 }
 
 void RecordStore::erase_compacted_parts(const RecordKey& key, const SegmentId& point,

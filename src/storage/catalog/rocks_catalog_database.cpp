@@ -15,8 +15,10 @@ namespace {
 
 using storage::TransactionRunner;
 
-/// There are up to two. A start replays this much of the write-ahead log for each.
-constexpr size_t memtable_bytes = size_t{16} << 20;
+/// A start replays this much of the write-ahead log for each. A lightly loaded member fills one.
+constexpr size_t memtable_bytes = size_t{4} << 20;
+constexpr int max_memtable_count = 8;
+constexpr double memtable_filter_size_ratio = 0.02;
 /// Includes the indexes and filters of the files.
 constexpr size_t block_cache_bytes = size_t{64} << 20;
 constexpr size_t max_manifest_bytes = size_t{4} << 20;
@@ -39,6 +41,9 @@ rocksdb::Options create_database_options() {
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   options.write_buffer_size = memtable_bytes;
+  options.max_write_buffer_number = max_memtable_count;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = memtable_filter_size_ratio;
   options.max_manifest_file_size = max_manifest_bytes;
   options.max_open_files = max_open_file_count;
   options.max_file_opening_threads = 1;
