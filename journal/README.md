@@ -31,6 +31,7 @@ Each entry records a design decision: the problem, the options with their number
 - [One shed controller, with a histogram](shed-histogram.md)
 - [A link's capacity among a site's nodes](site-capacity-shares.md)
 - [Nodes that are slow but alive](slow-nodes.md)
+- [One assessment of a node's health](node-health.md)
 - [A host whose network queues](stalled-hosts.md)
 - [Stream affinity](stream-affinity.md)
 - [Which node of a site owns a stream](stream-ownership.md)
@@ -64,6 +65,7 @@ Each entry records a design decision: the problem, the options with their number
 ## Control API
 
 - [Routes and validation from one document](control-api.md)
+- [Events that survive the backend and a site](events.md)
 - [The list of live streams](live-list.md)
 - [Revocations](revocations.md)
 - [Stops and bans](stops-and-bans.md)
@@ -133,6 +135,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Reading publishers several frames at a time](read-coalescing.md)
 - [Forwarding on several threads](sharding.md)
 - [The cost of small frames](small-frame-cost.md)
+- [The cost of a phone](phone-cost.md)
 - [When the shards get threads](thread-count.md)
 - [The cost of transit](transit-cost.md)
 - [The cost of a WHEP viewer](webrtc-encryption.md)
