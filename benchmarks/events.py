@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Time the event list and the webhooks on a scenario's relays: one broadcast, then many at once."""
+"""Time the event list and the webhooks on a scenario's relays: for one event, and for many."""
 
 import argparse
 import concurrent.futures
@@ -7,6 +7,7 @@ import http.server
 import json
 import multiprocessing
 import secrets
+import socket
 import tempfile
 import threading
 import time
@@ -14,7 +15,12 @@ from multiprocessing.sharedctypes import Synchronized
 from typing import Any
 
 from benchmark_tools import BUILD_DIRECTORY
-from control_api import Connection, Node, call_api, print_duration, run_cluster, start_idle_sessions
+from control_api import (
+    SUBSCRIBE, Connection, Node, call_api, print_duration, run_cluster, start_idle_sessions,
+)
+
+VIEW_COUNTS = (1, 50_000)
+VIEWS_PER_CONNECTION = 500
 
 
 def receive_webhooks(
@@ -50,6 +56,18 @@ def read_event_ids(node: Node, cursor: str) -> tuple[set[str], str]:
             return ids, cursor
 
 
+def run_views(node: Node, name: str, count: int) -> int:
+    """Each view ends once it has the stream's state."""
+    for first in range(0, count, VIEWS_PER_CONNECTION):
+        connection = Connection(node)
+        view_count = min(VIEWS_PER_CONNECTION, count - first)
+        channels = {connection.open_channel(SUBSCRIBE, name) for _ in range(view_count)}
+        while channels:
+            channels.discard(connection.receive_message()[1])
+        connection.socket.shutdown(socket.SHUT_RDWR)
+    return count
+
+
 def run_measurements(nodes: list[Node], stream_count: int, posted: "Synchronized[int]") -> None:
     def wait_for_webhooks(count: int) -> int:
         while posted.value < count:
@@ -63,10 +81,15 @@ def run_measurements(nodes: list[Node], stream_count: int, posted: "Synchronized
         print_duration("from an acceptance to its webhook", lambda: wait_for_webhooks(number + 1))
     cursor = read_event_ids(first, "")[1]
     print_duration("a request without new events", lambda: len(read_event_ids(first, cursor)[0]))
+    for count in VIEW_COUNTS:
+        expected_count = posted.value + count
+        print_duration("views", lambda: run_views(first, f"{last['region']}.probe-0", count))
+        print_duration("from then to the last record", lambda: wait_for_webhooks(expected_count))
+    expected_count = posted.value + stream_count // len(nodes) * len(nodes)
     counts = [stream_count // len(nodes)] * len(nodes)
     with concurrent.futures.ThreadPoolExecutor(len(nodes)) as pool:
         print_duration("claims", lambda: len(list(pool.map(start_idle_sessions, nodes, counts))))
-    print_duration("from then to the last webhook", lambda: wait_for_webhooks(sum(counts) + 3))
+    print_duration("from then to the last webhook", lambda: wait_for_webhooks(expected_count))
     for _ in range(3):
         print_duration("the whole list", lambda: len(read_event_ids(first, "")[0]))
     cursor = read_event_ids(first, cursor)[1]
@@ -86,7 +109,7 @@ def main() -> None:
         secret_file.write(secrets.token_hex() + "\n")
         settings = [f"webhook.url=http://127.0.0.1:{server.server_port}/"]
         settings += [f"webhook.secret_file={secret_file.name}"]
-        settings += ['webhook.events=["broadcast.started"]']
+        settings += ['webhook.events=["broadcast.started", "view.ended"]']
         with run_cluster(arguments.binary, arguments.scenario, *settings) as nodes:
             run_measurements(nodes, arguments.streams, counts[0])
     print(f"repeated webhook events: {counts[1].value - counts[0].value}")

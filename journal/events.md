@@ -43,4 +43,6 @@ The new types are not posted by default, because a receiver that follows the ear
 | 100,000 | | 2.8 s | 5.2 to 6.0 s |
 | 250,000 | | 1.1 s | 14.7 to 16.6 s |
 
-A reader gets about 16,000 events per second, since a page of a cell has at most 1,000 and takes a round trip. So a backlog of 24 h at 1,250 per second takes two hours. A log of that size, and an outage of that length, have not been run.
+A reader gets about 16,000 events per second, since a page of a cell has at most 1,000 and takes a round trip. So a backlog of 24 h at 1,250 per second takes two hours. A log of that size has not been run, and an outage of 25 h only for a lone relay in the simulator.
+
+Viewer records, on two cores, three runs: 50,000 views in 3.7 to 4.2 s all had their record within 0.3 to 0.7 s more; a single one took 0.02 to 0.06 s. Their cost for each frame has not been measured.

@@ -144,3 +144,14 @@ groups:
         labels: {severity: warning, promise: durability}
         annotations:
           summary: Stored copies at {{ $labels.instance }} failed their checksum; check its disk.
+      - alert: ZephyrWebhookFails
+        expr: increase(zephyr_webhook_failures_total[1m]) > 0
+        for: 10m
+        labels: {severity: warning, promise: events}
+        annotations:
+          summary: The webhook refuses the events of {{ $labels.instance }}; they expire after 48 h.
+      - alert: ZephyrEventsDelayed
+        expr: min_over_time(zephyr_event_unlogged_facts[5m]) > 1000
+        labels: {severity: warning, promise: events}
+        annotations:
+          summary: Events wait at {{ $labels.instance }} for the other members of its cell.

@@ -22,7 +22,7 @@ declare -A groups=(
   [soak]="ffmpeg openssl python3-aiortc"
   [aarch64]="g++-aarch64-linux-gnu mmdebstrap qemu-user"
   [package]="dpkg-dev file"
-  [lint]="git clang-format-19 clang-tidy-22 shellcheck flake8 mypy npm"
+  [lint]="git clang-format-19 clang-tidy-22 shellcheck flake8 mypy npm python3-jwt"
 )
 
 # A package may provide another: NodeSource's nodejs provides npm, and conflicts with Debian's.

@@ -47,6 +47,7 @@ struct EventBackend {
   /// By stream, without the duplicates.
   std::map<std::string, std::vector<std::string>> histories;
   size_t duplicate_count = 0;
+  bool has_expired_events = false;
   event_pb::Cursor cursor;
 };
 
@@ -117,6 +118,7 @@ class BroadcastEventTest : public testing::Test, SimulationListener {
         simulation_.run_for(20ms);
       }
       backend.add_events(list->events);
+      backend.has_expired_events |= list->has_expired_events;
       backend.cursor = parse_event_cursor(format_event_cursor(list->next_cursor)).value();
     } while (list->has_more);
     return list->unreachable_regions;
@@ -130,6 +132,7 @@ class BroadcastEventTest : public testing::Test, SimulationListener {
 
   void handle_core_event(NodeId node, const CoreEvent& event) override {
     if (const auto* issued = std::get_if<TicketIssued>(&event)) {
+      last_ticket_ = issued->ticket;
       simulation_.submit_command(
           node, ClaimStream{issued->publisher, publishers_.at(issued->publisher), issued->ticket});
     } else if (const auto* accepted = std::get_if<ClaimAccepted>(&event)) {
@@ -143,6 +146,7 @@ class BroadcastEventTest : public testing::Test, SimulationListener {
   Scenario scenario_;
   Simulation simulation_;
   std::map<PublisherId, StreamName> publishers_;
+  Bytes last_ticket_;
   std::map<std::string, std::vector<std::string>> expected_;
   /// Their webhook requests fail.
   std::set<NodeId> blocked_nodes_;
@@ -169,6 +173,23 @@ TEST_F(BroadcastEventTest, DeadEdgeEndsItsBroadcast) {
   simulation_.run_for(13s);
   ASSERT_THAT(expected_.at("a"), ElementsAre("started 1", "ended 1"));
   expect_all_events(members[0]);
+}
+
+TEST_F(BroadcastEventTest, OnlyAReconnectAfterTheOrphanTimeoutIsAResumption) {
+  const StreamName name = publishers_.at(start_broadcast("a"));
+  for (const uint32_t attempt : {1, 2}) {
+    simulation_.run_for(1s);
+    simulation_.submit_command(edge, ClosePublisher{PublisherId{attempt}});
+    simulation_.run_for(attempt == 1 ? 5s : 15s);
+    publishers_.emplace(PublisherId{attempt + 1}, name);
+    simulation_.submit_command(edge,
+                               ClaimStream{PublisherId{attempt + 1}, name, last_ticket_, attempt});
+  }
+  simulation_.run_for(1s);
+  simulation_.submit_command(edge, ClosePublisher{PublisherId{3}, /*ends_stream=*/true});
+  simulation_.run_for(1s);
+  expected_["a"] = {"started 1", "ended 1", "resumed 1", "resumption_ended 1"};
+  expect_all_events();
 }
 
 TEST_F(BroadcastEventTest, BacklogSurvivesTheLossOfEveryDiskInTurn) {
@@ -234,6 +255,24 @@ TEST_F(LoneRelayEventTest, BroadcastEndsAlthoughTheRegistrarHasLostIt) {
   simulation_.run_for(25s);
   ASSERT_EQ(expected_.at("a").size(), 2);
   expect_all_events(members[0]);
+}
+
+TEST_F(LoneRelayEventTest, EventsOutlastADayAndExpireAfterTwo) {
+  blocked_nodes_ = {members[0]};
+  EventBackend late_backend;
+  read_events(late_backend, members[0]);
+  run_broadcast("a", members[0]);
+  simulation_.run_for(25h);
+  EXPECT_THAT(receiver_.ids, IsEmpty());
+  blocked_nodes_.clear();
+  simulation_.run_for(5s);
+  expect_all_events(members[0]);
+  simulation_.run_for(24h);
+  read_events(late_backend, members[0]);
+  read_events(poller_, members[0]);
+  EXPECT_THAT(late_backend.ids, IsEmpty());
+  EXPECT_TRUE(late_backend.has_expired_events);
+  EXPECT_FALSE(poller_.has_expired_events);
 }
 
 class RandomFaultEventTest : public BroadcastEventTest, public testing::WithParamInterface<int> {
