@@ -34,3 +34,13 @@ Audio is copied into each rendition, so a link that carries two pays for it twic
 
 A viewer that subscribes before the broadcast starts gets the top rendition's first keyframe, since nothing announces renditions earlier.
 On a 1 Mbit/s path with 1% loss, a lowest rendition of 0.6 Mbit/s is only 92% decodable over QUIC and 97% over TCP; the cause was not traced.
+
+## Rooms lost video to their own probes
+
+Each subscription below the top rendition probed for itself, so nine hosts sent nine probes of 140 ms where one was meant. The simulated downlink was full
+with 7 of its 12 Mbit/s of media. The prober now belongs to the connection. `join_simulation` on the ring of `swipes.toml`, behind `4g`, seeds 1 and 2:
+
+| Hosts | Decodable video | Join p50, p95 in ms | Downlink bytes per picture |
+| --- | --- | --- | --- |
+| 4 | 99.80% to 99.96% | 707, 1,449 to 642, 1,225 | 11,109 to 8,855 |
+| 9 | 98.63% to 99.996% | 965, 2,081 to 730, 1,408 | 6,136 to 4,589 |

@@ -341,8 +341,9 @@ void Subscription::recover_video(OutputBatch& output, DownlinkBudget& budget) {
        budget.get_time() - scheduled_keyframe_allowance > rate.next_keyframe_time)) {
     stream_->request_recovery_keyframe(budget.get_time());
   }
-  const size_t byte_count = next_ ? prober_.take_probe_bytes(budget, rate, !is_video_withheld_)
-                                  : prober_.take_join_probe_bytes(budget, rate);
+  const size_t byte_count = next_
+                                ? target_.prober.take_probe_bytes(budget, rate, !is_video_withheld_)
+                                : target_.prober.take_join_probe_bytes(budget, rate);
   if (byte_count > 0) {
     encoder_.write_padding(byte_count, output);
     budget.add_bytes(byte_count);

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "base/prefetch_mode.h"
-#include "edge/bandwidth_prober.h"
 #include "edge/fast_start.h"
 #include "edge/flow_monitor.h"
 #include "edge/output_batch.h"
@@ -229,7 +228,6 @@ class Subscription : public boost::intrusive::list_base_hook<
   std::unique_ptr<FastStart> fast_start_;
   /// Null unless views are recorded.
   std::unique_ptr<ViewMeter> meter_;
-  BandwidthProber prober_;
   /// Included in `WriteTarget::load`.
   DownlinkLoad load_;
 };

@@ -3,6 +3,7 @@
 #include <boost/intrusive/list.hpp>
 #include <map>
 
+#include "edge/bandwidth_prober.h"
 #include "edge/client_key.h"
 #include "edge/edge_config.h"
 #include "edge/subscription.h"
@@ -59,6 +60,8 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   size_t subscription_count = 0;
   /// The sum over the subscriptions, which maintain it.
   DownlinkLoad load;
+  /// The subscriptions share it, since each probe occupies their whole downlink.
+  BandwidthProber prober;
 
  protected:
   /// Encodes the ready subscriptions' frames that `downlink` can deliver in time, round-robin,

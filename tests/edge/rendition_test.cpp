@@ -190,6 +190,22 @@ TEST_F(RenditionTest, StreamsOfOneConnectionTakeRenditionsThatFitTogether) {
   EXPECT_EQ(viewer.get_rendition(), 0);
 }
 
+TEST_F(RenditionTest, StreamsOfOneConnectionShareTheirProbes) {
+  ShapedViewer& viewer = broadcast_.add_viewer(5);
+  std::deque<SecondChannel> others;
+  while (others.size() < 5) {
+    others.emplace_back(viewer, broadcast_.worker);
+  }
+  viewer.subscription_count = others.size() + 1;
+  broadcast_.run_for(20s);
+  const int64_t previous_bytes = broadcast_.worker.statistics.padding_bytes.get();
+  broadcast_.run_for(20s);
+  const int64_t padding_bytes = broadcast_.worker.statistics.padding_bytes.get() - previous_bytes;
+  // One probe of 140 ms in 4 s is 3.5% of the downlink.
+  EXPECT_GT(padding_bytes, 0);
+  EXPECT_LT(padding_bytes, 0.05 * 20 * 5e6 / 8);
+}
+
 TEST_F(RenditionTest, ResumesInTheViewersRendition) {
   broadcast_.run_for(1990ms);
   ShapedViewer& viewer =
