@@ -18,11 +18,15 @@ size_t Symbol::append_slice(const PendingPacketPtr& pending, size_t offset) {
   traffic_class = std::min(traffic_class, packet.traffic_class);
   deadline = std::max(deadline, packet.deadline);
   const bool is_media = packet.traffic_class == TrafficClass::media;
-  path_coding = std::min(path_coding, is_media ? packet.path_coding : PathCoding::source);
+  // A viewer waits for the whole of a fetched group of pictures, which spans hundreds of symbols.
+  const bool is_protected = is_media || (packet.prefers_parity && !packet.is_replay);
+  path_coding = std::min(path_coding, is_protected ? packet.path_coding : PathCoding::source);
   if (is_media) {
+    shed_priority = std::max(shed_priority, packet.shed_priority);
+  }
+  if (is_protected) {
     prefers_parity |= packet.prefers_parity;
     is_transit |= packet.is_transit;
-    shed_priority = std::max(shed_priority, packet.shed_priority);
     if (packet.deadline - packet.downstream_delay < due_time) {
       due_time = packet.deadline - packet.downstream_delay;
       downstream_delay = packet.downstream_delay;
