@@ -37,6 +37,7 @@ class FastStart {
   Status write_frames(LiveStream& stream, ViewerEncoder& encoder, OutputBatch& output,
                       size_t max_byte_count, DownlinkBudget& budget);
 
+  [[nodiscard]] bool has_sent_frames() const { return sent_count_ > 0; }
   /// The entry of the viewer's first live frame.
   [[nodiscard]] uint64_t get_start_index() const { return start_index_; }
 

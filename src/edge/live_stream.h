@@ -54,6 +54,10 @@ class LiveStream {
   /// If one is missing, they return none and ask the core for them.
   std::span<const FramePtr> request_fast_start(TimePoint now);
   std::span<const FramePtr> request_reference_frames(const Frame& frame, TimePoint now);
+  /// Of the result of `request_fast_start`.
+  [[nodiscard]] size_t get_group_bytes() const {
+    return group_of_pictures_ ? group_of_pictures_->get_payload_bytes() : 0;
+  }
   /// See `ReferenceFramesFetched`.
   void set_group_of_pictures(std::span<const FramePtr> frames, TimePoint now);
 

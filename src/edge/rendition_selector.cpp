@@ -13,6 +13,9 @@ constexpr double rise_headroom = 1.35;
 /// What a new connection is assumed to carry per round trip.
 constexpr double unproven_window_bytes = DownlinkBudget::initial_window_bytes / 2;
 
+/// A fast start that would take longer begins in a lower rendition.
+constexpr Duration max_catch_up_time = 200ms;
+
 /// The hold after a move down. It doubles if that follows a move up within `failed_rise_window`.
 constexpr Duration min_hold_duration = 2s;
 constexpr Duration max_hold_duration = 32s;
@@ -36,7 +39,8 @@ RenditionIndex RenditionSelector::find_best_rendition(const DownlinkBudget& budg
 RenditionIndex RenditionSelector::select_first_rendition(const DownlinkBudget& budget,
                                                          RenditionIndex current,
                                                          RenditionIndex rendition_count,
-                                                         const StreamRate& rate) const {
+                                                         const StreamRate& rate,
+                                                         size_t group_bytes) const {
   DownlinkEstimate estimate = budget.get_estimate();
   if (!budget.has_capacity()) {
     estimate.bytes_per_second = std::max(
@@ -46,11 +50,27 @@ RenditionIndex RenditionSelector::select_first_rendition(const DownlinkBudget& b
   DownlinkBudget first_budget(estimate, budget.get_time());
   first_budget.set_competing_load(budget.get_competing_load());
   // The other streams of a room join at the same time, before their loads are known.
-  const StreamRate total_rate{rate.bytes_per_second *
-                              static_cast<double>(budget.get_subscription_count())};
-  return std::max(find_best_rendition(first_budget, current, rendition_count, rate, rise_headroom),
-                  find_best_rendition(DownlinkBudget(estimate, budget.get_time()), current,
-                                      rendition_count, total_rate, rise_headroom));
+  const auto stream_count = static_cast<double>(budget.get_subscription_count());
+  const StreamRate total_rate{rate.bytes_per_second * stream_count};
+  RenditionIndex index =
+      std::max(find_best_rendition(first_budget, current, rendition_count, rate, rise_headroom),
+               find_best_rendition(DownlinkBudget(estimate, budget.get_time()), current,
+                                   rendition_count, total_rate, rise_headroom));
+  // A lower rendition may first have to be fetched from the ingest node.
+  const Duration time_limit = max_catch_up_time + 2 * rate.keyframe_age;
+  if (group_bytes == 0 ||
+      rate.next_keyframe_time + rate.keyframe_age < budget.get_time() + time_limit) {
+    return index;
+  }
+  const double required_rate = total_rate.bytes_per_second + stream_count *
+                                                                 static_cast<double>(group_bytes) /
+                                                                 to_seconds(time_limit);
+  while (index + 1 < rendition_count &&
+         estimate_rate(index, current, {required_rate}).bytes_per_second >
+             estimate.bytes_per_second) {
+    ++index;
+  }
+  return index;
 }
 
 RenditionIndex RenditionSelector::select_rendition(const DownlinkBudget& budget,

@@ -22,11 +22,12 @@ class RenditionSelector {
 
   /// For a viewer that has had no keyframe: the best rendition that fits the rate which its
   /// connection has proven. A new connection is assumed to carry half an initial window per round
-  /// trip.
+  /// trip. A fast start must also catch up quickly with the `group_bytes` of rendition `current`.
   [[nodiscard]] RenditionIndex select_first_rendition(const DownlinkBudget& budget,
                                                       RenditionIndex current,
                                                       RenditionIndex rendition_count,
-                                                      const StreamRate& rate) const;
+                                                      const StreamRate& rate,
+                                                      size_t group_bytes) const;
   /// Returns the rendition to move to, or `current`, which has `rate`.
   RenditionIndex select_rendition(const DownlinkBudget& budget, RenditionIndex current,
                                   RenditionIndex rendition_count, const StreamRate& rate);

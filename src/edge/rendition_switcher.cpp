@@ -27,7 +27,7 @@ bool may_have_ceased(const LiveStream& stream) {
 }  // namespace
 
 void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudget& budget,
-                                         bool has_picture) {
+                                         bool has_picture, bool uses_fast_start) {
   const TimePoint now = budget.get_time();
   const RenditionIndex index = current.get_rendition();
   has_picture_ = has_picture;
@@ -40,7 +40,8 @@ void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudg
     next_selection_time_ = TimePoint::min();
     return;
   }
-  if (now < next_selection_time_) {
+  // The group of pictures, which shows the rate, can arrive just after the first frame.
+  if (now < next_selection_time_ && (has_picture || !uses_fast_start)) {
     return;
   }
   next_selection_time_ = now + selection_interval;
@@ -50,7 +51,9 @@ void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudg
     const StreamRate rate = current.get_rate_meter().compute_rate();
     const RenditionIndex count = current.get_rendition_count();
     selected = has_picture ? selector_.select_rendition(budget, index, count, rate)
-                           : selector_.select_first_rendition(budget, index, count, rate);
+                           : selector_.select_first_rendition(
+                                 budget, index, count, rate,
+                                 uses_fast_start ? current.get_group_bytes() : 0);
   }
   LiveStream* const previous_candidate = candidate_;
   set_candidate(selected == index ? nullptr : &current.open_rendition(selected), now);

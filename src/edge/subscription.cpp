@@ -220,7 +220,9 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
   }
   update_load(budget);
   if (switcher_) {
-    switcher_->update_candidate(*stream_, budget, has_picture_);
+    switcher_->update_candidate(*stream_, budget,
+                                has_picture_ || (fast_start_ && fast_start_->has_sent_frames()),
+                                fast_start_ != nullptr);
     fall_back_to_main_stream(now);
     // The other subscriptions must not count on the rate that a new candidate will take.
     update_load(budget);
