@@ -21,8 +21,10 @@ zephyr_add_benchmark(cell_benchmark SOURCES session/cell_benchmark.cpp DEPENDS z
 zephyr_add_benchmark(configuration_spread SOURCES configuration_spread.cpp DEPENDS zephyr_simulator)
 zephyr_add_benchmark(fill_segment_log SOURCES storage/fill_segment_log.cpp DEPENDS zephyr_storage)
 file(GLOB join_sources CONFIGURE_DEPENDS joins/*.cpp)
-zephyr_add_benchmark(join_simulation SOURCES ${join_sources}
-                     DEPENDS zephyr_simulator zephyr_protocols)
+zephyr_add_benchmark(join_simulation
+                     SOURCES ${join_sources} ../src/protocols/native/native_viewer_channel.cpp
+                             ../src/protocols/quic/session_carrier.cpp
+                     DEPENDS zephyr_simulator zephyr_edge)
 zephyr_add_benchmark(last_mile_simulation SOURCES last_mile_simulation.cpp
                      DEPENDS zephyr_last_mile zephyr_link_model)
 zephyr_add_benchmark(link_recovery SOURCES link_recovery.cpp DEPENDS zephyr_link zephyr_link_model)

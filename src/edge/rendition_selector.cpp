@@ -58,7 +58,7 @@ RenditionIndex RenditionSelector::select_first_rendition(const DownlinkBudget& b
                                    rendition_count, total_rate, rise_headroom));
   // A lower rendition may first have to be fetched from the ingest node.
   const Duration time_limit = max_catch_up_time + 2 * rate.keyframe_age;
-  if (group_bytes == 0 ||
+  if (group_bytes == 0 || !budget.has_capacity() ||
       rate.next_keyframe_time + rate.keyframe_age < budget.get_time() + time_limit) {
     return index;
   }

@@ -112,6 +112,22 @@ TEST_F(RenditionTest, SecondStreamOfAConnectionStartsAtTheRateThatTheFirstHasPro
   EXPECT_EQ(second.rendition, 0);
 }
 
+TEST_F(RenditionTest, FastStartBeginsInALowerRenditionOnlyIfTheCatchUpIsSlow) {
+  ShapedViewer& viewer = broadcast_.add_viewer(8, {.uses_fast_start = true});
+  broadcast_.run_for(12s);
+  for (const auto& [group_age, is_lower] : {std::pair{100ms, false}, {1100ms, true}}) {
+    broadcast_.run_for(group_age);
+    viewer.subscription.reset();
+    const SecondChannel second(viewer, broadcast_.worker, {.uses_fast_start = true});
+    viewer.subscription_count = 1;
+    broadcast_.run_for(400ms);
+    EXPECT_EQ(second.rendition.value() > 0, is_lower);
+    broadcast_.run_for(5600ms - group_age);
+    EXPECT_EQ(second.rendition, 0);
+    EXPECT_EQ(second.gap_count, 0);
+  }
+}
+
 TEST_F(RenditionTest, FastStartUsesTopRenditionIfLowerOnesNeverArrive) {
   broadcast_.delays = {20ms, std::nullopt, std::nullopt};
   broadcast_.run_for(2100ms);

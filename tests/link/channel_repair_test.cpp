@@ -140,6 +140,22 @@ TEST_F(ChannelTest, RepairsOnlyTransitPacketsByParityWhileRetransmissionsHaveTim
   }
 }
 
+TEST_F(ChannelTest, ProtectsStorageOnlyIfItPrefersParity) {
+  for (const bool prefers_parity : {false, true}) {
+    start_link({.delay_ms = 80, .loss_percent = 0.5});
+    link->ends[1].handle_packet = [](const ReceivedPacket&) {};
+    link->run_for(4s, [&] {
+      link->send_packet(0, {.traffic_class = TrafficClass::storage,
+                            .deadline = link->get_time() + 1s,
+                            .prefers_parity = prefers_parity,
+                            .payload = SharedBytes(Bytes(3000))});
+    });
+    const uint64_t lost_count = link->ends[0].outgoing_model.get_counters().loss_drop_count;
+    EXPECT_EQ(get_receiver().get_counters().recovered_symbols > lost_count * 3 / 4, prefers_parity);
+    EXPECT_EQ(get_sender().get_counters().parity_bytes > 0, prefers_parity);
+  }
+}
+
 TEST_F(ChannelTest, RetransmitsOnlySourcesOfCodeAcrossPaths) {
   for (const PathCoding coding : {PathCoding::source, PathCoding::parity}) {
     start_link({.delay_ms = 125, .loss_percent = 5, .loss_burst_ms = 20});
