@@ -27,8 +27,8 @@ A cold join, from the node's watch (267 fetches; 30 streams, no last mile), in m
 | Complete group, after the first live frame | 35 | 167 | 189 |
 | Total | 212 | 386 | 468 |
 
-The second row includes the wait for the next frame, the batches of the directory, and the detour through the root. We did not separate them,
-and removed none. The third is, by its size, one retransmission on the longest hop. Parity on the reply should remove most of it; it was not tried.
+The second row includes the wait for the next frame, the batches of the directory, and the detour through the root. The third is one retransmission on
+the longest hop. [join-time.md](join-time.md) has what was done about them.
 
 ## The last mile
 
@@ -72,7 +72,7 @@ A client turns prefetched live frames into decode-only ones by itself, so the sw
 
 The groups watched different streams, so the last column is only rough. A p95 of 100 ms is out of reach at 400 ms: beside the watched stream, 12 Mbit/s leave
 about 5 to catch up with, and a group of 1.5 s takes 1 s of that. Starting every swipe on the lowest rendition would fit, but costs about 2 s of low quality in a
-median view of 6 s, and a second backbone round trip when cold. It was not built.
+median view of 6 s, and a second backbone round trip when cold. [join-time.md](join-time.md#the-first-rendition) does that only where the catch-up is slow.
 
 ## One connection, or the stream's owner
 

@@ -1,0 +1,48 @@
+# The tail of the join time
+
+## Problem
+
+With [one group of pictures for all joins](group-of-pictures.md), the median join met its target and the tails did not. Runs of real relays on a busy machine
+could not resolve a change of 50 ms, so `join_simulation` now runs a scenario through the simulated backbone, the edge's subscriptions and the last-mile session.
+It has no CPU time and loses no request. For the whole of `feed.toml` it gave 11, 486 and 775 ms, where real relays gave 61, 540 and 817.
+
+The figures are in ms, from seeds 1 and 2 together. "Feed" is `feed.toml` with 40 streams, 60 viewers without a profile and 30 behind `4g`.
+
+## The cold path
+
+| Feed; p50, p95 | First live frame beyond the round trip | Group after that frame | Join without a profile | Join behind `4g` | Link bytes |
+| --- | --- | --- | --- | --- | --- |
+| Before | 18, 84 | 33, 177 | 45, 393 | 520, 972 | 1 |
+| **Parity on the reply** | 18, 81 | 0, 90 | 44, 292 | 493, 862 | 1.023 |
+| The newest picture sent with the reply, alone | 11, 79 | 41, 180 | 43, 386 | 522, 939 | 1.011 |
+| Both | 12, 80 | 2, 91 | 42, 280 | 509, 854 | 1.030 |
+
+A reply has about 300 datagrams, so nearly every one lost some on a long link and waited a round trip for them. It keeps its priority below live media, and
+a full link gives it no parity. The newest picture saves the wait for the next frame, about 10 ms; we left it out.
+
+What remains beyond the round trip is mostly the watch's way through the stream's registrar. A viewer's site cannot know the ingest node before it asks, and
+a direct request would undo the bound on a celebrity's home load.
+
+## The last mile
+
+| Idea; `4g` without renditions | p50, p95 | Verdict |
+| --- | --- | --- |
+| Before | 481, 853 | |
+| Go live at the oldest picture that arrives in time, not at the newest | 476, 846 | Dropped. The backbone, the queue and the time for a repair leave about 100 ms of the deadline, which is 35 ms of catching up. |
+| Parity on the end of the burst | At best 453, 835, which a path without loss gives | Not built. |
+
+The rest is the link. A group of age `t` at 3 Mbit/s has `0.72 + 2.7 t` Mbit, and 12 Mbit/s leave about 7.5 for it. With the round trip and the wait for the next
+keyframe as the alternative, a warm join takes up to 700 ms, and up to 900 at 4 Mbit/s. Only a smaller group shortens that.
+
+## The first rendition
+
+A fast start took the best rendition that the downlink sustains, which leaves it the least rate to catch up with. It now also has to catch up within
+200 ms plus the round trip to the ingest node, which a lower rendition may cost. The viewer moves up at a keyframe after 1 s.
+
+| Renditions of 100, 50 and 20% | Before: p50, p95 | Limit of 200 ms | Limit of 50 ms | Pictures of the top rendition |
+| --- | --- | --- | --- | --- |
+| `4g` | 491, 847 | 421, 858 | 413, 879 | 95%, 77%, 66% |
+| `weak-4g` | 802, 1,406 | 628, 1,022 | 595, 1,041 | 59%, 49%, 48% |
+| Rooms of four behind `4g` | 640, 1,126 | 461, 835 | 475, 792 | 19%, 22%, 23% |
+
+The rule first applied to every rate. A fast link has proven only what it was sent, so it started low for nothing; the rule now needs a measured capacity.
