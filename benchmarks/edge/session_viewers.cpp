@@ -125,6 +125,7 @@ class SessionViewer final : private last_mile::QuicListener {
     }
     proto::native::ClientMessage message;
     message.mutable_hello()->set_version(native_protocol_version);
+    message.mutable_hello()->set_accepts_long_interval(true);
     send_control(connection_channel, message);
     ping_time_ = subscribe_time_ = arrival_time_;
   }

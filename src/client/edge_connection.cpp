@@ -59,6 +59,7 @@ EdgeConnection::EdgeConnection(Transport& transport, const std::string& address,
       last_receive_time_(now) {
   proto::native::ClientMessage message;
   message.mutable_hello()->set_version(native_protocol_version);
+  message.mutable_hello()->set_accepts_long_interval(true);
   message.mutable_hello()->set_downlink_bytes_per_second(
       access_monitor.get_downlink_bytes_per_second(now));
   append_control_message(stream_->prepare_output(), connection_channel, message);

@@ -188,6 +188,12 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     // An edge that receives nothing keeps sending keepalives, but no feedback.
     has_activity |= alarm_time == never || is_tunneled() || last_mile::is_feedback_packet(packet);
     receive_time = arrival_time;
+    if (!last_mile::is_feedback_packet(packet)) {
+      announced_silence_end = arrival_time + (last_mile::announces_long_interval(packet)
+                                                  ? MediaSender::long_keepalive_interval -
+                                                        MediaSender::keepalive_interval
+                                                  : Duration());
+    }
     const Result<void> result = media->handle_packet(
         packet, arrival_time, [&](ByteSpan message) { deliver_message(message, arrival_time); });
     if (!result) {
@@ -218,7 +224,8 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
             ? never
             : std::max(unanswered_time + sender.get_round_trip(), receive_time);
     return std::min(
-        {receive_time < keepalive_end_time ? receive_time : never, answer_time, alarm_time});
+        {receive_time < keepalive_end_time ? std::max(receive_time, announced_silence_end) : never,
+         answer_time, alarm_time});
   }
 
   /// Opens the tunnel if UDP is limited. Returns when to call again.
@@ -339,6 +346,8 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   TimePoint receive_time;
   /// The edge sends keepalives at least until then.
   TimePoint keepalive_end_time = TimePoint::min();
+  /// The silence up to this time does not count, because the edge has announced it.
+  TimePoint announced_silence_end;
   TimePoint probe_time;
   /// An alarm counts as silence since this time.
   TimePoint alarm_time = never;

@@ -13,6 +13,8 @@ namespace zephyr {
 struct SharedEdgeState {
   /// See `ViewerQuota`.
   std::atomic<size_t> waiting_stream_count = 0;
+  /// See `WriteScheduler::record_session_count`.
+  std::atomic<int64_t> session_viewer_count = 0;
   /// See `WatchPacer`.
   std::atomic<TokenBucket> watch_budget;
   /// See `ReplayQueue`.

@@ -32,6 +32,7 @@ class StreamRateMeter {
   void record_group(std::span<const FramePtr> frames, TimePoint now);
 
   [[nodiscard]] StreamRate compute_rate() const;
+  [[nodiscard]] double get_keyframe_bytes() const { return static_cast<double>(keyframe_bytes_); }
   /// True once the frames span enough time for an accurate rate.
   [[nodiscard]] bool is_settled() const { return previous_window_.start != never; }
   [[nodiscard]] TimePoint get_last_frame_time() const { return last_frame_time_; }

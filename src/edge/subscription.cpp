@@ -196,10 +196,10 @@ void Subscription::request_keyframe(TimePoint now) {
 void Subscription::schedule_write(TimePoint ingest_time, TimePoint now) {
   prefetch_object(encoder_);
   is_idle_ = false;
-  target_.add_ready_subscription(*this, prefers_low_delay_ || fast_start_
-                                            ? now
-                                            : target_.get_scheduler().compute_flush_time(
-                                                  ingest_time, now, target_.get_downlink_delay()));
+  target_.add_ready_subscription(
+      *this, prefers_low_delay_ || fast_start_
+                 ? now
+                 : target_.compute_write_time(*stream_, ingest_time, last_delivery_time_, now));
 }
 
 void Subscription::wake_if_idle(TimePoint ingest_time, TimePoint now) {
@@ -519,6 +519,7 @@ void Subscription::deliver_frame(const StreamFrame& entry, OutputBatch& output,
     encoder_.write_frame(entry, output);
   }
   budget.add_bytes(media.payload.size());
+  last_delivery_time_ = budget.get_time();
   stream_->get_statistics().delivered_frames.add();
   if (meter_) {
     meter_->record_frame(*entry.frame, budget.get_time());

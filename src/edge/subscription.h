@@ -192,6 +192,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// loss.
   std::optional<FramePosition> next_;
   TimePoint join_time_;
+  TimePoint last_delivery_time_ = TimePoint::min();
   /// Video that was ingested earlier is skipped.
   TimePoint video_start_time_ = TimePoint::min();
   /// Of the first keyframe after a rendition switch: the maximum until that is delivered, and empty

@@ -54,6 +54,7 @@ Worker::Worker(WorkerIndex index, const EdgeConfig& config, SharedEdgeState& sha
     : index_(index),
       config_(config),
       clock_(clock),
+      shared_state_(shared_state),
       notify_core_(std::move(notify_core)),
       scheduler_(config),
       request_scheduler_(clock),
@@ -599,6 +600,11 @@ void Worker::sample_utilization(TimePoint now) {
   scheduler_.record_utilization(
       load.utilization, static_cast<double>(std::exchange(exchanged_message_count_, 0)) / elapsed_s,
       statistics_.streams.get() + statistics_.publishers.get());
+  const int64_t session_viewer_count =
+      std::min(statistics_.quic_connections.get(), statistics_.viewers.get());
+  scheduler_.record_session_count(shared_state_.session_viewer_count +=
+                                  session_viewer_count -
+                                  std::exchange(session_viewer_count_, session_viewer_count));
 
   is_saturated_ = load.is_saturated;
   if (is_core_saturated_ || is_core_shedding_) {

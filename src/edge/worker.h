@@ -155,6 +155,7 @@ class Worker {
   WorkerIndex index_;
   const EdgeConfig& config_;
   const Clock& clock_;
+  SharedEdgeState& shared_state_;
   std::function<void()> notify_core_;
   EdgeStatus status_;
   EdgeStatistics statistics_;
@@ -200,6 +201,8 @@ class Worker {
   Duration input_duration_{};
   /// Commands and events since the last sample, nearly all of them frames.
   size_t exchanged_message_count_ = 0;
+  /// This worker's part of `SharedEdgeState::session_viewer_count`.
+  int64_t session_viewer_count_ = 0;
   /// The maximum since the last sample.
   Duration datagram_delay_{};
   TimePoint next_eviction_time_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "edge/exception_guard.h"
+#include "edge/live_stream.h"
 
 namespace zephyr {
 namespace {
@@ -26,6 +27,13 @@ constexpr size_t min_batched_stream_count = 1000;
 constexpr Duration high_frame_rate_delay = 15ms;
 constexpr int high_frame_rate_iterations_per_delay = 5;
 
+/// A session's write and its feedback cost as much as 25 KB of media, and wake a phone's radio. So
+/// an edge makes this many per second at most, until their interval is the maximum delay. See
+/// journal/phone-cost.md.
+constexpr int64_t session_writes_per_second = 3000;
+/// Frames with audio are further apart than this, so a shorter interval would save few writes.
+constexpr Duration min_session_interval = 15ms;
+
 /// Coalescing ends this long before a frame expires, which covers a busy worker's lateness.
 constexpr Duration coalescing_margin = 75ms;
 
@@ -42,6 +50,23 @@ void WriteTarget::add_ready_subscription(Subscription& subscription, TimePoint t
   schedule_flush(time);
 }
 
+TimePoint WriteTarget::compute_write_time(const LiveStream& stream, TimePoint ingest_time,
+                                          TimePoint last_delivery_time, TimePoint now) {
+  if (!is_session_) {
+    return scheduler_.compute_flush_time(ingest_time, now, downlink_delay_);
+  }
+  const Duration keyframe_delay = from_seconds(stream.get_rate_meter().get_keyframe_bytes() /
+                                               std::max(downlink_bytes_per_second_, 1.0));
+  const Duration slack = ingest_time + relay_frame_deadline - coalescing_margin - downlink_delay_ -
+                         keyframe_delay - now;
+  // The other half of the slack absorbs a stall of the radio, and a loss at the end of a write,
+  // which only the next write reveals.
+  const TimePoint time = std::max(
+      now, std::min(last_delivery_time + scheduler_.get_session_interval(), now + slack / 2));
+  write_interval_ = time == now ? Duration::zero() : time - last_delivery_time;
+  return time;
+}
+
 void WriteTarget::collect_output(OutputBatch& output, size_t max_byte_count,
                                  const DownlinkEstimate& downlink, TimePoint now) {
   DownlinkBudget budget(downlink, now);
@@ -54,6 +79,7 @@ void WriteTarget::collect_output(OutputBatch& output, size_t max_byte_count,
   }
   is_pacing_ = budget.has_paced_frames();
   downlink_delay_ = budget.predict_delay(0) + downlink.repair_delay + downlink.min_round_trip;
+  downlink_bytes_per_second_ = downlink.bytes_per_second;
 }
 
 void WriteTarget::schedule_flush(TimePoint time) {
@@ -89,9 +115,18 @@ void WriteScheduler::record_utilization(double utilization, double frames_per_se
   }
 }
 
-Duration WriteScheduler::get_batch_interval() const {
+void WriteScheduler::record_session_count(size_t viewer_count) {
   const Duration interval =
-      delay_ / (has_high_frame_rate_ ? high_frame_rate_iterations_per_delay : iterations_per_delay);
+      Duration(1s) * static_cast<int64_t>(viewer_count) / session_writes_per_second;
+  session_interval_ = is_adaptive_ && interval >= min_session_interval
+                          ? std::min(interval, max_delay_)
+                          : Duration::zero();
+}
+
+Duration WriteScheduler::get_batch_interval() const {
+  const Duration interval = std::max(
+      delay_ / (has_high_frame_rate_ ? high_frame_rate_iterations_per_delay : iterations_per_delay),
+      session_interval_ / iterations_per_delay);
   return interval < min_batch_interval ? Duration::zero() : std::min(interval, max_batch_interval);
 }
 

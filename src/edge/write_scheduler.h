@@ -17,7 +17,9 @@ class WriteScheduler;
 class WriteTarget : public boost::intrusive::list_base_hook<
                         boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  explicit WriteTarget(WriteScheduler& scheduler) : scheduler_(scheduler) {}
+  /// `is_session` marks a native UDP session; see `compute_write_time`.
+  explicit WriteTarget(WriteScheduler& scheduler, bool is_session = false)
+      : scheduler_(scheduler), is_session_(is_session) {}
   virtual ~WriteTarget() = default;
 
   /// Called by the scheduler. Implementations call `collect_output`.
@@ -46,11 +48,12 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   /// Queues `subscription` for the next flush, which occurs no later than `time`.
   void add_ready_subscription(Subscription& subscription, TimePoint time);
 
-  [[nodiscard]] const WriteScheduler& get_scheduler() const { return scheduler_; }
+  /// Returns when to write a frame of `stream` that has reached the worker, and those that follow
+  /// it. A session writes at intervals, from the subscription's `last_delivery_time` on, so the
+  /// first frame after a join or a stall does not wait.
+  [[nodiscard]] TimePoint compute_write_time(const LiveStream& stream, TimePoint ingest_time,
+                                             TimePoint last_delivery_time, TimePoint now);
 
-  /// From a write until the viewer has a frame, as of the last write: with one repair, and a round
-  /// trip for the transmission of a keyframe.
-  [[nodiscard]] Duration get_downlink_delay() const { return downlink_delay_; }
   /// The last write left frames waiting for a shorter queue, so the next needs a current estimate.
   [[nodiscard]] bool is_pacing() const { return is_pacing_; }
 
@@ -70,6 +73,9 @@ class WriteTarget : public boost::intrusive::list_base_hook<
                       TimePoint now);
   [[nodiscard]] bool has_ready_subscriptions() const { return !ready_subscriptions_.empty(); }
 
+  /// For a session: from the last delivery to the latest result of `compute_write_time`.
+  [[nodiscard]] Duration get_write_interval() const { return write_interval_; }
+
   /// Schedules `flush_output` for `time`, unless it is already scheduled earlier.
   void schedule_flush(TimePoint time);
 
@@ -79,8 +85,13 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   WriteScheduler& scheduler_;
   SubscriptionList ready_subscriptions_;
   TimePoint flush_time_;
+  bool is_session_;
   bool is_pacing_ = false;
+  /// From a write until the viewer has a frame, as of the last write: with one repair, and a round
+  /// trip for the transmission of a keyframe.
   Duration downlink_delay_{};
+  double downlink_bytes_per_second_ = 0;
+  Duration write_interval_{};
 };
 
 /// Orders a worker's socket writes, and chooses how long frames wait to share one write.
@@ -92,6 +103,10 @@ class WriteScheduler {
   /// it took from publishers and from the core, in the last sampling interval.
   void record_utilization(double utilization, double frames_per_second = 0,
                           size_t stream_count = 0);
+
+  /// Adapts the interval of the sessions' writes to the number of viewers with a session, over all
+  /// workers of the edge.
+  void record_session_count(size_t viewer_count);
 
   /// Sets how long a frame may have waited in a publisher's socket, which counts toward its delay.
   void set_read_interval(Duration interval) { read_interval_ = interval; }
@@ -105,9 +120,11 @@ class WriteScheduler {
 
   [[nodiscard]] TimePoint get_next_wakeup() const;
   [[nodiscard]] Duration get_delay() const { return delay_; }
+  [[nodiscard]] Duration get_session_interval() const {
+    return std::max(delay_, session_interval_);
+  }
   /// The time between two iterations of the event loop; 0 if it runs at every event.
   [[nodiscard]] Duration get_batch_interval() const;
-  /// False if the delay is fixed or at its maximum.
 
  private:
   friend class WriteTarget;
@@ -128,6 +145,7 @@ class WriteScheduler {
   bool has_high_frame_rate_ = false;
   Duration max_delay_;
   Duration delay_;
+  Duration session_interval_{};
   Duration read_interval_{};
   std::map<TimePoint, Slot> slots_;
 };

@@ -311,6 +311,7 @@ void MediaSender::send_source(uint64_t symbol_id, PacketSink send_packet, TimePo
   parity_budget_ = std::min(parity_budget_ + parity_per_source, max_parity_budget);
   PacketWriter writer;
   write_data_packet(writer, {.type = PacketType::source,
+                             .announces_long_interval = uses_long_interval_,
                              .number = static_cast<uint32_t>(symbol.last_packet_number),
                              .symbol_id = static_cast<uint32_t>(symbol_id)});
   write_symbol(writer, symbol.chunks);
@@ -330,6 +331,7 @@ void MediaSender::transmit_packet(const PacketWriter& writer, PacketType type, u
   packets_.push_back({now, controller_.record_send(size, now, type == PacketType::padding),
                       symbol_id, static_cast<uint16_t>(size), type});
   last_send_time_ = now;
+  is_long_interval_announced_ = uses_long_interval_ && type == PacketType::source;
   unanswered_time_ = std::min(unanswered_time_, now);
   ++counters_.sent_packets;
   send_packet(writer.get_span());
@@ -440,7 +442,9 @@ TimePoint MediaSender::get_keepalive_time(TimePoint now) const {
   }
   // Its feedback also reveals the loss of the packets before it.
   const Duration silence = last_send_time_ - std::min(unanswered_time_, last_send_time_);
-  return last_send_time_ + std::max(keepalive_interval, silence / keepalive_backoff_divisor);
+  return last_send_time_ +
+         std::max(is_long_interval_announced_ ? long_keepalive_interval : keepalive_interval,
+                  silence / keepalive_backoff_divisor);
 }
 
 PathEstimate MediaSender::estimate_path(TimePoint now) const {

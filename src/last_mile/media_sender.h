@@ -25,6 +25,8 @@ class MediaSender {
  public:
   /// While media flows, the receiver gets a packet at least this often.
   static constexpr Duration keepalive_interval = 50ms;
+  /// The same after a packet that announces it.
+  static constexpr Duration long_keepalive_interval = 100ms;
   /// Media counts as flowing for this long after the last frame.
   static constexpr Duration keepalive_duration = 1s;
 
@@ -36,6 +38,9 @@ class MediaSender {
   void probe_rate(double bits_per_second);
   /// Sends about `byte_count` bytes well above the estimated rate, while no message waits.
   void add_padding(size_t byte_count);
+  /// While `is_long`, source packets announce `long_keepalive_interval`, so that the next messages
+  /// may wait that long without a keepalive in between. The receiver must know the flag.
+  void set_long_interval(bool is_long) { uses_long_interval_ = is_long; }
   /// The packets in flight are lost, and the path is another one. A reliable path needs no parity.
   void reset_path(bool is_reliable);
 
@@ -154,6 +159,9 @@ class MediaSender {
   bool is_overloaded_ = false;
   bool is_path_reliable_ = false;
   bool has_late_symbols_ = false;
+  bool uses_long_interval_ = false;
+  /// By the last packet.
+  bool is_long_interval_announced_ = false;
   SenderCounters counters_;
 };
 

@@ -56,7 +56,8 @@ void PacketWriter::write_zeros(size_t count) {
 }
 
 void write_data_packet(PacketWriter& writer, const DataPacket& packet) {
-  writer.write_byte(std::to_underlying(packet.type));
+  writer.write_byte(std::to_underlying(packet.type) |
+                    (packet.announces_long_interval ? long_interval_flag : 0));
   writer.write_number(packet.number);
   if (packet.type != PacketType::padding) {
     writer.write_number(packet.symbol_id);
@@ -79,7 +80,8 @@ void write_data_packet(PacketWriter& writer, const DataPacket& packet) {
 
 std::optional<DataPacket> parse_data_packet(ByteSpan bytes) {
   ByteReader reader(bytes);
-  DataPacket packet{.type = static_cast<PacketType>(reader.read_uint<1>()),
+  DataPacket packet{.type = static_cast<PacketType>(reader.read_uint<1>() & ~long_interval_flag),
+                    .announces_long_interval = announces_long_interval(bytes),
                     .number = static_cast<uint32_t>(reader.read_uint<4>())};
   if (packet.type == PacketType::padding) {
     return reader.is_valid() ? std::optional(packet) : std::nullopt;

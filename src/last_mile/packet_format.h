@@ -37,6 +37,13 @@ inline bool is_feedback_packet(ByteSpan packet) {
   return !packet.empty() && packet.front() == std::to_underlying(PacketType::feedback);
 }
 
+/// In the type byte; see `DataPacket::announces_long_interval`.
+inline constexpr uint8_t long_interval_flag = 0x80;
+
+inline bool announces_long_interval(ByteSpan packet) {
+  return !packet.empty() && (packet.front() & long_interval_flag) != 0;
+}
+
 /// These two never reach a `MediaSession`. An edge echoes a client's probe. It sends an alarm to a
 /// native client whose packets have stopped arriving.
 inline constexpr std::array<uint8_t, 1> probe_packet{std::to_underlying(PacketType::probe)};
@@ -72,6 +79,8 @@ class PacketWriter {
 /// A source, parity or padding packet. Numbers are truncated to 32 bits.
 struct DataPacket {
   PacketType type = PacketType::padding;
+  /// The next packet may take `MediaSender::long_keepalive_interval`.
+  bool announces_long_interval = false;
   uint32_t number = 0;
   /// For parity, the first of its block.
   uint32_t symbol_id = 0;

@@ -149,12 +149,17 @@ function encodeControl(channel: number, field: number, ...fields: number[][]): A
   return encodeMessage(CONTROL_MESSAGE, channel, encodeMessageField(field, ...fields));
 }
 
+const ACCEPTS_LONG_INTERVAL_FIELD = 31;
+
 function encodeHelloWith(field: number[]): ArrayBuffer {
   return encodeControl(CONNECTION_CHANNEL, 1, encodeVarintField(1, PROTOCOL_VERSION), field);
 }
 
 export function encodeHello(requestsQuicOffer: boolean): ArrayBuffer {
-  return encodeHelloWith(encodeVarintField(2, requestsQuicOffer));
+  return encodeHelloWith([
+    ...encodeVarintField(2, requestsQuicOffer),
+    ...encodeVarintField(ACCEPTS_LONG_INTERVAL_FIELD, true),
+  ]);
 }
 
 export function encodeTunnelHello(sessionToken: Uint8Array): ArrayBuffer {

@@ -39,7 +39,7 @@ constexpr Duration alarm_delay = 200ms;
 
 QuicSession::QuicSession(QuicEndpoint& endpoint, QuicPort& port, QuicConnectionId initial_id,
                          ConnectionFactory create_connection)
-    : WriteTarget(endpoint.get_worker().get_write_scheduler()),
+    : WriteTarget(endpoint.get_worker().get_write_scheduler(), /*is_session=*/true),
       endpoint_(endpoint),
       port_(port),
       worker_(endpoint.get_worker()),
@@ -203,6 +203,7 @@ void QuicSession::record_failure(const Result<void>& result) {
 
 Result<void> QuicSession::handle_hello(const proto::native::Hello& hello,
                                        proto::native::EdgeStatus& reply) {
+  accepts_long_interval_ = hello.accepts_long_interval();
   initial_bytes_per_second_ = hello.downlink_bytes_per_second();
   apply_initial_capacity();
   reply.set_session_token(token_);
@@ -275,6 +276,8 @@ void QuicSession::write_frames(TimePoint now) {
   // Feedback that waits in the socket is no stall of the path.
   downlink.stall_duration -=
       std::min(downlink.stall_duration, now - std::min(port_.backlog_time, now));
+  sender.set_long_interval(accepts_long_interval_ && !accepts_media_ &&
+                           get_write_interval() > last_mile::MediaSender::keepalive_interval);
   collect_output(output, SIZE_MAX, downlink, now);
   carrier_.queue_output(output, sender, now);
 }

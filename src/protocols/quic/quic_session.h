@@ -126,6 +126,7 @@ class QuicSession final : public WriteTarget,
   /// The start of `is_tunneled_`, or the latest arrival through the tunnel.
   TimePoint tunnel_use_time_;
   bool accepts_media_ = false;
+  bool accepts_long_interval_ = false;
   bool has_queued_datagrams_ = false;
   bool is_tunneled_ = false;
   bool is_migrating_ = false;

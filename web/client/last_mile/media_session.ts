@@ -4,6 +4,7 @@ import { FeedbackWriter } from "./feedback_writer";
 import { MessageAssembler } from "./message_assembler";
 import {
   FEEDBACK_PACKET,
+  LONG_INTERVAL_FLAG,
   PARITY_PACKET,
   SOURCE_PACKET,
   readParity,
@@ -34,7 +35,7 @@ export class MediaSession {
   /** Returns the messages that `packet` completes, or throws a `RangeError`. */
   handlePacket(packet: Uint8Array, nowMs: number): Uint8Array[] {
     const reader = new ByteReader(packet);
-    const type = reader.readByte();
+    const type = reader.readByte() & ~LONG_INTERVAL_FLAG;
     if (type === FEEDBACK_PACKET) {
       this.sender.acknowledgePackets(readReceivedNumbers(reader), nowMs);
       return [];

@@ -6,6 +6,8 @@ export const SOURCE_PACKET = 1;
 export const PARITY_PACKET = 2;
 export const FEEDBACK_PACKET = 4;
 export const PROBE_PACKET = 5;
+/** In the type byte: the next packet may take two keepalive intervals. */
+export const LONG_INTERVAL_FLAG = 0x80;
 
 const TIME_UNITS_PER_MS = 4;
 /** The largest varint of 3 bytes. */

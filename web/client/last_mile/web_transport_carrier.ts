@@ -8,7 +8,7 @@ import {
 } from "../messages";
 import { DatagramChannel } from "./datagram_channel";
 import { MediaSession } from "./media_session";
-import { PROBE_PACKET } from "./packet_format";
+import { FEEDBACK_PACKET, LONG_INTERVAL_FLAG, PROBE_PACKET } from "./packet_format";
 
 /** The edge sends a packet at least this often, for a second after each frame. */
 const KEEPALIVE_INTERVAL_MS = 50;
@@ -34,6 +34,8 @@ export class WebTransportCarrier implements Carrier {
   /** Counted in ticks, so that a blocked thread does not blame the path. */
   private suspectTickCount = 0;
   private hasDatagramSinceTick = false;
+  /** The edge has announced a tick without a datagram. */
+  private expectsSilentTick = false;
   private expectsKeepalive = false;
   private frameTimeMs = -Infinity;
 
@@ -76,6 +78,9 @@ export class WebTransportCarrier implements Carrier {
       this.listener?.handleActivity?.();
     } else {
       this.handlePacket(bytes);
+      if (bytes[0] !== FEEDBACK_PACKET) {
+        this.expectsSilentTick = ((bytes[0] ?? 0) & LONG_INTERVAL_FLAG) !== 0;
+      }
     }
     this.hasDatagramSinceTick = true;
     this.expectsKeepalive = performance.now() - this.frameTimeMs < KEEPALIVE_DURATION_MS;
@@ -125,7 +130,8 @@ export class WebTransportCarrier implements Carrier {
   }
 
   private supervisePath(): void {
-    const isSilent = this.expectsKeepalive && !this.hasDatagramSinceTick;
+    const isSilent = this.expectsKeepalive && !this.hasDatagramSinceTick && !this.expectsSilentTick;
+    this.expectsSilentTick &&= this.hasDatagramSinceTick;
     this.hasDatagramSinceTick = false;
     if (!this.tunnel && !isSilent && !this.session.hasOverdueMessage(performance.now())) {
       this.suspectTickCount = 0;
