@@ -45,7 +45,7 @@ constexpr double heavy_loss_factor = 0.7;
 void CapacityEstimator::record_delivery(Delivery delivery, const DelayModel& delays,
                                         TimePoint now) {
   delivered_bytes_ += delivery.size;
-  ++loss_interval_.delivered_count;
+  loss_interval_.delivered_count += delivery.packet_count;
   if (!checkpoints_.empty()) {
     // Reordered packets count as if they had kept their order.
     delivery.arrival_time = std::max(delivery.arrival_time, previous_.arrival_time);

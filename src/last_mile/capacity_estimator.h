@@ -20,6 +20,8 @@ class CapacityEstimator {
     size_t size = 0;
     /// The delay says nothing about the bottleneck, and cannot lower the estimate.
     bool is_delay_transient = false;
+    /// They have left together and arrived together, and `size` is their sum.
+    size_t packet_count = 1;
   };
 
   explicit CapacityEstimator(double bytes_per_second)

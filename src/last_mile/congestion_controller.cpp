@@ -90,6 +90,18 @@ Duration CongestionController::record_send(size_t size, TimePoint now, bool is_p
   return delays.add_packet(now, transmission_time);
 }
 
+size_t CongestionController::compute_send_budget(Lane lane, TimePoint now) const {
+  // At the measured gain, which is the lowest, so that the budget never exceeds the pacer's.
+  double time_s = to_seconds(get_burst_time() - pacer_.get_debt(now)) * measured_gain;
+  if (is_contested()) {
+    time_s =
+        std::min(time_s, to_seconds(contested_burst_time - share_.get_debt(now)) * contested_share);
+  }
+  const size_t window_bytes = get_window_bytes(lane);
+  return std::min(window_bytes - std::min(in_flight_bytes_, window_bytes),
+                  static_cast<size_t>(std::max(time_s, 0.0) * capacity.get_bytes_per_second()));
+}
+
 TimePoint CongestionController::estimate_earliest_arrival(size_t byte_count, TimePoint now) const {
   const Duration standing_delay = delays.get_standing_delay();
   const Duration rate_dependent_delay =

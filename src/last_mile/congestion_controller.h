@@ -19,15 +19,18 @@ class CongestionController {
   /// Forgets what was measured, except that the path was slow.
   void reset_path();
 
-  /// Returns the packet's predicted queue delay.
+  /// `size` is that of one packet, or of several that leave together. Returns the predicted queue
+  /// delay of the last one.
   Duration record_send(size_t size, TimePoint now, bool is_probe = false);
-  /// Call it once for each packet that was sent.
+  /// Call it once for each byte that was sent.
   void remove_from_flight(size_t size) { in_flight_bytes_ -= size; }
 
   [[nodiscard]] bool has_window(Lane lane) const {
     return in_flight_bytes_ < get_window_bytes(lane);
   }
   [[nodiscard]] bool has_pacing_budget(TimePoint now) const { return now >= pacing_time_; }
+  /// How many bytes the window and the pacer permit at `now`. The last packet may exceed that.
+  [[nodiscard]] size_t compute_send_budget(Lane lane, TimePoint now) const;
   /// The earliest time of the next packet. After a full burst, most of another one must fit.
   [[nodiscard]] TimePoint get_pacing_time() const { return pacing_time_; }
 

@@ -11,15 +11,15 @@ constexpr int round_trip_weight_divisor = 8;
 
 }  // namespace
 
-Duration DelayModel::record_delivery(Duration transit_time, Duration predicted_delay,
-                                     TimePoint now) {
+Duration DelayModel::record_delivery(Duration transit_time, Duration predicted_delay, TimePoint now,
+                                     size_t packet_count) {
   min_transit_time_.add_sample(transit_time, now);
   const Duration delay = transit_time - min_transit_time_.get_minimum();
   latest_delay_ = delay;
   standing_delay_.add_sample(delay, now);
   prediction_error_.add_sample(
       to_seconds(std::min(std::chrono::abs(delay - predicted_delay), max_error_sample)),
-      error_weight);
+      std::min(error_weight * static_cast<double>(packet_count), 1.0));
   return delay;
 }
 

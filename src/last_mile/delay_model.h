@@ -15,8 +15,10 @@ class DelayModel {
       : round_trip_(initial_round_trip), prediction_error_(to_seconds(initial_round_trip) / 8) {}
 
   /// `transit_time` is the arrival on the receiver's clock minus the send time. Returns the part of
-  /// it that the packet spent in queues. `predicted_delay` is from `add_packet`.
-  Duration record_delivery(Duration transit_time, Duration predicted_delay, TimePoint now);
+  /// it that the packet spent in queues. `predicted_delay` is from `add_packet`. The sample stands
+  /// for `packet_count` packets.
+  Duration record_delivery(Duration transit_time, Duration predicted_delay, TimePoint now,
+                           size_t packet_count = 1);
   void record_round_trip(Duration sample, TimePoint now);
 
   /// Appends a packet to the predicted queue, and returns its predicted delay.

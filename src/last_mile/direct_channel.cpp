@@ -24,11 +24,12 @@ class GnutlsCipher final : public PacketCipher {
   GnutlsCipher& operator=(const GnutlsCipher&) = delete;
   ~GnutlsCipher() override { gnutls_aead_cipher_deinit(handle_); }
 
-  void seal_datagram(const Nonce& nonce, MutableByteSpan datagram, size_t header_size) override {
+  void seal_datagram(const Nonce& nonce, ByteSpan plaintext, MutableByteSpan datagram) override {
+    const size_t header_size = datagram.size() - plaintext.size() - tag_bytes;
     const MutableByteSpan body = datagram.subspan(header_size);
     size_t size = body.size();
     if (gnutls_aead_cipher_encrypt(handle_, nonce.data(), nonce.size(), datagram.data(),
-                                   header_size, tag_bytes, body.data(), size - tag_bytes,
+                                   header_size, tag_bytes, plaintext.data(), plaintext.size(),
                                    body.data(), &size) != 0) {
       // The peer then sees a loss, and no plaintext leaves.
       std::ranges::fill(body, 0);
@@ -94,9 +95,8 @@ void DirectChannel::seal_packet(ByteSpan packet, MutableByteSpan datagram) {
   datagram.front() = short_header_flags;
   boost::endian::store_big_u64(&datagram[1], std::to_underlying(peer_id_));
   boost::endian::store_big_u32(&datagram[sequence_offset], sequence);
-  std::copy_n(packet.data(), packet.size(), &datagram[header_bytes]);
   prepare_cipher(send_key_, sequence, is_server_)
-      .seal_datagram(make_nonce(sequence), datagram, header_bytes);
+      .seal_datagram(make_nonce(sequence), packet, datagram);
 }
 
 std::optional<ByteSpan> DirectChannel::open_packet(ByteSpan datagram, MutableByteSpan buffer) {

@@ -15,8 +15,9 @@ class PacketCipher {
 
   virtual ~PacketCipher() = default;
 
-  /// `datagram` is a clear header of `header_size` bytes, the plaintext, and room for the tag.
-  virtual void seal_datagram(const Nonce& nonce, MutableByteSpan datagram, size_t header_size) = 0;
+  /// `datagram` is a clear header, and room for the ciphertext and the tag. `plaintext` may be in
+  /// the place of the ciphertext.
+  virtual void seal_datagram(const Nonce& nonce, ByteSpan plaintext, MutableByteSpan datagram) = 0;
   /// Returns false if authentication fails.
   virtual bool open_datagram(const Nonce& nonce, ByteSpan datagram, size_t header_size,
                              MutableByteSpan plaintext) = 0;

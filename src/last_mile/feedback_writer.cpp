@@ -43,11 +43,14 @@ void FeedbackWriter::fill_feedback(Feedback& feedback, TimePoint now) {
   while (
       reports_.size() > max_feedback_entry_count ||
       (reports_.size() > min_report_count && now - reports_.front().time > min_report_duration)) {
-    reports_.pop_front();
+    reports_.erase(reports_.begin());
   }
   const uint64_t first_number = std::ranges::min(reports_, {}, &Report::first_number).first_number;
-  for (; first_number_ < first_number; ++first_number_) {
-    arrival_times_.pop_front();
+  if (first_number_ < first_number) {
+    arrival_times_.erase(
+        arrival_times_.begin(),
+        arrival_times_.begin() + static_cast<ptrdiff_t>(first_number - first_number_));
+    first_number_ = first_number;
   }
   feedback.receiver_time = now;
   feedback.first_packet_number = first_number_;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "last_mile/packet_format.h"
 
 namespace zephyr::last_mile {
@@ -29,9 +27,9 @@ class FeedbackWriter {
   [[nodiscard]] uint64_t get_end_number() const { return first_number_ + arrival_times_.size(); }
 
   /// From `first_number_` to the highest received.
-  std::deque<TimePoint> arrival_times_;
+  std::vector<TimePoint> arrival_times_;
   uint64_t first_number_ = 0;
-  std::deque<Report> reports_;
+  std::vector<Report> reports_;
   uint64_t first_unreported_number_ = 0;
   size_t unreported_count_ = 0;
   TimePoint due_time_ = never;

@@ -26,15 +26,15 @@ constexpr double overload_failure_probability = 1.0 / 50;
 }  // namespace
 
 void LossModel::record_loss(uint64_t packet_number) {
-  add_sample(1);
+  add_samples(1, 1);
   loss_count_ = std::min(loss_count_ + 1, max_loss_count);
   continuation_ratio_.add_sample(packet_number == next_burst_number_ ? 1 : 0, 1 / loss_count_);
   next_burst_number_ = packet_number + 1;
 }
 
-void LossModel::add_sample(double sample) {
-  packet_count_ = std::min(packet_count_ + 1, max_packet_count);
-  loss_ratio_.add_sample(sample, 1 / packet_count_);
+void LossModel::add_samples(double sample, double count) {
+  packet_count_ = std::min(packet_count_ + count, max_packet_count);
+  loss_ratio_.add_sample(sample, count / packet_count_);
 }
 
 size_t LossModel::compute_parity_count(size_t source_count, bool displaces_video) const {

@@ -11,7 +11,9 @@ namespace zephyr::last_mile {
 class LossModel {
  public:
   /// Takes received packets and lost ones in any order, but the latter in ascending order.
-  void record_delivery() { add_sample(0); }
+  void record_delivery(size_t packet_count = 1) {
+    add_samples(0, static_cast<double>(packet_count));
+  }
   void record_loss(uint64_t packet_number);
 
   /// The parity that a block of `source_count` unacknowledged symbols needs. If parity
@@ -21,7 +23,7 @@ class LossModel {
   [[nodiscard]] double get_loss_ratio() const { return loss_ratio_.get_mean(); }
 
  private:
-  void add_sample(double sample);
+  void add_samples(double sample, double count);
 
   /// The initial values count as this many samples.
   double packet_count_ = 100;

@@ -1,5 +1,7 @@
 #include "last_mile/media_sender.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "last_mile/erasure_code.h"
 #include "last_mile/feedback_writer.h"
 
@@ -31,18 +33,21 @@ constexpr double repair_ratio_weight = 1.0 / 1000;
 /// The message bytes of a full source packet over its size on the network.
 constexpr double packet_efficiency = 0.93;
 
+/// Fits `SentPacket::predicted_delay`.
+constexpr Duration max_predicted_delay = 1000s;
+
 /// An edge's sessions do not fit its cache. This many symbols are about a burst.
-constexpr size_t prefetch_count = 24;
+constexpr size_t prefetch_count = 40;
 
 }  // namespace
 
-bool MediaSender::Symbol::is_useful(TimePoint arrival_time) const {
-  return std::ranges::any_of(chunks, [&](const Chunk& chunk) {
+bool MediaSender::is_useful(const Symbol& symbol, TimePoint arrival_time) const {
+  return std::ranges::any_of(get_chunks(symbol), [&](const Chunk& chunk) {
     return !chunk.message->is_finished && chunk.message->content.traits.deadline >= arrival_time;
   });
 }
 
-void MediaSender::add_message(OutgoingMessage message, TimePoint now) {
+void MediaSender::add_message(OutgoingMessage&& message, TimePoint now) {
   if (message.traits.deadline != never) {
     keepalive_end_time_ = now + keepalive_duration;
     is_overloaded_ = message.traits.is_overloaded;
@@ -78,7 +83,8 @@ bool MediaSender::handle_feedback(const Feedback& feedback, TimePoint now) {
     return true;
   }
   feedback_time_ = feedback.receiver_time;
-  packets_.prefetch_slots(packets_.get_begin(), feedback.arrival_times.size());
+  packets_.prefetch_slots(packets_.get_begin(), std::min(packets_.size(), prefetch_count));
+  chunks_.prefetch_slots(chunks_.get_begin(), std::min(chunks_.size(), prefetch_count));
   symbols_.prefetch_slots(symbols_.get_begin(), std::min(symbols_.size(), prefetch_count));
   queue_.set_delivered_count(feedback.delivered_message_count);
   record_deliveries(feedback, now);
@@ -91,32 +97,58 @@ bool MediaSender::handle_feedback(const Feedback& feedback, TimePoint now) {
 }
 
 void MediaSender::record_deliveries(const Feedback& feedback, TimePoint now) {
-  DelayModel& delays = controller_.delays;
   const uint64_t end = feedback.first_packet_number + feedback.arrival_times.size();
-  for (uint64_t number = std::max(feedback.first_packet_number, packets_.get_begin()); number < end;
-       ++number) {
-    const TimePoint arrival_time = feedback.arrival_times[number - feedback.first_packet_number];
-    const SentPacket& packet = packets_[number];
-    if (arrival_time == never || packet.state == PacketState::received) {
+  const auto is_new_arrival = [&](uint64_t number, TimePoint send_time, TimePoint arrival_time) {
+    return feedback.arrival_times[number - feedback.first_packet_number] == arrival_time &&
+           packets_[number].send_time == send_time &&
+           packets_[number].state != PacketState::received;
+  };
+  uint64_t next = std::max(feedback.first_packet_number, packets_.get_begin());
+  while (next < end) {
+    const uint64_t first = next++;
+    const TimePoint arrival_time = feedback.arrival_times[first - feedback.first_packet_number];
+    const TimePoint send_time = packets_[first].send_time;
+    if (arrival_time == never || packets_[first].state == PacketState::received) {
       continue;
     }
-    const Duration delay =
-        delays.record_delivery(arrival_time - packet.send_time, packet.predicted_delay, now);
-    const bool is_transient = is_path_reliable_ && delays.get_standing_delay() < min_tunnel_queue;
-    controller_.capacity.record_delivery(
-        {packet.send_time, arrival_time, delay, packet.size, is_transient}, delays, now);
-    controller_.losses.record_delivery();
-    resolve_packet(number, PacketState::received);
-    if (number + 1 == end) {
+    // The first packet is a sample of its own, so that the others show the rate of their burst.
+    const Duration delay = record_arrival(first, next, arrival_time, now);
+    while (next < end && is_new_arrival(next, send_time, arrival_time)) {
+      ++next;
+    }
+    if (next > first + 1) {
+      record_arrival(first + 1, next, arrival_time, now);
+    }
+    if (next == end) {
+      DelayModel& delays = controller_.delays;
       const Duration hold_time = feedback.receiver_time - arrival_time;
-      delays.record_round_trip(std::max(now - packet.send_time - hold_time, Duration::zero()), now);
-      delays.set_drain_time(packet.send_time + delay);
+      delays.record_round_trip(std::max(now - send_time - hold_time, Duration::zero()), now);
+      delays.set_drain_time(send_time + delay);
       for (uint64_t later = end; later < packets_.get_end(); ++later) {
         delays.add_packet(packets_[later].send_time,
                           controller_.capacity.get_transmission_time(packets_[later].size));
       }
     }
   }
+}
+
+Duration MediaSender::record_arrival(uint64_t first_number, uint64_t end_number,
+                                     TimePoint arrival_time, TimePoint now) {
+  const size_t count = end_number - first_number;
+  size_t size = 0;
+  for (uint64_t number = first_number; number < end_number; ++number) {
+    size += packets_[number].size;
+    resolve_packet(number, PacketState::received);
+  }
+  DelayModel& delays = controller_.delays;
+  const SentPacket& middle = packets_[first_number + count / 2];
+  const Duration delay =
+      delays.record_delivery(arrival_time - middle.send_time, middle.predicted_delay, now, count);
+  const bool is_transient = is_path_reliable_ && delays.get_standing_delay() < min_tunnel_queue;
+  controller_.capacity.record_delivery(
+      {middle.send_time, arrival_time, delay, size, is_transient, count}, delays, now);
+  controller_.losses.record_delivery(count);
+  return delay;
 }
 
 void MediaSender::detect_losses(const Feedback& feedback) {
@@ -164,20 +196,17 @@ void MediaSender::resolve_packet(uint64_t number, PacketState state) {
     controller_.capacity.record_loss();
     ++counters_.lost_packets;
   }
-  if (packet.symbol_id == no_symbol) {
-    return;
-  }
   // Parity has succeeded if the messages are delivered; `select_lane` checks that.
-  const size_t span = packet.type == PacketType::parity ? max_block_span : 1;
-  for (uint64_t id = packet.symbol_id; id < packet.symbol_id + span; ++id) {
+  for (uint32_t offset = 0; offset < packet.symbol_count; ++offset) {
+    const uint32_t id = packet.first_symbol_id + offset;
     Symbol* symbol = find_symbol(id);
     if (symbol == nullptr || symbol->state == SymbolState::done) {
       continue;
     }
     if (packet.type == PacketType::source && state == PacketState::received) {
       symbol->state = SymbolState::done;
-
-    } else if (symbol->last_packet_number == number && symbol->state != SymbolState::lost) {
+    } else if (symbol->last_packet_number == static_cast<uint32_t>(number) &&
+               symbol->state != SymbolState::lost) {
       symbol->state = SymbolState::lost;
       lost_symbol_ids_.push_back(id);
     }
@@ -190,9 +219,15 @@ void MediaSender::discard_resolved_state(uint64_t first_reported_number) {
       resolve_packet(packets_.get_begin(), PacketState::lost);
     }
   }
-  while (!symbols_.empty() && symbols_.front().state == SymbolState::done) {
-    symbols_.front().chunks.clear();
-    symbols_.pop_front();
+  // Later feedback repeats these, and has nothing to add.
+  while (!packets_.empty() && packets_.front().state == PacketState::received) {
+    packets_.pop_front();
+  }
+  for (; !symbols_.empty() && symbols_.front().state == SymbolState::done; symbols_.pop_front()) {
+    for (size_t count = symbols_.front().chunk_count; count > 0; --count) {
+      chunks_.front().message.reset();
+      chunks_.pop_front();
+    }
   }
 }
 
@@ -201,6 +236,7 @@ TimePoint MediaSender::send_packets(PacketSink send_packet, TimePoint now) {
       std::min(queue_.get_unsent_bytes(Lane::live) / max_symbol_bytes, prefetch_count);
   packets_.prefetch_slots(packets_.get_end(), packet_count);
   symbols_.prefetch_slots(symbols_.get_end(), packet_count);
+  chunks_.prefetch_slots(chunks_.get_end(), packet_count);
   queue_.drop_expired_messages(controller_.estimate_earliest_arrival(0, now));
   TimePoint wakeup_time = never;
   TimePoint parity_time = send_due_parity(send_packet, now);
@@ -211,13 +247,14 @@ TimePoint MediaSender::send_packets(PacketSink send_packet, TimePoint now) {
       wakeup_time = controller_.get_pacing_time();
       break;
     }
-    send_next_packet(*lane, send_packet, now);
+    send_next_packets(*lane, send_packet, now);
   }
   if (packets_.get_end() != first_number) {
     parity_time = send_due_parity(send_packet, now);
   }
   if (get_keepalive_time(now) <= now) {
     send_padding(0, send_packet, now);
+    record_sends(packets_.get_end() - 1, now);
   }
   const TimePoint keepalive_time = get_keepalive_time(now);
   // Nothing would follow a lost keepalive to obtain its answer.
@@ -229,10 +266,10 @@ std::optional<Lane> MediaSender::select_lane(TimePoint now) {
   for (; !lost_symbol_ids_.empty(); lost_symbol_ids_.pop_front()) {
     Symbol* symbol = find_symbol(lost_symbol_ids_.front());
     if (symbol != nullptr && symbol->state == SymbolState::lost) {
-      if (symbol->is_useful(controller_.estimate_earliest_arrival(0, now))) {
+      if (is_useful(*symbol, controller_.estimate_earliest_arrival(0, now))) {
         return Lane::live;
       }
-      symbol->state = symbol->is_useful(TimePoint::min()) ? SymbolState::late : SymbolState::done;
+      symbol->state = is_useful(*symbol, TimePoint::min()) ? SymbolState::late : SymbolState::done;
       has_late_symbols_ = has_late_symbols_ || symbol->state == SymbolState::late;
     }
   }
@@ -268,73 +305,129 @@ void MediaSender::drop_late_messages() {
   has_late_symbols_ = false;
   for (uint64_t id = symbols_.get_begin(); id < symbols_.get_end(); ++id) {
     Symbol& symbol = symbols_[id];
-    if (symbol.state == SymbolState::late && symbol.is_useful(undecided_deadline)) {
+    if (symbol.state == SymbolState::late && is_useful(symbol, undecided_deadline)) {
       has_late_symbols_ = true;
     } else if (symbol.state == SymbolState::late) {
       symbol.state = SymbolState::done;
-      for (const Chunk& chunk : symbol.chunks) {
+      for (const Chunk& chunk : get_chunks(symbol)) {
         queue_.drop_message(*chunk.message);
       }
     }
   }
 }
 
-void MediaSender::send_next_packet(Lane lane, PacketSink send_packet, TimePoint now) {
+void MediaSender::send_next_packets(Lane lane, PacketSink send_packet, TimePoint now) {
+  const uint64_t first_number = packets_.get_end();
   const bool is_retransmission = !lost_symbol_ids_.empty();
-  repair_ratio_.add_sample(is_retransmission ? 1 : 0, repair_ratio_weight);
   if (is_retransmission) {
-    send_source(lost_symbol_ids_.front(), send_packet, now);
+    send_retransmission(lost_symbol_ids_.front(), send_packet, now);
     lost_symbol_ids_.pop_front();
-    ++counters_.retransmitted_packets;
   } else if (queue_.find_next_message(lane) != nullptr) {
-    Symbol& symbol = symbols_.append_slot();
-    symbol.lane = lane;
-    queue_.cut_symbol(lane, symbol.chunks);
-    send_source(symbols_.get_end() - 1, send_packet, now);
+    send_new_symbols(lane, send_packet, now);
   } else {
     send_padding(max_symbol_bytes, send_packet, now);
     probe_bytes_ -= std::min(probe_bytes_, max_symbol_bytes);
   }
+  record_sends(first_number, now);
+  repair_ratio_.add_sample(
+      is_retransmission ? 1 : 0,
+      repair_ratio_weight * static_cast<double>(packets_.get_end() - first_number));
 }
 
-void MediaSender::send_source(uint64_t symbol_id, PacketSink send_packet, TimePoint now) {
-  Symbol& symbol = symbols_[symbol_id];
+void MediaSender::send_new_symbols(Lane lane, PacketSink send_packet, TimePoint now) {
+  const QueuedMessage* const message = queue_.find_next_message(lane);
+  const size_t budget = controller_.compute_send_budget(lane, now);
+  const QueuedMessage* next_message = nullptr;
+  size_t byte_count = 0;
+  do {
+    const auto id = static_cast<uint32_t>(symbols_.get_end());
+    const uint64_t first_chunk_number = chunks_.get_end();
+    PacketWriter writer;
+    write_source_header(writer, id);
+    queue_.cut_symbol(lane, chunks_, writer);
+    next_message = queue_.find_next_message(lane);
+    // A shorter packet would end the segmented send. The rest is less than a chunk's minimum.
+    const size_t padding_bytes =
+        next_message != nullptr ? source_header_bytes + max_symbol_bytes - writer.get_size() : 0;
+    if (padding_bytes > 0) {
+      writer.write_zeros(padding_bytes);
+    }
+    Symbol& symbol = symbols_.append_slot();
+    symbol = {.first_chunk_number = static_cast<uint32_t>(first_chunk_number),
+              .chunk_count = static_cast<uint16_t>(chunks_.get_end() - first_chunk_number),
+              .padding_bytes = static_cast<uint16_t>(padding_bytes),
+              .lane = lane};
+    mark_in_flight(symbol);
+    transmit_packet(writer, {.first_symbol_id = id, .symbol_count = 1, .type = PacketType::source},
+                    send_packet, now);
+    byte_count += packets_.back().size;
+  } while (next_message == message && byte_count < budget);
+}
+
+void MediaSender::send_retransmission(uint32_t symbol_id, PacketSink send_packet, TimePoint now) {
+  PacketWriter writer;
+  write_source_header(writer, symbol_id);
+  write_symbol(writer, symbols_[symbol_id]);
+  mark_in_flight(symbols_[symbol_id]);
+  transmit_packet(writer,
+                  {.first_symbol_id = symbol_id, .symbol_count = 1, .type = PacketType::source},
+                  send_packet, now);
+  ++counters_.retransmitted_packets;
+}
+
+void MediaSender::write_source_header(PacketWriter& writer, uint32_t symbol_id) const {
+  write_data_header(writer, PacketType::source, uses_long_interval_, packets_.get_end(), symbol_id);
+}
+
+void MediaSender::write_symbol(PacketWriter& writer, const Symbol& symbol) const {
+  for (const Chunk& chunk : get_chunks(symbol)) {
+    write_chunk(writer, chunk);
+  }
+  writer.write_zeros(symbol.padding_bytes);
+}
+
+void MediaSender::mark_in_flight(Symbol& symbol) {
   symbol.state = SymbolState::in_flight;
-  symbol.send_time = now;
-  symbol.last_packet_number = packets_.get_end();
+  symbol.last_packet_number = static_cast<uint32_t>(packets_.get_end());
   symbol.deadline = never;
-  for (const Chunk& chunk : symbol.chunks) {
+  for (const Chunk& chunk : get_chunks(symbol)) {
     if (!chunk.message->is_finished) {
       symbol.deadline = std::min(symbol.deadline, chunk.message->content.traits.deadline);
     }
   }
   parity_budget_ = std::min(parity_budget_ + parity_per_source, max_parity_budget);
-  PacketWriter writer;
-  write_data_packet(writer, {.type = PacketType::source,
-                             .announces_long_interval = uses_long_interval_,
-                             .number = static_cast<uint32_t>(symbol.last_packet_number),
-                             .symbol_id = static_cast<uint32_t>(symbol_id)});
-  write_symbol(writer, symbol.chunks);
-  transmit_packet(writer, PacketType::source, symbol_id, send_packet, now);
 }
 
 void MediaSender::send_padding(size_t byte_count, PacketSink send_packet, TimePoint now) {
   PacketWriter writer;
   write_data_packet(writer, {.number = static_cast<uint32_t>(packets_.get_end())});
   writer.write_zeros(byte_count);
-  transmit_packet(writer, PacketType::padding, no_symbol, send_packet, now);
+  transmit_packet(writer, {}, send_packet, now);
 }
 
-void MediaSender::transmit_packet(const PacketWriter& writer, PacketType type, uint64_t symbol_id,
+void MediaSender::transmit_packet(const PacketWriter& writer, SentPacket packet,
                                   PacketSink send_packet, TimePoint now) {
-  const size_t size = writer.get_size() + CongestionController::packet_overhead_bytes;
-  packets_.push_back({now, controller_.record_send(size, now, type == PacketType::padding),
-                      symbol_id, static_cast<uint16_t>(size), type});
+  packet.send_time = now;
+  packet.size =
+      static_cast<uint16_t>(writer.get_size() + CongestionController::packet_overhead_bytes);
+  packets_.push_back(packet);
+  send_packet(writer.get_span());
+}
+
+void MediaSender::record_sends(uint64_t first_number, TimePoint now) {
+  const Duration queue_delay = controller_.delays.get_queue_delay(now);
+  size_t byte_count = 0;
+  for (uint64_t number = first_number; number < packets_.get_end(); ++number) {
+    byte_count += packets_[number].size;
+    packets_[number].predicted_delay = std::min<Duration>(
+        queue_delay + controller_.capacity.get_transmission_time(byte_count), max_predicted_delay);
+  }
+  const PacketType type = packets_.back().type;
+  controller_.record_send(byte_count, now, type == PacketType::padding);
   last_send_time_ = now;
   is_long_interval_announced_ = uses_long_interval_ && type == PacketType::source;
   unanswered_time_ = std::min(unanswered_time_, now);
-  ++counters_.sent_packets;
-  send_packet(writer.get_span());
+  counters_.sent_packets += packets_.get_end() - first_number;
 }
 
 TimePoint MediaSender::send_due_parity(PacketSink send_packet, TimePoint now) {
@@ -376,7 +469,8 @@ TimePoint MediaSender::send_due_parity(PacketSink send_packet, TimePoint now) {
     const Symbol& symbol = symbols_[id];
     if (is_uncovered(symbol)) {
       deadline = std::min(deadline, symbol.deadline);
-      if (deadline - lead_time <= std::max(symbol.send_time + feedback_delay, due_time)) {
+      if (deadline - lead_time <=
+          std::max(packets_[symbol.last_packet_number].send_time + feedback_delay, due_time)) {
         ids.push_back(id);
       }
     }
@@ -397,7 +491,7 @@ void MediaSender::send_parity_block(std::span<const uint64_t> symbol_ids, Packet
   for (const uint64_t id : symbol_ids) {
     Symbol& symbol = symbols_[id];
     symbol.state = SymbolState::covered_by_parity;
-    if (symbol.is_useful(arrival_time)) {
+    if (is_useful(symbol, arrival_time)) {
       ids.push_back(id);
     }
   }
@@ -414,10 +508,10 @@ void MediaSender::send_parity_block(std::span<const uint64_t> symbol_ids, Packet
   size_t symbol_size = 0;
   for (const uint64_t id : ids) {
     Symbol& symbol = symbols_[id];
-    symbol.last_packet_number = packets_.get_end() + count - 1;
+    symbol.last_packet_number = static_cast<uint32_t>(packets_.get_end() + count - 1);
     packet.mask.set(id - ids.front());
     PacketWriter source;
-    write_symbol(source, symbol.chunks);
+    write_symbol(source, symbol);
     symbol_size = std::max(symbol_size, source.get_size());
     for (size_t index = 0; index < count; ++index) {
       add_parity_term(parity[index], index, source.get_span(), id - ids.front());
@@ -429,10 +523,14 @@ void MediaSender::send_parity_block(std::span<const uint64_t> symbol_ids, Packet
     packet.symbol = ByteSpan(parity[index]).first(symbol_size);
     PacketWriter writer;
     write_data_packet(writer, packet);
-    transmit_packet(writer, PacketType::parity, index + 1 == count ? ids.front() : no_symbol,
+    transmit_packet(writer,
+                    {.first_symbol_id = packet.symbol_id,
+                     .symbol_count = static_cast<uint8_t>(index + 1 == count ? max_block_span : 0),
+                     .type = PacketType::parity},
                     send_packet, now);
     repair_ratio_.add_sample(1, repair_ratio_weight);
   }
+  record_sends(packets_.get_end() - count, now);
   counters_.parity_packets += count;
 }
 
@@ -460,8 +558,9 @@ PathEstimate MediaSender::estimate_path(TimePoint now) const {
           .loss_ratio = controller_.losses.get_loss_ratio()};
 }
 
-MediaSender::Symbol* MediaSender::find_symbol(uint64_t id) {
-  return id - symbols_.get_begin() < symbols_.size() ? &symbols_[id] : nullptr;
+MediaSender::Symbol* MediaSender::find_symbol(uint32_t id) {
+  return id - static_cast<uint32_t>(symbols_.get_begin()) < symbols_.size() ? &symbols_[id]
+                                                                            : nullptr;
 }
 
 }  // namespace zephyr::last_mile

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <ranges>
+
 #include "base/path_estimate.h"
 #include "last_mile/congestion_controller.h"
 #include "last_mile/ring_queue.h"
@@ -33,7 +35,7 @@ class MediaSender {
   MediaSender(Duration initial_round_trip, DropHandler handle_drop)
       : queue_(std::move(handle_drop)), controller_(initial_round_trip) {}
 
-  void add_message(OutgoingMessage message, TimePoint now);
+  void add_message(OutgoingMessage&& message, TimePoint now);
   /// Sends a short run of padding at `bits_per_second`, if that exceeds the estimate.
   void probe_rate(double bits_per_second);
   /// Sends about `byte_count` bytes well above the estimated rate, while no message waits.
@@ -75,8 +77,6 @@ class MediaSender {
   [[nodiscard]] const SenderCounters& get_counters() const { return counters_; }
 
  private:
-  static constexpr uint64_t no_symbol = ~uint64_t{0};
-
   enum class SymbolState : uint8_t {
     in_flight,
     covered_by_parity,
@@ -86,34 +86,42 @@ class MediaSender {
     done
   };
 
+  /// The sessions of an edge do not fit its cache, so this and `SentPacket` are small: their
+  /// numbers are the low 32 bits, which suffice as the index of a `RingQueue`.
   struct Symbol {
-    SymbolChunks chunks;
     /// The earliest of its messages.
     TimePoint deadline = never;
-    TimePoint send_time;
+    /// Into `chunks_`.
+    uint32_t first_chunk_number = 0;
     /// The last packet that can supply the symbol, as its source or as parity.
-    uint64_t last_packet_number = 0;
+    uint32_t last_packet_number = 0;
+    uint16_t chunk_count = 0;
+    /// The zeros that follow the chunks.
+    uint16_t padding_bytes = 0;
     SymbolState state = SymbolState::in_flight;
     Lane lane = Lane::live;
-
-    /// True if it has a part of an unfinished message whose deadline is from `arrival_time` on.
-    [[nodiscard]] bool is_useful(TimePoint arrival_time) const;
   };
 
   enum class PacketState : uint8_t { unreported, missing, lost, received };
 
   struct SentPacket {
     TimePoint send_time;
-    Duration predicted_delay{};
-    /// For the last parity packet of a block, the block's first symbol.
-    uint64_t symbol_id = no_symbol;
+    std::chrono::duration<int32_t, std::micro> predicted_delay{};
+    /// The symbols that depend on the packet: its own, or for the last parity packet of a block,
+    /// those that the block may span.
+    uint32_t first_symbol_id = 0;
+    uint8_t symbol_count = 0;
+    PacketState state = PacketState::unreported;
     uint16_t size = 0;
     PacketType type = PacketType::padding;
-    PacketState state = PacketState::unreported;
   };
 
   // The processing of feedback.
   void record_deliveries(const Feedback& feedback, TimePoint now);
+  /// Passes the packets from `first_number` up to `end_number`, which have left together and
+  /// arrived together, to the estimators as one sample. Returns their queue delay.
+  Duration record_arrival(uint64_t first_number, uint64_t end_number, TimePoint arrival_time,
+                          TimePoint now);
   void detect_losses(const Feedback& feedback);
   void resolve_packet(uint64_t number, PacketState state);
   void drop_late_messages();
@@ -122,25 +130,43 @@ class MediaSender {
   // The transmission.
   /// Returns the lane of the next retransmission, new symbol or padding, if there is one.
   std::optional<Lane> select_lane(TimePoint now);
-  void send_next_packet(Lane lane, PacketSink send_packet, TimePoint now);
-  void send_source(uint64_t symbol_id, PacketSink send_packet, TimePoint now);
+  void send_next_packets(Lane lane, PacketSink send_packet, TimePoint now);
+  /// Sends the symbols that start in the next message of `lane`, as far as `controller_` permits.
+  void send_new_symbols(Lane lane, PacketSink send_packet, TimePoint now);
+  void send_retransmission(uint32_t symbol_id, PacketSink send_packet, TimePoint now);
+  void write_source_header(PacketWriter& writer, uint32_t symbol_id) const;
+  void write_symbol(PacketWriter& writer, const Symbol& symbol) const;
+  void mark_in_flight(Symbol& symbol);
   void send_padding(size_t byte_count, PacketSink send_packet, TimePoint now);
-  void transmit_packet(const PacketWriter& writer, PacketType type, uint64_t symbol_id,
-                       PacketSink send_packet, TimePoint now);
+  /// Fills in the time and the size of `packet`. The caller then calls `record_sends`.
+  void transmit_packet(const PacketWriter& writer, SentPacket packet, PacketSink send_packet,
+                       TimePoint now);
+  /// Charges the packets from `first_number` on to `controller_`, and predicts their delays.
+  void record_sends(uint64_t first_number, TimePoint now);
   /// Sends the parity that is due, and returns when more is.
   TimePoint send_due_parity(PacketSink send_packet, TimePoint now);
   void send_parity_block(std::span<const uint64_t> symbol_ids, PacketSink send_packet,
                          TimePoint now);
   [[nodiscard]] TimePoint get_keepalive_time(TimePoint now) const;
 
-  Symbol* find_symbol(uint64_t id);
+  Symbol* find_symbol(uint32_t id);
+  [[nodiscard]] auto get_chunks(const Symbol& symbol) const {
+    return std::views::iota(0U, uint32_t{symbol.chunk_count}) |
+           std::views::transform(
+               [this, first = symbol.first_chunk_number](uint32_t index) -> const Chunk& {
+                 return chunks_[first + index];
+               });
+  }
+  /// True if `symbol` has a part of an unfinished message whose deadline is from `arrival_time` on.
+  [[nodiscard]] bool is_useful(const Symbol& symbol, TimePoint arrival_time) const;
 
   SendQueue queue_;
   CongestionController controller_;
+  RingQueue<Chunk> chunks_;
   RingQueue<Symbol> symbols_;
   RingQueue<SentPacket> packets_;
   /// In the order of their detection.
-  std::deque<uint64_t> lost_symbol_ids_;
+  RingQueue<uint32_t> lost_symbol_ids_;
 
   /// On the receiver's clock.
   TimePoint feedback_time_ = TimePoint::min();

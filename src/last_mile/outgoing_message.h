@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/bytes.h"
 #include "base/time.h"
 
@@ -39,7 +41,8 @@ namespace last_mile {
 /// One message of the native protocol: `head` followed by `payload`.
 struct OutgoingMessage {
   MessageTraits traits;
-  Bytes head;
+  /// A frame's head needs no allocation unless it has the codec configuration.
+  absl::InlinedVector<uint8_t, 56> head;
   SharedBytes payload;
 
   [[nodiscard]] size_t get_size() const { return head.size() + payload.size(); }

@@ -1,6 +1,5 @@
 #include "last_mile/packet_format.h"
 
-#include <bit>
 #include <cassert>
 #include <utility>
 
@@ -15,53 +14,15 @@ constexpr int64_t max_age_code = (1 << 21) - 1;
 /// 35 years, so that differences cannot overflow.
 constexpr uint64_t max_time_code = uint64_t{1} << 42;
 
-size_t get_varint_size(uint64_t value) {
-  return (std::bit_width(value | 1) + 6) / 7;
-}
-
-uint64_t encode_message_key(const ChunkHeader& header) {
-  return header.message_index << 2 | (header.lane == Lane::bulk ? 2 : 0) |
-         (header.is_drop_notice ? 1 : 0);
-}
-
 int64_t encode_time(TimePoint time) {
   return time.time_since_epoch() / time_unit;
 }
 
 }  // namespace
 
-void PacketWriter::write_number(uint64_t value) {
-  for (int shift = 24; shift >= 0; shift -= 8) {
-    write_byte(static_cast<uint8_t>(value >> shift));
-  }
-}
-
-void PacketWriter::write_varint(uint64_t value) {
-  for (; value >= 0x80; value >>= 7) {
-    write_byte(static_cast<uint8_t>(value | 0x80));
-  }
-  write_byte(static_cast<uint8_t>(value));
-}
-
-void PacketWriter::write_bytes(ByteSpan bytes) {
-  assert(size_ + bytes.size() <= bytes_.size());
-  std::copy_n(bytes.data(), bytes.size(), bytes_.data() + size_);
-  size_ += bytes.size();
-}
-
-void PacketWriter::write_zeros(size_t count) {
-  assert(size_ + count <= bytes_.size());
-  std::fill_n(bytes_.data() + size_, count, 0);
-  size_ += count;
-}
-
 void write_data_packet(PacketWriter& writer, const DataPacket& packet) {
-  writer.write_byte(std::to_underlying(packet.type) |
-                    (packet.announces_long_interval ? long_interval_flag : 0));
-  writer.write_number(packet.number);
-  if (packet.type != PacketType::padding) {
-    writer.write_number(packet.symbol_id);
-  }
+  write_data_header(writer, packet.type, /*has_long_interval_flag=*/false, packet.number,
+                    packet.symbol_id);
   if (packet.type == PacketType::parity) {
     std::array<uint8_t, max_block_span / 8> mask{};
     size_t mask_size = 0;
@@ -81,7 +42,6 @@ void write_data_packet(PacketWriter& writer, const DataPacket& packet) {
 std::optional<DataPacket> parse_data_packet(ByteSpan bytes) {
   ByteReader reader(bytes);
   DataPacket packet{.type = static_cast<PacketType>(reader.read_uint<1>() & ~long_interval_flag),
-                    .announces_long_interval = announces_long_interval(bytes),
                     .number = static_cast<uint32_t>(reader.read_uint<4>())};
   if (packet.type == PacketType::padding) {
     return reader.is_valid() ? std::optional(packet) : std::nullopt;
@@ -104,18 +64,6 @@ std::optional<DataPacket> parse_data_packet(ByteSpan bytes) {
     return std::nullopt;
   }
   return packet;
-}
-
-size_t get_chunk_header_size(const ChunkHeader& header) {
-  return get_varint_size(max_symbol_bytes) + get_varint_size(encode_message_key(header)) +
-         get_varint_size(header.message_size) + get_varint_size(header.offset);
-}
-
-void write_chunk_header(PacketWriter& writer, const ChunkHeader& header) {
-  writer.write_varint(header.length + 1);
-  writer.write_varint(encode_message_key(header));
-  writer.write_varint(header.message_size);
-  writer.write_varint(header.offset);
 }
 
 std::optional<ChunkHeader> read_chunk_header(ByteSpan& symbol) {

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <bitset>
+#include <boost/endian/conversion.hpp>
+#include <cassert>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -37,7 +40,7 @@ inline bool is_feedback_packet(ByteSpan packet) {
   return !packet.empty() && packet.front() == std::to_underlying(PacketType::feedback);
 }
 
-/// In the type byte; see `DataPacket::announces_long_interval`.
+/// In the type byte: the next packet may take `MediaSender::long_keepalive_interval`.
 inline constexpr uint8_t long_interval_flag = 0x80;
 
 inline bool announces_long_interval(ByteSpan packet) {
@@ -58,20 +61,39 @@ enum class Lane : uint8_t { live, bulk };
 /// Bit `n` stands for the symbol `n` after the block's first.
 using BlockMask = std::bitset<max_block_span>;
 
+inline size_t get_varint_size(uint64_t value) {
+  return (std::bit_width(value | 1) + 6) / 7;
+}
+
 /// Builds one packet or symbol without allocation. The caller keeps within `max_packet_bytes`.
 class PacketWriter {
  public:
   void write_byte(uint8_t value) { bytes_[size_++] = value; }
   /// Writes the low 32 bits.
-  void write_number(uint64_t value);
-  void write_varint(uint64_t value);
-  void write_bytes(ByteSpan bytes);
-  void write_zeros(size_t count);
+  void write_number(uint64_t value) {
+    boost::endian::store_big_u32(extend_bytes(4), static_cast<uint32_t>(value));
+  }
+  void write_varint(uint64_t value) {
+    uint8_t* output = extend_bytes(get_varint_size(value));
+    for (; value >= 0x80; value >>= 7) {
+      *output++ = static_cast<uint8_t>(value | 0x80);
+    }
+    *output = static_cast<uint8_t>(value);
+  }
+  void write_bytes(ByteSpan bytes) {
+    std::copy_n(bytes.data(), bytes.size(), extend_bytes(bytes.size()));
+  }
+  void write_zeros(size_t count) { std::fill_n(extend_bytes(count), count, 0); }
 
   [[nodiscard]] ByteSpan get_span() const { return {bytes_.data(), size_}; }
   [[nodiscard]] size_t get_size() const { return size_; }
 
  private:
+  uint8_t* extend_bytes(size_t count) {
+    assert(size_ + count <= bytes_.size());
+    return bytes_.data() + std::exchange(size_, size_ + count);
+  }
+
   std::array<uint8_t, max_packet_bytes> bytes_;
   size_t size_ = 0;
 };
@@ -79,8 +101,6 @@ class PacketWriter {
 /// A source, parity or padding packet. Numbers are truncated to 32 bits.
 struct DataPacket {
   PacketType type = PacketType::padding;
-  /// The next packet may take `MediaSender::long_keepalive_interval`.
-  bool announces_long_interval = false;
   uint32_t number = 0;
   /// For parity, the first of its block.
   uint32_t symbol_id = 0;
@@ -88,6 +108,15 @@ struct DataPacket {
   BlockMask mask;
   ByteSpan symbol;
 };
+
+inline void write_data_header(PacketWriter& writer, PacketType type, bool has_long_interval_flag,
+                              uint64_t number, uint32_t symbol_id) {
+  writer.write_byte(std::to_underlying(type) | (has_long_interval_flag ? long_interval_flag : 0));
+  writer.write_number(number);
+  if (type != PacketType::padding) {
+    writer.write_number(symbol_id);
+  }
+}
 
 /// Writes the fields that `packet.type` has, and `packet.symbol`.
 void write_data_packet(PacketWriter& writer, const DataPacket& packet);
@@ -101,11 +130,25 @@ struct ChunkHeader {
   size_t message_size = 0;
   size_t offset = 0;
   size_t length = 0;
+
+  [[nodiscard]] uint64_t get_message_key() const {
+    return message_index << 2 | (lane == Lane::bulk ? 2 : 0) | (is_drop_notice ? 1 : 0);
+  }
 };
 
 /// An upper bound that is exact for a `length` from 127.
-size_t get_chunk_header_size(const ChunkHeader& header);
-void write_chunk_header(PacketWriter& writer, const ChunkHeader& header);
+inline size_t get_chunk_header_size(const ChunkHeader& header) {
+  return get_varint_size(max_symbol_bytes) + get_varint_size(header.get_message_key()) +
+         get_varint_size(header.message_size) + get_varint_size(header.offset);
+}
+
+inline void write_chunk_header(PacketWriter& writer, const ChunkHeader& header) {
+  writer.write_varint(header.length + 1);
+  writer.write_varint(header.get_message_key());
+  writer.write_varint(header.message_size);
+  writer.write_varint(header.offset);
+}
+
 /// Removes a header from the front of `symbol`, which then has at least `length` bytes.
 std::optional<ChunkHeader> read_chunk_header(ByteSpan& symbol);
 

@@ -46,8 +46,9 @@ std::unique_ptr<PacketCipher> create_control_cipher(const Digest& secret) {
 /// Encrypts what follows `header_size` in `datagram`, and appends the tag.
 void seal_resumed_datagram(PacketCipher& cipher, const PacketCipher::Nonce& nonce, Bytes& datagram,
                            size_t header_size) {
+  const size_t text_size = datagram.size() - header_size;
   datagram.resize(datagram.size() + PacketCipher::tag_bytes);
-  cipher.seal_datagram(nonce, datagram, header_size);
+  cipher.seal_datagram(nonce, ByteSpan(datagram).subspan(header_size, text_size), datagram);
 }
 
 std::optional<Bytes> open_resumed_datagram(PacketCipher& cipher, const PacketCipher::Nonce& nonce,

@@ -21,20 +21,20 @@ ChunkHeader make_chunk_header(const QueuedMessage& message, size_t offset, size_
 
 }  // namespace
 
-void write_symbol(PacketWriter& writer, const SymbolChunks& chunks) {
-  for (const Chunk& chunk : chunks) {
-    write_chunk_header(writer, make_chunk_header(*chunk.message, chunk.offset, chunk.length));
-    const OutgoingMessage& content = chunk.message->content;
-    ByteSpan head = content.head;
-    const size_t payload_offset = chunk.offset - take_front(head, chunk.offset).size();
-    head = take_front(head, chunk.length);
+void write_chunk(PacketWriter& writer, const Chunk& chunk) {
+  write_chunk_header(writer, make_chunk_header(*chunk.message, chunk.offset, chunk.length));
+  const OutgoingMessage& content = chunk.message->content;
+  ByteSpan head = content.head;
+  const size_t payload_offset = chunk.offset - take_front(head, chunk.offset).size();
+  head = take_front(head, chunk.length);
+  if (!head.empty()) {
     writer.write_bytes(head);
-    writer.write_bytes(
-        content.payload.get_span().subspan(payload_offset, chunk.length - head.size()));
   }
+  writer.write_bytes(
+      content.payload.get_span().subspan(payload_offset, chunk.length - head.size()));
 }
 
-void SendQueue::add_message(OutgoingMessage message) {
+void SendQueue::add_message(OutgoingMessage&& message) {
   const MessageTraits traits = message.traits;
   const Lane lane = traits.kind == MessageKind::bulk ? Lane::bulk : Lane::live;
   unsent_bytes_[std::to_underlying(lane)] += message.get_size();
@@ -110,7 +110,8 @@ void SendQueue::replace_by_notice(uint64_t index) {
   unsent_bytes -= entry->content.get_size() - entry->sent_bytes;
   entry->is_finished = true;
   remove_from_video_index(*entry);
-  entry = new QueuedMessage({.head = handle_drop_(entry->content)}, index, /*is_notice=*/true);
+  entry = new QueuedMessage({.payload = SharedBytes(handle_drop_(entry->content))}, index,
+                            /*is_notice=*/true);
   unsent_bytes += entry->content.get_size();
   if (index < live_cursor_) {
     late_notices_.push_back(entry);
@@ -132,15 +133,16 @@ QueuedMessage* SendQueue::find_next_message(Lane lane) const {
   return entry == nullptr ? nullptr : entry->get();
 }
 
-void SendQueue::cut_symbol(Lane lane, SymbolChunks& chunks) {
+void SendQueue::cut_symbol(Lane lane, RingQueue<Chunk>& chunks, PacketWriter& writer) {
   size_t room = max_symbol_bytes;
   for (const MessagePtr* entry = find_next_entry(lane); entry != nullptr && room >= min_chunk_room;
        entry = find_next_entry(lane)) {
     QueuedMessage& message = **entry;
     room -= get_chunk_header_size(make_chunk_header(message, message.sent_bytes, 0));
     const size_t length = std::min(room, message.content.get_size() - message.sent_bytes);
-    chunks.emplace_back(*entry, static_cast<uint32_t>(message.sent_bytes),
-                        static_cast<uint32_t>(length));
+    chunks.push_back(
+        {*entry, static_cast<uint32_t>(message.sent_bytes), static_cast<uint32_t>(length)});
+    write_chunk(writer, chunks.back());
     room -= length;
     message.sent_bytes += length;
     unsent_bytes_[std::to_underlying(lane)] -= length;

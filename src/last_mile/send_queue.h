@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/container/inlined_vector.h>
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
@@ -16,7 +15,7 @@
 namespace zephyr::last_mile {
 
 struct QueuedMessage : boost::intrusive_ref_counter<QueuedMessage, boost::thread_unsafe_counter> {
-  QueuedMessage(OutgoingMessage message, uint64_t message_index, bool is_notice)
+  QueuedMessage(OutgoingMessage&& message, uint64_t message_index, bool is_notice)
       : lane(message.traits.kind == MessageKind::bulk ? Lane::bulk : Lane::live),
         is_drop_notice(is_notice),
         index(message_index),
@@ -40,10 +39,7 @@ struct Chunk {
   uint32_t length = 0;
 };
 
-/// The content of one source packet.
-using SymbolChunks = absl::InlinedVector<Chunk, 2>;
-
-void write_symbol(PacketWriter& writer, const SymbolChunks& chunks);
+void write_chunk(PacketWriter& writer, const Chunk& chunk);
 
 /// Returns the message that replaces a dropped one; it may be empty. It must not call the sender.
 using DropHandler = std::function<Bytes(const OutgoingMessage& dropped)>;
@@ -54,7 +50,7 @@ class SendQueue {
  public:
   explicit SendQueue(DropHandler handle_drop) : handle_drop_(std::move(handle_drop)) {}
 
-  void add_message(OutgoingMessage message);
+  void add_message(OutgoingMessage&& message);
 
   /// Also drops the video that depends on `message`. Does nothing if it is finished.
   void drop_message(QueuedMessage& message);
@@ -63,8 +59,8 @@ class SendQueue {
 
   /// The message of `lane` that the next symbol starts with, or null.
   [[nodiscard]] QueuedMessage* find_next_message(Lane lane) const;
-  /// Appends to the empty `chunks`. Requires a next message.
-  void cut_symbol(Lane lane, SymbolChunks& chunks);
+  /// Appends the chunks of the next symbol to `chunks`, and writes them. Requires a next message.
+  void cut_symbol(Lane lane, RingQueue<Chunk>& chunks, PacketWriter& writer);
 
   /// Finishes the live messages whose index is below `count`.
   void set_delivered_count(uint64_t count);

@@ -58,11 +58,18 @@ bool Aead::open_datagram(uint64_t sequence, ByteSpan datagram, size_t header_siz
 
 void Aead::seal_datagram(const Nonce& nonce, MutableByteSpan datagram, size_t header_size) const {
   assert(datagram.size() >= header_size + aead_tag_bytes);
+  seal_plaintext(nonce,
+                 datagram.subspan(header_size, datagram.size() - header_size - aead_tag_bytes),
+                 datagram);
+}
+
+void Aead::seal_plaintext(const Nonce& nonce, ByteSpan plaintext, MutableByteSpan datagram) const {
+  const size_t header_size = datagram.size() - plaintext.size() - aead_tag_bytes;
   uint8_t* const text = datagram.data() + header_size;
-  const size_t text_size = datagram.size() - header_size - aead_tag_bytes;
   gcm_context_data context;
-  IMB_AES128_GCM_ENC(get_manager(), &key_->data, &context, text, text, text_size, nonce.data(),
-                     datagram.data(), header_size, text + text_size, aead_tag_bytes);
+  IMB_AES128_GCM_ENC(get_manager(), &key_->data, &context, text, plaintext.data(), plaintext.size(),
+                     nonce.data(), datagram.data(), header_size, text + plaintext.size(),
+                     aead_tag_bytes);
 }
 
 bool Aead::open_datagram(const Nonce& nonce, ByteSpan datagram, size_t header_size,

@@ -33,6 +33,10 @@ class Aead {
   [[nodiscard]] bool open_datagram(const Nonce& nonce, ByteSpan datagram, size_t header_size,
                                    MutableByteSpan plaintext) const;
 
+  /// `datagram` is a clear header, and room for the ciphertext and the tag. `plaintext` may be in
+  /// the place of the ciphertext.
+  void seal_plaintext(const Nonce& nonce, ByteSpan plaintext, MutableByteSpan datagram) const;
+
  private:
   struct ExpandedKey;
   std::unique_ptr<ExpandedKey> key_;

@@ -47,8 +47,9 @@ void run_fuzz_input(ByteSpan input) {
     now += 7ms * (packet.size() % 8);
     const auto kind = static_cast<MessageKind>(packet.size() % 6);
     const bool expires = kind != MessageKind::control && kind != MessageKind::bulk;
-    session.get_sender().add_message(
-        {.traits = {kind, 1, expires ? now + 120ms : never}, .head = Bytes(3000, 1)}, now);
+    session.get_sender().add_message({.traits = {kind, 1, expires ? now + 120ms : never},
+                                      .payload = SharedBytes(Bytes(3000, 1))},
+                                     now);
     session.send_packets(
         [](ByteSpan output) {
           require_property(output.size() <= max_packet_bytes, "a packet fits the MTU");

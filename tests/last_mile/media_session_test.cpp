@@ -114,7 +114,7 @@ TEST(MediaSessionTest, RejectsFeedbackForUnsentPackets) {
 TEST(MediaSessionTest, RejectsMessageOverLimit) {
   MediaSession sender(10ms, {1000, 1000}, nullptr);
   MediaSession receiver(10ms, {1000, 1000}, nullptr);
-  sender.get_sender().add_message({.head = Bytes(1001, 1)}, {});
+  sender.get_sender().add_message({.payload = SharedBytes(Bytes(1001, 1))}, {});
   Result<void> result;
   sender.send_packets(
       [&](ByteSpan packet) { result = receiver.handle_packet(packet, {}, [](ByteSpan) {}); }, {});
@@ -130,7 +130,8 @@ TEST(SendQueueTest, DropsDependentVideoOfOneChannelUpToKeyframe) {
   });
   uint64_t tag = 0;
   const auto add_frame = [&](MessageKind kind, uint32_t channel) {
-    queue.add_message({.traits = {kind, channel, TimePoint(1s), tag++}, .head = Bytes(10)});
+    queue.add_message(
+        {.traits = {kind, channel, TimePoint(1s), tag++}, .payload = SharedBytes(Bytes(10))});
   };
   add_frame(MessageKind::reference_video, 1);
   add_frame(MessageKind::audio, 1);

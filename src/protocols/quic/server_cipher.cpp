@@ -9,8 +9,8 @@ class ServerCipher final : public last_mile::PacketCipher {
  public:
   explicit ServerCipher(const Digest& key) : aead_(key) {}
 
-  void seal_datagram(const Nonce& nonce, MutableByteSpan datagram, size_t header_size) override {
-    aead_.seal_datagram(nonce, datagram, header_size);
+  void seal_datagram(const Nonce& nonce, ByteSpan plaintext, MutableByteSpan datagram) override {
+    aead_.seal_plaintext(nonce, plaintext, datagram);
   }
 
   bool open_datagram(const Nonce& nonce, ByteSpan datagram, size_t header_size,

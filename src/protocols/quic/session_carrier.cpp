@@ -41,7 +41,7 @@ void SessionCarrier::queue_output(const OutputBatch& output, last_mile::MediaSen
   auto segment = output.get_segments().begin();
   ByteSpan bytes;
   // Consumes `count` bytes of `output`, and appends them to `copy` unless that is null.
-  const auto read_output = [&](size_t count, Bytes* copy) {
+  const auto read_output = [&](size_t count, decltype(last_mile::OutgoingMessage::head)* copy) {
     while (count > 0) {
       bytes = bytes.empty() ? output.get_span(*segment++) : bytes;
       const ByteSpan part = take_front(bytes, count);
@@ -56,7 +56,6 @@ void SessionCarrier::queue_output(const OutputBatch& output, last_mile::MediaSen
     if (frame != nullptr) {
       message.payload = frame->media.payload;
     }
-    message.head.reserve(size - message.payload.size());
     read_output(size - message.payload.size(), &message.head);
     read_output(message.payload.size(), nullptr);
     if (frame != nullptr) {

@@ -13,7 +13,9 @@ class SessionCarrier final : public NativeCarrier {
   explicit SessionCarrier(std::function<void(last_mile::OutgoingMessage)> queue_message)
       : queue_message_(std::move(queue_message)) {}
 
-  void send_message(Bytes message) override { queue_message_({.head = std::move(message)}); }
+  void send_message(Bytes message) override {
+    queue_message_({.payload = SharedBytes(std::move(message))});
+  }
   void write_envelope(size_t size, OutputBatch& output, const Frame* frame) override;
 
   /// Adds the messages that were encoded into `output`, which was empty before, to `sender`.
