@@ -5,6 +5,7 @@
 
 #include "base/timer_queue.h"
 #include "last_mile/media_session.h"
+#include "last_mile/resumed_connection.h"
 #include "net/udp_socket.h"
 #include "protocols/quic/server_cipher.h"
 #include "protocols/quic/web_transport_application.h"
@@ -50,10 +51,12 @@ class SessionViewer final : private last_mile::QuicListener {
         stream_(std::move(stream)),
         socket_(get_value_or_throw(SocketAddress::resolve("0.0.0.0:0"))),
         path_{socket_.get_local_address(), context.server},
-        connection_(
-            *this, path_,
-            context.options.uses_web_transport ? http3_protocol : last_mile::native_quic_protocol,
-            context.clock.get_time()) {}
+        connection_(std::make_unique<last_mile::QuicConnection>(
+            static_cast<QuicListener&>(*this), path_,
+            context.options.uses_web_transport
+                ? std::span<const std::string_view>(&http3_protocol, 1)
+                : last_mile::native_quic_protocols,
+            context.clock.get_time())) {}
 
   [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
 
@@ -72,13 +75,14 @@ class SessionViewer final : private last_mile::QuicListener {
       wakeup_time = media_->send_packets([&](ByteSpan packet) { send_packet(packet, now); }, now);
     }
     wakeup_time =
-        std::min({wakeup_time, ping_time_, subscribe_time_, connection_.advance_time(now)});
+        std::min({wakeup_time, ping_time_, subscribe_time_, connection_->advance_time(now),
+                  handshake_ ? handshake_->advance_time(now) : never});
     socket_.flush_datagrams();
     return wakeup_time;
   }
 
   void add_totals(AdmittedTotals& totals) const {
-    totals.viewer_count += has_had_frame_ && !connection_.get_error() ? 1 : 0;
+    totals.viewer_count += has_had_frame_ && !connection_->get_error() ? 1 : 0;
     if (first_sequence_) {
       totals.expected_frame_count += *stream_end_sequence_ - *first_sequence_;
     }
@@ -104,24 +108,31 @@ class SessionViewer final : private last_mile::QuicListener {
     if (direct_ && direct_->is_addressed(bytes)) {
       std::array<uint8_t, last_mile::max_packet_bytes> buffer;
       if (const std::optional<ByteSpan> packet = direct_->open_packet(bytes, buffer)) {
+        handshake_.reset();
         handle_packet(*packet);
       }
       return;
     }
-    connection_.receive_udp_datagram(path_, bytes, arrival_time_);
-    if (!media_ && connection_.is_established()) {
+    connection_->receive_udp_datagram(path_, bytes, arrival_time_);
+    if (handshake_) {
+      handshake_->receive_udp_datagram(path_, bytes, arrival_time_);
+    }
+    if (!media_ && connection_->is_established()) {
       start_session();
     }
   }
 
   void start_session() {
-    media_.emplace(connection_.get_round_trip(), session_limits, nullptr);
+    media_.emplace(connection_->get_round_trip(), session_limits, nullptr);
     if (context_.options.uses_web_transport) {
-      connection_.write_stream(connection_.open_stream(/*is_bidirectional=*/true).value(),
-                               to_bytes(web_transport_request), /*is_final=*/false);
+      auto& quic = dynamic_cast<last_mile::QuicConnection&>(*connection_);
+      quic.write_stream(quic.open_stream(/*is_bidirectional=*/true).value(),
+                        to_bytes(web_transport_request), /*is_final=*/false);
     } else {
-      direct_.emplace(connection_.export_secret(), connection_.get_first_server_id(),
+      direct_.emplace(connection_->export_secret(), connection_->get_first_server_id(),
                       /*is_server=*/false, create_server_cipher);
+      connection_->advance_time(arrival_time_);
+      handshake_ = last_mile::try_detach_connection(connection_, *this, /*is_server=*/false);
     }
     proto::native::ClientMessage message;
     message.mutable_hello()->set_version(native_protocol_version);
@@ -132,7 +143,7 @@ class SessionViewer final : private last_mile::QuicListener {
 
   void send_packet(ByteSpan packet, TimePoint now) {
     if (!direct_) {
-      connection_.send_datagram(web_transport_prefix, packet, now);
+      connection_->send_datagram(web_transport_prefix, packet, now);
     } else if (!context_.draw_loss()) {
       direct_->seal_packet(
           packet, socket_.allocate_datagram(
@@ -237,7 +248,8 @@ class SessionViewer final : private last_mile::QuicListener {
   std::string stream_;
   UdpSocket socket_;
   last_mile::QuicPath path_;
-  last_mile::QuicConnection connection_;
+  std::unique_ptr<last_mile::SecureConnection> connection_;
+  std::unique_ptr<last_mile::SecureConnection> handshake_;
   std::optional<last_mile::DirectChannel> direct_;
   std::optional<last_mile::MediaSession> media_;
   TimePoint arrival_time_;

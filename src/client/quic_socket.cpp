@@ -4,6 +4,8 @@
 #include <poll.h>
 
 #include "last_mile/packet_format.h"
+#include "last_mile/quic_connection.h"
+#include "last_mile/resumed_connection.h"
 
 namespace zephyr {
 namespace {
@@ -51,12 +53,22 @@ void QuicSocket::receive_datagram(ByteSpan bytes) {
   if (direct_ && direct_->is_addressed(bytes)) {
     std::array<uint8_t, last_mile::max_packet_bytes> buffer;
     if (const std::optional<ByteSpan> packet = direct_->open_packet(bytes, buffer)) {
+      handshake_.reset();
       handle_datagram(*packet);
     }
     return;
   }
   connection_->receive_udp_datagram(path_, bytes, arrival_time_);
+  if (handshake_) {
+    handshake_->receive_udp_datagram(path_, bytes, arrival_time_);
+  }
   if (!direct_ && connection_->is_established()) {
+    if (const auto* quic = dynamic_cast<const last_mile::QuicConnection*>(connection_.get())) {
+      certificate_hash_ = quic->get_peer_certificate_hash();
+    }
+    handshake_ = last_mile::try_detach_connection(connection_, *this, /*is_server=*/false);
+    // The last handshake packet precedes the first packet of the session.
+    flush_output(arrival_time_);
     direct_.emplace(connection_->export_secret(), connection_->get_first_server_id(),
                     /*is_server=*/false);
   }
@@ -95,7 +107,8 @@ bool QuicSocket::has_pending_input() const {
 }
 
 TimePoint QuicSocket::flush_output(TimePoint now) {
-  const TimePoint wakeup_time = connection_->advance_time(now);
+  const TimePoint wakeup_time =
+      std::min(handshake_ ? handshake_->advance_time(now) : never, connection_->advance_time(now));
   if (std::exchange(has_queued_output_, false)) {
     socket_.flush_datagrams();
   }

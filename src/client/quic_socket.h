@@ -36,6 +36,10 @@ class QuicSocket final : private last_mile::QuicListener {
   TimePoint flush_output(TimePoint now);
 
   [[nodiscard]] last_mile::SecureConnection& get_connection() { return *connection_; }
+  /// The QUIC connection has presented this certificate. Empty for a resumed connection.
+  [[nodiscard]] const std::optional<Digest>& get_certificate_hash() const {
+    return certificate_hash_;
+  }
   /// True once after each ICMP message that says that nothing listens on the edge's port.
   [[nodiscard]] bool take_refusal() { return std::exchange(is_refused_, false); }
   [[nodiscard]] bool has_received_input() const { return arrival_time_ != never; }
@@ -53,6 +57,9 @@ class QuicSocket final : private last_mile::QuicListener {
   boost::asio::posix::stream_descriptor waiter_;
   last_mile::QuicPath path_;
   std::unique_ptr<last_mile::SecureConnection> connection_;
+  /// The predecessor of `connection_`, until the edge has shown that its handshake is complete.
+  std::unique_ptr<last_mile::SecureConnection> handshake_;
+  std::optional<Digest> certificate_hash_;
   std::optional<last_mile::DirectChannel> direct_;
   /// Of the latest datagram.
   TimePoint arrival_time_ = never;

@@ -418,8 +418,8 @@ class SessionStream final : public QuicStream {
 
   void set_reading_paused(bool is_paused) override { state_->set_reading_paused(is_paused); }
 
-  [[nodiscard]] const last_mile::SecureConnection& get_connection() const override {
-    return state_->socket.get_connection();
+  [[nodiscard]] const std::optional<Digest>& get_certificate_hash() const override {
+    return state_->socket.get_certificate_hash();
   }
 
   [[nodiscard]] bool has_received_input() const override {

@@ -14,7 +14,8 @@ namespace zephyr {
 class QuicStream : public ByteStream {
  public:
   /// Valid from `handle_connect` on, which precedes any output.
-  [[nodiscard]] virtual const last_mile::SecureConnection& get_connection() const = 0;
+  /// See `QuicSocket`.
+  [[nodiscard]] virtual const std::optional<Digest>& get_certificate_hash() const = 0;
   /// True once any datagram has arrived.
   [[nodiscard]] virtual bool has_received_input() const = 0;
 };

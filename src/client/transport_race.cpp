@@ -215,7 +215,7 @@ class RacingTransport::Stream final : public ByteStream {
     const auto create_connection = [this](last_mile::QuicListener& listener,
                                           const last_mile::QuicPath& path) {
       return std::make_unique<last_mile::QuicConnection>(
-          listener, path, last_mile::native_quic_protocol, transport_.clock_.get_time());
+          listener, path, last_mile::native_quic_protocols, transport_.clock_.get_time());
     };
     tcp_attempt_ = &attempts_.emplace_back(*this);
     tcp_attempt_->stream = transport_.tcp_transport_.open_stream(
@@ -273,10 +273,8 @@ class RacingTransport::Stream final : public ByteStream {
   /// A TLS client uses QUIC only with the certificate that the edge names over TLS. A ticket for
   /// such an address comes from a session that has passed this check.
   [[nodiscard]] bool is_authenticated(const Attempt& attempt) const {
-    const auto* quic =
-        dynamic_cast<const last_mile::QuicConnection*>(&attempt.quic->get_connection());
-    return quic == nullptr || !address_.starts_with(tls_address_prefix) ||
-           to_string_view(quic->get_peer_certificate_hash()) == offered_hash_;
+    return attempt.early_data_size || !address_.starts_with(tls_address_prefix) ||
+           to_string_view(attempt.quic->get_certificate_hash().value()) == offered_hash_;
   }
 
   void evaluate_attempts(TimePoint now) {

@@ -221,7 +221,7 @@ struct QuicConnection::Callbacks {
 };
 
 QuicConnection::QuicConnection(QuicListener& listener, const QuicPath& path,
-                               std::string_view protocol, TimePoint now)
+                               std::span<const std::string_view> protocols, TimePoint now)
     : listener_(listener),
       path_(path),
       validated_address_(path.remote),
@@ -238,7 +238,7 @@ QuicConnection::QuicConnection(QuicListener& listener, const QuicPath& path,
                                       NGTCP2_PROTO_VER_V1, &callbacks, &settings, &parameters,
                                       nullptr, this));
   ngtcp2_conn_set_keep_alive_timeout(connection_, to_nanoseconds(idle_timeout / 4));
-  create_tls_session(/*is_server=*/false, {&protocol, 1});
+  create_tls_session(/*is_server=*/false, protocols);
 }
 
 QuicConnection::QuicConnection(QuicListener& listener, const QuicPath& path,

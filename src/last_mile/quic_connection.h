@@ -29,8 +29,8 @@ struct QuicInitial {
 class QuicConnection final : public SecureConnection {
  public:
   /// Creates a client, which accepts any certificate; see `get_peer_certificate_hash`.
-  QuicConnection(QuicListener& listener, const QuicPath& path, std::string_view protocol,
-                 TimePoint now);
+  QuicConnection(QuicListener& listener, const QuicPath& path,
+                 std::span<const std::string_view> protocols, TimePoint now);
   /// Creates a server that accepts the ALPN names `protocols`.
   QuicConnection(QuicListener& listener, const QuicPath& path, const QuicInitial& initial,
                  const QuicCertificate& certificate, std::span<const std::string_view> protocols,

@@ -140,6 +140,27 @@ ResumedConnection::ResumedConnection(QuicListener& listener, const QuicPath& pat
                         resume_acceptance_header_bytes);
 }
 
+ResumedConnection::ResumedConnection(QuicListener& listener, const SecureConnection& handshake,
+                                     bool is_server)
+    : listener_(listener),
+      path_(handshake.get_path()),
+      validated_address_(handshake.is_path_validated() ? path_.remote : SocketAddress()),
+      id_(handshake.get_first_server_id()),
+      is_server_(is_server),
+      secret_(handshake.export_secret()),
+      control_cipher_(create_control_cipher(secret_)),
+      round_trip_(handshake.get_round_trip()) {}
+
+std::unique_ptr<SecureConnection> try_detach_connection(
+    std::unique_ptr<SecureConnection>& connection, QuicListener& listener, bool is_server) {
+  if (!connection->is_established() || connection->get_error() ||
+      connection->get_protocol() != detached_quic_protocol) {
+    return nullptr;
+  }
+  return std::exchange(connection,
+                       std::make_unique<ResumedConnection>(listener, *connection, is_server));
+}
+
 void ResumedConnection::receive_udp_datagram(const QuicPath& path, ByteSpan bytes, TimePoint now) {
   ByteReader reader(bytes);
   const auto type = static_cast<ResumedDatagramType>(reader.read_uint<1>());
@@ -213,7 +234,7 @@ void ResumedConnection::handle_control(const QuicPath& path, ByteSpan datagram, 
 }
 
 void ResumedConnection::update_path(const QuicPath& path, ControlType type, ByteSpan body) {
-  if (std::exchange(path_, path).remote != path.remote) {
+  if (std::exchange(path_, path).remote != path.remote || path_challenge_.empty()) {
     path_challenge_ = generate_random_bytes(path_challenge_bytes);
   }
   if (type == ControlType::path_response && is_equal_secret(body, path_challenge_)) {

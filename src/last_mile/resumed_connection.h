@@ -36,6 +36,8 @@ class ResumedConnection final : public SecureConnection {
   /// Creates a server, which answers each copy of `request` that it is then given.
   ResumedConnection(QuicListener& listener, const QuicPath& path, const ResumeRequest& request,
                     TimePoint now);
+  /// Continues the established `handshake`, with its secret, path and first server id.
+  ResumedConnection(QuicListener& listener, const SecureConnection& handshake, bool is_server);
 
   void receive_udp_datagram(const QuicPath& path, ByteSpan bytes, TimePoint now) override;
   void send_datagram(ByteSpan prefix, ByteSpan payload, TimePoint now) override;
@@ -82,5 +84,12 @@ class ResumedConnection final : public SecureConnection {
   uint64_t received_sequence_ = 0;
   std::optional<Error> error_;
 };
+
+/// If `connection` has completed a handshake of `detached_quic_protocol`, replaces it by a
+/// `ResumedConnection` and returns it; otherwise returns null. That frees 33 KB of QUIC and TLS
+/// state. A client keeps running the result until it has a packet of the session, since the last
+/// handshake packet may be lost. Not for calls from `listener`.
+std::unique_ptr<SecureConnection> try_detach_connection(
+    std::unique_ptr<SecureConnection>& connection, QuicListener& listener, bool is_server);
 
 }  // namespace zephyr::last_mile

@@ -12,6 +12,10 @@ namespace zephyr::last_mile {
 
 /// The ALPN name of native clients, whose packets take a `DirectChannel`.
 inline constexpr std::string_view native_quic_protocol = "zephyr/1";
+/// The same, but QUIC ends with the handshake; see `try_detach_connection`.
+inline constexpr std::string_view detached_quic_protocol = "zephyr/2";
+/// In the order of preference.
+inline constexpr std::array native_quic_protocols{detached_quic_protocol, native_quic_protocol};
 
 /// The 8 bytes of a connection id that this end has issued, in big-endian order.
 enum class QuicConnectionId : uint64_t {};

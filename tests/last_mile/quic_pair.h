@@ -59,7 +59,7 @@ struct QuicPair {
   RecordingQuicListener client_listener;
   RecordingQuicListener server_listener;
   QuicAcceptor acceptor;
-  QuicConnection client{client_listener, client_path, native_quic_protocol, now};
+  QuicConnection client{client_listener, client_path, std::span(&native_quic_protocol, 1), now};
   std::optional<QuicConnection> server;
 };
 

@@ -22,7 +22,8 @@ class NativeApplication final : public QuicApplication {
 }  // namespace
 
 std::span<const std::string_view> get_quic_protocols() {
-  static constexpr std::array protocols{last_mile::native_quic_protocol, http3_protocol};
+  static constexpr std::array protocols{last_mile::detached_quic_protocol,
+                                        last_mile::native_quic_protocol, http3_protocol};
   return protocols;
 }
 

@@ -4,7 +4,7 @@
 
 #include "edge/client_log.h"
 #include "edge/exception_guard.h"
-#include "last_mile/resumption_ticket.h"
+#include "last_mile/resumed_connection.h"
 #include "protocols/quic/server_cipher.h"
 #include "wire/native_early_data.h"
 
@@ -88,7 +88,10 @@ void QuicSession::receive_datagram(const QuicPath& path, ByteSpan bytes, TimePoi
   }
   arrival_time_ = arrival_time;
   connection_->receive_udp_datagram(path, bytes, arrival_time);
-  run_task([&] { try_start_session(); });
+  run_task([&] {
+    last_mile::try_detach_connection(connection_, *this, /*is_server=*/true);
+    try_start_session();
+  });
 }
 
 bool QuicSession::try_start_session() {
@@ -103,7 +106,7 @@ bool QuicSession::try_start_session() {
     });
     apply_initial_capacity();
     application_ = create_quic_application(*connection_);
-    if (connection_->get_protocol() == last_mile::native_quic_protocol) {
+    if (is_native()) {
       direct_.emplace(connection_->export_secret(), connection_->get_first_server_id(),
                       /*is_server=*/true, create_server_cipher);
       if (endpoint_.try_add_connection_id(direct_->get_local_id(), *this)) {
@@ -208,7 +211,7 @@ Result<void> QuicSession::handle_hello(const proto::native::Hello& hello,
   apply_initial_capacity();
   reply.set_session_token(token_);
   if (const std::vector<Digest>& keys = worker_.get_config().resumption_keys;
-      !keys.empty() && connection_->get_protocol() == last_mile::native_quic_protocol) {
+      !keys.empty() && is_native()) {
     const last_mile::ResumptionTicket ticket = last_mile::issue_resumption_ticket(keys.front());
     reply.mutable_resumption_ticket()->set_id(std::string(to_string_view(ticket.id)));
     reply.mutable_resumption_ticket()->set_secret(std::string(to_string_view(ticket.secret)));

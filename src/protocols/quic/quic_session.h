@@ -45,9 +45,7 @@ class QuicSession final : public WriteTarget,
   void remove_admission() override;
   [[nodiscard]] ClientKey get_client_key() override { return client_key_; }
   [[nodiscard]] double get_viewer_cost() const override {
-    return connection_->get_protocol() == last_mile::native_quic_protocol
-               ? viewer_cost::native_udp
-               : viewer_cost::web_transport;
+    return is_native() ? viewer_cost::native_udp : viewer_cost::web_transport;
   }
 
   [[nodiscard]] bool has_admission() const { return admission_count_ > 0 || accepts_media_; }
@@ -64,6 +62,9 @@ class QuicSession final : public WriteTarget,
                             proto::native::EdgeStatus& reply) override;
   [[nodiscard]] uint64_t get_downlink_bytes_per_second() const override;
 
+  [[nodiscard]] bool is_native() const {
+    return std::ranges::count(last_mile::native_quic_protocols, connection_->get_protocol()) > 0;
+  }
   /// Runs `task`, and records its exception as the failure of the session.
   void run_task(const auto& task);
   /// Creates what follows the handshake, once. Returns false if the session cannot take input.
