@@ -104,6 +104,36 @@ TEST(MediaSessionTest, DeliversEachMessageOrItsNoticeOnRandomLinks) {
   }
 }
 
+TEST(MediaSessionTest, GivesAllPacketsOfBurstButTheLastOneSize) {
+  MediaSession session(1ms, {}, nullptr);
+  std::mt19937 random(1);
+  for (int count = 0; count < 100; ++count) {
+    session.get_sender().add_message({.payload = SharedBytes(Bytes(1 + random() % 2000))}, {});
+  }
+  std::vector<size_t> sizes;
+  session.send_packets([&](ByteSpan packet) { sizes.push_back(packet.size()); }, {});
+  ASSERT_GT(sizes.size(), 50);
+  EXPECT_EQ(std::count(sizes.begin(), sizes.end() - 1, sizes.front()), sizes.size() - 1);
+}
+
+TEST(MediaSessionTest, SendsNextPacketWithinTheIntervalThatTheLastOneAnnounced) {
+  for (const bool is_long : {false, true}) {
+    MediaSession session(1ms, {}, nullptr);
+    session.get_sender().set_long_interval(is_long);
+    TimePoint now(1s);
+    session.get_sender().add_message(
+        {.traits = {MessageKind::audio, 1, now + 1s}, .payload = SharedBytes(Bytes(9))}, now);
+    std::vector<bool> flags;
+    const auto record_flag = [&](ByteSpan packet) {
+      flags.push_back(announces_long_interval(packet));
+    };
+    const TimePoint keepalive_time = session.send_packets(record_flag, now);
+    EXPECT_EQ(keepalive_time - now, is_long ? 100ms : 50ms);
+    EXPECT_EQ(session.send_packets(record_flag, keepalive_time) - keepalive_time, 50ms);
+    EXPECT_EQ(flags, (std::vector{is_long, false}));
+  }
+}
+
 TEST(MediaSessionTest, RejectsFeedbackForUnsentPackets) {
   MediaSession session(10ms, {1000, 1000}, nullptr);
   PacketWriter writer;

@@ -29,8 +29,7 @@ struct QuicPair {
               server ? std::nullopt
                      : acceptor.accept_datagram(datagram, server_path.remote, requires_retry,
                                                 QuicConnectionId{7}, reply, now)) {
-        server.emplace(server_listener, server_path, *initial, certificate,
-                       std::span(&native_quic_protocol, 1), now);
+        server.emplace(server_listener, server_path, *initial, certificate, server_protocols, now);
       }
       if (server) {
         server->receive_udp_datagram(server_path, datagram, now);
@@ -52,6 +51,7 @@ struct QuicPair {
   }
 
   TimePoint now{1s};
+  std::span<const std::string_view> server_protocols{&native_quic_protocol, 1};
   bool requires_retry = false;
   QuicCertificate certificate = generate_quic_certificate(WallTime::clock::now());
   QuicPath client_path{parse_address("192.0.2.1:1000"), parse_address("192.0.2.2:7401")};
@@ -59,7 +59,7 @@ struct QuicPair {
   RecordingQuicListener client_listener;
   RecordingQuicListener server_listener;
   QuicAcceptor acceptor;
-  QuicConnection client{client_listener, client_path, std::span(&native_quic_protocol, 1), now};
+  QuicConnection client{client_listener, client_path, native_quic_protocols, now};
   std::optional<QuicConnection> server;
 };
 

@@ -175,5 +175,27 @@ TEST_F(ResumedConnectionTest, CloseTellsThePeerItsReason) {
   EXPECT_THAT(client.get_error().value().message, HasSubstr("the relay stopped"));
 }
 
+TEST(DetachedConnectionTest, ContinuesHandshakeOfNewProtocolWithoutQuic) {
+  QuicPair pair;
+  pair.server_protocols = native_quic_protocols;
+  pair.run_round_trip();
+  pair.run_round_trip();
+  ASSERT_EQ(pair.client.get_protocol(), detached_quic_protocol);
+  RecordingQuicListener client_listener;
+  RecordingQuicListener server_listener;
+  ResumedConnection client(client_listener, pair.client, /*is_server=*/false);
+  ResumedConnection server(server_listener, pair.server.value(), /*is_server=*/true);
+  EXPECT_EQ(client.export_secret(), pair.server.value().export_secret());
+
+  const QuicPath new_path{pair.server_path.local, QuicPair::parse_address("192.0.2.9:9")};
+  client.send_datagram({}, Bytes{7}, pair.now);
+  server.receive_udp_datagram(new_path, client_listener.sent.at(0), pair.now);
+  EXPECT_THAT(server_listener.received, ElementsAre(Bytes{7}));
+  EXPECT_FALSE(server.is_path_validated());
+  client.receive_udp_datagram(pair.client_path, server_listener.sent.at(0), pair.now);
+  server.receive_udp_datagram(new_path, client_listener.sent.at(1), pair.now);
+  EXPECT_TRUE(server.is_path_validated());
+}
+
 }  // namespace
 }  // namespace zephyr::last_mile
