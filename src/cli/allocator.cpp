@@ -11,13 +11,17 @@
 namespace {
 
 /// The environment variable MIMALLOC_LARGE_OS_PAGES=0 overrides this.
-void enable_huge_pages() {
+void configure_allocator() {
   mi_option_set_enabled_default(mi_option_large_os_pages, true);
+  // A segment's buffer is reused after 2 s. With the default of 25 ms, the kernel would take its
+  // pages back and zero them again each time; see journal/phone-cost.md.
+  constexpr long decommit_delay_ms = 2500;
+  mi_option_set_default(mi_option_decommit_delay, decommit_delay_ms);
 }
 
 // mimalloc maps the main thread's first segment when a shared library's constructor allocates, so
 // `main` is too late.
-[[gnu::section(".preinit_array"), gnu::used]] constexpr auto preinitializer = &enable_huge_pages;
+[[gnu::section(".preinit_array"), gnu::used]] constexpr auto preinitializer = &configure_allocator;
 
 }  // namespace
 

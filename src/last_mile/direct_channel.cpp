@@ -56,6 +56,11 @@ QuicConnectionId derive_id(const Digest& secret, QuicConnectionId server_id, boo
                           (std::to_underlying(to_connection_id(bytes.data())) & mask)};
 }
 
+[[gnu::noinline]] Digest derive_period_key(const Digest& secret, uint64_t period,
+                                           bool is_from_server) {
+  return derive_key(secret, fmt::format("{} key {}", is_from_server ? "server" : "client", period));
+}
+
 PacketCipher::Nonce make_nonce(uint64_t sequence) {
   PacketCipher::Nonce nonce{};
   boost::endian::store_big_u64(&nonce[4], sequence);
@@ -81,11 +86,10 @@ bool DirectChannel::is_addressed(ByteSpan datagram) const {
          to_connection_id(&datagram[1]) == local_id_;
 }
 
-PacketCipher& DirectChannel::prepare_cipher(Key& key, uint64_t sequence, bool is_from_server) {
-  if (const uint64_t period = sequence >> key_period_bits; period != key.period) {
-    key = {period,
-           create_cipher_(derive_key(
-               secret_, fmt::format("{} key {}", is_from_server ? "server" : "client", period)))};
+inline PacketCipher& DirectChannel::prepare_cipher(Key& key, uint64_t sequence,
+                                                   bool is_from_server) {
+  if (const uint64_t period = sequence >> key_period_bits; period != key.period) [[unlikely]] {
+    key = {period, create_cipher_(derive_period_key(secret_, period, is_from_server))};
   }
   return *key.cipher;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/arithmetic.h"
 #include "last_mile/erasure_code.h"
 #include "last_mile/feedback_writer.h"
 
@@ -232,8 +233,8 @@ void MediaSender::discard_resolved_state(uint64_t first_reported_number) {
 }
 
 TimePoint MediaSender::send_packets(PacketSink send_packet, TimePoint now) {
-  const size_t packet_count =
-      std::min(queue_.get_unsent_bytes(Lane::live) / max_symbol_bytes, prefetch_count);
+  const size_t packet_count = std::min(
+      divide_rounding_up(queue_.get_unsent_bytes(Lane::live), max_symbol_bytes), prefetch_count);
   packets_.prefetch_slots(packets_.get_end(), packet_count);
   symbols_.prefetch_slots(symbols_.get_end(), packet_count);
   chunks_.prefetch_slots(chunks_.get_end(), packet_count);
@@ -358,8 +359,7 @@ void MediaSender::send_new_symbols(Lane lane, PacketSink send_packet, TimePoint 
               .padding_bytes = static_cast<uint16_t>(padding_bytes),
               .lane = lane};
     mark_in_flight(symbol);
-    transmit_packet(writer, {.first_symbol_id = id, .symbol_count = 1, .type = PacketType::source},
-                    send_packet, now);
+    transmit_packet(writer, PacketType::source, id, 1, send_packet, now);
     byte_count += packets_.back().size;
   } while (next_message == message && byte_count < budget);
 }
@@ -369,9 +369,7 @@ void MediaSender::send_retransmission(uint32_t symbol_id, PacketSink send_packet
   write_source_header(writer, symbol_id);
   write_symbol(writer, symbols_[symbol_id]);
   mark_in_flight(symbols_[symbol_id]);
-  transmit_packet(writer,
-                  {.first_symbol_id = symbol_id, .symbol_count = 1, .type = PacketType::source},
-                  send_packet, now);
+  transmit_packet(writer, PacketType::source, symbol_id, 1, send_packet, now);
   ++counters_.retransmitted_packets;
 }
 
@@ -386,7 +384,7 @@ void MediaSender::write_symbol(PacketWriter& writer, const Symbol& symbol) const
   writer.write_zeros(symbol.padding_bytes);
 }
 
-void MediaSender::mark_in_flight(Symbol& symbol) {
+inline void MediaSender::mark_in_flight(Symbol& symbol) {
   symbol.state = SymbolState::in_flight;
   symbol.last_packet_number = static_cast<uint32_t>(packets_.get_end());
   symbol.deadline = never;
@@ -402,15 +400,21 @@ void MediaSender::send_padding(size_t byte_count, PacketSink send_packet, TimePo
   PacketWriter writer;
   write_data_packet(writer, {.number = static_cast<uint32_t>(packets_.get_end())});
   writer.write_zeros(byte_count);
-  transmit_packet(writer, {}, send_packet, now);
+  transmit_packet(writer, PacketType::padding, 0, 0, send_packet, now);
 }
 
-void MediaSender::transmit_packet(const PacketWriter& writer, SentPacket packet,
-                                  PacketSink send_packet, TimePoint now) {
+inline void MediaSender::transmit_packet(const PacketWriter& writer, PacketType type,
+                                         uint32_t first_symbol_id, uint8_t symbol_count,
+                                         PacketSink send_packet, TimePoint now) {
+  // A copy of a temporary would stall on the stores of its fields.
+  SentPacket& packet = packets_.append_slot();
   packet.send_time = now;
+  packet.first_symbol_id = first_symbol_id;
+  packet.symbol_count = symbol_count;
+  packet.state = PacketState::unreported;
   packet.size =
       static_cast<uint16_t>(writer.get_size() + CongestionController::packet_overhead_bytes);
-  packets_.push_back(packet);
+  packet.type = type;
   send_packet(writer.get_span());
 }
 
@@ -523,11 +527,9 @@ void MediaSender::send_parity_block(std::span<const uint64_t> symbol_ids, Packet
     packet.symbol = ByteSpan(parity[index]).first(symbol_size);
     PacketWriter writer;
     write_data_packet(writer, packet);
-    transmit_packet(writer,
-                    {.first_symbol_id = packet.symbol_id,
-                     .symbol_count = static_cast<uint8_t>(index + 1 == count ? max_block_span : 0),
-                     .type = PacketType::parity},
-                    send_packet, now);
+    transmit_packet(writer, PacketType::parity, packet.symbol_id,
+                    static_cast<uint8_t>(index + 1 == count ? max_block_span : 0), send_packet,
+                    now);
     repair_ratio_.add_sample(1, repair_ratio_weight);
   }
   record_sends(packets_.get_end() - count, now);

@@ -138,9 +138,9 @@ class MediaSender {
   void write_symbol(PacketWriter& writer, const Symbol& symbol) const;
   void mark_in_flight(Symbol& symbol);
   void send_padding(size_t byte_count, PacketSink send_packet, TimePoint now);
-  /// Fills in the time and the size of `packet`. The caller then calls `record_sends`.
-  void transmit_packet(const PacketWriter& writer, SentPacket packet, PacketSink send_packet,
-                       TimePoint now);
+  /// The caller then calls `record_sends`.
+  void transmit_packet(const PacketWriter& writer, PacketType type, uint32_t first_symbol_id,
+                       uint8_t symbol_count, PacketSink send_packet, TimePoint now);
   /// Charges the packets from `first_number` on to `controller_`, and predicts their delays.
   void record_sends(uint64_t first_number, TimePoint now);
   /// Sends the parity that is due, and returns when more is.

@@ -17,13 +17,8 @@ class RingQueue {
 
   /// Returns the new last element, which still has the value of an earlier one, or the default.
   T& append_slot() {
-    if (size() == slots_.size()) {
-      std::vector<T> slots(slots_.empty() ? 4 : 2 * slots_.size());
-      for (uint64_t number = begin_; number < end_; ++number) {
-        slots[number & (slots.size() - 1)] = std::move((*this)[number]);
-      }
-      slots_ = std::move(slots);
-      mask_ = slots_.size() - 1;
+    if (size() == slots_.size()) [[unlikely]] {
+      grow_slots();
     }
     return (*this)[end_++];
   }
@@ -35,7 +30,8 @@ class RingQueue {
   /// use.
   void prefetch_slots(uint64_t first_number, size_t count) const {
     constexpr size_t step = std::max<size_t>(64 / sizeof(T), 1);
-    for (size_t offset = 0; offset < std::min(count, slots_.size()); offset += step) {
+    const size_t end_offset = std::min(count == 0 ? 0 : count + step, slots_.size());
+    for (size_t offset = 0; offset < end_offset; offset += step) {
       prefetch_bytes(&(*this)[first_number + offset], 1);
     }
   }
@@ -52,6 +48,15 @@ class RingQueue {
   [[nodiscard]] bool empty() const { return end_ == begin_; }
 
  private:
+  [[gnu::noinline]] void grow_slots() {
+    std::vector<T> slots(slots_.empty() ? 4 : 2 * slots_.size());
+    for (uint64_t number = begin_; number < end_; ++number) {
+      slots[number & (slots.size() - 1)] = std::move((*this)[number]);
+    }
+    slots_ = std::move(slots);
+    mask_ = slots_.size() - 1;
+  }
+
   std::vector<T> slots_;
   uint64_t mask_ = 0;
   uint64_t begin_ = 0;

@@ -30,8 +30,12 @@ void write_chunk(PacketWriter& writer, const Chunk& chunk) {
   if (!head.empty()) {
     writer.write_bytes(head);
   }
-  writer.write_bytes(
-      content.payload.get_span().subspan(payload_offset, chunk.length - head.size()));
+  ByteSpan payload = content.payload.get_span().subspan(payload_offset);
+  writer.write_bytes(take_front(payload, chunk.length - head.size()));
+  // The next chunk loads while this one is encrypted.
+  if (!payload.empty()) {
+    prefetch_buffer(payload.data(), payload.size());
+  }
 }
 
 void SendQueue::add_message(OutgoingMessage&& message) {
@@ -133,7 +137,8 @@ QueuedMessage* SendQueue::find_next_message(Lane lane) const {
   return entry == nullptr ? nullptr : entry->get();
 }
 
-void SendQueue::cut_symbol(Lane lane, RingQueue<Chunk>& chunks, PacketWriter& writer) {
+[[gnu::flatten]] void SendQueue::cut_symbol(Lane lane, RingQueue<Chunk>& chunks,
+                                            PacketWriter& writer) {
   size_t room = max_symbol_bytes;
   for (const MessagePtr* entry = find_next_entry(lane); entry != nullptr && room >= min_chunk_room;
        entry = find_next_entry(lane)) {

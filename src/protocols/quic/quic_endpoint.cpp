@@ -110,6 +110,9 @@ QuicSession* QuicEndpoint::route_datagram(QuicPort& port, const QuicPath& path, 
   }
   const auto entry = sessions_by_id_.find(*id);
   QuicSession* session = entry != sessions_by_id_.end() ? entry->second : nullptr;
+  if (session != nullptr) {
+    prefetch_object(*session);
+  }
   // Late replies make clients send more, so the queue of a full worker would never drain.
   if ((session == nullptr || !session->has_admission()) &&
       worker_.get_statistics().is_full.get() != 0 &&
@@ -307,6 +310,7 @@ void QuicEndpoint::handle_timers() {
     if (!timer) {
       break;
     }
+    prefetch_object(*timer->key);
     timer->key->handle_timer(now);
   }
   armed_time_ = never;

@@ -262,6 +262,7 @@ void QuicSession::detach_tunnel(const QuicTunnel::Handle& tunnel) {
 }
 
 void QuicSession::flush_output(TimePoint now) {
+  prefetch_object(*this);
   if (is_closed_) {
     return;
   }

@@ -47,7 +47,8 @@ void SessionCarrier::queue_output(const OutputBatch& output, last_mile::MediaSen
       const ByteSpan part = take_front(bytes, count);
       count -= part.size();
       if (copy != nullptr) {
-        copy->insert(copy->end(), part.begin(), part.end());
+        copy->resize(copy->size() + part.size());
+        std::copy_n(part.data(), part.size(), copy->data() + copy->size() - part.size());
       }
     }
   };
