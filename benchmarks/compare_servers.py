@@ -350,6 +350,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workload", action="append", choices=WORKLOADS)
     parser.add_argument("--viewers", type=int, help="replaces each workload's viewer count")
+    parser.add_argument("--ramp-s", type=float, help="replaces the time in which they join")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration-s", type=float, default=10)
     parser.add_argument("--veth", action="store_true", help="segment each send in software")
@@ -376,6 +377,7 @@ def compare_workloads(arguments: argparse.Namespace, network: Network) -> None:
     for name in arguments.workload or DEFAULT_WORKLOADS:
         workload = WORKLOADS[name]
         workload.viewer_count = arguments.viewers or workload.viewer_count
+        workload.ramp_s = arguments.ramp_s or workload.ramp_s
         servers = list_servers(arguments, workload)
         results: dict[str, list[Figures]] = {label: [] for label in servers}
         rooflines: dict[tuple[int, int], list[Figures]] = {}
