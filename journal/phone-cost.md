@@ -40,3 +40,46 @@ Of a native viewer's 73 KB, the TLS session holds 10 and ngtcp2 23, although the
 | `4g` at 4.2 Mbit/s, 185 ms | 98.3 | 75.6 | 81.9 | 81.9 |
 
 The rule reserved one round trip for the transmission of a keyframe, where that link needs 200 ms.
+
+## Steps
+
+One stream, one worker, a fixed write delay of 98 ms, on the busy VM. Each row alternated with its predecessor, unless it has one value.
+
+| Step | Viewers per core | Own gain | KB per viewer |
+| --- | --- | --- | --- |
+| Before | 1,060, 1,085 | | 79 |
+| Writes every 100 ms, which the packets announce | 1,240, 1,285 | 1.18x | 80 |
+| Congestion control per message; equal packets; small records; sealing out of place | 1,412 | about 1.12x | |
+| QUIC ends with the handshake (measured with the row above) | | | 22 to 27 |
+| Prefetches of the session and the payload; no stalled stores | 1,724, 1,792 against 1,577, 1,670 | 1.08x | |
+
+**An interval, not a delay.** The write delay starts at a frame, so it also held the first frame after a join, a failover or a stall. A session's interval
+starts at its last delivery. It follows the edge's number of viewers, because the old rule, by each worker's utilization, left four workers at a third of a core
+each without any coalescing. It takes half of the slack, after the transmission of a keyframe at the session's rate; by the table above, that leaves the
+4.2 Mbit/s link without a delay. The price is latency: the median of the relay with 283 phones rose from 86 to 113 ms, and its p99 from 239 to 247.
+
+**The keepalive.** A client takes 65 ms of silence for a changed address. Raising that for all would slow every migration, so each packet announces whether
+the next may take 100 ms. A lone keepalive never does, so the loss of one still opens no tunnel.
+
+**Equal packets.** A symbol ended early if a message left it under 32 bytes, or if a short chunk had a shorter header. The kernel ends a segmented send at a
+short packet, so a burst could take several sends. Those symbols are now padded with zeros, which every receiver already skipped.
+
+**Per message, not per packet.** The pacer, the window and the deadline are evaluated once for the symbols that start in one message. Packets that have left
+together and arrived together are two samples for the estimators, and a reported packet leaves the ring at once instead of being examined three times. On a radio link
+few packets arrive together, so that part gains less there. With 60 seeds, `weak-4g` is as decodable as before: 99.8, 87.6 and 76.8% against 99.7, 88.1 and 76.9%.
+
+**Memory.** The media never used QUIC, and resumed connections already had probes, path validation and a close without it. So with the ALPN name `zephyr/2` both ends
+continue as a resumed connection once the handshake is complete. The client's check of the certificate asked whether its connection was QUIC, and would have
+passed any edge that made it switch early; it now keeps the certificate's hash.
+
+**Freed pages.** mimalloc returned a segment's buffer to the kernel after 25 ms, and the next segment faulted it in again. With a delay of 2.5 s the storage thread of the
+light relay took 0.05 cores instead of 0.09, in one pair of runs.
+
+## What did not help
+
+| Attempt | Result |
+| --- | --- |
+| The edge's AES-GCM under ngtcp2 (`experiments/web-transport-cipher.patch`) | The cipher's share fell from 14% to 10%, and the total (685 against 725 viewers per core) did not show it. It needs a thread-local pointer, because the callback has no user data. |
+| A wrong guess: halving the bursts nearly halves the cost | It gave 18%. The session's code, unlike the kernel's, cost mostly per packet and per frame. |
+
+Not tried: AF_XDP, path MTU discovery, and one feedback for two bursts.
