@@ -38,9 +38,14 @@ class Player:
 
 
 @pytest.fixture
-def start_player(zephyr_binary, network, start_lone_relay, noise_clip, tmp_path):
+def relay_settings():
+    return []
+
+
+@pytest.fixture
+def start_player(zephyr_binary, network, start_lone_relay, relay_settings, noise_clip, tmp_path):
     """start_player(browser, "KEY=VALUE", ...) returns a Player behind a path with these keys."""
-    start_lone_relay(network.root, "record.enabled=false")
+    start_lone_relay(network.root, "record.enabled=false", *relay_settings)
     publish_clip(network.root, noise_clip)
     home = tmp_path / "home"
     home.mkdir()
@@ -81,6 +86,13 @@ def test_parity_restores_frames_when_no_round_trip_fits(
     player = start_player(browser_name, "round_trip_ms=300", "loss_percent=3")
     assert_frames_are_intact(player.wait_for_pictures("webtransport"), noise_clip)
     assert network.root.read_metric(ADMIN_URL, "quic_parity_packets_total")[0] > 0
+
+
+@pytest.mark.parametrize("relay_settings", [["edge.write_delay_ms=100"]])
+def test_player_takes_packets_that_announce_a_long_interval(start_player, noise_clip):
+    report = start_player("chromium", "round_trip_ms=20").wait_for_pictures("webtransport")
+    assert report["transports"][-1] == "webtransport", report["errors"]
+    assert_frames_are_intact(report, noise_clip)
 
 
 def test_websocket_serves_where_udp_is_blocked(start_player, noise_clip):

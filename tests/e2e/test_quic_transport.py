@@ -75,12 +75,13 @@ def test_viewer_starts_on_tcp_where_udp_is_blocked(
     assert read_metric("edge_quic_connections") == 0
 
 
+@pytest.mark.parametrize("settings", [[], ["edge.write_delay_ms=100"]], ids=["idle", "long"])
 @pytest.mark.parametrize("rules", [[DROP_UPLINK, DROP_DOWNLINK], [DROP_UPLINK], [DROP_DOWNLINK]])
 def test_session_moves_to_a_tunnel_and_back(
     zephyr_binary, host, start_lone_relay, noise_clip, read_metric, wait_for_delivery, wait_until,
-    rules,
+    rules, settings,
 ):
-    start_lone_relay(host, "edge.workers=3")
+    start_lone_relay(host, "edge.workers=3", *settings)
     publish_clip(host, noise_clip)
     viewer = start_viewer(host, zephyr_binary)
     wait_for_delivery()
