@@ -70,6 +70,12 @@ json make_claims(const TokenClaims& input) {
   if (input.token_id) {
     claims["jti"] = *input.token_id;
   }
+  if (!input.recording.is_recorded) {
+    claims["record"] = false;
+  }
+  if (!input.recording.regions.empty()) {
+    claims["record_regions"] = input.recording.regions;
+  }
   return claims;
 }
 
@@ -140,6 +146,26 @@ Result<TokenIdentity> read_identity_claims(const json& claims) {
     identity.issue_time_s = static_cast<uint64_t>(time->get<double>());
   }
   return identity;
+}
+
+Result<RecordingClaims> parse_recording_claims(const json& claims) {
+  RecordingClaims recording;
+  if (const auto value = claims.find("record"); value != claims.end() && !value->is_null()) {
+    if (!value->is_boolean()) {
+      return make_error(R"(the token's "record" claim must be true or false)");
+    }
+    recording.is_recorded = *value;
+  }
+  if (const auto value = claims.find("record_regions");
+      value != claims.end() && !value->is_null()) {
+    if (!value->is_array() || value->empty() ||
+        !std::all_of(value->begin(), value->end(), std::mem_fn(&json::is_string))) {
+      return make_error(
+          R"(the token's "record_regions" claim must be an array of one or more region names)");
+    }
+    value->get_to(recording.regions);
+  }
+  return recording;
 }
 
 /// Returns the claims if a key of the policy signed `token`, and it is not revoked.
@@ -237,6 +263,10 @@ Result<void> check_claims(json& claims, std::string_view scope_name, const Strea
     return make_error(R"(the token's "aud" claim does not contain "{}" (auth.token_audience))",
                       policy.audience);
   }
+  if (const auto recording = parse_recording_claims(claims);
+      !recording && scope_name == get_scope_name(TokenScope::publish)) {
+    return std::unexpected(recording.error());
+  }
   return check_validity_period(claims, now);
 }
 
@@ -285,6 +315,12 @@ PublicTokenKey::PublicTokenKey(AsymmetricKey public_key, std::span<const Bytes> 
 
 TokenIdentity read_token_identity(std::string_view credential) {
   return read_identity_claims(read_unverified_claims(credential)).value_or(TokenIdentity{});
+}
+
+RecordingClaims read_recording_claims(std::string_view token) {
+  // With anonymous publishers, nothing has refused invalid claims.
+  return parse_recording_claims(read_unverified_claims(token))
+      .value_or(RecordingClaims{.is_recorded = false});
 }
 
 bool TokenPolicy::allows_anonymous(TokenScope scope) const {

@@ -29,6 +29,13 @@ Bytes read_token_key(const std::filesystem::path& directory);
 
 std::string create_token(ByteSpan key, TokenScope scope, const StreamName& name, WallTime expiry);
 
+/// What a publish token says about the recording of its broadcasts.
+struct RecordingClaims {
+  bool is_recorded = true;
+  /// If not empty, only these regions store the recording.
+  std::vector<std::string> regions;
+};
+
 struct TokenClaims {
   TokenScope scope = TokenScope::publish;
   /// A stream name; for `TokenScope::play` also a prefix of names that is followed by `*`.
@@ -37,6 +44,7 @@ struct TokenClaims {
   std::optional<WallTime> issue_time;
   std::optional<std::string> user_id;
   std::optional<std::string> token_id;
+  RecordingClaims recording;
 };
 
 std::string create_token(ByteSpan key, const TokenClaims& claims);
@@ -57,6 +65,9 @@ inline constexpr Duration max_revocable_grant_lifetime = 7 * 24h;
 
 /// Does not verify `credential`, a token or a grant. Without ids, the result has no keys.
 TokenIdentity read_token_identity(std::string_view credential);
+
+/// Does not verify `token`, because these claims only restrict.
+RecordingClaims read_recording_claims(std::string_view token);
 
 struct TokenPolicy {
   /// A token signed with any of these is valid, which allows rotation.
@@ -105,6 +116,9 @@ class TokenVerifier {
 
   /// The error is temporary if the node cannot tell yet.
   [[nodiscard]] Result<void> check_revocation(const TokenIdentity& identity) const;
+  [[nodiscard]] bool allows_anonymous(TokenScope scope) const {
+    return get_policy()->allows_anonymous(scope);
+  }
 
   /// `token` is empty if the client gave none. The error never contains the token.
   [[nodiscard]] Result<void> verify_token(std::string_view token, TokenScope scope,

@@ -66,6 +66,8 @@ struct PublishOptions {
   bool has_timeline = false;
   /// The publisher handles `MetadataSubmitted`.
   bool accepts_metadata = false;
+  /// If not empty, only these regions store the recording.
+  std::vector<std::string> regions;
   /// The publisher sends nothing more in any lower attempt of its ticket.
   bool has_closed_earlier_attempts = false;
 };

@@ -38,6 +38,11 @@ CLI::Option* add_body_option(CLI::App& command, ControlOptions& options, const s
       name, [&options, field](const Value& value) { options.body[field] = value; }, description);
 }
 
+std::string format_stream_path(const ControlOptions& options, std::string_view resource) {
+  return fmt::format("/v1/streams/{}/{}",
+                     get_value_or_throw(StreamName::parse(options.stream)).get_text(), resource);
+}
+
 std::string format_utc_time(const json& time_s) {
   return fmt::format("{:%FT%TZ}", fmt::gmtime(time_s.get<std::time_t>()));
 }
@@ -109,22 +114,82 @@ std::shared_ptr<ControlOptions> define_moderation_command(CLI::App& command,
   auto options = add_control_options(command);
   command.add_option("stream", options->stream, "Stream name")->required();
   command.callback([=] {
-    const std::string name = get_value_or_throw(StreamName::parse(options->stream)).get_text();
-    const json reply = options->admin.post_document(
-        fmt::format("/v1/streams/{}/{}", name, resource), options->body, method);
+    const json reply =
+        options->admin.post_document(format_stream_path(*options, resource), options->body, method);
     const json& end_time = reply.at("banned_until");
     if (options->prints_json) {
       fmt::print("{}\n", reply.dump(2));
     } else {
-      fmt::print("{} is {}{}\n", name, reply.contains("generation") ? "stopped, and " : "",
+      fmt::print("{} is {}{}\n", options->stream,
+                 reply.contains("generation") ? "stopped, and " : "",
                  end_time.is_null() ? "not banned" : "banned until " + format_utc_time(end_time));
     }
   });
   return options;
 }
 
+void print_broadcast_table(const json& broadcasts) {
+  constexpr std::string_view row_format = "{:>16}  {:<20}  {:<20}  {:>9}  {:>12}  {:>13}\n";
+  fmt::print(row_format, "generation", "started", "ended", "seconds", "bytes", "lost segments");
+  for (const json& broadcast : broadcasts) {
+    const auto format_time = [&](const char* key) {
+      return broadcast.at(key).is_null() ? "-" : format_utc_time(broadcast.at(key));
+    };
+    fmt::print(row_format, broadcast.at("generation").dump(), format_time("started_at"),
+               broadcast.at("is_finished") ? format_time("ended_at") : "running",
+               broadcast.at("duration_ms").get<uint64_t>() / 1000,
+               broadcast.at("size_bytes").dump(), broadcast.at("lost_segment_count").dump());
+  }
+}
+
+void define_broadcasts_command(CLI::App& command) {
+  const auto options = add_control_options(command);
+  command.add_option("stream", options->stream, "Stream name")->required();
+  const CLI::Option* partial = command.add_flag("--allow-partial")
+                                   ->description("Accept a list that cannot be proven complete");
+  command.callback([=] {
+    const json list = options->admin.get_document(
+        format_stream_path(*options, partial->empty() ? "broadcasts" : "broadcasts?partial=1"));
+    options->prints_json ? fmt::print("{}\n", list.dump(2))
+                         : print_broadcast_table(list.at("broadcasts"));
+  });
+}
+
+void define_delete_recordings_command(CLI::App& command) {
+  const auto options = add_control_options(command);
+  command.add_option("stream", options->stream, "Stream name")->required();
+  CLI::Option_group& range = *command.add_option_group("Broadcasts");
+  range.add_flag("--all")->description("Delete every broadcast");
+  add_body_option<int64_t>(range, *options, "generation", "Delete this broadcast");
+  add_body_option<int64_t>(range, *options, "last_generation",
+                           "Delete this broadcast and the earlier ones");
+  range.require_option(1);
+  command.callback([=] {
+    std::string path = format_stream_path(*options, "recordings");
+    for (const auto& [field, value] : options->body.items()) {
+      path += fmt::format("?{}={}", field, value.dump());
+    }
+    const json reply = options->admin.post_document(path, json::object(), "DELETE");
+    const std::string range_option = fmt::format(
+        "--{} {}", options->body.contains("generation") ? "generation" : "last-generation",
+        reply.at("last_generation").dump());
+    if (options->prints_json) {
+      fmt::print("{}\n", reply.dump(2));
+    } else if (reply.at("is_erased")) {
+      fmt::print("every copy is erased\n");
+    }
+    if (!reply.at("is_erased")) {
+      throw_error(
+          "replay has ended, but these nodes have not confirmed the erasure: {}; repeat the "
+          "command with {}",
+          join_strings(reply.at("pending_nodes")), range_option);
+    }
+  });
+}
+
 void define_streams_command(CLI::App& command) {
-  command.description("List, stop and ban the live streams of the whole network");
+  command.description(
+      "List, stop and ban the live streams of the whole network, and delete recordings");
   command.require_subcommand(1);
   define_stream_list_command(*command.add_subcommand("list", "List the live streams"));
   CLI::App& stop = *command.add_subcommand("stop", "End a stream's broadcast");
@@ -134,6 +199,10 @@ void define_streams_command(CLI::App& command) {
                             "ban");
   define_moderation_command(*command.add_subcommand("unban", "Lift a stream's ban"), "DELETE",
                             "ban");
+  define_broadcasts_command(
+      *command.add_subcommand("broadcasts", "List a stream's recorded broadcasts"));
+  define_delete_recordings_command(
+      *command.add_subcommand("delete-recordings", "Delete a stream's recordings"));
 }
 
 void define_revoke_command(CLI::App& command) {

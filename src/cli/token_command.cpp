@@ -40,7 +40,8 @@ void define_token_command(CLI::App& command) {
                   "The private key to one of the relay's auth.token_public_key_files");
   keys.require_option(1);
   CLI::Option_group& scopes = *command.add_option_group("Scope");
-  scopes.add_option("--publish", options->claims.subject, "Stream that the token may publish");
+  CLI::Option* publish_option =
+      scopes.add_option("--publish", options->claims.subject, "Stream that the token may publish");
   const CLI::Option* play_option = scopes.add_option(
       "--play", options->claims.subject,
       "Stream that the token may watch live, or PREFIX* for all with that prefix");
@@ -52,6 +53,16 @@ void define_token_command(CLI::App& command) {
       ->capture_default_str();
   command.add_option("--user-id", options->claims.user_id, "User id by which it can be revoked");
   command.add_option("--token-id", options->claims.token_id, "Token id by which it can be revoked");
+  command
+      .add_flag_callback(
+          "--no-record", [options] { options->claims.recording.is_recorded = false; },
+          "Record none of the token's broadcasts")
+      ->needs(publish_option);
+  command
+      .add_option("--record-regions", options->claims.recording.regions,
+                  "The only regions that may store its recordings, separated by commas")
+      ->delimiter(',')
+      ->needs(publish_option);
   command.callback([options, play_option, replay_option] {
     TokenClaims& claims = options->claims;
     claims.scope = !play_option->empty()     ? TokenScope::play

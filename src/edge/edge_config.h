@@ -36,6 +36,8 @@ struct EdgeConfig {
   size_t max_waiting_stream_count = 30'000;
   /// Replay responses that the kernel has not accepted yet; see `ReplayQueue`.
   size_t max_replay_bytes = size_t{256} << 20;
+  /// Browsers and CDNs may keep a replay's segment for this long, also after its deletion.
+  Duration replay_cache_lifetime = 10min;
 
   /// For a client to complete its protocol's handshake and send its first request.
   Duration handshake_timeout = 10s;

@@ -11,6 +11,7 @@ Publication::Publication(Worker& worker, PublisherId id, StreamName name, std::s
       name_(std::move(name)),
       listener_(listener),
       is_resume_only_(is_resume_only),
+      recording_claims_(read_recording_claims(token)),
       revocation_watch_(worker.get_authorizer().get_revocations().watch_credential(
           token, [this] { handle_revocation(); })) {
   worker_.publications_.emplace(id_, this);
@@ -30,11 +31,13 @@ void Publication::request_ticket() {
   }
 }
 
-void Publication::claim_stream(Bytes ticket, uint32_t attempt, const PublishOptions& options) {
+void Publication::claim_stream(Bytes ticket, uint32_t attempt, PublishOptions options) {
   if (state_ == State::idle || state_ == State::ticket_requested) {
     state_ = State::claiming;
+    options.record &= recording_claims_.is_recorded;
+    options.regions = recording_claims_.regions;
     worker_.send_command(
-        ClaimStream{id_, name_, std::move(ticket), attempt, options, is_resume_only_});
+        ClaimStream{id_, name_, std::move(ticket), attempt, std::move(options), is_resume_only_});
   }
 }
 
@@ -47,7 +50,8 @@ void Publication::publish_frame(FrameSequence sequence, TimePoint ingest_time, M
 }
 
 void Publication::keep_unclaimed_frame(MediaFrame media) {
-  if (state_ == State::ticket_requested || state_ == State::claiming) {
+  if (recording_claims_.is_recorded &&
+      (state_ == State::ticket_requested || state_ == State::claiming)) {
     worker_.send_command(KeepUnclaimedFrame{id_, std::move(media)});
   }
 }

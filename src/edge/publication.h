@@ -1,5 +1,6 @@
 #pragma once
 
+#include "auth/publish_token.h"
 #include "base/edge_messages.h"
 #include "edge/revocation_monitor.h"
 
@@ -34,7 +35,7 @@ class Publication {
   /// Starts a new generation. Ignored after an earlier `request_ticket` or `claim_stream`.
   void request_ticket();
   /// `ticket` comes from `handle_ticket`, at any edge. Ignored after an earlier `claim_stream`.
-  void claim_stream(Bytes ticket, uint32_t attempt, const PublishOptions& options);
+  void claim_stream(Bytes ticket, uint32_t attempt, PublishOptions options);
 
   /// These are ignored unless `is_accepted`. `sequence` rises from 0; a hole becomes a gap.
   void publish_frame(FrameSequence sequence, TimePoint ingest_time, MediaFrame media,
@@ -62,6 +63,7 @@ class Publication {
   StreamName name_;
   PublicationListener& listener_;
   bool is_resume_only_;
+  RecordingClaims recording_claims_;
   State state_ = State::idle;
   RevocationWatch revocation_watch_;
 };

@@ -31,6 +31,11 @@ class ViewerAuthorizer {
   /// `play_grant_lifetime`. Empty if none is needed.
   [[nodiscard]] std::string create_play_grant(const StreamName& name,
                                               std::string_view credential) const;
+  /// A replay needs no credential.
+  [[nodiscard]] bool is_replay_public() const {
+    return config_.token_verifier == nullptr ||
+           config_.token_verifier->allows_anonymous(TokenScope::replay);
+  }
   /// Adapters call this before `list_segments` and `fetch_segment`. `credential` is a replay token
   /// or a replay grant.
   /// Without `generations`, the caller applies `find_replay_grant_generations`.

@@ -190,6 +190,18 @@ AudioFormat parse_audio_format(const MediaFrame& frame) {
   }
 }
 
+bool has_multichannel_aac(std::span<const MediaFrame> frames) {
+  const CodecConfiguration* parsed = nullptr;
+  return std::ranges::any_of(frames, [&](const MediaFrame& frame) {
+    if (!frame.configuration || frame.configuration->audio_codec != Codec::aac ||
+        std::exchange(parsed, frame.configuration.get()) == frame.configuration.get()) {
+      return false;
+    }
+    const uint32_t index = parse_aac_configuration(parsed->audio_record).layout_index;
+    return index != 1 && index != 2;
+  });
+}
+
 void declare_aac_layouts_in_band(std::span<MediaFrame> frames, bool is_transport_stream,
                                  bool is_chromium) {
   const auto is_aac = [](const MediaFrame& frame) {

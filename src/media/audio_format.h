@@ -24,6 +24,9 @@ AudioFormat parse_audio_format(const MediaFrame& frame);
 /// False if the audio's configuration record has no equivalent in MPEG-TS.
 bool can_transport_stream_carry_audio(const CodecConfiguration& configuration);
 
+/// True if an AAC frame of `frames` has another channel layout than mono or stereo.
+bool has_multichannel_aac(std::span<const MediaFrame> frames);
+
 /// If the container cannot declare an AAC channel layout of `frames` to the player, gives them a
 /// standard channel configuration, and starts each with a program config element of its real
 /// layout. Every frame has its configuration.

@@ -358,6 +358,7 @@ void read_session(TomlTable table, SessionConfig& session) {
 void read_record(TomlTable table, RelayConfig& config) {
   StorageConfig& storage = config.core.storage;
   assign_if_present(storage.is_recording_enabled, table.find_bool("enabled"));
+  assign_if_present(storage.regions, table.find_strings("regions"));
   read_seconds(table, "retention_s", storage.retention_age);
   read_seconds(table, "replacement_delay_s", storage.replacement_delay);
   assign_if_present(storage.retention_bytes, table.find_integer("retention_bytes", 0, INT64_MAX));
@@ -384,6 +385,7 @@ void read_edge(TomlTable table, RelayConfig& config) {
                     table.find_integer("max_waiting_streams", 1, max_count));
   assign_if_present(edge.max_replay_bytes,
                     table.find_integer("max_replay_bytes", 1 << 20, INT64_MAX));
+  read_seconds(table, "replay_cache_s", edge.replay_cache_lifetime);
   assign_if_present(edge.max_publisher_count, table.find_integer("max_publishers", 1, max_count));
   table.reject_unknown_keys();
 }

@@ -50,7 +50,8 @@ void BroadcastWriter::announce_nodes(const OutgoingSegment& segment, const Fence
   CatalogRecord delta;
   delta.broadcasts[segment.id.generation] = {
       .start_time = get_wall_time(now) - segment.age.estimate - create_entry(segment).duration,
-      .nodes = fence->announced_nodes};
+      .nodes = fence->announced_nodes,
+      .regions = context_.region_limits.get_limit(segment.id)};
   const auto handle_result = [fence](const CatalogWrite& result, TimePoint) {
     if (!result.is_visible) {
       fence->announced_nodes = {};
@@ -119,6 +120,12 @@ void BroadcastWriter::fence_broadcast(const OutgoingSegment& segment, const Fenc
   context_.catalog.fence_broadcast(segment.name, segment.id.generation, handle_result, now);
 }
 
+bool BroadcastWriter::has_pending_segment(const SegmentId& first_id) const {
+  const auto pending = pending_ids_.lower_bound(first_id);
+  return pending != pending_ids_.end() && pending->stream == first_id.stream &&
+         pending->generation == first_id.generation;
+}
+
 void BroadcastWriter::remove_pending_segment(const SegmentId& id, TimePoint now) {
   pending_ids_.erase(pending_ids_.find(id));
   try_commit_seal(get_first_id(id.stream, id.generation), now);
@@ -167,9 +174,7 @@ void BroadcastWriter::seal_broadcast(const StreamName& name, uint64_t generation
 
 void BroadcastWriter::try_commit_seal(const SegmentId& id, TimePoint now) {
   const auto seal = seals_.find(id);
-  const auto pending = pending_ids_.lower_bound(id);
-  if (seal == seals_.end() || (pending != pending_ids_.end() && pending->stream == id.stream &&
-                               pending->generation == id.generation)) {
+  if (seal == seals_.end() || has_pending_segment(id)) {
     return;
   }
   CatalogRecord delta;

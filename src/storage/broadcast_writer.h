@@ -46,6 +46,8 @@ class BroadcastWriter {
 
   /// A pending segment delays the seal of its broadcast and the positions of later segments.
   void add_pending_segment(const SegmentId& id) { pending_ids_.insert(id); }
+  /// Of the broadcast whose first id is `first_id`.
+  [[nodiscard]] bool has_pending_segment(const SegmentId& first_id) const;
   void remove_pending_segment(const SegmentId& id, TimePoint now);
   /// The same for a lost segment until `commit_gap` succeeds. Listings state it as missing.
   void add_uncommitted_gap(const SegmentId& id);

@@ -9,8 +9,8 @@ namespace zephyr::storage {
 /// Which stores have reported which segments of a stream.
 class CopyTable {
  public:
-  void add_copies(const StorageContext& context, NodeId store, const ExtentId& id,
-                  const SegmentSet& segments) {
+  void add_copies(const StorageContext& context, const RegionLimit& limit, NodeId store,
+                  const ExtentId& id, const SegmentSet& segments) {
     Extent& extent = extents_[id];
     segment_count_ += (segments & ~extent.segments).count();
     extent.segments |= segments;
@@ -20,7 +20,7 @@ class CopyTable {
     }
     own->second |= segments;
     for (const auto& [other, other_segments] : extent.stores) {
-      if (other != store && context.are_in_different_regions(store, other)) {
+      if (other != store && context.are_independent(limit, store, other)) {
         extent.durable_segments |= segments & other_segments;
       }
     }
@@ -31,7 +31,7 @@ class CopyTable {
   [[nodiscard]] bool contains(const SegmentId& id) const {
     return has_segment(&Extent::segments, id);
   }
-  /// Stores in two regions have the segment.
+  /// Two independent stores have the segment.
   [[nodiscard]] bool is_durable(const SegmentId& id) const {
     return has_segment(&Extent::durable_segments, id);
   }

@@ -99,13 +99,13 @@ void Evictor::verify_copies(const Eviction& eviction, TimePoint now) {
                 std::bind_front(&Evictor::continue_eviction, this, eviction), now);
 }
 
-SegmentSet Evictor::get_unreplaced_segments(const ExtentStatus& status) const {
+SegmentSet Evictor::get_unreplaced_segments(const ExtentId& id, const ExtentStatus& status) const {
   SegmentSet segments = status.segments;
   for (const HolderCopies& first : status.copies) {
     for (const HolderCopies& second : status.copies) {
       if (!first.is_evicting && !second.is_evicting &&
           (!context_.has_two_regions() ||
-           context_.are_in_different_regions(first.holder, second.holder))) {
+           context_.are_independent(id.first_segment, first.holder, second.holder))) {
         segments &= ~(first.segments & second.segments);
       }
     }
@@ -124,7 +124,7 @@ void Evictor::continue_eviction(Eviction eviction, const ExtentStatus& status, T
     finish_eviction(eviction.id, max_retry_delay, now);
     return;
   }
-  const SegmentSet unreplaced_segments = get_unreplaced_segments(status);
+  const SegmentSet unreplaced_segments = get_unreplaced_segments(eviction.id, status);
   // A failed read may be transient, so the only copy of a segment is not erased for it.
   if (unreplaced_segments.none() && status.sole_suspect_segments.none()) {
     if (std::exchange(eviction.is_commit_forced, true)) {

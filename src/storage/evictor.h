@@ -47,7 +47,8 @@ class Evictor {
   void finish_eviction(const ExtentId& id, Duration max_delay, TimePoint now);
 
   /// The local segments for which the other stores do not keep enough copies.
-  [[nodiscard]] SegmentSet get_unreplaced_segments(const ExtentStatus& status) const;
+  [[nodiscard]] SegmentSet get_unreplaced_segments(const ExtentId& id,
+                                                   const ExtentStatus& status) const;
 
   StorageContext& context_;
   SegmentStore& store_;

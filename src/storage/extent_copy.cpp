@@ -36,13 +36,13 @@ class ExtentCopy : public std::enable_shared_from_this<ExtentCopy> {
     excluded.insert_all(result_.failed_stores);
     const bool is_first_choice = excluded.empty();
     excluded.insert(context_.view.get_local_node());
-    const auto target = selector_.select_store(
-        request_.id.first_segment.stream, request_.other_copy, preferred_stores_, now, excluded);
+    const auto target = selector_.select_store(request_.id.first_segment, request_.other_copy,
+                                               preferred_stores_, now, excluded);
     if (!target) {
       const bool is_refused =
           result_.failed_stores.empty() && std::ranges::any_of(refusing_stores_, [&](NodeId node) {
             return !request_.other_copy ||
-                   context_.are_in_different_regions(node, *request_.other_copy);
+                   context_.are_independent(request_.id.first_segment, node, *request_.other_copy);
           });
       result_.outcome = is_refused ? CopyOutcome::refused : CopyOutcome::no_store;
       callback_(result_, now);
@@ -55,7 +55,7 @@ class ExtentCopy : public std::enable_shared_from_this<ExtentCopy> {
           is_first_choice ? std::vector{*target} : context_.view.get_topology().list_nodes();
       std::erase_if(stores, [&](NodeId node) {
         return excluded.contains(node) || accepting_stores_.contains(node) ||
-               !selector_.is_eligible(node, request_.other_copy);
+               !selector_.is_eligible(request_.id.first_segment, node, request_.other_copy);
       });
       if (!absl::c_linear_search(stores, *target)) {
         stores.push_back(*target);

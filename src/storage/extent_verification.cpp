@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "storage/deletion/recording_deleter.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -46,6 +47,8 @@ class Verification : public std::enable_shared_from_this<Verification> {
         store_.find_extent(request_.id) != nullptr) {
       context_.seals.insert_seal(first_id);
     }
+    // The local metadata may have been lost.
+    context_.region_limits.merge_limit(first_id, record_.get_region_limit(first_id.generation));
     status_.holders = request_.holders;
     for (const auto& [id, entry] : record_.entries) {
       status_.holders.insert_all(entry.holders);
@@ -73,7 +76,8 @@ class Verification : public std::enable_shared_from_this<Verification> {
   }
 
   void record_missing_answer(NodeId holder, TimePoint now) {
-    if (context_.are_in_different_regions(holder, context_.view.get_local_node())) {
+    if (context_.are_independent(request_.id.first_segment, holder,
+                                 context_.view.get_local_node())) {
       (context_.peers.find_absence(holder, now) < context_.config.replacement_delay
            ? status_.has_unanswered_holder
            : status_.has_absent_holder) = true;
@@ -91,7 +95,7 @@ class Verification : public std::enable_shared_from_this<Verification> {
         inventory.checksums[response.segment_indexes(position)] =
             response.segment_checksums(position);
       }
-      record_.trim_point = std::max(record_.trim_point, from_proto(response.trim_point()));
+      record_.merge_deletions(read_deletions(response));
       if (response.has_estimated_age_us()) {
         store_.lower_estimated_age(request_.id, Duration(response.estimated_age_us()), now);
       }
@@ -110,16 +114,20 @@ class Verification : public std::enable_shared_from_this<Verification> {
       compare_copies(now);
       return;
     }
-    const auto erase_segments = [this, self = shared_from_this()](const CatalogWrite& write,
-                                                                  TimePoint time) {
+    const uint64_t generation = request_.id.first_segment.generation;
+    const Deletions deletions = record_.is_broadcast_deleted(generation)
+                                    ? Deletions{.generations = {generation}}
+                                    : Deletions{record_.trim_point};
+    const auto erase_segments = [this, deletions, self = shared_from_this()](
+                                    const CatalogWrite& write, TimePoint time) {
       if (write.has_quorum) {
-        store_.erase_trimmed_segments(name_, record_.trim_point, time);
+        store_.erase_deleted_segments(name_, deletions, time);
       }
       status_.has_quorum &= write.has_quorum;
       compare_copies(time);
     };
-    // Only a minority of the members may have the point, or after a restore only a holder.
-    context_.catalog.commit_trim_point(name_, record_.trim_point, erase_segments, now);
+    // Only a minority of the members may have the deletion, or after a restore only a holder.
+    commit_deletions(context_, name_, deletions, erase_segments, now);
   }
 
   void compare_copies(TimePoint now) {
@@ -181,8 +189,9 @@ class Verification : public std::enable_shared_from_this<Verification> {
         inventory.copies.segments.set(offset);
         local.holders.insert(inventory.copies.holder);
         local.is_durable |=
-            store_.is_readable() && context_.are_in_different_regions(
-                                        inventory.copies.holder, context_.view.get_local_node());
+            store_.is_readable() &&
+            context_.are_independent(request_.id.first_segment, inventory.copies.holder,
+                                     context_.view.get_local_node());
       } else {
         has_other_bytes = true;
         has_committed_bytes |= entry != nullptr && checksum->second == entry->checksum;

@@ -7,11 +7,12 @@
 namespace zephyr::storage {
 namespace {
 
-/// Two of `nodes` in different regions, which may have both copies of a segment; or else none.
-HolderSet find_pair_of_regions(const StorageContext& context, const HolderSet& nodes) {
+/// Two independent ones of `nodes`, which may have both copies of a segment; or else none.
+HolderSet find_pair_of_regions(const StorageContext& context, const HolderSet& nodes,
+                               const RegionLimit& limit = {}) {
   for (const NodeId first : nodes) {
     for (const NodeId second : nodes) {
-      if (context.are_in_different_regions(first, second)) {
+      if (context.are_independent(limit, first, second)) {
         return {first, second};
       }
     }
@@ -94,8 +95,10 @@ class ResultBuilder {
     event_.is_finished = !has_running_session(listing_);
     for (auto broadcast = record_.broadcasts.lower_bound(record_.trim_point.generation);
          broadcast != record_.broadcasts.end(); ++broadcast) {
-      event_.broadcasts.push_back({broadcast->first, broadcast->second.start_time,
-                                   broadcast->second.end_time, is_finished(broadcast->first)});
+      if (!broadcast->second.is_deleted) {
+        event_.broadcasts.push_back({broadcast->first, broadcast->second.start_time,
+                                     broadcast->second.end_time, is_finished(broadcast->first)});
+      }
       event_.is_finished &= is_finished(broadcast->first);
     }
   }
@@ -147,7 +150,8 @@ class ResultBuilder {
     }
     silent_holders_.insert_all(silent_holders);
     if (hiding_stores_.empty()) {
-      hiding_stores_ = find_pair_of_regions(context_, silent_holders);
+      hiding_stores_ =
+          find_pair_of_regions(context_, silent_holders, record_.get_region_limit(id.generation));
     }
     if (!is_awaited) {
       lost_ids_.insert(id);

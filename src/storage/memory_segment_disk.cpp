@@ -39,6 +39,10 @@ void MemorySegmentDisk::erase_segments(std::vector<DiskRange> ranges) {
   });
 }
 
+void MemorySegmentDisk::sync_changes(SyncCallback callback) {
+  pending_.emplace_back(std::bind_front(std::move(callback), Result<void>()));
+}
+
 void MemorySegmentDisk::complete_operations(TimePoint now) {
   for (const auto& operation : std::exchange(pending_, {})) {
     operation(now);

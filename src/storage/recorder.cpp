@@ -73,6 +73,7 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
   if (!mode.is_recorded || recordings_.contains(publisher)) {
     return mode.is_acknowledged;
   }
+  context_.region_limits.merge_limit({name.get_id(), epoch.generation}, options.regions);
   const Session session{publisher, name, epoch, std::make_shared<SessionPlacement>(),
                         mode.confirms_stored_segments()};
   if (mode.has_client_segments) {

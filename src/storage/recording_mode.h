@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/edge_messages.h"
+#include "storage/region_limit.h"
 #include "storage/storage_config.h"
 #include "topology/topology.h"
 #include "wire/segment_format.h"
@@ -30,6 +31,11 @@ inline bool has_two_regions(const Topology& topology) {
     return site.region != topology.sites.front().region;
   });
 }
+
+/// Returns the regions that both `config` and `options` allow. Fails if one of them is unknown, or
+/// if they leave no room for the second copy.
+Result<RegionLimit> select_region_limit(const StorageConfig& config, const Topology& topology,
+                                        const PublishOptions& options);
 
 inline RecordingMode select_recording_mode(const StorageConfig& config, const Topology& topology,
                                            const PublishOptions& options) {

@@ -152,7 +152,7 @@ void Repairer::schedule_all_verifications(TimePoint time) {
 
 void Repairer::schedule_verification(const ExtentId& id, TimePoint time) {
   if (store_.find_extent(id) != nullptr) {
-    states_.try_emplace(id, ExtentState{.first_due_time = time});
+    states_.try_emplace(id, ExtentState{.first_id = id.first_segment, .first_due_time = time});
     scheduler_.schedule_task(id, time);
   }
 }
@@ -190,7 +190,7 @@ void Repairer::record_status(Pass pass, const ExtentStatus& status, TimePoint no
   state.copies.clear();
   SegmentSet missing_segments = status.segments;
   for (const HolderCopies& copies : status.copies) {
-    if (context_.are_in_different_regions(copies.holder, context_.view.get_local_node())) {
+    if (context_.are_independent(state.first_id, copies.holder, context_.view.get_local_node())) {
       state.copies.push_back(copies);
       missing_segments &= ~copies.segments;
     }
@@ -248,7 +248,9 @@ void Repairer::start_repair(Pass pass, const ExtentStatus& status,
       (!status.has_quorum && now < state.first_due_time + context_.config.replacement_delay &&
        std::ranges::none_of(
            state.holders,
-           [&](NodeId holder) { return context_.are_in_different_regions(holder, local_node); }));
+           [&](NodeId holder) {
+             return context_.are_independent(state.first_id, holder, local_node);
+           }));
   SegmentSet segments;
   if (const StoredExtent* extent = store_.find_extent(pass.id)) {
     for (const auto& [index, segment] : extent->segments.list_segments()) {
@@ -313,7 +315,7 @@ void Repairer::update_single_region_count(ExtentState& state) {
   for (const HolderCopies& copies : state.copies) {
     const auto status = context_.view.find_node_status(copies.holder);
     if (status && status->boot_id == copies.boot_id &&
-        context_.are_in_different_regions(copies.holder, context_.view.get_local_node())) {
+        context_.are_independent(state.first_id, copies.holder, context_.view.get_local_node())) {
       segments &= ~copies.segments;
     }
   }

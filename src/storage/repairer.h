@@ -44,6 +44,7 @@ class Repairer {
 
  private:
   struct ExtentState {
+    SegmentId first_id;
     TimePoint first_due_time;
     /// All that the catalog or the holders themselves have reported.
     HolderSet holders;

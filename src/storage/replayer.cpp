@@ -116,7 +116,8 @@ void Replayer::start_round(const FetchPtr& fetch, const ExtentRead& read, TimePo
   if (fetch->id == fetch->requested_id) {
     fetch->is_expected = entry != nullptr;
   }
-  if (read->record.is_trimmed(fetch->id)) {
+  if (read->record.is_trimmed(fetch->id) ||
+      context_.deletion_fence.contains(fetch->name.get_text(), fetch->id)) {
     fetch->holders.clear();
   } else if (read->has_older_release ||
              (fetch->allows_partial && (!read->has_quorum || entry == nullptr))) {

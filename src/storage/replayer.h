@@ -15,6 +15,9 @@ class Replayer {
     lister_.list_segments(request, now);
   }
   void fetch_segment(const FetchSegment& request, TimePoint now);
+  void evict_deleted_segments(StreamId stream, const Deletions& deletions) {
+    segment_cache_.evict_deleted_segments(stream, deletions);
+  }
   /// Does nothing if `request` has been answered.
   void cancel_request(RequestId request);
   void collect_metrics(MetricsSink& sink) const;

@@ -155,11 +155,12 @@ void Replicator::write_overflow_segment(const OutgoingSegment& segment,
   };
   const auto handle_admission = [this, segment, handle_status](const Admission& admission,
                                                                TimePoint time) {
-    if (admission.result == Admission::Result::admitted) {
+    if (admission.result == Admission::Result::admitted &&
+        context_.may_store(segment.id, context_.view.get_local_node())) {
       send_segment(context_, context_.view.get_local_node(), segment, TransferPriority::recording,
                    std::bind_front(handle_status, admission.ballot), time);
     } else {
-      // Only a client that keeps its unacknowledged segments repeats an index.
+      // The spool takes over, unless the segment conflicts.
       handle_status(Ballot::none,
                     admission.result == Admission::Result::conflict ? pb::STATUS_CONFLICT
                                                                     : pb::STATUS_INVALID,
@@ -231,7 +232,7 @@ void Replicator::start_missing_copies(const PendingPtr& pending, TimePoint now) 
   if (copies[0].store && copies[1].store) {
     // A reload can move one store's site into the region of the other.
     if (!copies[1].is_synced ||
-        context_.are_in_different_regions(*copies[0].store, *copies[1].store)) {
+        context_.are_independent(pending->segment.id, *copies[0].store, *copies[1].store)) {
       return;
     }
     copies[1] = {};
@@ -243,8 +244,8 @@ void Replicator::start_missing_copies(const PendingPtr& pending, TimePoint now) 
     if (copies[index].store) {
       continue;
     }
-    if (const auto store = selector_.select_store(pending->segment.id.stream,
-                                                  copies[1 - index].store, preferred, now)) {
+    if (const auto store =
+            selector_.select_store(pending->segment.id, copies[1 - index].store, preferred, now)) {
       start_copy(pending, index, *store, now);
     }
   }
@@ -307,8 +308,8 @@ void Replicator::requeue_copy(const PendingPtr& pending, size_t copy_index,
     return;
   }
   const NodeId store = *pending->copies[copy_index].store;
-  if (!selector_.select_store(pending->segment.id.stream, pending->copies[1 - copy_index].store, {},
-                              now, {store})) {
+  if (!selector_.select_store(pending->segment.id, pending->copies[1 - copy_index].store, {}, now,
+                              {store})) {
     return;
   }
   for (const CallId id : calls) {

@@ -23,6 +23,17 @@ void SegmentCache::insert_segment(const SegmentId& id, const SharedBytes& bytes,
   }
 }
 
+void SegmentCache::evict_deleted_segments(StreamId stream, const Deletions& deletions) {
+  std::vector<SegmentId> ids;
+  for (auto entry = entries_.lower_bound({stream});
+       entry != entries_.end() && entry->first.stream == stream; ++entry) {
+    if (deletions.contains(entry->first)) {
+      ids.push_back(entry->first);
+    }
+  }
+  std::ranges::for_each(ids, std::bind_front(&SegmentCache::evict_segment, this));
+}
+
 void SegmentCache::evict_segment(SegmentId id) {
   const auto entry = entries_.extract(id);
   timers_.cancel_timer(entry.mapped().expiry_timer);

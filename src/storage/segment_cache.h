@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/bytes.h"
-#include "base/ids.h"
+#include "storage/deletion/deletions.h"
 #include "storage/timer_queue.h"
 
 namespace zephyr::storage {
@@ -16,6 +16,7 @@ class SegmentCache {
   [[nodiscard]] const SharedBytes* find_segment(const SegmentId& id) const;
   /// `id` is not in the cache.
   void insert_segment(const SegmentId& id, const SharedBytes& bytes, TimePoint now);
+  void evict_deleted_segments(StreamId stream, const Deletions& deletions);
 
  private:
   struct Entry {

@@ -57,6 +57,7 @@ class SegmentDisk {
   using Visitor = std::function<void(const SegmentRecord& record, DiskLocation location)>;
   using WriteCallback = std::function<void(const Result<DiskLocation>& location, TimePoint now)>;
   using ReadCallback = std::function<void(const Result<SharedBytes>& bytes, TimePoint now)>;
+  using SyncCallback = std::function<void(const Result<void>& result, TimePoint now)>;
   /// `intervals` are ascending and disjoint.
   using FailureCallback =
       std::function<void(const std::vector<LocationInterval>& intervals, TimePoint now)>;
@@ -83,6 +84,10 @@ class SegmentDisk {
 
   /// Frees the space. A crash may undo it.
   virtual void erase_segments(std::vector<DiskRange> ranges) = 0;
+
+  /// `callback` follows those of the earlier writes. Succeeds once all earlier erasures are
+  /// durable.
+  virtual void sync_changes(SyncCallback callback) = 0;
 
   /// True while a write, a read or a periodic check does not return.
   [[nodiscard]] virtual bool is_hung() const = 0;

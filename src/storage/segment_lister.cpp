@@ -202,7 +202,7 @@ void SegmentLister::handle_answers(const ListingPtr& listing, StoreAnswers answe
   const StreamName& name = listing->request.name;
   CatalogRecord& record = listing->catalog.record;
   listing->answers = std::move(answers);
-  record.trim_point = std::max(record.trim_point, listing->answers.trim_point);
+  record.merge_deletions(listing->answers.deletions);
   // A store that has moved a segment since the lookup has committed its new holder before.
   if (std::vector<SegmentId> ids = list_absent_ids(*listing);
       !std::ranges::includes(listing->absent_ids, ids) &&

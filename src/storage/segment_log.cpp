@@ -49,6 +49,9 @@ uint64_t get_file_offset(DiskLocation location) {
          storage::log_block_bytes;
 }
 
+/// A batch erases this many records, plus two for each of its changes. Each takes up to 4 ms.
+constexpr size_t min_batch_erasure_count = 16;
+
 class SegmentLog final : public SegmentDisk {
  public:
   SegmentLog(std::filesystem::path directory, const SegmentLogConfig& config,
@@ -109,6 +112,10 @@ class SegmentLog final : public SegmentDisk {
     }
   }
 
+  void sync_changes(SyncCallback callback) override {
+    writer_.submit_operation(std::move(callback));
+  }
+
   [[nodiscard]] bool is_hung() const override {
     return std::chrono::steady_clock::now() >
            std::min(operation_deadline_.load(), read_deadline_.load());
@@ -138,6 +145,9 @@ class SegmentLog final : public SegmentDisk {
     bool is_last_record_valid = true;
     /// The file failed its last check, and that has been reported.
     bool has_failed = false;
+    bool has_unsynced_erasure = false;
+    /// The file still has the bytes of an erased record.
+    bool has_failed_erasure = false;
   };
 
   struct Write {
@@ -145,7 +155,7 @@ class SegmentLog final : public SegmentDisk {
     SharedBytes bytes;
     WriteCallback callback;
   };
-  using Change = std::variant<Write, std::vector<DiskRange>>;
+  using Change = std::variant<Write, std::vector<DiskRange>, SyncCallback>;
 
   struct Read {
     DiskRange range;
@@ -271,9 +281,12 @@ class SegmentLog final : public SegmentDisk {
     }
     for (const Change& change : batch) {
       if (const auto* ranges = std::get_if<std::vector<DiskRange>>(&change)) {
-        erase_ranges(*ranges);
+        erasures_.insert(erasures_.end(), ranges->begin(), ranges->end());
+      } else if (const auto* callback = std::get_if<SyncCallback>(&change)) {
+        erasures_.emplace_back(*callback);
       }
     }
+    apply_erasures(min_batch_erasure_count + 2 * batch.size());
     if (batch.empty() && !is_writable_) {
       update_writability(append_group({}, 0));
     }
@@ -458,22 +471,57 @@ class SegmentLog final : public SegmentDisk {
     }
   }
 
-  void erase_ranges(const std::vector<DiskRange>& ranges) {
-    for (const DiskRange& range : ranges) {
-      const uint64_t number = get_file_number(range.location);
-      FileState& state = files_.at(number);
-      --state.record_count;
-      state.is_last_record_valid &= get_file_offset(range.location) != state.last_record_offset;
-      extend_operation_deadline();
-      auto file = LogFile::open_file_for_erasure(get_path(number));
-      const auto result =
-          file ? file->erase_record(get_file_offset(range.location), range.size_bytes)
-               : std::unexpected(file.error());
-      if (!result && !state.has_failed) {
-        spdlog::warn("an erased segment still occupies space: {}", result.error().message);
+  /// Leaves the rest to the next batch, so that writes do not wait for a long recording's deletion.
+  void apply_erasures(size_t max_count) {
+    if (erasures_.empty()) {
+      return;
+    }
+    for (; !erasures_.empty() && max_count > 0; --max_count, erasures_.pop_front()) {
+      if (const auto* range = std::get_if<DiskRange>(&erasures_.front())) {
+        erase_range(*range);
+      } else {
+        remove_empty_files();
+        post_(std::bind_front(std::get<SyncCallback>(erasures_.front()), sync_erasures()));
       }
     }
     remove_empty_files();
+    if (!erasures_.empty()) {
+      writer_.submit_operation(std::vector<DiskRange>());
+    }
+  }
+
+  void erase_range(const DiskRange& range) {
+    const uint64_t number = get_file_number(range.location);
+    FileState& state = files_.at(number);
+    --state.record_count;
+    state.is_last_record_valid &= get_file_offset(range.location) != state.last_record_offset;
+    extend_operation_deadline();
+    auto file = LogFile::open_file_for_erasure(get_path(number));
+    const auto result = file ? file->erase_record(get_file_offset(range.location), range.size_bytes)
+                             : std::unexpected(file.error());
+    state.has_unsynced_erasure |= result.has_value();
+    if (!result && !state.has_failed) {
+      state.has_failed_erasure = true;
+      spdlog::warn("an erased segment still occupies space: {}", result.error().message);
+    }
+  }
+
+  Result<void> sync_erasures() {
+    for (auto& [number, state] : files_) {
+      if (state.has_failed_erasure) {
+        return make_error("{} keeps the bytes of an erased segment", get_path(number).string());
+      }
+      if (state.has_unsynced_erasure && !state.has_failed) {
+        extend_operation_deadline();
+        auto file = LogFile::open_file_for_erasure(get_path(number));
+        if (Result<void> result = file ? file->sync_file() : std::unexpected(file.error());
+            !result) {
+          return result;
+        }
+        state.has_unsynced_erasure = false;
+      }
+    }
+    return sync_directory(directory_);
   }
 
   void remove_empty_files() {
@@ -525,6 +573,7 @@ class SegmentLog final : public SegmentDisk {
 
   // Owned by the writer thread once `scan_segments` has read the directory.
   std::map<uint64_t, FileState> files_;
+  std::deque<std::variant<DiskRange, SyncCallback>> erasures_;
   uint64_t file_number_ = 0;
   std::shared_ptr<uint8_t[]> write_buffers_ = LogFile::allocate_buffers();
   /// Each boot appends to a new file.

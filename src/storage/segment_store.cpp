@@ -377,34 +377,34 @@ void SegmentStore::erase_segments(const ExtentId& id, const SegmentSet& segments
   report_change_(id, ExtentChange::segments_erased, now);
 }
 
-void SegmentStore::erase_trimmed_segments(const StreamName& name, const SegmentId& trim_point,
+void SegmentStore::erase_deleted_segments(const StreamName& name, const Deletions& deletions,
                                           TimePoint now) {
-  // The incomplete ids of the last start are above `trim_point`.
-  SegmentId last_id = trim_point;
-  last_id.index = UINT32_MAX;
-  SegmentsByExtent trimmed_segments;
+  const uint64_t last_generation = deletions.get_highest_generation();
+  SegmentsByExtent deleted_segments;
   for (auto extent = extents_.lower_bound({{.stream = name.get_id()}});
-       extent != extents_.end() && extent->first.first_segment <= last_id; ++extent) {
+       extent != extents_.end() &&
+       extent->first.first_segment < get_first_id(name.get_id(), last_generation + 1);
+       ++extent) {
     const ExtentId& id = extent->first;
     for (uint32_t offset = 0;
          offset < segments_per_extent &&
-         get_complete_id(id.get_segment_id(id.first_segment.index + offset)) < trim_point &&
+         deletions.contains(id.get_segment_id(id.first_segment.index + offset)) &&
          extent->second.name == name;
          ++offset) {
-      trimmed_segments[id].set(offset);
+      deleted_segments[id].set(offset);
     }
   }
-  if (!trimmed_segments.empty()) {
-    trim_points_.record_trim_point(name, trim_point);
+  if (!deleted_segments.empty()) {
+    trim_points_.record_deletions(name, deletions);
   }
-  for (const auto& [id, segments] : trimmed_segments) {
+  for (const auto& [id, segments] : deleted_segments) {
     erase_segments(id, segments, now);
   }
 }
 
-void SegmentStore::add_trim_point(const std::string& stream_name, pb::Response& response) const {
-  if (const std::optional<SegmentId> point = trim_points_.find_trim_point(stream_name)) {
-    to_proto(*point, response.mutable_trim_point());
+void SegmentStore::add_deletions(const std::string& stream_name, pb::Response& response) const {
+  if (const Deletions* deletions = trim_points_.find_deletions(stream_name)) {
+    to_proto(*deletions, &response);
   }
 }
 

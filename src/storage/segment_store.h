@@ -59,10 +59,11 @@ class SegmentStore {
   /// Erases the intact and the suspect copies of `segments`. The catalog must have committed that
   /// they are trimmed or replaced.
   void erase_segments(const ExtentId& id, const SegmentSet& segments, TimePoint now);
-  /// Erases the copies below `trim_point`, which the catalog must have committed.
-  void erase_trimmed_segments(const StreamName& name, const SegmentId& trim_point, TimePoint now);
-  /// Sets `response.trim_point` if this store has erased copies of the stream, and remembers it.
-  void add_trim_point(const std::string& stream_name, pb::Response& response) const;
+  /// Erases the copies of `deletions`, and remembers them if it has had any.
+  void erase_deleted_segments(const StreamName& name, const Deletions& deletions, TimePoint now);
+  /// Adds the remembered deletions of the stream to `response`.
+  void add_deletions(const std::string& stream_name, pb::Response& response) const;
+  void sync_disk(SegmentDisk::SyncCallback callback) { disk_.sync_changes(std::move(callback)); }
 
   /// Completes the entry of `id`, if there is one. The record header does not change.
   void set_media_info(const SegmentId& id, const MediaInfo& info);

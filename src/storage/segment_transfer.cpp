@@ -129,6 +129,8 @@ std::vector<CallId> send_segment(StorageContext& context, NodeId store,
   chunk.set_checksum(read_segment_checksum(segment.bytes.get_span()));
   chunk.set_age_us(segment.age.minimum.count());
   chunk.set_estimated_age_us(segment.age.estimate.count());
+  const RegionLimit& regions = context.region_limits.get_limit(segment.id);
+  chunk.mutable_regions()->Add(regions.begin(), regions.end());
   const size_t step = store == context.view.get_local_node() ? size : chunk_bytes;
   for (size_t offset = 0; offset < size; offset += step) {
     const size_t count = std::min(step, size - offset);

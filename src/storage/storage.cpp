@@ -1,6 +1,8 @@
 #include "storage/storage.h"
 
 #include "storage/catalog/catalog_replica.h"
+#include "storage/deletion/recording_deleter.h"
+#include "storage/deletion/recording_eraser.h"
 #include "storage/events/event_service.h"
 #include "storage/evictor.h"
 #include "storage/media_info_loader.h"
@@ -12,7 +14,6 @@
 #include "storage/repairer.h"
 #include "storage/replayer.h"
 #include "storage/scrubber.h"
-#include "storage/spool/recovered_deleter.h"
 #include "storage/spool/unclaimed_media.h"
 #include "storage/store_service.h"
 #include "storage/unreachable_segment_counter.h"
@@ -22,6 +23,8 @@ namespace zephyr {
 using namespace storage;
 
 struct Storage::Components {
+  static constexpr Duration region_limit_sweep_interval = 1h;
+
   Components(const StorageConfig& config, BootId boot_id, const NetworkView& view,
              MessageSender& sender, KeyValueStore& metadata, CatalogDatabase& catalog_database,
              SegmentDisk& disk, SpoolDisk& spool_disk, StorageListener& storage_listener,
@@ -45,13 +48,23 @@ struct Storage::Components {
         orphan_sweeper(context, catalog, trimmer, now),
         unreachable_segments(context, catalog, now),
         replicator(context, store, selector, repairer, broadcasts, positions),
-        spool(context.config, spool_disk, context.timers, broadcasts, now),
-        recovered_deleter(context, spool_disk),
+        spool(context.config, spool_disk, context.timers, broadcasts, context.deletion_fence, now),
         unclaimed_media(context.config, context.timers, spool, boot_id, now),
         recorder(context, replicator, broadcasts, positions, spool, listener, now),
-        replayer(context, listener) {
+        replayer(context, listener),
+        eraser(context, store, spool, spool_disk, recorder, replayer, now) {
     erase_obsolete_metadata(metadata);
     count_unreachable_cells(now);
+    erase_unused_region_limits(now);
+  }
+
+  void erase_unused_region_limits(TimePoint now) {
+    context.region_limits.erase_unused_limits([this](const SegmentId& id) {
+      return service.has_broadcast(id) || broadcasts.has_pending_segment(id) ||
+             recorder.find_recording_generation(id.stream, "") >= id.generation;
+    });
+    context.timers.schedule_timer(now + region_limit_sweep_interval,
+                                  std::bind_front(&Components::erase_unused_region_limits, this));
   }
 
   void count_unreachable_cells(TimePoint now) {
@@ -134,8 +147,8 @@ struct Storage::Components {
         return trimmer.handle_trim(caller, request.apply_trim(), now);
       case pb::Request::kApplySeal:
         return service.handle_seal(caller, request.apply_seal(), now);
-      case pb::Request::kDeleteRecovered:
-        return recovered_deleter.handle_request(caller, request.delete_recovered(), now);
+      case pb::Request::kEraseRecordings:
+        return eraser.handle_request(caller, request.erase_recordings(), now);
       case pb::Request::kGetInventory:
         repairer.handle_inventory_request(request.get_inventory(), caller.node, now);
         return service.handle_inventory(caller, request.get_inventory(), now);
@@ -169,10 +182,10 @@ struct Storage::Components {
   BroadcastWriter broadcasts{context, positions};
   Replicator replicator;
   Spool spool;
-  RecoveredDeleter recovered_deleter;
   UnclaimedMedia unclaimed_media;
   Recorder recorder;
   Replayer replayer;
+  RecordingEraser eraser;
   uint64_t unreachable_cell_count = 0;
 };
 
@@ -249,18 +262,8 @@ void Storage::fetch_segment(const FetchSegment& request, TimePoint now) {
   components_->replayer.fetch_segment(request, now);
 }
 
-void Storage::delete_recordings(const StreamName& name, uint64_t last_generation,
-                                std::function<void(const Result<void>&, TimePoint)> callback,
-                                TimePoint now) {
-  auto handle_trim = [this, name, last_generation, callback = std::move(callback)](
-                         const Result<void>& result, TimePoint time) {
-    if (result) {
-      components_->recovered_deleter.delete_recordings(name, last_generation, callback, time);
-    } else {
-      callback(result, time);
-    }
-  };
-  components_->trimmer.delete_recordings(name, last_generation, std::move(handle_trim), now);
+void Storage::delete_recordings(DeleteRecordings request, TimePoint now) {
+  storage::delete_recordings(components_->context, std::move(request), now);
 }
 
 void Storage::cancel_request(RequestId request) {

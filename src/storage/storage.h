@@ -8,6 +8,7 @@
 #include "base/message_sender.h"
 #include "base/metrics.h"
 #include "storage/catalog/catalog_database.h"
+#include "storage/deletion/deletion_request.h"
 #include "storage/segment_disk.h"
 #include "storage/spool/spool_disk.h"
 #include "storage/storage_config.h"
@@ -141,10 +142,7 @@ class Storage {
 
   void list_segments(const ListSegments& request, TimePoint now);
   void fetch_segment(const FetchSegment& request, TimePoint now);
-  /// Runs `Trimmer::delete_recordings`, and then `RecoveredDeleter::delete_recordings`.
-  void delete_recordings(const StreamName& name, uint64_t last_generation,
-                         std::function<void(const Result<void>&, TimePoint)> callback,
-                         TimePoint now);
+  void delete_recordings(DeleteRecordings request, TimePoint now);
   /// Ends the work for `request`, which then gets no answer, unless it has had one.
   void cancel_request(RequestId request);
 

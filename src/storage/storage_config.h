@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <string>
+#include <vector>
 
 #include "base/time.h"
 
@@ -13,6 +15,8 @@ inline constexpr Duration default_retention_age = 72h;
 struct StorageConfig {
   /// If false, this node records none of its publishers; it still stores, indexes and replays.
   bool is_recording_enabled = true;
+  /// If not empty, only these regions store the recordings of this node's publishers.
+  std::vector<std::string> regions;
   /// Where the edge chooses the boundaries, a segment ends at the first keyframe after this time.
   Duration target_segment_duration = 2s;
   /// Such a segment ends after this time even without a keyframe.

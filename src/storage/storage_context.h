@@ -48,6 +48,23 @@ struct StorageContext {
     return first_region && second_region && *first_region != *second_region;
   }
 
+  /// Copies at both nodes make a segment durable: the nodes are in different regions, or at
+  /// different sites if `limit` allows only one region.
+  [[nodiscard]] bool are_independent(const RegionLimit& limit, NodeId first, NodeId second) const {
+    return are_in_different_regions(first, second) ||
+           (limit.size() == 1 && has_two_regions() && first.site != second.site &&
+            find_region(first) && find_region(second));
+  }
+  /// For a segment that this node records or stores.
+  [[nodiscard]] bool are_independent(const SegmentId& id, NodeId first, NodeId second) const {
+    return are_independent(region_limits.get_limit(id), first, second);
+  }
+
+  [[nodiscard]] bool may_store(const SegmentId& id, NodeId node) const {
+    const RegionLimit& limit = region_limits.get_limit(id);
+    return limit.empty() || std::ranges::count(limit, find_region(node).value_or("")) > 0;
+  }
+
   /// If false, each segment has one copy and none is acknowledged.
   [[nodiscard]] bool has_two_regions() const {
     return storage::has_two_regions(view.get_topology());
@@ -74,6 +91,8 @@ struct StorageContext {
   RpcEndpoint rpc;
   CatalogClient catalog;
   SealCache seals{metadata};
+  DeletionFence deletion_fence;
+  RegionLimitTable region_limits{metadata};
 };
 
 }  // namespace zephyr::storage

@@ -153,7 +153,7 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
     answers_.sealed_generations.insert(page.sealed_generations().begin(),
                                        page.sealed_generations().end());
     add_ingest_state(page);
-    answers_.trim_point = std::max(answers_.trim_point, from_proto(page.trim_point()));
+    answers_.deletions.merge_deletions(read_deletions(page));
     if (!should_continue_(answers_)) {
       record_.reset();
       return;
@@ -199,7 +199,8 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
     if (digest != summary.digest()) {
       return false;
     }
-    answers_.copies.add_copies(context_, node, id, retained_segments);
+    answers_.copies.add_copies(context_, record.get_region_limit(id.first_segment.generation), node,
+                               id, retained_segments);
     return true;
   }
 
@@ -221,7 +222,8 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
         .age = Duration(segment.age_us())};
     if (is_committed) {
       if (!entry->conflicts_with(copy)) {
-        answers_.copies.add_copies(context_, node, get_extent_id(id),
+        answers_.copies.add_copies(context_, record.get_region_limit(id.generation), node,
+                                   get_extent_id(id),
                                    SegmentSet().set(get_segment_offset(id.index)));
         if (!entry->media_info && copy.media_info) {
           answers_.media_infos.emplace(id, *copy.media_info);
@@ -239,8 +241,8 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
       merged->second.size_bytes = copy.size_bytes;
     }
     if (!merged->second.conflicts_with(copy) || !segment.has_checksum()) {
-      merged->second.is_durable |=
-          context_.are_in_different_regions(node, *merged->second.holders.begin());
+      merged->second.is_durable |= context_.are_independent(record.get_region_limit(id.generation),
+                                                            node, *merged->second.holders.begin());
       merged->second.merge_entry(copy);
     }
   }

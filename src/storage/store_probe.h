@@ -23,8 +23,8 @@ struct StoreAnswers {
   /// See `SealCache`.
   absl::btree_set<uint64_t> sealed_generations;
   HolderSet silent_nodes;
-  /// The highest committed trim point below which a node has erased copies.
-  SegmentId trim_point;
+  /// Those for which a node has erased copies.
+  Deletions deletions;
   /// The generations for which an ingest node will still submit segments.
   absl::btree_set<uint64_t> recording_generations;
   /// See `OrderHints`.

@@ -9,24 +9,26 @@ constexpr Duration delay_tolerance = 10ms;
 
 }  // namespace
 
-std::optional<NodeId> StoreSelector::select_store(StreamId stream, std::optional<NodeId> other_copy,
+std::optional<NodeId> StoreSelector::select_store(const SegmentId& id,
+                                                  std::optional<NodeId> other_copy,
                                                   std::span<const NodeId> preferred, TimePoint now,
                                                   const HolderSet& excluded) const {
   const auto is_candidate = [&](NodeId node) {
-    return !excluded.contains(node) && is_eligible(node, other_copy);
+    return !excluded.contains(node) && is_eligible(id, node, other_copy);
   };
-  const auto store = find_store(stream, preferred, [&](NodeId node) {
+  const auto store = find_store(id.stream, preferred, [&](NodeId node) {
     const auto end_time = avoidance_end_times_.find(node);
     return (end_time == avoidance_end_times_.end() || end_time->second <= now) &&
            is_candidate(node);
   });
-  return store ? store : find_store(stream, preferred, is_candidate);
+  return store ? store : find_store(id.stream, preferred, is_candidate);
 }
 
-bool StoreSelector::is_eligible(NodeId node, std::optional<NodeId> other_copy) const {
+bool StoreSelector::is_eligible(const SegmentId& id, NodeId node,
+                                std::optional<NodeId> other_copy) const {
   const auto status = context_.view.find_node_status(node);
-  return status && status->is_store_writable &&
-         (!other_copy || context_.are_in_different_regions(node, *other_copy));
+  return status && status->is_store_writable && context_.may_store(id, node) &&
+         (!other_copy || context_.are_independent(id, node, *other_copy));
 }
 
 void StoreSelector::record_failure(NodeId store, TimePoint now) {

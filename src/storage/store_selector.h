@@ -9,15 +9,17 @@ class StoreSelector {
  public:
   explicit StoreSelector(const StorageContext& context) : context_(context) {}
 
-  /// Returns a reachable, writable store outside the region of `other_copy`: the first usable one
+  /// Returns a store that `is_eligible`: the first usable one
   /// of `preferred`, or else one in a nearby site, spread by stream. Never one of `excluded`.
-  [[nodiscard]] std::optional<NodeId> select_store(StreamId stream,
+  [[nodiscard]] std::optional<NodeId> select_store(const SegmentId& id,
                                                    std::optional<NodeId> other_copy,
                                                    std::span<const NodeId> preferred, TimePoint now,
                                                    const HolderSet& excluded = {}) const;
 
-  /// True if `node` is reachable, writable and outside the region of `other_copy`.
-  [[nodiscard]] bool is_eligible(NodeId node, std::optional<NodeId> other_copy) const;
+  /// True if `node` is reachable, writable, within the `RegionLimit` of `id`, and independent of
+  /// `other_copy`.
+  [[nodiscard]] bool is_eligible(const SegmentId& id, NodeId node,
+                                 std::optional<NodeId> other_copy) const;
 
   /// Avoids a store for a while, because the view shows neither a slow disk nor a fresh failure.
   void record_failure(NodeId store, TimePoint now);

@@ -41,6 +41,12 @@ void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& requ
     context_.rpc.send_status(caller, status, time);
   };
   const SegmentId id = from_proto(request.id());
+  if (context_.deletion_fence.contains(request.stream_name(), id)) {
+    // An ingest node learns of the deletion from the commit that follows.
+    respond(get_age(request).estimate > 0s ? pb::STATUS_EXPIRED : pb::STATUS_OK, now);
+    return;
+  }
+  context_.region_limits.merge_limit(id, {request.regions().begin(), request.regions().end()});
   if (const pb::Status status = store_.check_segment(id, request.size_bytes(), request.checksum());
       status != pb::STATUS_NOT_FOUND) {
     respond(status, now);
@@ -135,7 +141,8 @@ void StoreService::erase_upload(const UploadKey& key) {
 void StoreService::handle_read(const Caller& caller, const pb::ReadChunk& request, TimePoint now) {
   const SegmentId id = from_proto(request.id());
   if (const StoredExtent* extent = store_.find_extent(get_extent_id(id));
-      extent != nullptr && has_other_name(*extent, request.stream_name())) {
+      (extent != nullptr && has_other_name(*extent, request.stream_name())) ||
+      context_.deletion_fence.contains(request.stream_name(), id)) {
     context_.rpc.send_status(caller, pb::STATUS_NOT_FOUND, now);
   } else if (const SharedBytes* cached = cache_.find_segment(id)) {
     send_chunk({caller, request}, *cached, now);
@@ -189,7 +196,7 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   const auto& extents = store_.get_extents();
   const bool has_two_regions = context_.has_two_regions();
   response.set_status(pb::STATUS_OK);
-  store_.add_trim_point(request.stream_name(), response);
+  store_.add_deletions(request.stream_name(), response);
   if (recording_generation) {
     response.set_recording_generation(*recording_generation);
   }
@@ -294,7 +301,7 @@ void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory
                               store_.can_retain(id, get_age(request), added_bytes, now)
                           ? pb::STATUS_OK
                           : pb::STATUS_EXPIRED);
-  store_.add_trim_point(request.stream_name(), response);
+  store_.add_deletions(request.stream_name(), response);
   if (extent != nullptr && request.is_sealed()) {
     context_.seals.insert_seal(id.first_segment);
   }

@@ -22,6 +22,7 @@ class StoreService {
   void handle_seal(const Caller& caller, const pb::ApplySeal& request, TimePoint now);
   /// Forgets the seal of a broadcast whose last extent has left the store.
   void handle_extent_change(const ExtentId& id);
+  [[nodiscard]] bool has_broadcast(const SegmentId& id) const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -44,7 +45,6 @@ class StoreService {
   std::expected<SharedBytes, pb::Status> assemble_segment(const UploadKey& key, size_t offset,
                                                           ByteSpan chunk, TimePoint now);
   void record_ingest_node(StreamId stream, NodeId node, TimePoint now);
-  [[nodiscard]] bool has_broadcast(const SegmentId& id) const;
   void add_seal(const ExtentId& id, pb::Response& response) const;
   void add_suspect_ids(const ExtentId& id, pb::Response& page) const;
   void erase_upload(const UploadKey& key);

@@ -5,7 +5,7 @@
 namespace zephyr::storage {
 namespace {
 
-/// The name follows. A value has the serial number and the point.
+/// The name follows. A value has the serial number, the trim point and the deleted generations.
 constexpr std::string_view trim_point_key_prefix = "storage/1/trim_point/";
 
 std::string format_trim_point_key(std::string_view name) {
@@ -18,26 +18,32 @@ TrimPointCache::TrimPointCache(KeyValueStore& metadata, size_t max_stream_count)
     : metadata_(metadata), max_stream_count_(max_stream_count) {
   metadata_.scan_prefix(trim_point_key_prefix, [this](std::string_view key, ByteSpan value) {
     ByteReader reader(value);
-    const Entry entry{reader.read_uint<8>(), read_segment_id(reader)};
+    Entry entry{reader.read_uint<8>(), {read_segment_id(reader)}};
+    while (!reader.get_remaining().empty()) {
+      entry.deletions.generations.insert(reader.read_varint());
+    }
     if (const std::string name(key.substr(trim_point_key_prefix.size()));
         reader.is_valid() && names_.try_emplace(entry.serial_number, name).second) {
       entries_[name] = entry;
-      highest_generation_ = std::max(highest_generation_, entry.point.generation);
+      highest_generation_ = std::max(highest_generation_, entry.deletions.get_highest_generation());
     }
   });
 }
 
-void TrimPointCache::record_trim_point(const StreamName& name, const SegmentId& point) {
+void TrimPointCache::record_deletions(const StreamName& name, const Deletions& deletions) {
   const uint64_t serial_number = names_.empty() ? 1 : names_.rbegin()->first + 1;
   Entry& entry = entries_[name.get_text()];
   names_.erase(std::exchange(entry.serial_number, serial_number));
   names_[serial_number] = name.get_text();
-  entry.point = std::max(entry.point, point);
-  highest_generation_ = std::max(highest_generation_, point.generation);
+  entry.deletions.merge_deletions(deletions);
+  highest_generation_ = std::max(highest_generation_, deletions.get_highest_generation());
   Bytes value;
   ByteWriter writer(value);
   writer.write_uint<8>(serial_number);
-  write_segment_id(writer, entry.point);
+  write_segment_id(writer, entry.deletions.trim_point);
+  for (const uint64_t generation : entry.deletions.generations) {
+    writer.write_varint(generation);
+  }
   std::vector<KeyValueWrite> writes{{format_trim_point_key(name.get_text()), std::move(value)}};
   while (names_.size() > max_stream_count_) {
     const std::string oldest_name = names_.extract(names_.begin()).mapped();
@@ -47,9 +53,9 @@ void TrimPointCache::record_trim_point(const StreamName& name, const SegmentId& 
   metadata_.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
 }
 
-std::optional<SegmentId> TrimPointCache::find_trim_point(const std::string& name) const {
+const Deletions* TrimPointCache::find_deletions(const std::string& name) const {
   const auto entry = entries_.find(name);
-  return entry == entries_.end() ? std::nullopt : std::optional(entry->second.point);
+  return entry == entries_.end() ? nullptr : &entry->second.deletions;
 }
 
 }  // namespace zephyr::storage

@@ -3,27 +3,28 @@
 #include <absl/container/btree_map.h>
 
 #include "base/key_value_store.h"
-#include "base/stream_name.h"
-#include "storage/extent.h"
+#include "storage/deletion/deletions.h"
 
 namespace zephyr::storage {
 
-/// The committed trim points below which a store has erased copies, on disk, for the streams that
+/// The committed deletions for which a store has erased copies, on disk, for the streams that
 /// were trimmed last. The store states them with its inventories and listings. So a reader whose
 /// catalog record is older, because of a race or a restored backup, takes no deletion for a loss.
 class TrimPointCache {
  public:
   TrimPointCache(KeyValueStore& metadata, size_t max_stream_count);
 
-  /// Keeps a higher point. Beyond `max_stream_count`, it forgets the least recently trimmed stream.
-  void record_trim_point(const StreamName& name, const SegmentId& point);
-  [[nodiscard]] std::optional<SegmentId> find_trim_point(const std::string& name) const;
+  /// Keeps the earlier ones. Beyond `max_stream_count`, it forgets the least recently trimmed
+  /// stream.
+  void record_deletions(const StreamName& name, const Deletions& deletions);
+  /// Null for an unknown `name`.
+  [[nodiscard]] const Deletions* find_deletions(const std::string& name) const;
   [[nodiscard]] uint64_t get_highest_generation() const { return highest_generation_; }
 
  private:
   struct Entry {
     uint64_t serial_number = 0;
-    SegmentId point;
+    Deletions deletions;
   };
 
   KeyValueStore& metadata_;

@@ -84,45 +84,6 @@ bool Trimmer::has_reachable_pair(const HolderSet& holders) const {
   return false;
 }
 
-void Trimmer::delete_recordings(const StreamName& name, uint64_t last_generation,
-                                DeleteCallback callback, TimePoint now) {
-  auto report_result = [name, callback = std::move(callback)](TrimResult result, TimePoint time) {
-    if (result == TrimResult::trimmed) {
-      callback({}, time);
-      return;
-    }
-    callback(make_error("the deletion of stream {} is not confirmed, because its catalog has no "
-                        "quorum; repeat the request",
-                        name.get_text()),
-             time);
-  };
-  auto handle_read = [this, name, last_generation, report_result = std::move(report_result)](
-                         const CatalogRead& read, TimePoint time) {
-    if (!read.has_quorum) {
-      report_result(TrimResult::unavailable, time);
-      return;
-    }
-    SegmentId point = read.record.trim_point;
-    for (const auto& [id, entry] : read.record.entries) {
-      if (id.generation <= last_generation) {
-        point = std::max(point, get_point_after(id));
-      }
-    }
-    // This also deletes the segments of a finished broadcast that reach the catalog later.
-    for (const auto& [generation, broadcast] : read.record.broadcasts) {
-      if (generation <= last_generation && broadcast.is_sealed) {
-        point = std::max(point, get_first_id(name.get_id(), generation + 1));
-      }
-    }
-    if (point == SegmentId{}) {
-      report_result(TrimResult::trimmed, time);
-    } else {
-      commit_trim(name, point, read.record, report_result, time);
-    }
-  };
-  context_.catalog.read_range(name, {{.stream = name.get_id()}}, std::move(handle_read), now);
-}
-
 void Trimmer::commit_trim(const StreamName& name, const SegmentId& point,
                           const CatalogRecord& record, TrimCallback callback, TimePoint now) {
   HolderSet holders;
@@ -144,7 +105,7 @@ void Trimmer::commit_trim(const StreamName& name, const SegmentId& point,
         context_.rpc.start_call(holder, request, {}, {}, [](const Reply&, TimePoint) {}, time);
       }
     }
-    store_.erase_trimmed_segments(name, point, time);
+    store_.erase_deleted_segments(name, {point}, time);
     callback(TrimResult::trimmed, time);
   };
   context_.catalog.commit_trim_point(name, point, std::move(apply_trim), now);
@@ -155,7 +116,7 @@ void Trimmer::handle_trim(const Caller& caller, const pb::ApplyTrim& request, Ti
   const SegmentId point = from_proto(request.trim_point());
   const bool is_valid = name && name->get_id() == point.stream;
   if (is_valid) {
-    store_.erase_trimmed_segments(*name, point, now);
+    store_.erase_deleted_segments(*name, {point}, now);
   }
   context_.rpc.send_status(caller, is_valid ? pb::STATUS_OK : pb::STATUS_INVALID, now);
 }

@@ -28,18 +28,12 @@ enum class TrimResult : uint8_t {
 class Trimmer {
  public:
   using TrimCallback = std::function<void(TrimResult result, TimePoint now)>;
-  using DeleteCallback = std::function<void(const Result<void>& result, TimePoint now)>;
 
   Trimmer(StorageContext& context, SegmentStore& store, const RetentionPolicies& policies)
       : context_(context), store_(store), policies_(policies) {}
 
   /// Trims if the policies of all holders of the affected segments allow it.
   void trim_stream(const TrimRequest& request, TrimCallback callback, TimePoint now);
-
-  /// Deletes the recorded segments of `name` up to `last_generation`, whatever the policies. A
-  /// broadcast that still runs goes on being recorded.
-  void delete_recordings(const StreamName& name, uint64_t last_generation, DeleteCallback callback,
-                         TimePoint now);
 
   void handle_trim(const Caller& caller, const pb::ApplyTrim& request, TimePoint now);
 

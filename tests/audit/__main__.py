@@ -65,6 +65,10 @@ def parse_arguments() -> argparse.Namespace:
         help="`local` also stops and bans the streams, and revokes their clients' tokens",
     )
     parser.add_argument(
+        "--deletions", action="store_true",
+        help="as --moderated, and `local` also deletes recordings and searches the disks for them",
+    )
+    parser.add_argument(
         "--udp", action="store_true",
         help="`local` and `load` replace most clients by the library on QUIC, WHIP and WHEP",
     )
@@ -137,7 +141,7 @@ def run_local_command(arguments: argparse.Namespace) -> None:
         run_local_audit(
             relays, output, seed, arguments.streams, arguments.duration_s, arguments.failed,
             environment, arguments.directed, arguments.moderated, arguments.udp,
-            [Fault(**json.loads(line)) for line in fault_lines],
+            [Fault(**json.loads(line)) for line in fault_lines], arguments.deletions,
         )
 
 

@@ -70,6 +70,8 @@ def check_final_replay(history: History) -> Iterator[Violation]:
     final_fetches = (fetch for fetch in history.fetches if fetch["is_final"])
     frames = {(session, index) for f in final_fetches for session, index, _ in f["frames"]}
     for session in history.sessions.values():
+        if session.epoch and history.may_be_deleted(session.epoch[0]):
+            continue
         if (time := session.complete_acknowledgement_time) < math.inf:
             indexes = [i for i in range(len(session.send_times)) if (session.id, i) not in frames]
             if indexes:

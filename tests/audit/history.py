@@ -115,10 +115,18 @@ class History:
         self.event_pages: list[Event] = []
         # The confirmed stops, bans and revocations.
         self.moderations: list[Event] = []
+        self.deletions: list[Event] = []
+        # The ranges of generations that a deletion, confirmed or not, can have covered.
+        self.deletable_ranges: list[list[int]] = []
+        self.disk_contents: list[Event] = []
         self.idle_intervals: list[Event] = []
         self.end_time = 0.0
         for event in events:
             self.add_event(event)
+        self.confirmation_times = {
+            key: time for key, time in self.confirmation_times.items()
+            if not self.may_be_deleted(key[0])
+        }
         self.accepted_sessions = [s for s in self.sessions.values() if s.accept_time < math.inf]
         for session in self.sessions.values():
             higher = (s for s in self.accepted_sessions if s.is_higher_than(session))
@@ -142,6 +150,13 @@ class History:
             self.moderations.append(event)
         elif kind == "event_page":
             self.event_pages.append(event)
+        elif kind == "deletion_request":
+            self.deletable_ranges.append(event["generations"])
+        elif kind == "deletion":
+            self.deletions.append(event)
+            self.deletable_ranges[-1] = event["generations"]
+        elif kind == "disk_content":
+            self.disk_contents.append(event)
         elif kind == "lag":
             self.lags.append(event)
         elif kind == "durable_segments":
@@ -207,6 +222,9 @@ class History:
         elif kind == "acknowledgement":
             self.acknowledgement_times.setdefault(get_key(event["key"]), time)
             self.confirmation_times.setdefault(get_key(event["key"]), time)
+
+    def may_be_deleted(self, generation: int) -> bool:
+        return any(first <= generation <= last for first, last in self.deletable_ranges)
 
     def was_sent(self, session: int, index: int) -> bool:
         return session in self.sessions and 0 <= index < len(self.sessions[session].send_times)

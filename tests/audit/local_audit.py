@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 from pathlib import Path
 
+from .deletion import delete_recordings, inspect_disks
 from .injector import inject_faults
 from .local_cluster import wait_until_healthy
 from .moderation import run_moderated_workload
@@ -16,10 +17,11 @@ def run_local_audit(
     relays: list[RelayProcess], directory: Path, seed: int, stream_numbers: list[int],
     duration_s: float, failed_site: str, environment: str = "loopback", is_directed: bool = False,
     is_moderated: bool = False, uses_udp: bool = False, faults: list[Fault] | None = None,
+    deletes_recordings: bool = False,
 ) -> None:
     """Write the records to `directory`. The final replay runs while `failed_site` is down.
 
-    `faults` replaces the schedule of `seed`.
+    `faults` replaces the schedule of `seed`. `deletes_recordings` implies `is_moderated`.
     """
     deployment = relays[0].deployment
     faults = faults or generate_schedule(deployment, seed, duration_s, environment)
@@ -29,12 +31,16 @@ def run_local_audit(
         injections = [pool.submit(inject_faults, relay, faults) for relay in relays]
         workload = (deployment, directory, stream_numbers, duration_s)
         asyncio.run(
-            run_moderated_workload(*workload) if is_moderated
+            run_moderated_workload(*workload, delete_recordings) if deletes_recordings
+            else run_moderated_workload(*workload) if is_moderated
             else run_workload(*workload, fault_times, uses_udp)
         )
         for injection in injections:
             injection.result()
     wait_until_healthy(relays)
+    if deletes_recordings:
+        disks = {relay.node.name: relay.data_directory for relay in relays}
+        asyncio.run(inspect_disks(deployment, directory, stream_numbers, disks))
     for relay in relays:
         if relay.node.site == failed_site:
             relay.stop_relay()

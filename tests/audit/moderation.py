@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import json
 import time
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any
 
@@ -68,13 +69,17 @@ async def moderate_stream(stream: StreamContext) -> None:
 
 
 async def run_moderated_workload(
-    deployment: Deployment, directory: Path, stream_numbers: list[int], duration_s: float
+    deployment: Deployment, directory: Path, stream_numbers: list[int], duration_s: float,
+    run_backend: Callable[[StreamContext, float], Coroutine[None, None, None]] | None = None,
 ) -> None:
+    """`run_backend` gets each recorded stream, with tokens that are never revoked."""
     streams = [create_stream(deployment, directory, n, RECORD_SUFFIX) for n in stream_numbers]
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(duration_s), asyncio.TaskGroup() as tasks:
             tasks.create_task(record_lag(streams))
             for stream in streams:
+                if run_backend and stream.is_recorded:
+                    tasks.create_task(run_backend(dataclasses.replace(stream), duration_s))
                 stream.deployment = dataclasses.replace(deployment, claims={"uid": stream.name})
                 # Starting a process for each refused attempt would overload the machine.
                 protocols = stream.publisher_protocols

@@ -34,11 +34,12 @@ class ReplayClient:
         control_type: int,
         fields: bytes,
         receive_reply: Callable[[native.NativeConnection], Awaitable[Reply]],
+        attempt_count: int = SAMPLE_ATTEMPT_COUNT,
     ) -> tuple[Reply | None, list[str]]:
         """Try several edges. Return the reply, if any, and the errors before it."""
         errors: list[str] = []
         request = encode_field(1, self.stream.name.encode()) + fields
-        for _ in range(FINAL_ATTEMPT_COUNT if self.is_final else SAMPLE_ATTEMPT_COUNT):
+        for _ in range(FINAL_ATTEMPT_COUNT if self.is_final else attempt_count):
             edge, carrier = self.edges.choose_edge(), self.stream.choose_carrier("native")
             try:
                 async with native.connect_native(edge, carrier, SILENCE_TIMEOUT_S) as connection:
@@ -61,10 +62,14 @@ class ReplayClient:
         )
         return keys or []
 
-    async def fetch_segment(self, key: SegmentKey) -> None:
+    async def fetch_segment(
+        self, key: SegmentKey, attempt_count: int = SAMPLE_ATTEMPT_COUNT
+    ) -> None:
         start_time = time.monotonic()
         fields = encode_field(2, native.encode_triple(key)) + encode_field(3, self.token)
-        content, errors = await self.send_request(native.FETCH, fields, receive_segment)
+        content, errors = await self.send_request(
+            native.FETCH, fields, receive_segment, attempt_count
+        )
         self.stream.recorder.write_event(
             "fetch", start_time=start_time, is_final=self.is_final, key=key, errors=errors,
             digest=content and compute_digest(content),

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from .check_broadcast_ends import check_broadcast_ends
 from .check_decode_only import check_decode_only_frames
+from .check_deletions import check_deletions
 from .check_durability import check_durability, check_final_replay
 from .check_edge_lists import check_edge_lists
 from .check_events import check_events
@@ -58,6 +59,7 @@ def check_history(
     yield from check_exclusivity(history)
     yield from check_durability(history)
     yield from check_events(history)
+    yield from check_deletions(history)
     yield from check_playlists(history)
     if is_complete:
         yield from check_final_replay(history)
@@ -97,6 +99,9 @@ def count_events(history: History) -> collections.Counter[str]:
     counts["acknowledged_segments"] = len(history.acknowledgement_times)
     counts["confirmed_segments"] = len(history.confirmation_times)
     counts.update(f"confirmed/{request['action']}" for request in history.moderations)
+    for deletion in history.deletions:
+        counts["deletions/erased" if deletion["is_erased"] else "deletions/pending"] += 1
+    counts["generations_on_disks"] = sum(len(c["generations"]) for c in history.disk_contents)
     counts["stop_notices"] = sum(len(viewer.stop_notices) for viewer in history.viewers.values())
     for page in history.event_pages:
         counts.update(f"events/{page['reader']}/{event['type']}" for event in page["events"])

@@ -520,3 +520,24 @@ def test_event_rules(live_types: str, final_types: str, expected_rules: set[str]
         Session(1, "native", "tcp", "a", "start", 0.0, 1.0, epoch=[7, 10, 1, 0], send_times=[5.0])
     ]
     assert {violation.rule for violation in check_events(history)} == expected_rules
+
+
+@pytest.mark.parametrize(
+    "generations, reply_time, expected_rules",
+    [
+        ([2, 2], 19.0, set()),
+        ([0, 1], 20.5, {"erased_segment_on_disk"}),
+        (
+            [1, 1], 19.0,
+            {"deleted_segment_listed", "deleted_segment_fetched", "erased_segment_on_disk"},
+        ),
+    ],
+)
+def test_deletion_rules(
+    generations: list[int], reply_time: float, expected_rules: set[str]
+) -> None:
+    assert find_rules(
+        insert_event("deletion_request", 18, generations=generations),
+        insert_event("deletion", reply_time, generations=generations, is_erased=True),
+        insert_event("disk_content", 22, node="ingest", generations=[1]),
+    ) == {f"deletion/{rule}" for rule in expected_rules}

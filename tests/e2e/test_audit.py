@@ -80,6 +80,22 @@ def test_stops_bans_and_revocations_hold_under_random_faults(
         assert counts[name] > 0, f"the run has no {name}: {counts}"
 
 
+def test_deletions_hold_under_random_faults(zephyr_binary, dedicated_cores, tmp_path):
+    with local_cluster.run_local_cluster(zephyr_binary, tmp_path, SEED) as relays:
+        local_audit.run_local_audit(
+            relays, tmp_path, SEED, [0, 2, 3, 4], 50, FAILED_SITE, deletes_recordings=True
+        )
+
+    result = report.check_directory(tmp_path, checks_timing=True, is_complete=True)
+    assert not result.violations
+    counts = result.measurements.counts
+    for name in (
+        "deletions/erased", "deletions/pending", "generations_on_disks", "confirmed_segments",
+        "fetched_segments/final", "faults/stale_disk",
+    ):
+        assert counts[name] > 0, f"the run has no {name}: {counts}"
+
+
 def test_viewers_follow_a_takeover_after_missing_its_first_keyframe(
     zephyr_binary, dedicated_cores, tmp_path
 ):

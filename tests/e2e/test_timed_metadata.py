@@ -1,10 +1,13 @@
 """Timed metadata from RTMP publishers and the control API, to viewers and replays."""
 
 import base64
+import itertools
 import json
 import re
+import statistics
 import struct
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -127,3 +130,48 @@ def test_posted_items_reach_viewers_and_the_replay_once(
         assert {status for status, _ in replies} == {200, 429}
     publisher.terminate()
     wait_until(lambda: read_replay_items() == dict(enumerate(texts, start=1)))
+
+
+def test_items_arrive_once_and_in_order_through_faults(
+    start_cluster, start_process, wait_until, dedicated_cores, tmp_path
+):
+    """The video gap is below the 4 s that keyframes repeat. `pytest -s` shows the delays."""
+    clip = encode_clip(tmp_path / "clip.flv", "testsrc2", "160x90", duration_s=90)
+    cluster = start_cluster("small")
+    url = cluster.create_publish_url("lon", STREAM)
+    start_process([*FFMPEG, "-re", "-i", clip, "-c", "copy", "-f", "flv", url])
+    viewer = FlvViewer(cluster, "sin", STREAM)
+    viewer.read_video_frames(1)
+    client = ControlClient(cluster.get_node("lon")["admin_url"])
+    faults = {
+        40: {"type": "fail_link", "sites": ["sin", "lon"]},
+        80: {"type": "partition", "sides": [["sin"], ["cgk", "fra", "lon"]]},
+        88: {"type": "heal", "sides": [["sin"], ["cgk", "fra", "lon"]]},
+        140: {"type": "kill_site", "site": "cgk"},
+    }
+    item_count, send_times, arrivals = 180, [], []
+
+    def read_items():
+        while not arrivals or arrivals[-1][0] < item_count - 1:
+            offset = len(viewer.data)
+            viewer.read_tag()
+            if match := re.search(rb"onTimedMetadata.*item-(\d+)", viewer.data[offset:], re.DOTALL):
+                arrivals.append((int(match[1]), time.monotonic()))
+
+    with ThreadPoolExecutor() as executor:
+        reader = executor.submit(read_items)
+        for index in range(item_count):
+            if index in faults:
+                cluster.apply_fault(**faults[index])
+            send_times.append(time.monotonic())
+            body = {"name": "gift", "data": f"item-{index}", "id": str(index)}
+            wait_until(lambda: client.send_request("POST", TARGET, body)[0] == 200)
+            time.sleep(0.1)
+        reader.result()
+
+    assert [index for index, _ in arrivals] == list(range(item_count))
+    assert b"onGap" in viewer.data
+    delays = [arrival_time - send_times[index] for index, arrival_time in arrivals]
+    for first, end in itertools.pairwise([0, *faults, item_count]):
+        part = delays[first:end]
+        print(f"items from {first}: median {statistics.median(part):.3f} s, max {max(part):.3f} s")

@@ -23,7 +23,8 @@ void run_fuzz_input(ByteSpan input) {
   for (Bytes file :
        {to_bytes(input), frame_journal_body(input, {}), frame_journal_body(frames_body, {})}) {
     JournaledSegments segments;
-    for (const JournalRecord& record : scan_journal_file(SharedBytes(std::move(file)), 0).records) {
+    for (const auto& [record, offset, size_bytes] :
+         scan_journal_file(SharedBytes(std::move(file)), 0).records) {
       apply_journal_record(record, segments);
       const JournalScan scan = scan_journal_file(SharedBytes(encode_journal_record(record, {})), 0);
       require_property(scan.records.size() == 1 && scan.damaged_bytes == 0,
@@ -35,7 +36,7 @@ void run_fuzz_input(ByteSpan input) {
   ByteWriter(damaged_file).write_bytes(encode_journal_record(JournalRelease{}, position));
   const JournalScan scan = scan_journal_file(SharedBytes(std::move(damaged_file)), position.salt);
   require_property(
-      !scan.records.empty() && std::holds_alternative<JournalRelease>(scan.records.back()),
+      !scan.records.empty() && std::holds_alternative<JournalRelease>(scan.records.back().record),
       "a journal record parses after any damage");
 
   Bytes slot = storage::encode_ledger({});

@@ -118,6 +118,20 @@ TEST_F(JournalDirectoryTest, DeletedFileLeavesItsSegmentsWithMissingFrames) {
   EXPECT_THAT(restore_frame_counts(), ElementsAre(Pair(0, 0), Pair(1, 1)));
 }
 
+TEST_F(JournalDirectoryTest, ErasesTheFramesOfOneBroadcastWithoutDamage) {
+  JournalFrames record = create_record(5, 0);
+  record.file.key.id.generation = record.file.epoch.generation = 2;
+  const std::string payload(100, 'x');
+  record.frames[0].payload = SharedBytes(to_bytes(to_byte_span(payload)));
+  ASSERT_TRUE(journal->append_frames({{record, create_record(0, 0)}}));
+  journal->release_segment(record.file.key.id);
+  ASSERT_TRUE(read_file(list_files().at(0)).contains(payload));
+  ASSERT_TRUE(journal->erase_frames(name, 2, 2));
+  EXPECT_FALSE(read_file(list_files().at(0)).contains(payload));
+  EXPECT_THAT(restore_frame_counts(), ElementsAre(Pair(0, 1)));
+  EXPECT_THAT(journal_damage->get_descriptions(), IsEmpty());
+}
+
 TEST_F(JournalDirectoryTest, RecordInsideAPayloadIsIgnored) {
   append_frame(0, 0);
   const std::filesystem::path path = list_files().at(0);

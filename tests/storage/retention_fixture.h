@@ -65,10 +65,11 @@ class RetentionTest : public testing::Test {
     cluster->run_for(10s);
   }
 
-  Result<void> delete_recordings(size_t site, uint64_t last_generation = UINT64_MAX) {
-    std::optional<Result<void>> result;
+  Result<RecordingsDeleted> delete_recordings(size_t site, uint64_t last_generation = UINT64_MAX,
+                                              uint64_t first_generation = 0) {
+    std::optional<Result<RecordingsDeleted>> result;
     cluster->get_node(site).storage->delete_recordings(
-        name, last_generation, [&](const Result<void>& value, TimePoint) { result = value; },
+        {name, first_generation, last_generation, [&](const auto& value) { result = value; }},
         cluster->now);
     while (!result) {
       cluster->run_for(100ms);

@@ -293,8 +293,11 @@ TEST_F(RetentionTest, DeletionOnRequestErasesEveryCopyWhateverThePolicies) {
   for (const SegmentId& id : ids) {
     EXPECT_THAT(cluster->find_holders(id), IsEmpty());
   }
-  const SegmentId next_id = record_segment(1, 129);
-  EXPECT_THAT(list_ids(), ElementsAre(next_id));
+  // The rest of the running broadcast is not recorded.
+  const SegmentId next_id = cluster->upload_segment(1, name, 129, 1000);
+  cluster->run_for(1s);
+  EXPECT_THAT(cluster->find_holders(next_id), IsEmpty());
+  EXPECT_THAT(list_ids(), IsEmpty());
 }
 
 TEST_F(RetentionTest, DeletionOnRequestSucceedsOnlyOnceEveryNodeHasDeletedItsRecoveredRecordings) {
@@ -308,14 +311,11 @@ TEST_F(RetentionTest, DeletionOnRequestSucceedsOnlyOnceEveryNodeHasDeletedItsRec
              {{name.get_id(), 0}, {}}, {{name.get_id(), 1}, {}}, {later_id, {}}}});
   }
   cluster->kill_node(5);
-  const Result<void> result = delete_recordings(2, /*last_generation=*/1);
-  ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message,
-              HasSubstr("confirmed by " +
-                        cluster->topology.format_node(StorageCluster::get_node_id(5)) + ";"));
+  EXPECT_THAT(delete_recordings(2, /*last_generation=*/1).value().pending_nodes,
+              ElementsAre(cluster->topology.format_node(StorageCluster::get_node_id(5))));
   EXPECT_THAT(list_ids(), IsEmpty());
   cluster->start_node(5);
-  ASSERT_TRUE(delete_recordings(2, /*last_generation=*/1));
+  EXPECT_THAT(delete_recordings(2, /*last_generation=*/1).value().pending_nodes, IsEmpty());
   for (const size_t site : sites) {
     EXPECT_THAT(cluster->get_node(site).spool.get_snapshot().recovered_segments,
                 ElementsAre(testing::Key(later_id)));
@@ -326,7 +326,7 @@ TEST_F(RetentionTest, DeletionOnRequestFailsWithoutAQuorum) {
   start_cluster();
   const SegmentId id = record_segment(0, 0);
   set_members_isolated(true);
-  const Result<void> result = delete_recordings(0);
+  const auto result = delete_recordings(0);
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, HasSubstr("no quorum"));
   set_members_isolated(false);
@@ -386,8 +386,7 @@ TEST_F(RetentionTest, ListingThatHasReadTheCatalogBeforeATrimStatesNoLoss) {
   // The request ends only after the delayed confirmation of site 1.
   bool is_deleted = false;
   cluster->get_node(2).storage->delete_recordings(
-      name, UINT64_MAX,
-      [&](const Result<void>& result, TimePoint) { is_deleted = result.has_value(); },
+      {.name = name, .callback = [&](const auto& result) { is_deleted = result.has_value(); }},
       cluster->now);
   cluster->run_for(1200ms);
   ASSERT_THAT(cluster->find_holders(id), IsEmpty());
@@ -421,13 +420,15 @@ TEST(TrimPointCacheTest, KeepsTheHighestPointsOfTheLastTrimmedStreamsOnDisk) {
   for (const auto& [text, index] :
        {std::pair{"first", 5U}, {"second", 1}, {"first", 3}, {"third", 2}}) {
     const StreamName name = make_stream_name(text);
-    storage::TrimPointCache(metadata, 2).record_trim_point(name, {name.get_id(), 1, 7, index});
+    storage::TrimPointCache(metadata, 2)
+        .record_deletions(name, {{name.get_id(), 1, 7, index}, {index + 1}});
     metadata.complete_operations({});
   }
   const storage::TrimPointCache cache(metadata, 2);
-  EXPECT_EQ(cache.find_trim_point("first").value().index, 5);
-  EXPECT_FALSE(cache.find_trim_point("second"));
-  EXPECT_EQ(cache.find_trim_point("third").value().index, 2);
+  EXPECT_EQ(cache.find_deletions("first")->trim_point.index, 5);
+  EXPECT_THAT(cache.find_deletions("first")->generations, ElementsAre(4, 6));
+  EXPECT_FALSE(cache.find_deletions("second"));
+  EXPECT_EQ(cache.find_deletions("third")->trim_point.index, 2);
   EXPECT_EQ(metadata.get_snapshot().size(), 2);
 }
 

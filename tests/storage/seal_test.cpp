@@ -393,8 +393,7 @@ TEST_F(SealTest, StoreForgetsTheSealOfADeletedBroadcast) {
   stop_session(0);
   cluster.run_for(1s);
   ASSERT_EQ(count_seals(), 1);
-  cluster.get_node(1).storage->delete_recordings(
-      name, 1, [](const Result<void>&, TimePoint) {}, cluster.now);
+  cluster.get_node(1).storage->delete_recordings({name, 0, 1, [](const auto&) {}}, cluster.now);
   cluster.run_for(5s);
   EXPECT_EQ(count_seals(), 0);
 }

@@ -108,7 +108,7 @@ TEST_F(SpoolDirectoryTest, DeletesTheRecoveredRecordingsOfOneStreamUpToAGenerati
   other_file.name = make_stream_name("r1.a-b2");
   ASSERT_TRUE(write_file(other_file, bytes));
   std::optional<Result<void>> outcome;
-  spool->delete_recovered(name, 2,
+  spool->erase_broadcasts(name, 0, 2,
                           [&](const Result<void>& result, TimePoint) { outcome = result; });
   wait_until([&] { return outcome.has_value(); });
   EXPECT_TRUE(outcome.value());

@@ -241,7 +241,7 @@ void start_playback(HttpExchange& exchange, const std::vector<std::string>& capt
     return;
   }
   exchange.retain_state(viewer);
-  exchange.start_streaming("video/x-flv");
+  exchange.start_streaming("video/x-flv", {});
 }
 
 }  // namespace

@@ -26,21 +26,28 @@ struct Conversion {
   bool is_chromium = false;
   /// hls.js reads the channel layout only from the first ADTS header after a discontinuity.
   bool has_fixed_channel_layout = false;
+  /// No credential is needed, and `plan` is that of the URL.
+  bool is_public = false;
+  Duration cache_lifetime{};
 };
 
+/// A shared cache must not store a response that depends on the `User-Agent`.
+std::string format_cache_control(const Conversion& conversion, const StoredFrames& segments) {
+  const bool is_public = conversion.is_public && conversion.type != HlsMediaType::initialization &&
+                         std::ranges::none_of(segments, [](const auto& segment) {
+                           return has_multichannel_aac(segment.second);
+                         });
+  return fmt::format("{}, max-age={}, immutable, must-revalidate", is_public ? "public" : "private",
+                     conversion.cache_lifetime / 1s);
+}
+
 Result<Bytes> mux_initialization(const Conversion& conversion, const StoredFrames& segments) {
-  std::vector<MediaFrame> frames;
-  for (const Track track : all_tracks) {
-    if (const auto& plan = conversion.plan.tracks[track]) {
-      Result<MediaFrame> frame = find_source_frame(segments.at(plan->source), track);
-      if (!frame) {
-        return std::unexpected(frame.error());
-      }
-      frames.push_back(std::move(*frame));
-    }
+  Result<std::vector<MediaFrame>> frames = find_source_frames(conversion.plan, segments);
+  if (!frames) {
+    return std::unexpected(frames.error());
   }
-  declare_aac_layouts_in_band(frames, /*is_transport_stream=*/false, conversion.is_chromium);
-  return mux_mp4_initialization(frames, conversion.is_chromium);
+  declare_aac_layouts_in_band(*frames, /*is_transport_stream=*/false, conversion.is_chromium);
+  return mux_mp4_initialization(*frames, conversion.is_chromium);
 }
 
 Result<Bytes> mux_segment(const Conversion& conversion, const StoredFrames& segments) {
@@ -67,7 +74,7 @@ HttpResponse create_media_response(const Conversion& conversion, const StoredSeg
   return {.content_type = conversion.type == HlsMediaType::transport_stream_segment ? "video/mp2t"
                                                                                     : "video/mp4",
           .body = SharedBytes(std::move(*body)),
-          .headers = {{"Cache-Control", "private, max-age=3600, immutable"}}};
+          .headers = {{"Cache-Control", format_cache_control(conversion, *frames)}}};
 }
 
 /// Fetches stored segments one after another, and converts them. Its reservation covers the fetched
@@ -90,8 +97,12 @@ class MediaRequest final : public HlsRequest {
     }
     const std::string user_agent = get_user_agent();
     const bool is_chromium = user_agent.contains("Chrome/");
-    conversion_ = {type, std::move(*plan), is_chromium,
-                   !is_chromium && is_browser_user_agent(user_agent)};
+    conversion_ = {type,
+                   std::move(*plan),
+                   is_chromium,
+                   !is_chromium && is_browser_user_agent(user_agent),
+                   worker_.get_authorizer().is_replay_public(),
+                   worker_.get_config().replay_cache_lifetime};
     enqueue_fetches();
   }
 
@@ -134,10 +145,8 @@ class MediaRequest final : public HlsRequest {
 
   void fetch_next_segment() {
     const SegmentId& id = ids_[segments_.size()];
-    // An incomplete segment has the same codec configurations.
-    const bool accepts_incomplete = !conversion_.plan.is_joined_segment(id) ||
-                                    std::ranges::count(conversion_.plan.incomplete_ids, id) > 0;
-    fetch_segment(id, accepts_incomplete, std::bind_front(&MediaRequest::handle_segment, this, id));
+    fetch_segment(id, conversion_.plan.accepts_incomplete(id),
+                  std::bind_front(&MediaRequest::handle_segment, this, id));
   }
 
   bool try_hold_bytes(size_t size_bytes) {
@@ -198,6 +207,7 @@ class MediaRequest final : public HlsRequest {
   bool try_replace_absent_segments(const SegmentsListed& listing) {
     HlsSegmentPlan& plan = conversion_.plan;
     const HlsSegmentPlan previous_plan = plan;
+    conversion_.is_public = false;
     const bool plays_mp3 = conversion_.type == HlsMediaType::transport_stream_segment ||
                            parse_hls_player(get_user_agent()).plays_mp3_from_mp4;
     replace_absent_segments({.timeline = listing.timeline,

@@ -10,7 +10,9 @@
 namespace zephyr {
 
 /// Returns the initialization segment of one track for each result of `find_source_frame`.
-Bytes mux_mp4_initialization(std::span<const MediaFrame> source_frames, bool is_chromium = false);
+/// `duration` is that of all fragments of a file, and 0 for a playlist.
+Bytes mux_mp4_initialization(std::span<const MediaFrame> source_frames, bool is_chromium = false,
+                             Duration duration = {});
 
 /// Returns the media segment. H.264 and HEVC keyframes carry their parameter sets, for players that
 /// read only the first initialization segment. Fails above `max_hls_segment_bytes`.

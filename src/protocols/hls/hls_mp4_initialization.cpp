@@ -161,7 +161,8 @@ void write_track(Mp4BoxWriter& writer, const MediaFrame& frame, bool is_chromium
 
 }  // namespace
 
-Bytes mux_mp4_initialization(std::span<const MediaFrame> source_frames, bool is_chromium) {
+Bytes mux_mp4_initialization(std::span<const MediaFrame> source_frames, bool is_chromium,
+                             Duration duration) {
   Bytes output;
   Mp4BoxWriter writer(output);
   writer.write_box("ftyp", [&] {
@@ -184,6 +185,10 @@ Bytes mux_mp4_initialization(std::span<const MediaFrame> source_frames, bool is_
       writer.write_box("trak", [&] { write_track(writer, frame, is_chromium); });
     }
     writer.write_box("mvex", [&] {
+      if (duration != 0s) {
+        writer.write_full_box("mehd", 1, 0,
+                              [&] { writer.write_uint<8>(duration * mp4_timescale / 1s); });
+      }
       for (const MediaFrame& frame : source_frames) {
         writer.write_full_box("trex", 0, 0, [&] {
           writer.write_uint<4>(get_mp4_track_id(frame.track));

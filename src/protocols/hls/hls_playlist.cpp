@@ -69,13 +69,14 @@ class PlaylistWriter {
     text_.reserve(recording.timeline.size() * (typical_entry_bytes + query_.size()));
   }
 
-  void append_entry(const JoinedEntry& entry, std::span<const TimelineEntry> segments) {
+  void append_entry(const HlsEntry& entry, std::span<const TimelineEntry> segments) {
     if (entry.is_open && recording_.is_running) {
       return;
     }
     const TrackSources sources = select_sources(entry, recording_.generations, options_);
     const bool is_first = text_.empty();
     if (is_first) {
+      clip_start_offset_ = recording_.clip.start - entry.start_offset;
       first_sequence_number_ = entry.sequence_numbers[options_.format.target_index];
       first_discontinuity_number_ = entry.discontinuity_number;
     } else if (entry.discontinuity_number != discontinuity_number_) {
@@ -125,7 +126,9 @@ class PlaylistWriter {
     // A running playlist has no type, because the type EVENT forbids the removal of entries.
     header += is_reloaded ? "" : "#EXT-X-PLAYLIST-TYPE:VOD\n";
     // hls.js loads nothing if it is to start in a gap.
-    header += fmt::format("#EXT-X-START:TIME-OFFSET={}\n", to_seconds(leading_gap_duration_));
+    header += fmt::format("#EXT-X-START:TIME-OFFSET={}{}\n",
+                          to_seconds(std::max(leading_gap_duration_, clip_start_offset_)),
+                          clip_start_offset_ > leading_gap_duration_ ? ",PRECISE=YES" : "");
     text_.insert(0, header);
     if (omits_audio_codec_ && !recording_.is_running) {
       text_ += options_.format.is_transport_stream
@@ -148,13 +151,15 @@ class PlaylistWriter {
     return codec == Codec::mp3 && !options_.player.plays_mp3_from_mp4;
   }
 
-  void append_slices(HlsSegmentPlan& plan, const JoinedEntry& entry, bool is_gap) {
+  void append_slices(HlsSegmentPlan& plan, const HlsEntry& entry, bool is_gap) {
     const int64_t slice_count = count_slices(entry.numbered_duration, target_);
     Duration start_offset{};
     for (int64_t remaining_count = slice_count; remaining_count-- > 0;) {
       const Duration end_offset = entry.duration - remaining_count * target_;
-      if (slice_count > 1) {
-        plan.slice = {start_offset, remaining_count > 0 ? std::optional(end_offset) : std::nullopt};
+      if (slice_count > 1 || entry.ends_clip) {
+        plan.slice = {start_offset, remaining_count > 0 || entry.ends_clip
+                                        ? std::optional(end_offset)
+                                        : std::nullopt};
       }
       text_ += is_gap ? "#EXT-X-GAP\n" : "";
       append_segment(plan, end_offset - std::exchange(start_offset, end_offset));
@@ -203,6 +208,8 @@ class PlaylistWriter {
   Duration max_duration_{};
   bool has_media_ = false;
   Duration leading_gap_duration_{};
+  /// In the first entry.
+  Duration clip_start_offset_{};
   bool omits_audio_codec_ = false;
   /// Of the last entry.
   uint64_t discontinuity_number_ = 0;

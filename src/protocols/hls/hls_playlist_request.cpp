@@ -1,7 +1,6 @@
 #include "protocols/hls/hls_playlist_request.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <ranges>
@@ -10,6 +9,7 @@
 #include "protocols/hls/hls_playlist.h"
 #include "protocols/hls/hls_segment_builder.h"
 #include "protocols/hls/hls_transport_stream.h"
+#include "protocols/hls/replay_selection.h"
 #include "wire/replay_cursor.h"
 
 namespace zephyr {
@@ -32,17 +32,15 @@ struct PlaylistInput {
   /// The request carried a token, not `grant`.
   bool is_grant_new = false;
   /// The parameters of the URL.
-  std::optional<uint64_t> generation;
+  std::string selection_query;
   std::optional<HlsFormat> format;
   bool allows_partial = false;
 };
 
 /// Players reload the URL that they were redirected to, also after their token has expired.
 HttpResponse make_redirect(const PlaylistInput& input, const HlsPlaylistOptions& options) {
-  std::string location = "index.m3u8?format_pin=" + encode_hls_format(options.format);
-  if (input.generation) {
-    location += fmt::format("&generation={}", *input.generation);
-  }
+  std::string location =
+      "index.m3u8?format_pin=" + encode_hls_format(options.format) + input.selection_query;
   if (const std::string query = options.format_query(); !query.empty()) {
     location += "&" + query;
   }
@@ -52,6 +50,7 @@ HttpResponse make_redirect(const PlaylistInput& input, const HlsPlaylistOptions&
 HttpResponse create_playlist_response(const PlaylistInput& input) {
   HlsRecording recording = input.recording;
   recording.timeline = input.timeline;
+  recording.is_running = recording.is_running && !has_clip_ended(recording);
   const Result<HlsFormat> format =
       input.format ? *input.format : select_hls_format(recording, input.player);
   if (!format) {
@@ -63,13 +62,27 @@ HttpResponse create_playlist_response(const PlaylistInput& input) {
   if (text->empty()) {
     return make_error_response(
         HttpStatus::not_found,
-        {fmt::format("stream {} has no complete segment{}", input.name.get_text(),
+        {fmt::format("stream {} has no complete segment{}{}", input.name.get_text(),
+                     recording.clip.start == 0s
+                         ? ""
+                         : fmt::format(" from {} s on", to_seconds(recording.clip.start)),
                      recording.is_running ? " yet; retry later" : "")});
   }
   if (recording.is_running && (!input.format || input.is_grant_new)) {
     return make_redirect(input, options);
   }
   return {.content_type = "application/vnd.apple.mpegurl", .body = {text, to_byte_span(*text)}};
+}
+
+/// Of the entries that `has_listed_broadcast`.
+uint64_t find_first_generation(const SegmentsListed& listing) {
+  uint64_t generation = UINT64_MAX;
+  for (const TimelineEntry& entry : listing.timeline) {
+    if (entry.info.id.generation < generation && has_listed_broadcast(listing, entry)) {
+      generation = entry.info.id.generation;
+    }
+  }
+  return generation;
 }
 
 /// False also if `bytes` is invalid.
@@ -95,16 +108,12 @@ class PlaylistRequest final : public HlsRequest {
 
  private:
   Result<void> parse_parameters() {
-    generations_ = find_grant_generations().value_or(GenerationRange{});
-    if (const auto text = find_parameter("generation")) {
-      uint64_t generation = 0;
-      if (!absl::SimpleAtoi(*text, &generation)) {
-        return make_error("the query parameter \"generation\" must be an integer");
-      }
-      generation_ = generation;
-      generations_ = {std::max(generations_.first, generation),
-                      std::min(generations_.last, generation)};
+    const Result<ReplaySelection> selection = parse_replay_selection(
+        exchange_.get_request().target(), find_grant_generations().value_or(GenerationRange{}));
+    if (!selection) {
+      return std::unexpected(selection.error());
     }
+    selection_ = *selection;
     if (const auto text = find_parameter("format_pin")) {
       format_ = parse_hls_format(name_.get_id(), *text);
       if (!format_) {
@@ -117,33 +126,28 @@ class PlaylistRequest final : public HlsRequest {
   void request_listing() { list_segments(std::bind_front(&PlaylistRequest::handle_listing, this)); }
 
   void handle_listing(SegmentsListed listing) {
-    if (!listing.segments) {
-      send_uncached(make_error_response(HttpStatus::service_unavailable, listing.segments.error()));
+    if (const auto error =
+            find_listing_error(listing, selection_.generations, format_.has_value())) {
+      send_uncached(make_error_response(HttpStatus::service_unavailable, *error));
       return;
     }
     const auto is_selected = [this](const SegmentId& id) {
-      return generations_.contains(id.generation);
+      return selection_.generations.contains(id.generation);
     };
-    // ffmpeg would skip the unavailable segments and exit with 0. A reload keeps them listed.
-    if (listing.unavailability && !allows_partial_ &&
-        (listing.is_order_provisional ||
-         (!format_ && std::ranges::any_of(listing.missing_segments, is_selected)))) {
-      send_uncached(make_error_response(HttpStatus::service_unavailable, *listing.unavailability));
-      return;
-    }
     is_listing_partial_ = listing.is_partial || listing.is_order_provisional;
     lost_segment_count_ = std::ranges::count_if(listing.timeline, [&](const TimelineEntry& entry) {
       return entry.state == SegmentState::lost && is_selected(entry.info.id);
     });
     const bool has_entry = std::ranges::any_of(listing.timeline, [&](const TimelineEntry& entry) {
-      return is_selected(entry.info.id) && (format_ || has_media(entry));
+      return is_selected(entry.info.id) &&
+             (format_ ? has_listed_broadcast(listing, entry) : has_media(entry));
     });
     if (!has_entry) {
       const bool is_lost = lost_segment_count_ > 0;
       send_uncached(make_error_response(
           is_lost ? HttpStatus::gone : HttpStatus::not_found,
-          {is_lost ? fmt::format("the recording of stream {} has been lost", name_.get_text())
-                   : fmt::format("stream {} has no recording", name_.get_text())}));
+          is_lost ? Error{fmt::format("the recording of stream {} has been lost", name_.get_text())}
+                  : describe_absence({})));
     } else if (!player_.seeks_in_mp4 && !format_ && !std::exchange(has_probed_audio_, true) &&
                select_probed_segments(listing.timeline)) {
       probe_next_segment();
@@ -159,7 +163,7 @@ class PlaylistRequest final : public HlsRequest {
     for (const TimelineEntry& entry : std::views::reverse(timeline)) {
       const SegmentInfo& segment = entry.info;
       const TrackInfo audio = segment.media_info ? segment.media_info->audio : TrackInfo{};
-      if (has_media(entry) && generations_.contains(segment.id.generation) &&
+      if (has_media(entry) && selection_.generations.contains(segment.id.generation) &&
           (audio.codec == Codec::aac || audio.codec == Codec::opus) &&
           configurations.size() < max_probed_configuration_count &&
           configurations.emplace(audio.codec, audio.record_checksum).second) {
@@ -198,12 +202,12 @@ class PlaylistRequest final : public HlsRequest {
   }
 
   /// Only a playlist that selects no generations continues with a later broadcast.
-  [[nodiscard]] bool is_running(const SegmentsListed& listing) const {
-    if (generations_.last == GenerationRange().last) {
+  [[nodiscard]] bool has_running_broadcast(const SegmentsListed& listing) const {
+    if (selection_.generations.last == GenerationRange().last) {
       return !listing.is_finished;
     }
     return std::ranges::any_of(listing.broadcasts, [this](const BroadcastInfo& broadcast) {
-      return generations_.contains(broadcast.generation) && !broadcast.is_finished;
+      return selection_.generations.contains(broadcast.generation) && !broadcast.is_finished;
     });
   }
 
@@ -211,7 +215,8 @@ class PlaylistRequest final : public HlsRequest {
     GenerationRange generations{UINT64_MAX, 0};
     Duration duration{};
     for (const TimelineEntry& entry : timeline) {
-      if (const uint64_t generation = entry.info.id.generation; generations_.contains(generation)) {
+      if (const uint64_t generation = entry.info.id.generation;
+          selection_.generations.contains(generation)) {
         generations = {std::min(generations.first, generation),
                        std::max(generations.last, generation)};
         duration += entry.info.duration;
@@ -223,12 +228,17 @@ class PlaylistRequest final : public HlsRequest {
   void send_playlist(SegmentsListed listing) {
     std::optional<ReplayCursor> cursor = parse_replay_cursor(name_.get_id(), listing.trim_cursor);
     if (!cursor) {
-      send_uncached(make_error_response(
-          HttpStatus::service_unavailable,
-          {fmt::format("this edge cannot read the replay cursor of stream {}; use an edge of the "
-                       "newest version",
-                       name_.get_text())}));
+      send_uncached(
+          make_error_response(HttpStatus::service_unavailable, describe_unreadable_cursor()));
       return;
+    }
+    const bool is_running = has_running_broadcast(listing);
+    GenerationRange listed_generations = selection_.generations;
+    if (format_ || is_running) {
+      // Entries can leave such a playlist only from the front.
+      listed_generations.first = std::max(listed_generations.first, find_first_generation(listing));
+    } else {
+      remove_deleted_broadcasts(listing);
     }
     // A grant is never renewed, or its holder could keep access for ever.
     const bool has_grant = find_grant_generations().has_value();
@@ -246,12 +256,13 @@ class PlaylistRequest final : public HlsRequest {
         PlaylistInput{.name = name_,
                       .timeline = std::move(listing.timeline),
                       .recording = {.trimmed_state = std::move(trimmed_state),
-                                    .generations = generations_,
-                                    .is_running = is_running(listing)},
+                                    .generations = listed_generations,
+                                    .is_running = is_running,
+                                    .clip = selection_.clip},
                       .player = player_,
                       .grant = std::move(grant),
                       .is_grant_new = is_grant_new,
-                      .generation = generation_,
+                      .selection_query = selection_.format_query(),
                       .format = format_,
                       .allows_partial = allows_partial_});
     if (segment_count <= max_inline_segment_count) {
@@ -264,19 +275,12 @@ class PlaylistRequest final : public HlsRequest {
 
   void send_uncached(HttpResponse response) {
     response.headers.emplace_back("Cache-Control", "no-cache");
-    if (lost_segment_count_ > 0) {
-      response.headers.emplace_back("Zephyr-Lost-Segments", std::to_string(lost_segment_count_));
-    }
-    if (is_listing_partial_) {
-      response.headers.emplace_back("Zephyr-Partial-Listing", "true");
-    }
+    add_loss_headers(lost_segment_count_, is_listing_partial_, response.headers);
     send_response(response);
   }
 
   HlsPlayer player_;
-  /// Those that both the grant and `generation_` allow.
-  GenerationRange generations_;
-  std::optional<uint64_t> generation_;
+  ReplaySelection selection_;
   std::optional<HlsFormat> format_;
   std::vector<SegmentId> unprobed_ids_;
   bool has_probed_audio_ = false;

@@ -5,6 +5,14 @@
 namespace zephyr {
 namespace {
 
+/// A clip skips this much of its start rather than begin one entry earlier.
+constexpr Duration clip_start_tolerance = 100ms;
+
+bool is_in_clip(const ClipRange& clip, Duration start_offset, Duration end_offset) {
+  return start_offset < clip.end && (start_offset >= clip.start || end_offset >= clip.end ||
+                                     end_offset > clip.start + clip_start_tolerance);
+}
+
 auto find_entry(std::span<const TimelineEntry> timeline, const SegmentId& id) {
   return std::ranges::find(timeline, id, [](const TimelineEntry& entry) { return entry.info.id; });
 }
@@ -39,14 +47,27 @@ void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
   const uint64_t trimmed_count = state.segment_count;
   // The previous entry as it was visited, and as the timeline has ended it.
   std::optional<std::pair<JoinedEntry, JoinedEntry>> unspaced_entry;
-  const auto visit_if_selected = [&](JoinedEntry entry) {
+  Duration next_offset{};
+  const auto visit_if_selected = [&](JoinedEntry joined_entry) {
+    HlsEntry entry{std::move(joined_entry)};
     if (const auto previous = std::exchange(unspaced_entry, std::nullopt);
         previous && !entry.segment_start_times.empty()) {
       entry.start_times.audio = std::min(entry.start_times.audio, previous->first.end_times.audio);
       entry.duration += std::max(previous->second.duration - previous->first.duration, Duration());
     }
-    if (entry.first_position >= trimmed_count &&
-        recording.generations.contains(entry.first_id.generation)) {
+    if (entry.first_position < trimmed_count ||
+        !recording.generations.contains(entry.first_id.generation)) {
+      return;
+    }
+    entry.start_offset = std::exchange(next_offset, next_offset + entry.duration);
+    if (is_in_clip(recording.clip, entry.start_offset, next_offset)) {
+      if (next_offset >= recording.clip.end) {
+        entry.ends_clip = true;
+        // A shorter part could lack one of the tracks.
+        entry.duration = std::min(
+            entry.duration, std::max(recording.clip.end - entry.start_offset, max_track_skew));
+        entry.numbered_duration = entry.duration;
+      }
       visit(entry,
             recording.timeline.subspan(entry.first_position - trimmed_count,
                                        std::max<size_t>(entry.segment_start_times.size(), 1)));
@@ -75,10 +96,21 @@ void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
       recording.generations.last == GenerationRange().last) {
     JoinedEntry entry = close_part(state, selection);
     entry.is_open = true;
-    visit_if_selected(entry);
+    visit_if_selected(std::move(entry));
   } else if (was_selected) {
     visit_if_selected(finish_timeline(std::move(state), selection));
   }
+}
+
+bool has_clip_ended(const HlsRecording& recording) {
+  bool has_ended = false;
+  if (recording.clip.end != ClipRange().end) {
+    visit_hls_entries(recording, AudioSelection::all,
+                      [&](const HlsEntry& entry, auto /*segments*/) {
+                        has_ended |= entry.ends_clip && !entry.is_open;
+                      });
+  }
+  return has_ended;
 }
 
 void replace_absent_segments(const HlsRecording& recording, Codec excluded_codec,

@@ -8,6 +8,14 @@
 
 namespace zephyr {
 
+/// Times since the start of the first entry of the selected broadcasts.
+struct ClipRange {
+  Duration start{};
+  Duration end = Duration::max();
+
+  bool operator==(const ClipRange&) const = default;
+};
+
 /// The committed facts that a playlist is a function of.
 struct HlsRecording {
   /// The whole stream, since entries outside `generations` also advance times and numbers.
@@ -18,13 +26,21 @@ struct HlsRecording {
   GenerationRange generations;
   /// One of those broadcasts has no seal.
   bool is_running = false;
+  ClipRange clip;
 };
 
 /// False for a segment that is lost or deleted.
 bool has_media(const TimelineEntry& entry);
 
+struct HlsEntry : JoinedEntry {
+  /// Comparable with a `ClipRange`.
+  Duration start_offset{};
+  /// The clip ends in this entry, whose `duration` is cut accordingly.
+  bool ends_clip = false;
+};
+
 /// Gets an entry and its stored segments.
-using HlsEntryVisitor = std::function<void(const JoinedEntry&, std::span<const TimelineEntry>)>;
+using HlsEntryVisitor = std::function<void(const HlsEntry&, std::span<const TimelineEntry>)>;
 
 /// Which entry has the spacing between two parts, so that a later part changes no earlier entry.
 enum class PartSpacing : uint8_t {
@@ -36,9 +52,12 @@ enum class PartSpacing : uint8_t {
   between_broadcasts,
 };
 
-/// Visits the entries of `recording.generations` in order, except one that is partly trimmed.
+/// Visits the entries of `recording.generations` in its clip, except one that is partly trimmed.
 void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
                        const HlsEntryVisitor& visit, PartSpacing spacing = PartSpacing::leading);
+
+/// True if the clip of `recording` ends in an entry that cannot change.
+bool has_clip_ended(const HlsRecording& recording);
 
 /// A URL outlasts the references and the sources that it names. This removes the references of
 /// `plan` if one has no media in `recording`. It replaces each such source by the nearest one that

@@ -1,5 +1,7 @@
 #include "protocols/hls/hls_request.h"
 
+#include <fmt/format.h>
+
 #include "protocols/http/http_admission.h"
 #include "protocols/http/url_query.h"
 
@@ -7,6 +9,15 @@ namespace zephyr {
 
 HttpResponse make_error_response(HttpStatus status, const Error& error) {
   return make_text_response(status, error.message + "\n");
+}
+
+void add_loss_headers(size_t lost_segment_count, bool is_listing_partial, HttpHeaders& headers) {
+  if (lost_segment_count > 0) {
+    headers.emplace_back("Zephyr-Lost-Segments", std::to_string(lost_segment_count));
+  }
+  if (is_listing_partial) {
+    headers.emplace_back("Zephyr-Partial-Listing", "true");
+  }
 }
 
 HlsRequest::HlsRequest(HttpExchange& exchange, StreamName name, BackgroundResponder& responder)
@@ -48,6 +59,31 @@ void HlsRequest::list_segments(std::function<void(SegmentsListed)> callback) {
   queue_entry_.reset();
   queue_entry_ = worker_.list_segments(&exchange_.get_connection(), name_, std::move(callback),
                                        allows_partial_);
+}
+
+std::optional<Error> HlsRequest::find_listing_error(const SegmentsListed& listing,
+                                                    const GenerationRange& generations,
+                                                    bool is_reloaded) const {
+  if (!listing.segments) {
+    return listing.segments.error();
+  }
+  const auto is_selected = [&](const SegmentId& id) { return generations.contains(id.generation); };
+  const bool is_affected =
+      listing.is_order_provisional ||
+      (!is_reloaded && std::ranges::any_of(listing.missing_segments, is_selected));
+  return is_affected && !allows_partial_ ? listing.unavailability : std::nullopt;
+}
+
+Error HlsRequest::describe_unreadable_cursor() const {
+  return {fmt::format(
+      "this edge cannot read the replay cursor of stream {}; use an edge of the newest version",
+      name_.get_text())};
+}
+
+Error HlsRequest::describe_absence(const ClipRange& clip) const {
+  return {
+      fmt::format("stream {} has no recording{}", name_.get_text(),
+                  clip.start == 0s ? "" : fmt::format(" from {} s on", to_seconds(clip.start)))};
 }
 
 void HlsRequest::fetch_segment(const SegmentId& id, bool accepts_incomplete,

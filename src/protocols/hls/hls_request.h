@@ -1,11 +1,14 @@
 #pragma once
 
 #include "edge/worker.h"
+#include "protocols/hls/hls_recording.h"
 #include "protocols/http/background_responder.h"
 
 namespace zephyr {
 
 HttpResponse make_error_response(HttpStatus status, const Error& error);
+
+void add_loss_headers(size_t lost_segment_count, bool is_listing_partial, HttpHeaders& headers);
 
 /// One HTTP request for a part of a recording. The exchange owns it.
 class HlsRequest {
@@ -37,6 +40,15 @@ class HlsRequest {
   /// Replaces any reservation by that of the listing. The listing is an error unless it is proven
   /// complete, or the URL has `partial=1`.
   void list_segments(std::function<void(SegmentsListed)> callback);
+
+  /// Returns why `listing` cannot be served for `generations`. A playlist that `is_reloaded` keeps
+  /// unavailable segments listed; ffmpeg would skip them in any other, and exit with 0.
+  [[nodiscard]] std::optional<Error> find_listing_error(const SegmentsListed& listing,
+                                                        const GenerationRange& generations,
+                                                        bool is_reloaded = false) const;
+  [[nodiscard]] Error describe_unreadable_cursor() const;
+  /// For a recording that has no entry in `clip`.
+  [[nodiscard]] Error describe_absence(const ClipRange& clip) const;
 
   void fetch_segment(const SegmentId& id, bool accepts_incomplete,
                      std::function<void(Result<SharedBytes>)> callback);

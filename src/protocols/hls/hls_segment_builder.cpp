@@ -503,6 +503,21 @@ Result<MediaFrame> find_source_frame(std::span<const MediaFrame> frames, Track t
   return *source;
 }
 
+Result<std::vector<MediaFrame>> find_source_frames(const HlsSegmentPlan& plan,
+                                                   const StoredFrames& segments) {
+  std::vector<MediaFrame> frames;
+  for (const Track track : all_tracks) {
+    if (const auto& track_plan = plan.tracks[track]) {
+      Result<MediaFrame> frame = find_source_frame(segments.at(track_plan->source), track);
+      if (!frame) {
+        return std::unexpected(frame.error());
+      }
+      frames.push_back(std::move(*frame));
+    }
+  }
+  return frames;
+}
+
 Result<TrackMap<HlsTrack>> build_hls_tracks(const HlsSegmentPlan& plan,
                                             const StoredFrames& segments,
                                             bool has_fixed_audio_configuration,

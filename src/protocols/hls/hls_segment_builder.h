@@ -33,6 +33,10 @@ Result<StoredFrames> parse_stored_segments(const StoredSegments& segments);
 /// keyframe, or the middle audio frame. Fails if there is none in a codec that HLS carries.
 Result<MediaFrame> find_source_frame(std::span<const MediaFrame> frames, Track track);
 
+/// Returns that frame for each track of `plan`.
+Result<std::vector<MediaFrame>> find_source_frames(const HlsSegmentPlan& plan,
+                                                   const StoredFrames& segments);
+
 /// Moves the frames of `plan` to the playlist's timeline, and makes each track cover its interval,
 /// because a player stalls or skips where one track has no frame. Silence fills a pause of the
 /// audio. The last picture stays during a pause of the video, and a keyframe is repeated only where

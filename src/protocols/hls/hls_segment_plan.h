@@ -57,6 +57,10 @@ struct HlsSegmentPlan {
 
   /// True for a segment that the plan cannot do without, unlike a reference or another source.
   [[nodiscard]] bool is_joined_segment(const SegmentId& id) const;
+  /// An incomplete segment has the same codec configurations, so it can be any source.
+  [[nodiscard]] bool accepts_incomplete(const SegmentId& id) const {
+    return !is_joined_segment(id) || std::ranges::count(incomplete_ids, id) > 0;
+  }
   /// Returns the joined segments in order, then the references and the sources.
   [[nodiscard]] std::vector<SegmentId> list_segment_ids() const;
 

@@ -127,12 +127,15 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     }
   }
 
-  void start_streaming(const std::string& content_type) override {
+  void start_streaming(const std::string& content_type, const HttpHeaders& headers) override {
     http::response<http::empty_body> header(HttpStatus::ok, request_.version());
     header.keep_alive(false);
     header.set(http::field::cache_control, "no-store");
     // Otherwise nginx forwards the body only in full buffers.
     header.set("X-Accel-Buffering", "no");
+    for (const auto& [name, value] : headers) {
+      header.set(name, value);
+    }
     send_header(header, content_type);
     state_ = State::streaming;
     input_ = std::string();

@@ -48,7 +48,7 @@ class HttpExchange {
 
   /// Sends a 200 header whose body is whatever the connection writes until it closes. An expiry
   /// of a timer that the caller sets afterwards closes it.
-  virtual void start_streaming(const std::string& content_type) = 0;
+  virtual void start_streaming(const std::string& content_type, const HttpHeaders& headers) = 0;
 
   /// Sends a 101 response, and passes the connection's later input and events to `handler`. The
   /// connection's timer restarts with the handshake timeout. Call it during the route's handler.

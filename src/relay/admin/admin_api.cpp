@@ -3,6 +3,7 @@
 #include "edge/exception_guard.h"
 #include "relay/admin/admin_json.h"
 #include "relay/admin/metadata_api.h"
+#include "relay/admin/recordings_api.h"
 #include "relay/admin/topology_api.h"
 
 namespace zephyr {
@@ -52,6 +53,11 @@ void AdminApi::set_handlers(AdminRouter& router) {
     segment_lists_.handle_request(request.get_stream_name(), respond, now,
                                   request.fields.at("partial") == 1);
   });
+  set_handler("listBroadcasts", [this](const auto& request, const auto& respond, TimePoint now) {
+    segment_lists_.handle_request(request.get_stream_name(), respond, now,
+                                  request.fields.at("partial") == 1, describe_broadcasts);
+  });
+  set_handler("deleteRecordings", std::bind_front(request_deletion, std::ref(core_)));
 }
 
 json AdminApi::describe_node() const {

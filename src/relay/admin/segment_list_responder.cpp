@@ -18,8 +18,8 @@ void append_id(std::string& list, const SegmentId& id) {
                  list.empty() ? "" : ",", id.generation, id.start_nonce, id.index);
 }
 
-/// Writes the text directly, because a JSON tree takes ten times the memory and the time.
-AdminResponse create_response(const SegmentsListed& event, bool allows_partial) {
+AdminResponse create_response(const SegmentsListed& event, bool allows_partial,
+                              SegmentListResponder::Formatter format) {
   // The list is in id order, so it needs no committed positions.
   const bool has_unavailable_segment =
       event.unavailability && !(event.is_order_provisional && event.missing_segments.empty());
@@ -27,6 +27,14 @@ AdminResponse create_response(const SegmentsListed& event, bool allows_partial) 
     return make_error_response(
         503, event.segments ? event.unavailability->message : event.segments.error().message);
   }
+  return format(event, event.is_partial || has_unavailable_segment);
+}
+
+}  // namespace
+
+// Writes the text directly, because a JSON tree takes ten times the memory and the time.
+AdminResponse SegmentListResponder::describe_segments(const SegmentsListed& event,
+                                                      bool is_partial) {
   std::string durable_list;
   std::string single_region_list;
   for (const SegmentInfo& segment : *event.segments) {
@@ -45,14 +53,12 @@ AdminResponse create_response(const SegmentsListed& event, bool allows_partial) 
               "\n",
               durable_list, single_region_list,
               lost_list.empty() ? "" : fmt::format(R"(,"lost_segments":[{}])", lost_list),
-              event.is_partial || has_unavailable_segment ? R"(,"is_partial":true)" : "")};
+              is_partial ? R"(,"is_partial":true)" : "")};
 }
 
-}  // namespace
-
 void SegmentListResponder::handle_request(const StreamName& name, AdminResponder respond,
-                                          TimePoint now, bool allows_partial) {
-  start_listing({name, std::move(respond), now, allows_partial});
+                                          TimePoint now, bool allows_partial, Formatter format) {
+  start_listing({name, std::move(respond), now, allows_partial, format});
 }
 
 void SegmentListResponder::handle_listing(SegmentsListed event) {
@@ -62,7 +68,7 @@ void SegmentListResponder::handle_listing(SegmentsListed event) {
   }
   if (event.required_segment_count == 0) {
     boost::asio::post(thread_, [request = std::move(request), event = std::move(event)] {
-      request.respond(create_response(event, request.allows_partial));
+      request.respond(create_response(event, request.allows_partial, request.format));
     });
   } else if (waiting_long_requests_.size() < max_waiting_long_requests) {
     request.is_long = true;

@@ -10,18 +10,25 @@
 
 namespace zephyr {
 
-/// Answers `GET /v1/streams/STREAM/segments`. Its functions run on the control thread, which only
-/// passes listings on: long ones are read one at a time, and all are formatted on another thread.
+/// Answers the admin requests that need the listing of a stream. Its functions run on the control
+/// thread, which only passes listings on: long ones are read one at a time, and all are formatted
+/// on another thread.
 class SegmentListResponder {
  public:
   using CommandSender = std::function<void(const ListSegments& command, TimePoint now)>;
+
+  /// Gets a listing that has its segments.
+  using Formatter = AdminResponse (*)(const SegmentsListed& listing, bool is_partial);
+
+  /// The reply to `GET /v1/streams/STREAM/segments`.
+  static AdminResponse describe_segments(const SegmentsListed& event, bool is_partial);
 
   /// Request ids start at `first_request`. `send_command` may call `handle_listing`.
   SegmentListResponder(RequestId first_request, CommandSender send_command)
       : send_command_(std::move(send_command)), next_request_(std::to_underlying(first_request)) {}
 
   void handle_request(const StreamName& name, AdminResponder respond, TimePoint now,
-                      bool allows_partial = false);
+                      bool allows_partial = false, Formatter format = describe_segments);
   void handle_listing(SegmentsListed event);
 
  private:
@@ -30,6 +37,7 @@ class SegmentListResponder {
     AdminResponder respond;
     TimePoint arrival_time;
     bool allows_partial = false;
+    Formatter format = nullptr;
     bool is_long = false;
   };
 

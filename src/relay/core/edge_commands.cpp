@@ -84,20 +84,25 @@ void NodeCore::execute_command(WorkerIndex worker, const RequestTicket& command,
 }
 
 void NodeCore::execute_command(WorkerIndex worker, const ClaimStream& command, TimePoint now) {
+  const Result<storage::RegionLimit> regions = storage_.select_region_limit(command.options);
+  PublishOptions options = command.options;
+  options.regions = regions.value_or(storage::RegionLimit());
   if (PublisherEntry* const publisher = publishers_.find_publisher(command.publisher)) {
-    publisher->options = command.options;
+    publisher->options = std::move(options);
   } else {
-    publishers_.add_publisher(command.publisher, {worker, command.name, command.options});
+    publishers_.add_publisher(command.publisher, {worker, command.name, std::move(options)});
   }
-  if (ingest_ids_.try_reserve_ids(command.publisher, command.name)) {
+  if (regions && ingest_ids_.try_reserve_ids(command.publisher, command.name)) {
     sessions_.claim_stream(command, now);
     return;
   }
   sessions_.close_publisher({command.publisher}, now);
-  handle_publisher_closed({command.publisher, CloseReason::unavailable,
-                           "this edge ingests another stream whose name has the same id; "
-                           "connect to another edge, or choose another name"},
-                          now);
+  handle_publisher_closed(
+      regions ? PublisherClosed{command.publisher, CloseReason::unavailable,
+                                "this edge ingests another stream whose name has the same id; "
+                                "connect to another edge, or choose another name"}
+              : PublisherClosed{command.publisher, CloseReason::rejected, regions.error().message},
+      now);
 }
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, PublishFrame& command, TimePoint now) {

@@ -110,6 +110,9 @@ class NodeCore final : BackboneListener,
   /// See the functions of `StorageClient`.
   [[nodiscard]] bool has_pending_segments() const { return storage_.has_pending_segments(); }
   [[nodiscard]] bool has_queued_recordings() const { return storage_.has_queued_recordings(); }
+  void delete_recordings(DeleteRecordings request) {
+    storage_.delete_recordings(std::move(request));
+  }
   void abandon_pending_segments() { storage_.abandon_pending_segments(); }
 
   /// The registrars have recovered and the node reaches a quorum.

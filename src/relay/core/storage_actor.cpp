@@ -159,6 +159,10 @@ void StorageActor::execute_command(const FetchSegment& command, TimePoint now) {
   storage_.fetch_segment(command, now);
 }
 
+void StorageActor::execute_command(DeleteRecordings& command, TimePoint now) {
+  storage_.delete_recordings(std::move(command), now);
+}
+
 void StorageActor::execute_command(const CancelRequest& command, TimePoint /*now*/) {
   storage_.cancel_request(command.request);
 }

@@ -67,6 +67,7 @@ class StorageActor final : StorageListener, KeyValueStore {
   void execute_command(const AbandonSegments& command, TimePoint now);
   void execute_command(const ListSegments& command, TimePoint now);
   void execute_command(const FetchSegment& command, TimePoint now);
+  void execute_command(DeleteRecordings& command, TimePoint now);
   void execute_command(const CancelRequest& command, TimePoint now);
   void execute_command(const ReceivedMessage& command, TimePoint now);
   void execute_command(NetworkSnapshot& command, TimePoint now);

@@ -29,6 +29,11 @@ class StorageClient {
   /// For the driver, which runs it on any one thread.
   [[nodiscard]] StorageActor& get_actor() const { return *actor_; }
 
+  [[nodiscard]] Result<storage::RegionLimit> select_region_limit(
+      const PublishOptions& options) const {
+    return storage::select_region_limit(config_, router_.get_topology(), options);
+  }
+  /// `options.regions` is the result of `select_region_limit`.
   RecordingMode start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                                 const PublishOptions& options);
   /// Call the five functions below only for a publisher that is recorded.
@@ -53,6 +58,7 @@ class StorageClient {
   void list_segments(const ListSegments& request);
   void fetch_segment(const FetchSegment& request);
   void cancel_request(const CancelRequest& request) { queue_command(request); }
+  void delete_recordings(DeleteRecordings request) { queue_command(std::move(request)); }
   void handle_message(NodeId source, ByteSpan payload);
   void handle_network_change();
   /// Passes on a local registrar's record, from which listings tell whether a broadcast runs.

@@ -70,7 +70,7 @@ using StorageCommand =
     std::variant<StartRecording, PublishFrame, HoldFrame, ResolveHeldFrames, SpoolUnclaimedFrame,
                  FinishUnclaimedFrames, UploadSegment, StopRecording, AbandonSegments, ListSegments,
                  FetchSegment, CancelRequest, ReceivedMessage, NetworkSnapshot, MetadataCompletion,
-                 QueuePosition, SessionRecordChanged, BroadcastFact>;
+                 QueuePosition, SessionRecordChanged, BroadcastFact, DeleteRecordings>;
 
 struct SegmentOutcomeReported {
   StreamName name;

@@ -23,6 +23,8 @@ void encode_broadcast(uint64_t generation, const Broadcast& broadcast,
   encode_nodes(broadcast.unverified_holders, output->mutable_unverified_holders());
   output->set_fence(std::to_underlying(broadcast.fence));
   output->set_is_sealed(broadcast.is_sealed);
+  output->mutable_regions()->Add(broadcast.regions.begin(), broadcast.regions.end());
+  output->set_is_deleted(broadcast.is_deleted);
   encode_key(broadcast.last_id, output->mutable_last_id());
 }
 
@@ -30,9 +32,11 @@ Broadcast decode_broadcast(StreamId stream, const catalog_pb::Broadcast& broadca
   return {.start_time = decode_duration(broadcast.start_time_us()),
           .end_time = decode_duration(broadcast.end_time_us()),
           .nodes = decode_nodes(broadcast.nodes()),
+          .regions = {broadcast.regions().begin(), broadcast.regions().end()},
           .unverified_holders = decode_nodes(broadcast.unverified_holders()),
           .fence = Ballot{broadcast.fence()},
           .is_sealed = broadcast.is_sealed(),
+          .is_deleted = broadcast.is_deleted(),
           .last_id = decode_point(stream, broadcast.last_id())};
 }
 

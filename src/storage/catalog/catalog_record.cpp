@@ -53,9 +53,11 @@ void Broadcast::merge_broadcast(const Broadcast& other) {
   }
   end_time = std::max(end_time, other.end_time);
   nodes.insert_all(other.nodes);
+  merge_region_limit(regions, other.regions);
   unverified_holders.insert_all(other.unverified_holders);
   fence = std::max(fence, other.fence);
   is_sealed |= other.is_sealed;
+  is_deleted |= other.is_deleted;
   last_id = std::max(last_id, other.last_id);
 }
 
@@ -113,8 +115,27 @@ void CatalogRecord::erase_compacted_values() {
   broadcasts.erase(broadcasts.begin(), broadcasts.lower_bound(compaction_point.generation));
 }
 
+void CatalogRecord::merge_deletions(const Deletions& deletions) {
+  trim_point = std::max(trim_point, deletions.trim_point);
+  for (const uint64_t generation : deletions.generations) {
+    if (generation >= trim_point.generation) {
+      broadcasts[generation].is_deleted = true;
+    }
+  }
+}
+
+const RegionLimit& CatalogRecord::get_region_limit(uint64_t generation) const {
+  const auto broadcast = broadcasts.find(generation);
+  return broadcast == broadcasts.end() ? no_region_limit : broadcast->second.regions;
+}
+
+bool CatalogRecord::is_broadcast_deleted(uint64_t generation) const {
+  const auto broadcast = broadcasts.find(generation);
+  return broadcast != broadcasts.end() && broadcast->second.is_deleted;
+}
+
 bool CatalogRecord::is_trimmed(const SegmentId& id) const {
-  return get_complete_id(id) < trim_point;
+  return get_complete_id(id) < trim_point || is_broadcast_deleted(id.generation);
 }
 
 const CatalogEntry* CatalogRecord::find_entry(const SegmentId& id) const {

@@ -3,7 +3,8 @@
 #include <absl/container/btree_map.h>
 
 #include "base/media_info.h"
-#include "storage/extent.h"
+#include "storage/deletion/deletions.h"
+#include "storage/region_limit.h"
 
 namespace zephyr::storage {
 
@@ -52,12 +53,15 @@ struct Broadcast {
   Duration end_time{};
   /// The ingest nodes, and the stores that they have chosen.
   HolderSet nodes;
+  RegionLimit regions;
   /// Stores that an extent index names without saying which segments they have.
   HolderSet unverified_holders;
   /// A promise for every id of the generation.
   Ballot fence{};
   /// No session of the generation runs or can resume.
   bool is_sealed = false;
+  /// On request, with all its segments, also later ones. Its entries stay until a trim.
+  bool is_deleted = false;
   /// The highest id of an entry, apart from incomplete ids.
   SegmentId last_id;
 
@@ -122,7 +126,11 @@ struct CatalogRecord : CatalogHead {
   absl::btree_map<uint64_t, Broadcast> broadcasts;
 
   void merge_record(const CatalogRecord& other);
+  void merge_deletions(const Deletions& deletions);
 
+  [[nodiscard]] const RegionLimit& get_region_limit(uint64_t generation) const;
+  [[nodiscard]] bool is_broadcast_deleted(uint64_t generation) const;
+  /// `id` is below the trim point, or its broadcast is deleted.
   [[nodiscard]] bool is_trimmed(const SegmentId& id) const;
   /// Null if `id` is trimmed or has no entry.
   [[nodiscard]] const CatalogEntry* find_entry(const SegmentId& id) const;

@@ -72,6 +72,10 @@ ExtentBatch scan_held_extents(RecordStore& records, const ShardFilter& filter,
         if (try_add_summary(key, id) &&
             std::ranges::find_first_of(part.holders, holders) != part.holders.end()) {
           batch.extents.push_back(read_scanned_extent(records, *name, summary.head, id));
+          // It says whether the entries are deleted.
+          records.read_part(key,
+                            {PartKind::broadcast, get_first_id(key.stream, id.first.generation)},
+                            batch.extents.back().record);
         }
         return !batch.next;
       });

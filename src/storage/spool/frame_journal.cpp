@@ -2,8 +2,8 @@
 
 namespace zephyr::storage {
 
-FrameJournal::FrameJournal(SpoolDisk& disk, TimerQueue& timers)
-    : disk_(disk), timers_(timers), restored_segments_(disk.read_journal()) {
+FrameJournal::FrameJournal(SpoolDisk& disk, TimerQueue& timers, const DeletionFence& fence)
+    : disk_(disk), timers_(timers), fence_(fence), restored_segments_(disk.read_journal()) {
   for (const auto& [id, segment] : restored_segments_) {
     entries_[id] = {.record = {segment.file}, .is_written = true};
   }
@@ -11,6 +11,9 @@ FrameJournal::FrameJournal(SpoolDisk& disk, TimerQueue& timers)
 
 void FrameJournal::append_frames(const SpoolFile& session, const SegmentId& id,
                                  const SegmentBuilder& segment, TimePoint now) {
+  if (fence_.contains(session.name.get_text(), id)) {
+    return;
+  }
   const auto [entry, is_new] = entries_.try_emplace(id);
   JournalFrames& record = entry->second.record;
   if (is_new) {
@@ -29,6 +32,16 @@ void FrameJournal::append_frames(const SpoolFile& session, const SegmentId& id,
 void FrameJournal::release_segment(const SegmentId& id) {
   if (const auto entry = entries_.extract(id); entry && entry.mapped().is_written) {
     disk_.release_journaled_segment(id);
+  }
+}
+
+void FrameJournal::release_deleted_segments(StreamId stream) {
+  for (auto entry = entries_.lower_bound({stream});
+       entry != entries_.end() && entry->first.stream == stream;) {
+    if (const SpoolFile file = (entry++)->second.record.file;
+        fence_.contains(file.name.get_text(), file.key.id)) {
+      release_segment(file.key.id);
+    }
   }
 }
 

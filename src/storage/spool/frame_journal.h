@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/metrics.h"
+#include "storage/deletion/deletions.h"
 #include "storage/spool/spool_disk.h"
 #include "storage/timer_queue.h"
 
@@ -12,7 +13,7 @@ class FrameJournal {
  public:
   static constexpr Duration sync_interval = 200ms;
 
-  FrameJournal(SpoolDisk& disk, TimerQueue& timers);
+  FrameJournal(SpoolDisk& disk, TimerQueue& timers, const DeletionFence& fence);
 
   /// What earlier boots have left. Each needs `release_segment`. Call it once.
   [[nodiscard]] JournaledSegments take_restored_segments() { return std::move(restored_segments_); }
@@ -23,6 +24,7 @@ class FrameJournal {
                      TimePoint now);
   /// Ignores an unknown `id`.
   void release_segment(const SegmentId& id);
+  void release_deleted_segments(StreamId stream);
 
   void collect_metrics(MetricsSink& sink) const;
 
@@ -38,6 +40,7 @@ class FrameJournal {
 
   SpoolDisk& disk_;
   TimerQueue& timers_;
+  const DeletionFence& fence_;
   JournaledSegments restored_segments_;
   std::map<SegmentId, Entry> entries_;
   /// A write is scheduled or in progress, so a slow disk gets larger ones.

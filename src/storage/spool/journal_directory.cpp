@@ -15,7 +15,7 @@ constexpr size_t journal_block_bytes = 4096;
 /// An unreadable block is returned as zeros.
 SharedBytes read_journal_file(const std::filesystem::path& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  Bytes bytes(std::filesystem::file_size(path));
+  Bytes bytes(std::max<off_t>(lseek(file.get_value(), 0, SEEK_END), 0));
   for (size_t offset = 0; offset < bytes.size(); offset += journal_block_bytes) {
     std::ignore =
         pread(file.get_value(), &bytes[offset],
@@ -46,10 +46,11 @@ JournaledSegments JournalDirectory::restore_segments(DamageReport& damage_report
   bool has_damaged_tail = false;
   for (auto& [number, file] : files_) {
     const JournalScan scan = scan_journal_file(read_journal_file(get_path(number)), file.salt);
-    for (const JournalRecord& record : scan.records) {
+    for (const auto& [record, offset, size_bytes] : scan.records) {
       apply_journal_record(record, segments);
       if (const auto* frames = std::get_if<JournalFrames>(&record)) {
         file.segment_ids.insert(frames->file.key.id);
+        file.streams.insert(frames->file.key.id.stream);
       } else if (std::holds_alternative<JournalCheckpoint>(record)) {
         checkpoint_file_number_ = number;
         has_damaged_tail = false;
@@ -110,16 +111,12 @@ Result<void> JournalDirectory::write_checkpoint() {
 }
 
 Result<void> JournalDirectory::sync_file() {
-  const std::filesystem::path path = get_path(last_file_number_);
-  const Bytes header =
-      encode_journal_record(JournalHeader{end_position_.offset}, {end_position_.salt});
-  const Result<void> result = fdatasync(file_.get_value()) == 0
-                                  ? write_at_offset(file_, path, header, 0)
-                                  : make_file_error("sync", path);
-  if (!result) {
-    file_ = FileDescriptor();
+  if (fdatasync(file_.get_value()) == 0) {
+    return {};
   }
-  return result;
+  const auto error = make_file_error("sync", get_path(last_file_number_));
+  file_ = FileDescriptor();
+  return error;
 }
 
 Result<void> JournalDirectory::append_frames(std::span<const JournalFrames> records) {
@@ -129,7 +126,9 @@ Result<void> JournalDirectory::append_frames(std::span<const JournalFrames> reco
   Result<void> result = open_file();
   for (const JournalFrames& record : records) {
     if (result) {
-      files_.at(last_file_number_).segment_ids.insert(record.file.key.id);
+      File& file = files_.at(last_file_number_);
+      file.segment_ids.insert(record.file.key.id);
+      file.streams.insert(record.file.key.id.stream);
       result = write_record(record);
     }
   }
@@ -142,8 +141,11 @@ Result<void> JournalDirectory::append_frames(std::span<const JournalFrames> reco
     segments_[record.file.key.id] = {record.file, record.first_frame_index + record.frames.size(),
                                      record.duration};
   }
-  // The checkpoint follows the sync, so that it never lists the frames of a torn write.
-  return write_checkpoint();
+  // Both follow the sync, so that they never cover a torn write.
+  const Bytes header =
+      encode_journal_record(JournalHeader{end_position_.offset}, {end_position_.salt});
+  result = write_at_offset(file_, get_path(last_file_number_), header, 0);
+  return result ? write_checkpoint() : result;
 }
 
 void JournalDirectory::release_segment(const SegmentId& id) {
@@ -155,6 +157,41 @@ void JournalDirectory::release_segment(const SegmentId& id) {
     std::ignore = write_record(JournalRelease{id});
   }
   delete_unused_files();
+}
+
+Result<void> JournalDirectory::erase_frames(const StreamName& name, uint64_t first_generation,
+                                            uint64_t last_generation) {
+  for (const auto& [number, file] : files_) {
+    if (!file.streams.contains(name.get_id())) {
+      continue;
+    }
+    // The releases must be durable first, or the next boot would report the frames as missing.
+    if (file_.is_open()) {
+      std::ignore = sync_file();
+    }
+    const std::filesystem::path path = get_path(number);
+    const FileDescriptor descriptor(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+    if (!descriptor.is_open()) {
+      return make_file_error("open", path);
+    }
+    for (const auto& [record, offset, size_bytes] :
+         scan_journal_file(read_journal_file(path), file.salt).records) {
+      const auto* frames = std::get_if<JournalFrames>(&record);
+      if (frames == nullptr || frames->file.name != name ||
+          frames->file.key.id.generation < first_generation ||
+          frames->file.key.id.generation > last_generation) {
+        continue;
+      }
+      const Bytes padding = encode_journal_record(JournalPadding{size_bytes}, {file.salt, offset});
+      if (Result<void> result = write_at_offset(descriptor, path, padding, offset); !result) {
+        return result;
+      }
+    }
+    if (fdatasync(descriptor.get_value()) != 0) {
+      return make_file_error("sync", path);
+    }
+  }
+  return sync_directory(directory_);
 }
 
 void JournalDirectory::delete_unused_files() {

@@ -24,12 +24,18 @@ class JournalDirectory {
   Result<void> append_frames(std::span<const JournalFrames> records);
   /// A power failure can undo the release, and so restore a prefix of the segment.
   void release_segment(const SegmentId& id);
+  /// Overwrites the frames of `name` in the inclusive range of generations, whose segments must be
+  /// released. Succeeds once no file has them, also after a power failure.
+  Result<void> erase_frames(const StreamName& name, uint64_t first_generation,
+                            uint64_t last_generation);
 
  private:
   struct File {
     uint64_t salt = 0;
     /// The unreleased segments that have frames in the file.
     std::set<SegmentId> segment_ids;
+    /// Of all frames in the file.
+    std::set<StreamId> streams;
   };
 
   [[nodiscard]] std::filesystem::path get_path(uint64_t file_number) const;

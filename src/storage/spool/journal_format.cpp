@@ -3,7 +3,10 @@
 namespace zephyr {
 namespace {
 
-enum class JournalRecordType : uint8_t { header, frames, release, checkpoint };
+enum class JournalRecordType : uint8_t { padding, frames, header, release, checkpoint };
+
+/// The salt, the size and the checksum.
+constexpr size_t journal_prefix_bytes = 8 + 4 + 4;
 
 void write_journal_fields(ByteWriter& writer, const SpoolFile& file, size_t frame_count,
                           Duration duration) {
@@ -27,7 +30,9 @@ JournaledSegment read_journal_fields(ByteReader& reader) {
 Bytes encode_journal_body(const JournalRecord& record) {
   Bytes body;
   ByteWriter writer(body);
-  if (const auto* header = std::get_if<JournalHeader>(&record)) {
+  if (const auto* padding = std::get_if<JournalPadding>(&record)) {
+    body.resize(padding->size_bytes - journal_prefix_bytes);
+  } else if (const auto* header = std::get_if<JournalHeader>(&record)) {
     writer.write_uint<1>(std::to_underlying(JournalRecordType::header));
     writer.write_uint<8>(header->synced_bytes);
   } else if (const auto* frames = std::get_if<JournalFrames>(&record)) {
@@ -60,6 +65,9 @@ std::optional<JournalRecord> parse_journal_body(const SharedBytes& body) {
   ByteReader reader(body.get_span());
   std::optional<JournalRecord> record;
   switch (static_cast<JournalRecordType>(reader.read_uint<1>())) {
+    case JournalRecordType::padding:
+      record = JournalPadding{journal_prefix_bytes + body.size()};
+      break;
     case JournalRecordType::header:
       record = JournalHeader{reader.read_uint<8>()};
       break;
@@ -187,7 +195,7 @@ JournalScan scan_journal_file(const SharedBytes& bytes, uint64_t salt) {
       synced_bytes = header->synced_bytes;
     } else {
       scan.has_damaged_tail &= !std::holds_alternative<JournalCheckpoint>(*record);
-      scan.records.push_back(std::move(*record));
+      scan.records.push_back({std::move(*record), offset, position.offset - offset});
     }
   }
   add_damage(bytes.size(), synced_bytes);

@@ -36,7 +36,7 @@ struct JournaledSegment {
 /// The segments that are not released.
 using JournaledSegments = std::map<SegmentId, JournaledSegment>;
 
-/// The first record of a file. It is overwritten after each sync.
+/// The first record of a file. It is overwritten after each sync of frames.
 struct JournalHeader {
   uint64_t synced_bytes = 0;
 };
@@ -50,7 +50,13 @@ struct JournalCheckpoint {
   JournaledSegments segments;
 };
 
-using JournalRecord = std::variant<JournalHeader, JournalFrames, JournalRelease, JournalCheckpoint>;
+/// Overwrites a record of `size_bytes` with zeros.
+struct JournalPadding {
+  size_t size_bytes = 0;
+};
+
+using JournalRecord =
+    std::variant<JournalPadding, JournalHeader, JournalFrames, JournalRelease, JournalCheckpoint>;
 
 /// The location of a record. `salt` is random for each file and secret, so that no payload can
 /// contain a valid record.
@@ -66,8 +72,14 @@ Bytes frame_journal_body(ByteSpan body, JournalPosition position);
 Bytes encode_journal_record(const JournalRecord& record, JournalPosition position);
 
 struct JournalScan {
+  struct Entry {
+    JournalRecord record;
+    uint64_t offset = 0;
+    size_t size_bytes = 0;
+  };
+
   /// The intact records, in file order. The frames share the scanned buffer.
-  std::vector<JournalRecord> records;
+  std::vector<Entry> records;
   /// Synced bytes that are missing or belong to no intact record. A torn write does not count.
   uint64_t damaged_bytes = 0;
   /// No checkpoint follows some of those bytes, so their content is unknown.

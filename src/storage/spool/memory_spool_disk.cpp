@@ -14,6 +14,7 @@ std::vector<SpoolFile> MemorySpoolDisk::list_files() {
 void MemorySpoolDisk::store_file(const SpoolFile& file, const SharedBytes& bytes) {
   if (file.state == SpoolState::recovered) {
     state_.recovered_segments[file.key.id] = bytes;
+    state_.recovered_names[file.key.id.stream] = file.name;
   } else {
     state_.files[file.key] = {file, bytes};
   }
@@ -52,12 +53,26 @@ void MemorySpoolDisk::remove_file(const SpoolKey& key) {
   pending_.emplace_back([this, key](TimePoint /*now*/) { state_.files.erase(key); });
 }
 
-void MemorySpoolDisk::delete_recovered(const StreamName& name, uint64_t last_generation,
-                                       WriteCallback callback) {
-  pending_.emplace_back([this, stream = name.get_id(), last_generation,
-                         callback = std::move(callback)](TimePoint now) {
+void MemorySpoolDisk::list_recovered(RecoveredCallback callback) {
+  pending_.emplace_back([this, callback = std::move(callback)](TimePoint now) {
+    std::vector<RecoveredBroadcast> broadcasts;
+    for (const auto& [id, bytes] : state_.recovered_segments) {
+      if (const auto name = state_.recovered_names.find(id.stream);
+          name != state_.recovered_names.end()) {
+        broadcasts.emplace_back(name->second, id.generation);
+      }
+    }
+    callback(std::move(broadcasts), now);
+  });
+}
+
+void MemorySpoolDisk::erase_broadcasts(const StreamName& name, uint64_t first_generation,
+                                       uint64_t last_generation, WriteCallback callback) {
+  pending_.emplace_back([=, this, callback = std::move(callback)](TimePoint now) {
     std::erase_if(state_.recovered_segments, [&](const auto& segment) {
-      return segment.first.stream == stream && segment.first.generation <= last_generation;
+      const SegmentId& id = segment.first;
+      return id.stream == name.get_id() && first_generation <= id.generation &&
+             id.generation <= last_generation;
     });
     callback({}, now);
   });

@@ -40,6 +40,19 @@ Duration read_age(const fs::path& directory) {
   return file >> age_ms && age_ms < uint64_t{1} << 48 ? std::chrono::milliseconds(age_ms) : 0ms;
 }
 
+/// Returns the name and the generation.
+std::optional<std::pair<StreamName, uint64_t>> parse_recording_id(std::string_view id) {
+  const size_t name_end = id.find('@');
+  const Result<StreamName> name = StreamName::parse(id.substr(0, name_end));
+  uint64_t generation = 0;
+  if (!name || name_end == std::string_view::npos ||
+      std::from_chars(id.data() + name_end + 1, id.data() + id.size(), generation).ec !=
+          std::errc()) {
+    return std::nullopt;
+  }
+  return std::pair(*name, generation);
+}
+
 }  // namespace
 
 std::vector<RecoveredRecording> list_recovered_recordings(const fs::path& directory) {
@@ -97,20 +110,28 @@ void RecoveredDirectory::synchronize_recordings() {
   }
 }
 
+std::vector<std::pair<StreamName, uint64_t>> RecoveredDirectory::list_broadcasts() const {
+  std::vector<std::pair<StreamName, uint64_t>> broadcasts;
+  for (const auto& [id, recording] : recordings_) {
+    if (auto broadcast = parse_recording_id(id)) {
+      broadcasts.push_back(std::move(*broadcast));
+    }
+  }
+  return broadcasts;
+}
+
 Result<void> RecoveredDirectory::delete_recordings(const StreamName& name,
+                                                   uint64_t first_generation,
                                                    uint64_t last_generation) {
-  const std::string prefix = fmt::format("{}@", name.get_text());
   try {
     if (!fs::exists(directory_)) {
       return {};
     }
     for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
       const std::string id = entry.path().filename().string();
-      uint64_t generation = 0;
-      if (id.starts_with(prefix) &&
-          std::from_chars(id.data() + prefix.size(), id.data() + id.size(), generation).ec ==
-              std::errc() &&
-          generation <= last_generation) {
+      if (const auto broadcast = parse_recording_id(id); broadcast && broadcast->first == name &&
+                                                         first_generation <= broadcast->second &&
+                                                         broadcast->second <= last_generation) {
         fs::remove_all(entry);
         recordings_.erase(id);
         spdlog::info("deleted the recovered recording {} on request", id);

@@ -50,8 +50,11 @@ class RecoveredDirectory {
   Result<std::filesystem::path> prepare_path(const SpoolFile& file);
   /// Adds `elapsed` to the ages, notices new files and deleted recordings, and applies the limits.
   Status update_recordings(Duration elapsed);
-  /// Durably deletes the recordings of `name` up to `last_generation`.
-  Result<void> delete_recordings(const StreamName& name, uint64_t last_generation);
+  /// The name and the generation of each recording, as of the last update or write.
+  [[nodiscard]] std::vector<std::pair<StreamName, uint64_t>> list_broadcasts() const;
+  /// Durably deletes the recordings of `name` in the inclusive range of generations.
+  Result<void> delete_recordings(const StreamName& name, uint64_t first_generation,
+                                 uint64_t last_generation);
 
  private:
   struct Recording {

@@ -16,11 +16,12 @@ bool is_part_of_broadcast(const SpoolKey& key) {
 }  // namespace
 
 Spool::Spool(const StorageConfig& config, SpoolDisk& disk, TimerQueue& timers,
-             BroadcastWriter& broadcasts, TimePoint now)
+             BroadcastWriter& broadcasts, const DeletionFence& fence, TimePoint now)
     : config_(config),
       disk_(disk),
       timers_(timers),
       broadcasts_(broadcasts),
+      fence_(fence),
       restored_files_(disk.list_files()),
       ledger_(disk, timers, broadcasts, restored_files_, now) {
   for (const SpoolFile& file : restored_files_) {
@@ -49,6 +50,25 @@ Spool::EntryPtr Spool::find_entry(const SpoolKey& key) const {
   return entry == entries_.end() ? nullptr : entry->second;
 }
 
+std::vector<SpoolFile> Spool::list_files(StreamId stream) const {
+  std::vector<SpoolFile> files;
+  for (auto entry = entries_.lower_bound({{stream}});
+       entry != entries_.end() && entry->first.id.stream == stream; ++entry) {
+    files.push_back(entry->second->file);
+  }
+  return files;
+}
+
+std::vector<uint64_t> Spool::list_generations(const StreamName& name) const {
+  std::vector<uint64_t> generations;
+  for (const SpoolFile& file : list_files(name.get_id())) {
+    if (file.name == name) {
+      generations.push_back(file.key.id.generation);
+    }
+  }
+  return generations;
+}
+
 bool Spool::is_synced(const SpoolKey& key) const {
   const EntryPtr entry = find_entry(key);
   return entry && entry->location == Location::disk;
@@ -66,6 +86,12 @@ bool Spool::is_writing(const SpoolKey& key) const {
 
 void Spool::save_segment(const SpoolFile& file, SharedBytes bytes, TimePoint now,
                          SaveCallback callback) {
+  if (is_deleted(file.name, file.key.id)) {
+    if (callback) {
+      callback(/*is_synced=*/true, now);
+    }
+    return;
+  }
   const SegmentHeader header = verify_segment(bytes.get_span()).value();
   const auto entry = std::make_shared<Entry>(
       Entry{file, {file.name, file.key.id, header.duration}, Location::dropped});
@@ -233,6 +259,15 @@ void Spool::abandon_journaled_segment(const JournaledSegment& segment, TimePoint
   ledger_.record_loss({file.name, id, segment.duration}, /*is_proven=*/true, now);
   recover_segment(file.key, now);
   ledger_.call_when_synced([this, id] { journal_.release_segment(id); });
+}
+
+void Spool::remove_deleted_segments(StreamId stream, TimePoint now) {
+  journal_.release_deleted_segments(stream);
+  for (const SpoolFile& file : list_files(stream)) {
+    if (is_deleted(file.name, file.key.id)) {
+      remove_segment(file.key, now);
+    }
+  }
 }
 
 void Spool::collect_metrics(MetricsSink& sink) const {

@@ -18,7 +18,7 @@ class Spool {
   using SaveCallback = std::function<void(bool is_synced, TimePoint now)>;
 
   Spool(const StorageConfig& config, SpoolDisk& disk, TimerQueue& timers,
-        BroadcastWriter& broadcasts, TimePoint now);
+        BroadcastWriter& broadcasts, const DeletionFence& fence, TimePoint now);
 
   /// What earlier boots have left, in key order.
   [[nodiscard]] std::span<const SpoolFile> get_restored_files() const { return restored_files_; }
@@ -40,7 +40,14 @@ class Spool {
   void abandon_segment(const SpoolKey& key, TimePoint now);
   /// Records the loss of a segment that has missing frames, and recovers its intact ones.
   void abandon_journaled_segment(const JournaledSegment& segment, TimePoint now);
+  /// Removes those that the fence contains, from the journal too. `save_segment` ignores them.
+  void remove_deleted_segments(StreamId stream, TimePoint now);
 
+  [[nodiscard]] bool is_deleted(const StreamName& name, const SegmentId& id) const {
+    return fence_.contains(name.get_text(), id);
+  }
+  /// Of each segment of `name`.
+  [[nodiscard]] std::vector<uint64_t> list_generations(const StreamName& name) const;
   [[nodiscard]] bool is_synced(const SpoolKey& key) const;
   /// The disk has refused the segment, and no later write has succeeded.
   [[nodiscard]] bool is_refused(const SpoolKey& key) const;
@@ -67,6 +74,7 @@ class Spool {
 
   /// Null for an unknown `key`.
   [[nodiscard]] EntryPtr find_entry(const SpoolKey& key) const;
+  [[nodiscard]] std::vector<SpoolFile> list_files(StreamId stream) const;
   /// Replaces the entry with the same key.
   void insert_entry(const EntryPtr& entry);
   void erase_entry(const SpoolKey& key, TimePoint now);
@@ -81,9 +89,10 @@ class Spool {
   SpoolDisk& disk_;
   TimerQueue& timers_;
   BroadcastWriter& broadcasts_;
+  const DeletionFence& fence_;
   const std::vector<SpoolFile> restored_files_;
   LossLedger ledger_;
-  FrameJournal journal_{disk_, timers_};
+  FrameJournal journal_{disk_, timers_, fence_};
   std::map<SpoolKey, EntryPtr> entries_;
   /// Those whose `location` has been `memory`.
   std::deque<EntryPtr> failed_entries_;

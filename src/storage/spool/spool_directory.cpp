@@ -259,11 +259,20 @@ void SpoolDirectory::remove_file(const SpoolKey& key) {
   });
 }
 
-void SpoolDirectory::delete_recovered(const StreamName& name, uint64_t last_generation,
-                                      WriteCallback callback) {
-  queue_operation([this, name, last_generation, callback = std::move(callback)]() mutable {
-    post_(
-        std::bind_front(std::move(callback), recovered_.delete_recordings(name, last_generation)));
+void SpoolDirectory::list_recovered(RecoveredCallback callback) {
+  queue_operation([this, callback = std::move(callback)]() mutable {
+    post_(std::bind_front(std::move(callback), recovered_.list_broadcasts()));
+  });
+}
+
+void SpoolDirectory::erase_broadcasts(const StreamName& name, uint64_t first_generation,
+                                      uint64_t last_generation, WriteCallback callback) {
+  queue_operation([=, this, callback = std::move(callback)]() mutable {
+    // A crash can have left any stream's segment in it.
+    unlink((directory_ / incoming_file_name).c_str());
+    Result<void> result = recovered_.delete_recordings(name, first_generation, last_generation);
+    result = result ? journal_.erase_frames(name, first_generation, last_generation) : result;
+    post_(std::bind_front(std::move(callback), result ? sync_directory(directory_) : result));
   });
 }
 

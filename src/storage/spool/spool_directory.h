@@ -33,7 +33,8 @@ class SpoolDirectory final : public SpoolDisk {
   void read_file(const SpoolKey& key, ReadCallback callback) override;
   void change_state(const SpoolFile& file) override;
   void remove_file(const SpoolKey& key) override;
-  void delete_recovered(const StreamName& name, uint64_t last_generation,
+  void list_recovered(RecoveredCallback callback) override;
+  void erase_broadcasts(const StreamName& name, uint64_t first_generation, uint64_t last_generation,
                         WriteCallback callback) override;
   void append_journal(std::vector<JournalFrames> records, WriteCallback callback) override;
   void release_journaled_segment(const SegmentId& id) override;

@@ -16,6 +16,9 @@ class SpoolDisk {
  public:
   using WriteCallback = std::function<void(const Result<void>& result, TimePoint now)>;
   using ReadCallback = std::function<void(const Result<SharedBytes>& bytes, TimePoint now)>;
+  /// The name and the generation of a recovered recording.
+  using RecoveredBroadcast = std::pair<StreamName, uint64_t>;
+  using RecoveredCallback = std::function<void(std::vector<RecoveredBroadcast>, TimePoint now)>;
 
   /// The ledger has two slots, so that a torn write leaves the previous version intact.
   using LedgerSlots = std::array<Bytes, 2>;
@@ -36,9 +39,11 @@ class SpoolDisk {
   /// Gives the file with `file.key`, if any, the state `file.state`. A failure keeps the old state.
   virtual void change_state(const SpoolFile& file) = 0;
   virtual void remove_file(const SpoolKey& key) = 0;
-  /// Deletes the recovered recordings of `name` up to `last_generation`. Succeeds after the sync.
-  virtual void delete_recovered(const StreamName& name, uint64_t last_generation,
-                                WriteCallback callback) = 0;
+  virtual void list_recovered(RecoveredCallback callback) = 0;
+  /// Erases the recovered recordings and the released journal frames of `name` in the inclusive
+  /// range of generations. Succeeds once that and the earlier removals are durable.
+  virtual void erase_broadcasts(const StreamName& name, uint64_t first_generation,
+                                uint64_t last_generation, WriteCallback callback) = 0;
 
   /// Succeeds after the sync.
   virtual void append_journal(std::vector<JournalFrames> records, WriteCallback callback) = 0;

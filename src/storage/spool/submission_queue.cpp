@@ -33,6 +33,10 @@ SpoolFile describe_proven_file(const SegmentId& id, const SubmissionQueue::Submi
 
 void SubmissionQueue::submit_segment(const SegmentId& id, SharedBytes bytes, Submission submission,
                                      TimePoint now) {
+  if (spool_.is_deleted(submission.name, id)) {
+    submission.callback(id.index, SegmentOutcome::deleted);
+    return;
+  }
   start_attempt(std::make_shared<Attempt>(Attempt{id, std::move(submission), std::move(bytes)}),
                 now);
 }
@@ -152,7 +156,10 @@ void SubmissionQueue::handle_loaded_segment(const SegmentId& id, Result<SharedBy
   if (bytes && proven_frame_count) {
     bytes = truncate_segment(*bytes, *proven_frame_count);
   }
-  if (bytes) {
+  if (spool_.is_deleted(submission.name, id)) {
+    submission.callback(id.index, SegmentOutcome::deleted);
+    load_segments(now);
+  } else if (bytes) {
     // Keeps the broadcast open between the spool and the `Replicator`.
     broadcasts_.add_pending_segment(id);
     if (proven_frame_count) {

@@ -120,14 +120,13 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
     if (const auto& storage = cluster.get_node(site).storage) {
       const uint64_t generation = epoch.generation - cluster.random() % 2;
       requested_generation = std::max(requested_generation, generation);
-      // A running broadcast keeps the segments that follow the request.
       const auto end = knowledge.acknowledged_ids.lower_bound({name.get_id(), generation + 1});
       SegmentId point = end == knowledge.acknowledged_ids.begin() ? SegmentId() : *std::prev(end);
       point.index += point == SegmentId() ? 0 : 1;
-      const auto handle_result = [this, point](const Result<void>& result, TimePoint) {
+      const auto handle_result = [this, point](const Result<RecordingsDeleted>& result) {
         knowledge.trim_point = std::max(knowledge.trim_point, result ? point : SegmentId());
       };
-      storage->delete_recordings(name, generation, handle_result, cluster.now);
+      storage->delete_recordings({name, 0, generation, handle_result}, cluster.now);
     }
   }
 

@@ -1,0 +1,131 @@
+#include "storage/deletion/recording_deleter.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// A long recording has thousands of records to erase, and two syncs follow.
+constexpr Duration erasure_timeout = 10s;
+
+/// The private functions are its steps, in order. They repeat if a node has media of a later
+/// broadcast than the catalog knows.
+class RecordingDeletion : public std::enable_shared_from_this<RecordingDeletion> {
+ public:
+  RecordingDeletion(StorageContext& context, DeleteRecordings request)
+      : context_(context), request_(std::move(request)) {}
+
+  void read_catalog(TimePoint now) {
+    const SegmentId first_id = get_first_id(request_.name.get_id(), request_.first_generation);
+    context_.catalog.read_range(
+        request_.name,
+        request_.first_generation == 0 ? CatalogRange{first_id} : get_extent_range({first_id}),
+        std::bind_front(&RecordingDeletion::find_last_generation, shared_from_this()), now);
+  }
+
+ private:
+  /// A trim point beyond the last broadcast would delete the stream's future ones.
+  void find_last_generation(const CatalogRead& read, TimePoint now) {
+    if (!read.has_quorum) {
+      report_missing_quorum();
+      return;
+    }
+    if (const uint64_t trimmed_end = read.record.trim_point.generation; trimmed_end > 0) {
+      add_generation(std::min(trimmed_end - 1, request_.last_generation));
+    }
+    for (const auto& [generation, broadcast] : read.record.broadcasts) {
+      add_generation(generation);
+    }
+    commit_deletion(now);
+  }
+
+  void add_generation(uint64_t generation) {
+    if (request_.first_generation <= generation && generation <= request_.last_generation) {
+      known_generation_ = std::max(known_generation_, generation);
+    }
+  }
+
+  void commit_deletion(TimePoint now) {
+    result_ = {known_generation_};
+    if (known_generation_ == 0) {
+      request_erasure(now);
+      return;
+    }
+    const auto handle_write = [this, self = shared_from_this()](const CatalogWrite& write,
+                                                                TimePoint time) {
+      write.has_quorum ? request_erasure(time) : report_missing_quorum();
+    };
+    commit_deletions(
+        context_, request_.name,
+        create_deletions(request_.name.get_id(), request_.first_generation, known_generation_),
+        handle_write, now);
+  }
+
+  /// No catalog names the nodes that have spooled or recovered media.
+  void request_erasure(TimePoint now) {
+    pb::Request request;
+    pb::EraseRecordings& erasure = *request.mutable_erase_recordings();
+    erasure.set_stream_name(request_.name.get_text());
+    erasure.set_first_generation(request_.first_generation);
+    erasure.set_last_generation(request_.last_generation);
+    erasure.set_committed_generation(result_.last_generation);
+    const Topology& topology = context_.view.get_topology();
+    for (const NodeId node : topology.list_nodes()) {
+      if (node != context_.view.get_local_node() && context_.peers.find_absence(node, now)) {
+        result_.pending_nodes.push_back(topology.format_node(node));
+        continue;
+      }
+      ++pending_call_count_;
+      context_.rpc.start_call(node, request, {}, {.timeout = erasure_timeout},
+                              std::bind_front(&RecordingDeletion::handle_reply, shared_from_this(),
+                                              topology.format_node(node)),
+                              now);
+    }
+  }
+
+  void handle_reply(const std::string& node_name, const Reply& reply, TimePoint now) {
+    if (!reply.is_ok()) {
+      result_.pending_nodes.push_back(node_name);
+    }
+    add_generation(reply.response.highest_generation());
+    if (--pending_call_count_ != 0) {
+      return;
+    }
+    if (known_generation_ > result_.last_generation && !std::exchange(is_repeated_, true)) {
+      commit_deletion(now);
+    } else {
+      std::ranges::sort(result_.pending_nodes);
+      request_.callback(result_);
+    }
+  }
+
+  void report_missing_quorum() const {
+    request_.callback(
+        make_error("the catalog of stream {} has no quorum", request_.name.get_text()));
+  }
+
+  StorageContext& context_;
+  const DeleteRecordings request_;
+  /// The highest one in the requested range that the catalog or a node has.
+  uint64_t known_generation_ = 0;
+  RecordingsDeleted result_;
+  size_t pending_call_count_ = 0;
+  bool is_repeated_ = false;
+};
+
+}  // namespace
+
+void delete_recordings(StorageContext& context, DeleteRecordings request, TimePoint now) {
+  std::make_shared<RecordingDeletion>(context, std::move(request))->read_catalog(now);
+}
+
+void commit_deletions(StorageContext& context, const StreamName& name, const Deletions& deletions,
+                      CatalogClient::WriteCallback callback, TimePoint now) {
+  if (deletions.generations.empty()) {
+    context.catalog.commit_trim_point(name, deletions.trim_point, std::move(callback), now);
+    return;
+  }
+  CatalogRecord delta;
+  delta.merge_deletions(deletions);
+  context.catalog.merge_record(name, delta, std::move(callback), now);
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "storage/deletion/deletion_request.h"
+#include "storage/storage_context.h"
+
+namespace zephyr::storage {
+
+/// Commits the deletion in the catalog, and then asks every node to erase what it has.
+void delete_recordings(StorageContext& context, DeleteRecordings request, TimePoint now);
+
+/// With `CatalogWrite::has_quorum`, stores may erase the segments of `deletions`, which has either
+/// a trim point or generations.
+void commit_deletions(StorageContext& context, const StreamName& name, const Deletions& deletions,
+                      CatalogClient::WriteCallback callback, TimePoint now);
+
+}  // namespace zephyr::storage
