@@ -64,8 +64,8 @@ The last two runs were inconclusive, with a load thread 108 and 165 ms late.
 ## Phones as the default
 
 The shared connection hid the cost that matters: `steady` gave 4 Gbit/s per relay core on it, and lightly loaded relays with phones 0.84. So
-each client now connects as a phone does. Scenarios with over 8,000 clients still share: a client has two sockets during its handshake,
-and a process often has 20,000 descriptors. The limit is a property of the scenario and not of the machine, so that a file means one workload everywhere.
+each client now connects as a phone does. Scenarios with over 5,000 clients still share: at about 450 phones per core,
+the load generator would take more than a third of a 32-core machine. The limit is a property of the scenario and not of the machine, so that a file means one workload everywhere.
 
 A whole client library costs the load generator 2.3 times what its viewer costs the edge (1.4 cores against 0.62 for 600 viewers): 39% kernel, 11% GnuTLS,
 and about 12% for its 100 timer ticks per second. The edge benchmark therefore has viewers of its own (`session_viewers.cpp`), which run the

@@ -80,6 +80,7 @@ light relay took 0.05 cores instead of 0.09, in one pair of runs.
 | Attempt | Result |
 | --- | --- |
 | The edge's AES-GCM under ngtcp2 (`experiments/web-transport-cipher.patch`) | The cipher's share fell from 14% to 10%, and the total (685 against 725 viewers per core) did not show it. It needs a thread-local pointer, because the callback has no user data. |
+| Writing all sessions of a worker at four instants per interval, for warmer caches | 0.97 and 0.88 cores against 0.85 and 0.86 for 700 phones. |
 | A wrong guess: halving the bursts nearly halves the cost | It gave 18%. The session's code, unlike the kernel's, cost mostly per packet and per frame. |
 
 Not tried: AF_XDP, path MTU discovery, and one feedback for two bursts.

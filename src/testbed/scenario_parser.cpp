@@ -78,10 +78,9 @@ ConnectionOverrides read_connection_overrides(TomlTable& table) {
           table.find_bool("connection_per_client")};
 }
 
-/// More clients exceed the descriptors and the processors of one machine, unless they share
-/// connections.
+/// More phones take over a third of a 32-core machine in the load generator alone.
 bool exceeds_phone_limit(const Scenario& scenario) {
-  constexpr size_t max_phone_count = 8000;
+  constexpr size_t max_phone_count = 5000;
   size_t client_count = scenario.get_stream_count();
   for (const ViewerGroup& group : scenario.viewers) {
     client_count += group.count;
