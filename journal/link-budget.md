@@ -46,8 +46,19 @@ Moore and Hodgson's rule, which drops the fewest, was not built: it keeps the su
 
 **Parity behind a short queue.** Bursts that overflow a buffer of 20 ms leave no standing queue, and a lower threshold had failed on jitter. Overflow loses only datagrams that
 meet a queue, whereas jitter is independent of loss, so the channel compares the two loss rates. `parity_sustains_congestion` lost 1.7 and 1.3% before, and 0% in three runs after.
-With other timing tests on the same machine, a fourth run had 3.8% of its frames in gaps. The cause is not traced, so the bug stays open and its script is an expected failure.
-The test never fired in 30 simulated seconds of `steady` and `bursts`.
+On a busy machine it still failed, and the metrics showed 4 to 6 MB/s of parity for 1.5 MB/s of media, on a link of 2.5 MB/s. The comparison had three faults:
+
+- It subtracted the host's scheduling margin from the queue, so a late host saw no queue of 20 ms. Lateness is as independent of loss as jitter, and needs no allowance.
+- A link that parity fills throughout has no datagram without a queue to compare with. Heavy loss behind an uninterrupted queue now counts too.
+- The verdict lasted for 2 s, and the loss model's memory of the overflows for about 30 s, so parity returned in full. The verdict now lasts as long, or until a loss is shown to be random.
+
+| Frames in gaps, three runs at a time on four busy cores | With the second of loss | Without |
+| --- | --- | --- |
+| Before | 3.6 to 9.5% in six runs | 1.8 to 7.8% in three |
+| All three changes; not measured separately | 0% in twelve | 0% in three |
+
+**The budgets that remain.** The bound on a node's copies and that of source repair are now one `CopyBudget`. It and `ParityBudget` were to yield to the link's budget, but a link's
+capacity bounds neither the processor time of copies, which [collapsed overloaded hosts](overload-feedback.md), nor parity on a link whose capacity has silently fallen.
 
 ## Limits
 

@@ -20,6 +20,14 @@ constexpr Duration overflow_queue_delay = 10ms;
 constexpr double min_expected_loss_count = 8;
 constexpr double max_unqueued_loss_share = 0.25;
 constexpr Duration loss_time_constant = 2s;
+/// A link that is full throughout has no datagrams to compare with. It overflows if it delivers
+/// under this share behind a queue that lasts this long.
+constexpr double max_overflow_delivery_ratio = 0.75;
+constexpr Duration min_overflow_queue_duration = 200ms;
+/// The verdict lasts while the loss model remembers the overflows, unless this many losses without
+/// a queue show random loss.
+constexpr Duration overflow_hold_time = 30s;
+constexpr double min_random_loss_count = 2;
 
 }  // namespace
 
@@ -33,7 +41,8 @@ void DeliveryMeter::add_sample(const DeliverySample& sample, Duration scheduling
   const Duration previous_queue_delay =
       std::exchange(queue_delay_, delay - base_delay_->get_minimum());
   // Only the next datagram that arrives reveals the loss of the end of a burst.
-  record_loss_event(sample, std::max(previous_queue_delay, queue_delay_) - scheduling_margin);
+  record_loss_event(sample, std::max(previous_queue_delay, queue_delay_));
+  update_overflow(sample.send_time);
   if (queue_delay_ - scheduling_margin <= standing_queue_delay) {
     queue_free_send_time_ = sample.send_time;
   }
@@ -73,17 +82,29 @@ void DeliveryMeter::record_loss_event(const DeliverySample& sample, Duration que
     *losses = {factor * losses->sent_bytes, factor * losses->event_count};
   }
   LossEvents& losses = queue_delay > overflow_queue_delay ? queued_losses_ : unqueued_losses_;
+  if (queue_delay <= overflow_queue_delay) {
+    unqueued_send_time_ = sample.send_time;
+  }
   const uint64_t sent_bytes = sample.sent_bytes - previous.sent_bytes;
   losses.sent_bytes += static_cast<double>(sent_bytes);
   losses.event_count += sample.delivered_bytes - previous.delivered_bytes < sent_bytes ? 1 : 0;
 }
 
-bool DeliveryMeter::has_overflow_loss() const {
+void DeliveryMeter::update_overflow(TimePoint send_time) {
   const double expected_count =
       queued_losses_.event_count * unqueued_losses_.sent_bytes /
       std::max(queued_losses_.sent_bytes, unqueued_losses_.sent_bytes + 1);
-  return expected_count >= min_expected_loss_count &&
-         unqueued_losses_.event_count < max_unqueued_loss_share * expected_count;
+  if (unqueued_send_time_ < send_time - min_overflow_queue_duration &&
+      rates_.delivered_bps < max_overflow_delivery_ratio * rates_.sent_bps) {
+    overflow_time_ = send_time;
+    unqueued_losses_.event_count = 0;
+  } else if (expected_count >= min_expected_loss_count &&
+             unqueued_losses_.event_count < max_unqueued_loss_share * expected_count) {
+    overflow_time_ = send_time;
+  } else if (unqueued_losses_.event_count >= min_random_loss_count ||
+             overflow_time_ < send_time - overflow_hold_time) {
+    overflow_time_.reset();
+  }
 }
 
 }  // namespace zephyr

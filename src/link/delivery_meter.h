@@ -38,7 +38,7 @@ class DeliveryMeter {
   [[nodiscard]] bool has_standing_queue() const { return has_standing_queue_; }
   /// Recent losses coincide with a queue, so they are overflows and not random. Unlike a standing
   /// queue, this also shows bursts that exceed a short buffer.
-  [[nodiscard]] bool has_overflow_loss() const;
+  [[nodiscard]] bool has_overflow_loss() const { return overflow_time_.has_value(); }
 
  private:
   /// Sums that decay with time.
@@ -48,6 +48,7 @@ class DeliveryMeter {
   };
 
   void record_loss_event(const DeliverySample& sample, Duration queue_delay);
+  void update_overflow(TimePoint send_time);
 
   /// From the newest one that is at least a window older than the last.
   std::deque<DeliverySample> samples_;
@@ -60,6 +61,10 @@ class DeliveryMeter {
   Rates rates_;
   LossEvents queued_losses_;
   LossEvents unqueued_losses_;
+  /// Of the newest sample in `unqueued_losses_`.
+  TimePoint unqueued_send_time_;
+  /// Of the newest sample that showed overflow, while that verdict lasts.
+  std::optional<TimePoint> overflow_time_;
 };
 
 }  // namespace zephyr

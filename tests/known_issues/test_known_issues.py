@@ -27,6 +27,7 @@ FIXED_SCRIPTS = {
     "drain_stalls_slow_quic_viewer",
     "edge_pause_misses_deadline",
     "lease_lapses_on_longer_path",
+    "parity_sustains_congestion",
     "rate_limited_udp_stalls_viewer",
 }
 

@@ -38,5 +38,45 @@ TEST(DeliveryMeterTest, TakesNoRandomLossForOverflow) {
   }
 }
 
+class FullLinkTest : public testing::Test {
+ protected:
+  /// The host is always 20 ms late.
+  void run_link(Duration duration, Duration queue_delay, double delivery_ratio) {
+    for (const TimePoint end = sample.send_time + duration; sample.send_time < end;) {
+      sample.send_time += 5ms;
+      sample.arrival_time = sample.send_time + queue_delay;
+      sample.sent_bytes += 14'000;
+      sample.delivered_bytes += static_cast<uint64_t>(14'000 * delivery_ratio);
+      meter.add_sample(sample, 20ms, sample.send_time);
+    }
+  }
+
+  DeliveryMeter meter;
+  DeliverySample sample{.send_time = TimePoint{1h}};
+};
+
+TEST_F(FullLinkTest, DetectsOverflowOfAQueueThatNeverDrains) {
+  run_link(1s, 0ms, 0.9);
+  EXPECT_FALSE(meter.has_overflow_loss());
+  run_link(300ms, 18ms, 0.5);
+  EXPECT_TRUE(meter.has_overflow_loss());
+}
+
+TEST_F(FullLinkTest, OverflowLastsUntilTheLossModelHasForgottenIt) {
+  run_link(1s, 0ms, 1);
+  run_link(1s, 18ms, 0.5);
+  run_link(25s, 0ms, 1);
+  EXPECT_TRUE(meter.has_overflow_loss());
+  run_link(15s, 0ms, 1);
+  EXPECT_FALSE(meter.has_overflow_loss());
+}
+
+TEST_F(FullLinkTest, RandomLossEndsTheOverflow) {
+  run_link(1s, 0ms, 1);
+  run_link(1s, 18ms, 0.5);
+  run_link(500ms, 0ms, 0.9);
+  EXPECT_FALSE(meter.has_overflow_loss());
+}
+
 }  // namespace
 }  // namespace zephyr
