@@ -39,8 +39,8 @@ RenditionIndex RenditionSelector::find_best_rendition(const DownlinkBudget& budg
 RenditionIndex RenditionSelector::select_first_rendition(const DownlinkBudget& budget,
                                                          RenditionIndex current,
                                                          RenditionIndex rendition_count,
-                                                         const StreamRate& rate,
-                                                         size_t group_bytes) const {
+                                                         const StreamRate& rate, size_t group_bytes,
+                                                         Duration fetch_delay) const {
   DownlinkEstimate estimate = budget.get_estimate();
   if (!budget.has_capacity()) {
     estimate.bytes_per_second = std::max(
@@ -56,9 +56,8 @@ RenditionIndex RenditionSelector::select_first_rendition(const DownlinkBudget& b
       std::max(find_best_rendition(first_budget, current, rendition_count, rate, rise_headroom),
                find_best_rendition(DownlinkBudget(estimate, budget.get_time()), current,
                                    rendition_count, total_rate, rise_headroom));
-  // A lower rendition may first have to be fetched from the ingest node.
-  const Duration time_limit = max_catch_up_time + 2 * rate.keyframe_age;
-  if (group_bytes == 0 || !budget.has_capacity() ||
+  const Duration time_limit = max_catch_up_time + fetch_delay;
+  if (group_bytes == 0 ||
       rate.next_keyframe_time + rate.keyframe_age < budget.get_time() + time_limit) {
     return index;
   }

@@ -10,7 +10,8 @@ namespace zephyr {
 /// Chooses the rendition that one viewer's downlink sustains. Sans-I/O; see docs/renditions.md.
 class RenditionSelector {
  public:
-  /// Records that rendition `index` has `ratio` times the bitrate of rendition `current`.
+  /// Records that rendition `index` has `ratio` times the bitrate of rendition `current`,
+  /// compared with the `fetch_delay` of a lower one.
   void record_ratio(RenditionIndex index, RenditionIndex current, double ratio) {
     relative_rates_[index] = relative_rates_[current] * ratio;
   }
@@ -26,8 +27,8 @@ class RenditionSelector {
   [[nodiscard]] RenditionIndex select_first_rendition(const DownlinkBudget& budget,
                                                       RenditionIndex current,
                                                       RenditionIndex rendition_count,
-                                                      const StreamRate& rate,
-                                                      size_t group_bytes) const;
+                                                      const StreamRate& rate, size_t group_bytes,
+                                                      Duration fetch_delay) const;
   /// Returns the rendition to move to, or `current`, which has `rate`.
   RenditionIndex select_rendition(const DownlinkBudget& budget, RenditionIndex current,
                                   RenditionIndex rendition_count, const StreamRate& rate);

@@ -26,8 +26,25 @@ bool may_have_ceased(const LiveStream& stream) {
 
 }  // namespace
 
+RenditionSwitcher::~RenditionSwitcher() {
+  set_candidate(nullptr, {});
+  release_anticipated_rendition();
+}
+
+void RenditionSwitcher::anticipate_rendition(LiveStream& stream, TimePoint now) {
+  anticipated_ = &stream;
+  stream.add_viewer(/*is_resuming=*/false, now);
+  stream.request_fast_start(now);
+}
+
+void RenditionSwitcher::release_anticipated_rendition() {
+  if (anticipated_ != nullptr) {
+    std::exchange(anticipated_, nullptr)->remove_viewer();
+  }
+}
+
 void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudget& budget,
-                                         bool has_picture, bool uses_fast_start) {
+                                         bool has_picture, bool limits_catch_up) {
   const TimePoint now = budget.get_time();
   const RenditionIndex index = current.get_rendition();
   has_picture_ = has_picture;
@@ -41,7 +58,7 @@ void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudg
     return;
   }
   // The group of pictures, which shows the rate, can arrive just after the first frame.
-  if (now < next_selection_time_ && (has_picture || !uses_fast_start)) {
+  if (now < next_selection_time_ && (has_picture || !limits_catch_up)) {
     return;
   }
   next_selection_time_ = now + selection_interval;
@@ -53,10 +70,18 @@ void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudg
     selected = has_picture ? selector_.select_rendition(budget, index, count, rate)
                            : selector_.select_first_rendition(
                                  budget, index, count, rate,
-                                 uses_fast_start ? current.get_group_bytes() : 0);
+                                 limits_catch_up ? current.get_group_bytes() : 0,
+                                 anticipated_ != nullptr ? 0us : 2 * rate.keyframe_age);
+  }
+  if (anticipated_ != nullptr && selected > index &&
+      anticipated_->get_rendition() < current.get_rendition_count()) {
+    selected = std::max(selected, anticipated_->get_rendition());
   }
   LiveStream* const previous_candidate = candidate_;
   set_candidate(selected == index ? nullptr : &current.open_rendition(selected), now);
+  if (has_picture || index > 0 || (selected == index && current.get_group_bytes() > 0)) {
+    release_anticipated_rendition();
+  }
   if (candidate_ != previous_candidate) {
     keyframe_request_time_ = selected > index ? now : now + scheduled_keyframe_timeout;
     if (!has_picture && selected > index) {

@@ -17,10 +17,13 @@ class RenditionSwitcher : public boost::intrusive::list_base_hook<
                               boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   explicit RenditionSwitcher(Subscription& subscription) : subscription_(subscription) {}
-  ~RenditionSwitcher() { set_candidate(nullptr, {}); }
+  ~RenditionSwitcher();
   RenditionSwitcher(const RenditionSwitcher&) = delete;
   RenditionSwitcher& operator=(const RenditionSwitcher&) = delete;
 
+  /// Fetches the group of pictures of `stream`, a lower rendition that may not exist, beside that
+  /// of the main stream. A start in it then needs no second round trip to the ingest node.
+  void anticipate_rendition(LiveStream& stream, TimePoint now);
   /// Chooses the candidate. Call it before each write. `has_picture` is false until the viewer's
   /// first keyframe, live or decode-only.
   void update_candidate(LiveStream& current, const DownlinkBudget& budget, bool has_picture,
@@ -58,11 +61,14 @@ class RenditionSwitcher : public boost::intrusive::list_base_hook<
 
  private:
   void set_candidate(LiveStream* candidate, TimePoint now);
+  void release_anticipated_rendition();
   void measure_ratios(const LiveStream& current);
 
   Subscription& subscription_;
   RenditionSelector selector_;
   LiveStream* candidate_ = nullptr;
+  /// Until the main stream's group of pictures has allowed the first selection.
+  LiveStream* anticipated_ = nullptr;
   TimePoint next_selection_time_ = TimePoint::min();
   TimePoint keyframe_request_time_ = never;
   TimePoint first_rendition_deadline_ = TimePoint::min();

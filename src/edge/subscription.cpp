@@ -56,6 +56,11 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
     // The request becomes part of the stream's first watch.
     if (stream_->request_fast_start(now).empty()) {
       stream_->get_statistics().fast_start_misses.add();
+      if (target_.anticipated_rendition > 0 && is_adaptive_) {
+        switcher_ = std::make_unique<RenditionSwitcher>(*this);
+        switcher_->anticipate_rendition(stream_->open_rendition(target_.anticipated_rendition),
+                                        now);
+      }
     }
   } else {
     start_at_keyframe(now);
@@ -83,7 +88,7 @@ void Subscription::start_at_keyframe(TimePoint now) {
 FastStart::Status Subscription::advance_fast_start(OutputBatch& output, size_t max_byte_count,
                                                    DownlinkBudget& budget) {
   if (!next_) {
-    try_start_in_lower_rendition(budget.get_time());
+    try_start_in_lower_rendition(budget);
   }
   if (prefetch_ == PrefetchMode::edge) {
     stream_->request_fast_start(budget.get_time());
@@ -112,10 +117,14 @@ FastStart::Status Subscription::advance_fast_start(OutputBatch& output, size_t m
   return status;
 }
 
-void Subscription::try_start_in_lower_rendition(TimePoint now) {
+void Subscription::try_start_in_lower_rendition(const DownlinkBudget& budget) {
+  const TimePoint now = budget.get_time();
   LiveStream* const candidate = switcher_ ? switcher_->get_candidate() : nullptr;
   if (candidate != nullptr && candidate->get_rendition() > stream_->get_rendition() &&
       !candidate->request_fast_start(now).empty()) {
+    if (budget.has_capacity()) {
+      target_.anticipated_rendition = candidate->get_rendition_count() - 1;
+    }
     enter_candidate(candidate->find_start_index(now).value_or(candidate->get_end_index()), now);
   }
 }
@@ -220,9 +229,12 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
   }
   update_load(budget);
   if (switcher_) {
+    // A lower bound of the rate counts only on a connection that has been too slow before.
+    const bool limits_catch_up =
+        fast_start_ && (budget.has_capacity() || target_.anticipated_rendition > 0);
     switcher_->update_candidate(*stream_, budget,
                                 has_picture_ || (fast_start_ && fast_start_->has_sent_frames()),
-                                fast_start_ != nullptr);
+                                limits_catch_up);
     fall_back_to_main_stream(now);
     // The other subscriptions must not count on the rate that a new candidate will take.
     update_load(budget);

@@ -117,7 +117,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   FastStart::Status advance_fast_start(OutputBatch& output, size_t max_byte_count,
                                        DownlinkBudget& budget);
   /// Before the first picture, a lower rendition needs no keyframe, only its group of pictures.
-  void try_start_in_lower_rendition(TimePoint now);
+  void try_start_in_lower_rendition(const DownlinkBudget& budget);
   void wait_for_stream();
   /// Moves the cursor to a recent keyframe, or else requests one.
   void start_at_keyframe(TimePoint now);

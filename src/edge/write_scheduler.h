@@ -65,6 +65,8 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   DownlinkLoad load;
   /// The subscriptions share it, since each probe occupies their whole downlink.
   BandwidthProber prober;
+  /// The lowest rendition of the last stream whose top one was too much for a fast start, or 0.
+  RenditionIndex anticipated_rendition = 0;
 
  protected:
   /// Encodes the ready subscriptions' frames that `downlink` can deliver in time, round-robin,

@@ -128,6 +128,27 @@ TEST_F(RenditionTest, FastStartBeginsInALowerRenditionOnlyIfTheCatchUpIsSlow) {
   }
 }
 
+TEST_F(RenditionTest, ConnectionThatStartedLowFetchesTheLowestRenditionWithItsNextStream) {
+  ShapedViewer& viewer = broadcast_.add_viewer(5, {.uses_fast_start = true});
+  for (const bool is_anticipated : {false, true}) {
+    broadcast_.run_for(is_anticipated ? 1300ms : 13s);
+    viewer.subscription.reset();
+    broadcast_.run_for(100ms);
+    const SecondChannel second(viewer, broadcast_.worker, {.uses_fast_start = true});
+    viewer.subscription_count = 1;
+    EXPECT_EQ(broadcast_.find_stream(2) != nullptr, is_anticipated);
+    broadcast_.run_for(600ms);
+    EXPECT_EQ(second.rendition, 2);
+  }
+  broadcast_.run_for(100ms);
+  broadcast_.start_session(1);
+  broadcast_.run_for(100ms);
+  const SecondChannel second(viewer, broadcast_.worker, {.uses_fast_start = true});
+  broadcast_.run_for(1s);
+  EXPECT_EQ(second.rendition, 0);
+  EXPECT_EQ(broadcast_.find_stream(2), nullptr);
+}
+
 TEST_F(RenditionTest, FastStartUsesTopRenditionIfLowerOnesNeverArrive) {
   broadcast_.delays = {20ms, std::nullopt, std::nullopt};
   broadcast_.run_for(2100ms);
