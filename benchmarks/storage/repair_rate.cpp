@@ -60,7 +60,7 @@ MemorySegmentDisk::Entries create_segments(size_t count) {
   return entries;
 }
 
-void measure_repair(int capacity_mbps, int delay_ms, double loss_percent) {
+void measure_repair(int capacity_mbps, int delay_ms, double loss_percent, double remaining_ratio) {
   SimulatedWorkload workload({.step_interval = 1ms},
                              create_scenario(capacity_mbps, delay_ms, loss_percent));
   Simulation& simulation = workload.get_simulation();
@@ -76,12 +76,16 @@ void measure_repair(int capacity_mbps, int delay_ms, double loss_percent) {
   const auto read_written_bytes = [&] {
     return workload.get_metric(target_node, "storage_written_bytes_total");
   };
+  workload.apply_event(parse_json_event(
+      fmt::format(R"({{"type": "set_link", "sites": ["src", "dst"], "capacity_mbps": {}}})",
+                  remaining_ratio * capacity_mbps),
+      workload.get_scenario()));
   const double initial_bytes = read_written_bytes();
   simulation.run_for(repair_duration);
   const double repair_mbps =
       (read_written_bytes() - initial_bytes) * 8e-6 / to_seconds(repair_duration);
   fmt::print("{:5} {:4} {:4} {:7.0f} {:5.2f} {:.5f}\n", capacity_mbps, delay_ms, loss_percent,
-             repair_mbps, repair_mbps / (capacity_mbps * (1 - live_share)),
+             repair_mbps, repair_mbps / (capacity_mbps * (remaining_ratio - live_share)),
              workload.get_counts().get_on_time_ratio());
 }
 
@@ -93,15 +97,18 @@ int main(int argc, char** argv) try {
   std::vector capacities_mbps{100, 1000};
   std::vector delays_ms{20, 100};
   double loss_percent = 0;
+  double remaining_ratio = 1;
   CLI::App application("Simulates repair beside live streams.");
   application.add_option("--capacities-mbps", capacities_mbps, "Of the link");
   application.add_option("--delays-ms", delays_ms, "One-way delays of the link");
   application.add_option("--loss-percent", loss_percent, "Random loss of the link");
+  application.add_option("--remaining-ratio", remaining_ratio,
+                         "Of the capacity, after a silent drop during the repair");
   CLI11_PARSE(application, argc, argv);
   fmt::print("capacity_mbps delay_ms loss_percent repair_mbps share_of_spare on_time_ratio\n");
   for (const int capacity_mbps : capacities_mbps) {
     for (const int delay_ms : delays_ms) {
-      zephyr::measure_repair(capacity_mbps, delay_ms, loss_percent);
+      zephyr::measure_repair(capacity_mbps, delay_ms, loss_percent, remaining_ratio);
     }
   }
 } catch (const std::exception& error) {
