@@ -27,6 +27,8 @@ struct MergeRound {
   /// Empty after the result.
   CatalogClient::WriteCallback callback;
   CatalogWrite result;
+  /// See `is_older_index_disabled`.
+  bool allows_quorum = true;
   size_t answer_count = 0;
   std::map<NodeId, BootId> votes;
   std::map<NodeId, BootId> older_members;
@@ -73,10 +75,23 @@ struct MergeRound {
       result.has_read_quorum = has_votes(get_read_quorum_size(member_count)) && !result.is_refused;
       result.is_visible = has_votes(get_write_quorum_size(member_count)) ||
                           (member_count == 2 && result.has_read_quorum);
+      result.has_quorum &= allows_quorum;
       std::exchange(callback, {})(result, now);
     }
   }
 };
+
+/// An edge of release f418d12 lists only what the index in `cell` has, unless that lacks its
+/// quorum. A quorum of `members` proves that it does, if they include the cell's.
+bool is_older_index_disabled(const CellSpec& cell, const HolderSet& members,
+                             const NetworkView& view) {
+  const auto is_upgraded = [&](NodeId node) {
+    return view.supports_protocol_version(node, ProtocolVersion::release_0_4);
+  };
+  return std::ranges::all_of(cell.members, [&](NodeId node) { return members.contains(node); }) ||
+         std::cmp_greater_equal(std::ranges::count_if(cell.members, is_upgraded),
+                                get_quorum_size(cell));
+}
 
 }  // namespace
 
@@ -105,6 +120,8 @@ void CatalogClient::send_merge(const StreamName& name, const CatalogRecord& delt
   const HolderSet& members = shards_.get_members(name);
   const auto round = std::make_shared<MergeRound>(std::move(proposal), members.size(),
                                                   now + vote_timeout, std::move(callback));
+  round->allows_quorum =
+      is_older_index_disabled(shards_.get_cells().get_home_cell(name), members, view_);
   for (const NodeId member : members) {
     rpc_.start_call(member, request, {}, {.timeout = vote_timeout},
                     std::bind_front(&MergeRound::handle_reply, round, member), now);
