@@ -275,6 +275,25 @@ TEST_F(LoneRelayEventTest, EventsOutlastADayAndExpireAfterTwo) {
   EXPECT_FALSE(poller_.has_expired_events);
 }
 
+class TwoSiteEventTest : public BroadcastEventTest {
+ protected:
+  TwoSiteEventTest() : BroadcastEventTest(2) {}
+};
+
+TEST_F(TwoSiteEventTest, EitherSiteHasEveryEvent) {
+  for (const size_t index : {0, 1}) {
+    blocked_nodes_ = {members[0], members[1]};
+    run_broadcast("a", members.at(index));
+    simulation_.kill_node(members.at(index));
+    blocked_nodes_.clear();
+    simulation_.run_for(7s);
+    expect_all_events(members.at(1 - index));
+    restart_node(members.at(index), DiskState::empty);
+    simulation_.run_for(10s);
+  }
+  EXPECT_EQ(expected_.at("a").size(), 4);
+}
+
 class RandomFaultEventTest : public BroadcastEventTest, public testing::WithParamInterface<int> {
  protected:
   RandomFaultEventTest() : BroadcastEventTest(4, GetParam()) {}
