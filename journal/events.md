@@ -31,6 +31,7 @@ The new types are not posted by default, because a receiver that follows the ear
 | A crash or a restore loses the end of a log | A position names the boot that wrote it, and is cut at the first number of the next boot. |
 | A member with an empty disk has the lowest id | It would post 36 h of events again. So the member that posts keeps that role. |
 | A member copies events whose ids the others have erased | It copies only those of up to 36 h. The first version judged that by the event's wall time, and the random fault test, whose clocks differ by up to 1,000 h, lost events in 2 of 6 seeds. Ages now count in uptime. |
+| The members compare their logs every 2 s | That kept the links from becoming idle: 5,797 bytes of reports against a limit of 2,235 in `IdleNodesProbeLessOftenAndStillDetectAFailure`. Rounds now stop 5 s after the last change. |
 | `recording.completed` from a listing | A listing seals and commits positions, which would make a returning publisher's segments late although nobody watches. The event only reads the catalog. |
 
 ## Measurements
@@ -46,3 +47,5 @@ The new types are not posted by default, because a receiver that follows the ear
 A reader gets about 16,000 events per second, since a page of a cell has at most 1,000 and takes a round trip. So a backlog of 24 h at 1,250 per second takes two hours. A log of that size has not been run, and an outage of 25 h only for a lone relay in the simulator.
 
 Viewer records, on two cores, three runs: 50,000 views in 3.7 to 4.2 s all had their record within 0.3 to 0.7 s more; a single one took 0.02 to 0.06 s. Their cost for each frame has not been measured.
+
+`RandomFaultEventTest` passes 240 of 240 seeds. If a round does not wait for a read quorum, 6 of its first 12 seeds fail.

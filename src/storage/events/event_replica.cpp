@@ -7,6 +7,9 @@ namespace {
 
 /// Without facts, a round only copies what this member has missed, and the webhook's position.
 constexpr Duration idle_round_interval = 2s;
+/// Such rounds follow a change for this long: until each member has the others' positions.
+constexpr Duration activity_hold_time = 5s;
+constexpr Duration max_round_interval = 5min;
 /// Facts that arrive within this time share a round.
 constexpr Duration fact_batch_delay = 20ms;
 /// With names of the maximum length, they fit in one message beside a page.
@@ -37,7 +40,9 @@ void copy_page(EventLog& log, const event_pb::Page& page, const HolderSet& membe
 EventReplica::EventReplica(StorageContext& context, EventTable table, TimePoint now)
     : context_(context),
       table_(std::move(table)),
-      webhooks_(context, table_, /*erases_delivered_events=*/false) {
+      webhooks_(context, table_, /*erases_delivered_events=*/false),
+      activity_time_(now),
+      round_time_(now) {
   webhooks_.set_enabled(false);
   schedule_tick(now);
 }
@@ -60,9 +65,27 @@ void EventReplica::add_fact(const event_pb::Event& fact, TimePoint now) {
     return;
   }
   facts_.try_emplace(get_fact_key(fact), fact);
+  activity_time_ = now;
   if (phase_ == Phase::idle) {
     schedule_tick(now + fact_batch_delay);
   }
+}
+
+void EventReplica::handle_network_change(TimePoint now) {
+  std::vector<BootId> boot_ids;
+  for (const NodeId node : get_members()) {
+    boot_ids.push_back(context_.view.find_node_status(node).value_or(NodeStatus{}).boot_id);
+  }
+  if (std::exchange(boot_ids_, boot_ids) != boot_ids) {
+    activity_time_ = now;
+    schedule_tick(now);
+  }
+}
+
+bool EventReplica::needs_round(TimePoint now) const {
+  return !is_recovered_ || phase_ != Phase::idle || !facts_.empty() ||
+         webhooks_.get_backlog_count() > 0 || now - activity_time_ < activity_hold_time ||
+         now - round_time_ >= max_round_interval;
 }
 
 void EventReplica::schedule_tick(TimePoint time) {
@@ -93,6 +116,10 @@ void EventReplica::handle_tick(TimePoint now) {
     return;
   }
   schedule_tick(now + idle_round_interval);
+  if (!needs_round(now)) {
+    return;
+  }
+  round_time_ = now;
   // A member that is catching up asks every peer again, since that may have recovered.
   if (phase_ == Phase::idle || (phase_ == Phase::pulling && round_facts_.empty())) {
     start_round();
@@ -115,6 +142,13 @@ void EventReplica::start_round() {
   }
   if (fact == facts_.end()) {
     last_stream_.clear();
+  }
+  if (const auto own_fact = std::ranges::find_if(
+          round_facts_, [](const auto& item) { return !item.second.is_adopted(); });
+      own_fact != round_facts_.end()) {
+    for (auto& [node, peer] : peers_) {
+      peer.unsent_fact = own_fact->second;
+    }
   }
 }
 
@@ -156,8 +190,18 @@ void EventReplica::send_pull(NodeId node, const event_pb::Position& position, Ti
   for (const auto& [key, fact] : round_facts_) {
     *pull.add_facts() = fact;
   }
-  const auto handle_reply = [this, node, round = round_, run_id = table_.get_run_id()](
+  const auto unsent_fact = std::exchange(peers_.at(node).unsent_fact, std::nullopt);
+  if (unsent_fact && !round_facts_.contains(get_fact_key(*unsent_fact))) {
+    *pull.add_facts() = *unsent_fact;
+  }
+  const auto handle_reply = [this, node, unsent_fact, round = round_, run_id = table_.get_run_id()](
                                 const Reply& reply, TimePoint time) {
+    if (!reply.is_ok() && !peers_.at(node).unsent_fact) {
+      peers_.at(node).unsent_fact = unsent_fact;
+    }
+    if (!reply.is_ok() || !reply.response.events().page().events().empty()) {
+      activity_time_ = time;
+    }
     // After a loss of the database, the page does not continue the log.
     handle_pull_reply(node, round, run_id == table_.get_run_id() ? reply : Reply(), time);
   };

@@ -17,11 +17,7 @@ class EventReplica {
 
   void add_fact(const event_pb::Event& fact, TimePoint now);
   void handle_request(const Caller& caller, const event_pb::Request& request, TimePoint now);
-  void handle_network_change(TimePoint now) {
-    if (!is_recovered_ || phase_ == Phase::pulling) {
-      schedule_tick(now);
-    }
-  }
+  void handle_network_change(TimePoint now);
 
   /// The node is a member, and its log has caught up since the boot.
   [[nodiscard]] bool is_recovered() const;
@@ -40,12 +36,16 @@ class EventReplica {
     uint64_t completed_round = 0;
     /// As of that read.
     bool is_recovered = false;
+    /// A fact of the last round, until a request has carried it. It makes the peer pull too.
+    std::optional<event_pb::Event> unsent_fact;
   };
 
   /// Empty unless this node is a member.
   [[nodiscard]] HolderSet get_members() const;
   void schedule_tick(TimePoint time);
   void handle_tick(TimePoint now);
+  /// False while nothing has changed, so that the links can become idle.
+  [[nodiscard]] bool needs_round(TimePoint now) const;
   void start_round();
   void start_pull(NodeId node, TimePoint now);
   void send_pull(NodeId node, const event_pb::Position& position, TimePoint now);
@@ -68,6 +68,11 @@ class EventReplica {
   /// `is_recovered_` and `peers_` are of this run of the log.
   uint64_t run_id_ = table_.get_run_id();
   bool is_recovered_ = false;
+  /// Of the members, as of the last network change.
+  std::vector<BootId> boot_ids_;
+  /// Of the last fact, copied event, failed pull or change of a member.
+  TimePoint activity_time_;
+  TimePoint round_time_;
   TimerQueue::TimerId timer_{never, 0};
   uint64_t overflow_count_ = 0;
 };
