@@ -66,6 +66,7 @@ Each entry records a design decision: the problem, the options with their number
 
 - [Routes and validation from one document](control-api.md)
 - [Events that survive the backend and a site](events.md)
+- [Deleting one broadcast, region limits and downloads](deletion-on-request.md)
 - [The list of live streams](live-list.md)
 - [Revocations](revocations.md)
 - [Stops and bans](stops-and-bans.md)
@@ -97,6 +98,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Decode-only frames for FLV viewers, and the library's interface](flv-decode-only-frames.md)
 - [Choosing the frames that a downlink can deliver](frame-selection.md)
 - [One group of pictures for joins and repairs](group-of-pictures.md)
+- [The tail of the join time](join-time.md)
 - [An RTMP publisher's backlog after a pause](publisher-backlog.md)
 - [One owner for a session's timestamps](publisher-timeline.md)
 - [Starting at a recovery point](recovery-points.md)
