@@ -21,16 +21,16 @@ constexpr uint32_t last_seal_check = 6;
 /// Until this check, only the stream's root registrar reads the catalog.
 constexpr uint32_t first_shared_check = 4;
 
-struct LogScan {
+struct IndexScan {
   std::vector<event_pb::Event> openings;
   std::vector<std::pair<std::string, event_pb::PendingRecording>> due_recordings;
   std::string next_open_key;
   std::string next_recording_key;
 };
 
-LogScan scan_indexes(EventLog& log, const std::string& open_key, const std::string& recording_key,
-                     size_t max_due_count) {
-  LogScan scan;
+IndexScan scan_indexes(EventLog& log, const std::string& open_key, const std::string& recording_key,
+                       size_t max_due_count) {
+  IndexScan scan;
   log.scan_values<event_pb::Event>(EventLog::Table::open_broadcasts, open_key,
                                    [&](std::string_view key, event_pb::Event& opening) {
                                      if (scan.openings.size() == max_scanned_open_count) {
@@ -73,7 +73,7 @@ BroadcastMonitor::BroadcastMonitor(StorageContext& context, EventReplica& replic
 }
 
 void BroadcastMonitor::scan_log(TimePoint now) {
-  const auto handle_scan = [this](std::optional<LogScan> scan, TimePoint time) {
+  const auto handle_scan = [this](std::optional<IndexScan> scan, TimePoint time) {
     context_.timers.schedule_timer(time + monitor_scan_interval,
                                    std::bind_front(&BroadcastMonitor::scan_log, this));
     if (!scan) {
