@@ -1,5 +1,6 @@
 """The promises of docs/events.md."""
 
+import collections
 from collections.abc import Iterator
 
 from .history import History, Violation
@@ -12,6 +13,8 @@ END_TYPES = ("broadcast.ended", "broadcast.resumption_ended")
 MIN_SESSION_S = 1.0
 # Two members need not agree on an event that is this recent.
 MAX_SPREAD_S = 5.0
+# `recording.completed` follows an end within 32 s, and after the recovery from a fault.
+MAX_COMPLETION_DELAY_S = 45.0
 
 
 def get_broadcast(event: Event) -> tuple[int, int]:
@@ -47,6 +50,31 @@ def check_sequence(events: dict[str, Event]) -> Iterator[Violation]:
             ended_broadcasts.add(broadcast)
 
 
+def check_ends(history: History, events: dict[str, Event], end_time: float) -> Iterator[Violation]:
+    """Compare the ends with the clients' record. `end_time` is the Unix time of the last read."""
+    types = collections.defaultdict(set)
+    for event in events.values():
+        types[get_broadcast(event)].add(event["type"])
+    last_send_times: dict[tuple[int, ...], float] = collections.defaultdict(float)
+    for viewer in history.viewers.values():
+        for frame in history.list_valid_frames(viewer):
+            session = history.sessions[frame["session"]]
+            key = tuple((session.epoch or [])[:2])
+            last_send_times[key] = max(last_send_times[key], session.send_times[frame["index"]])
+    recorded_broadcasts = {key[:2] for key in history.confirmation_times}
+    for event in (event for event in events.values() if event["type"] == "broadcast.ended"):
+        broadcast = get_broadcast(event)
+        if "broadcast.resumed" in types[broadcast]:
+            continue
+        if last_send_times[broadcast] > event["read_time"]:
+            yield Violation(PROMISE, "end_of_live_broadcast", event["read_time"], str(event))
+        if (
+            broadcast in recorded_broadcasts and "recording.completed" not in types[broadcast]
+            and event["time"] < end_time - MAX_COMPLETION_DELAY_S
+        ):
+            yield Violation(PROMISE, "missing_completion", event["read_time"], str(event))
+
+
 def check_events(history: History) -> Iterator[Violation]:
     """The reader "live" has followed the run. The reader "final" has started after its end."""
     live, final = (list_first_occurrences(history, reader) for reader in ("live", "final"))
@@ -63,6 +91,7 @@ def check_events(history: History) -> Iterator[Violation]:
         for event in events.values():
             if event["id"] not in others and event["time"] < end_time:
                 yield Violation(PROMISE, rule, event["read_time"], str(event))
+    yield from check_ends(history, live, end_time)
     started = {get_broadcast(event) for event in final.values()}
     for session in history.accepted_sessions:
         last_send_time = max(session.send_times, default=0.0)

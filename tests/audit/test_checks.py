@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from .check_events import check_events
+from .check_events import check_ends, check_events
 from .check_timing import Measurements
 from .history import History, Session, has_edge_failed
 from .last_mile_probe import load_unscheduled_outages
@@ -491,6 +491,20 @@ def test_moderation_rules(
     viewers = (NATIVE_VIEWER, FLV_VIEWER)
     notices = [insert_event("stop_notice", notice_time, viewer=viewer) for viewer in viewers]
     assert find_rules(request, *notices) == {f"moderation/{rule}" for rule in expected_rules}
+
+
+@pytest.mark.parametrize(
+    "read_time, has_completion, expected_rules",
+    [(9, True, set()), (7, True, {"end_of_live_broadcast"}), (9, False, {"missing_completion"})],
+)
+def test_end_event_rules(read_time: float, has_completion: bool, expected_rules: set[str]) -> None:
+    epoch = {"generation": FIRST_SESSION, "start_nonce": "7"}
+    events = {
+        name: {"type": name, "time": 0, "read_time": read_time, "epoch": epoch}
+        for name in ["broadcast.ended", *["recording.completed"] * has_completion]
+    }
+    violations = check_ends(History(create_record(), []), events, end_time=100)
+    assert {violation.rule for violation in violations} == expected_rules
 
 
 @pytest.mark.parametrize(
