@@ -48,7 +48,7 @@ Event derive_end_event(const Event& opening, const Event& cause) {
   if (get_broadcast_key(cause) == get_broadcast_key(opening)) {
     *end.mutable_epoch() = cause.epoch();
   } else {
-    end.set_reason(is_stop_epoch(from_proto(cause.epoch())) ||
+    end.set_reason(is_stop_epoch(zephyr::from_proto(cause.epoch())) ||
                            cause.stop_generation() >= opening.epoch().generation()
                        ? event_pb::END_STOPPED
                        : event_pb::END_SUPERSEDED);
@@ -112,7 +112,7 @@ void apply_acceptance(EventLog& log, const Event& fact) {
   std::optional<Event> last = find_last_event(log, fact.stream());
   if (!last || get_broadcast_key(*last) != get_broadcast_key(fact)) {
     add_opening_event(log, derive_event(fact, event_pb::BROADCAST_STARTED, fact.time_us()), fact);
-  } else if (from_proto(fact.epoch()) > from_proto(last->epoch())) {
+  } else if (zephyr::from_proto(fact.epoch()) > zephyr::from_proto(last->epoch())) {
     *last->mutable_epoch() = fact.epoch();
     if (is_opening_event(*last)) {
       // The end of an earlier session is then no end of the broadcast.
@@ -127,7 +127,7 @@ void apply_acceptance(EventLog& log, const Event& fact) {
 }  // namespace
 
 FactKey get_fact_key(const Event& fact) {
-  return {fact.stream(), from_proto(fact.epoch()), fact.type()};
+  return {fact.stream(), zephyr::from_proto(fact.epoch()), fact.type()};
 }
 
 bool is_valid_shard_event(const Event& event) {
@@ -144,7 +144,7 @@ void apply_fact(EventLog& log, const Event& fact) {
     event.set_duration_us(fact.duration_us());
     add_new_event(log, event);
   } else if (const auto opening = log.find_value<Event>(Table::open_broadcasts, fact.stream());
-             opening && from_proto(fact.epoch()) >= from_proto(opening->epoch())) {
+             opening && zephyr::from_proto(fact.epoch()) >= zephyr::from_proto(opening->epoch())) {
     add_new_event(log, derive_end_event(*opening, fact));
   }
 }
