@@ -96,3 +96,5 @@ With idle polling on all three cores, every machine lost 10% under load, which l
 Next question, for two seeds, with and without polling: does the faster detection at a busy node remove the stalls after the hub's death?
 
 Next: one relay per machine, so that a stalled machine is a single fault, and the failover site shares no machine with the new transit site.
+
+Next, without polling: does a busy edge now read the subscriptions of a failover in time, and does its control thread run, wait or fault?

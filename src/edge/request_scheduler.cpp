@@ -1,12 +1,16 @@
 #include "edge/request_scheduler.h"
 
+#include <algorithm>
+
 namespace zephyr {
 namespace {
 
 constexpr Duration max_request_time_per_iteration = 5ms;
 /// Backlogs get a third of a worker, which is below the utilization at which it coalesces writes.
-constexpr Duration backlog_time_slice = 1ms;
-constexpr Duration backlog_interval = 3 * backlog_time_slice;
+/// That share must hold for long iterations too, which are typical while many viewers fail over.
+constexpr Duration min_backlog_time_slice = 1ms;
+constexpr Duration max_backlog_time_slice = 15ms;
+constexpr Duration min_backlog_pause = 2 * min_backlog_time_slice;
 
 }  // namespace
 
@@ -16,6 +20,9 @@ bool RequestScheduler::try_read_requests(RequestReader& reader) {
   }
   const TimePoint start_time = clock_.get_time();
   if (reader.read_requests() && !reader.is_linked()) {
+    if (throttled_readers_.empty()) {
+      next_backlog_time_ = std::max(next_backlog_time_, start_time);
+    }
     throttled_readers_.push_back(reader);
     reader.set_throttled(true);
   }
@@ -32,6 +39,8 @@ void RequestScheduler::serve_backlogs() {
   if (start_time < next_backlog_time_) {
     return;
   }
+  const Duration time_slice = std::min(
+      min_backlog_time_slice + (start_time - next_backlog_time_) / 2, max_backlog_time_slice);
   do {
     RequestReader& reader = throttled_readers_.front();
     throttled_readers_.pop_front();
@@ -40,8 +49,8 @@ void RequestScheduler::serve_backlogs() {
     } else {
       reader.set_throttled(false);
     }
-  } while (!throttled_readers_.empty() && clock_.get_time() < start_time + backlog_time_slice);
-  next_backlog_time_ = start_time + backlog_interval;
+  } while (!throttled_readers_.empty() && clock_.get_time() < start_time + time_slice);
+  next_backlog_time_ = clock_.get_time() + min_backlog_pause;
 }
 
 }  // namespace zephyr
