@@ -98,3 +98,5 @@ Next question, for two seeds, with and without polling: does the faster detectio
 Next: one relay per machine, so that a stalled machine is a single fault, and the failover site shares no machine with the new transit site.
 
 Next, without polling: does a busy edge now read the subscriptions of a failover in time, and does its control thread run, wait or fault?
+
+The same build with polling, for two seeds.
