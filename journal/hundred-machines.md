@@ -100,3 +100,5 @@ Next: one relay per machine, so that a stalled machine is a single fault, and th
 Next, without polling: does a busy edge now read the subscriptions of a failover in time, and does its control thread run, wait or fault?
 
 The same build with polling, for two seeds.
+
+One relay per machine again, since the remaining stalls after the hub's death were on the machines that the failover site shares with the new transit site.
