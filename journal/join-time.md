@@ -46,3 +46,24 @@ A fast start took the best rendition that the downlink sustains, which leaves it
 | Rooms of four behind `4g` | 640, 1,126 | 461, 835 | 475, 792 | 19%, 22%, 23% |
 
 The rule first applied to every rate. A fast link has proven only what it was sent, so it started low for nothing; the rule now needs a measured capacity.
+With that, `4g` had 449, 835 and rooms 488, 959.
+
+A cold start in a lower rendition took two round trips to the ingest node, since only the main stream's frames announce renditions. A connection that has once
+started low now fetches the lowest rendition together with the main stream. The table has swipes only, since a connection's first view gains nothing.
+
+| p50, p95 | `4g` | `4g` with a prefetch | Rooms of four | Top pictures on `4g` |
+| --- | --- | --- | --- | --- |
+| Before | 448, 842 | 104, 543 | | 85% |
+| Both fetches at once | 444, 831 | 75, 461 | 391, 684 | 84% |
+| The limit then omits the round trip | 426, 822 | 75, 435 | 386, 686 | 82% |
+| **Such a connection's lower bound counts as its capacity** | 389, 745 | 39, 412 | 376, 650 | 75% |
+
+A stream of 3 Mbit/s does not keep the measurement of 12 Mbit/s fresh, which is why the last step matters. A stream without renditions costs such a connection one idle watch.
+
+## Limits of the targets that are missed
+
+| Target | Limit |
+| --- | --- |
+| A p95 of 100 after a prefetch of 400 ms behind `4g` | The request and the first byte take 60 ms, and a cold fetch 340 at p95, so the slowest prefetches have sent nothing when the swipe ends. Beside the watched stream, half a group then takes 600 ms. The p95 was 564 to 677 on real relays, and 412 with renditions in the simulator. A lead of 1 s had a median of 41. |
+| A p95 of 900 behind `4g` | 870 to 952 in six runs. Warm joins have 618 to 754, against the 700 to 900 that the link allows for the oldest groups. Cold ones add the round trip, 260 at p95. |
+| 150, 500 and 800 in `swipes.toml` | 43% of its joins are behind `4g`, so its p95 is their p88 and its p99 their p98. The others have 21, 320 and 558 at worst. |

@@ -19,8 +19,10 @@ connection. [Grafts](directory.md) had relied on the lingers, so a grafting site
 ## Result
 
 With the scaled scenario of [group-of-pictures.md](group-of-pictures.md), `detours` fell from 1.30 to 0.21, which confirms the guess. The fetches added 0.31, and
-headers and repair are 14% of the rest: 1.75 in all. The report has no part of its own for lingering. A node sees its unwatched bytes, but not which
-links carried them only for it.
+headers and repair are 14% of the rest: 1.75 in all.
+
+A node sees its unwatched bytes, but not which links carried them only for it. The report's part `lingering` therefore takes them to cross as many links as watched ones.
+In the whole of `feed.toml` it is 0.09 of 1.66, which is all that a linger by the link's spare capacity could still save.
 
 ## A site that returns at once
 
