@@ -1,7 +1,7 @@
 # Failover of a loaded site
 
 Target: a site with 1,200 phones for each worker dies or hangs, every promise holds, and the longest stall is 600 ms, or 1 s behind `4g`.
-**Missed.** A killed site now keeps `stall`; a hung one does not. Resumed sessions meet their 10,000 per second and core; new ones miss their 2,000.
+**Missed**: the [latest runs](#the-hang) stall for 0.76 to 1.07 s. Resumed sessions meet their 10,000 per second and core; new ones miss their 2,000.
 
 ## Problem
 
@@ -17,7 +17,7 @@ viewers at a limit of 714. Each client opened TCP and QUIC at once, and only the
 | Media in the first reply, to an address that the ticket names | Not built: it needs a replay register and an expiry, for one round trip. |
 | **A stateless ticket, the subscription in the first datagram, media after the client's confirmation** | Chosen. It has no forward secrecy. |
 | A second subscription at the first suspicion | Not built: each radio stall would double the downlink's load as it ends. |
-| **`PrepareStream`, once another edge has answered** | Chosen. A radio stall causes none. |
+| `PrepareStream`, once another edge has answered | Built, and [replaced](#the-hang). A radio stall causes none. |
 
 ## Results
 
@@ -33,8 +33,35 @@ The load generator was late in the three kills and the third hang of 8cd47e06, w
 `session_cost` in the same runs: a new session takes 654 to 770 us, a resumed one 74 to 79 us. In a profile of both, the kernel had 31%, and
 nettle with GMP 23%. Signing through OpenSSL is untried.
 
-**The cause of the hang's miss is not established.** On another machine a hang of a shorter scenario stalled for 732 and 770 ms. There the longest stall was a viewer
-whom the first neighbor refused, and most lost about one frame. Unlike a kill, a hang leaves every client with an open TCP tunnel and probes of 850 bytes.
+## The hang
+
+**`deadline` was never a wrong answer.** In 14 runs on a machine that ran nothing else, no frame was late or unreported. Every violation is the rule of 99%, which a stall of about 640 ms
+breaks in a view of this length. On saturated cores three reports were 10 to 45 ms late, while the load generator's thread was 442 ms late.
+
+| Cause, from the violations' timelines | Change |
+| --- | --- |
+| The next edge delivered nothing, and could refuse nobody, until the silence timeout. | The viewer subscribes there once it has answered, and closes that subscription if its own edge delivers the next frame in time. `PrepareStream` is deleted. Alone it gained nothing with 200 viewers, where every stream is cold at the next edge. |
+| The ingest node sent only frames with 100 ms to spare, so each resumed viewer lost one or two that could have arrived. | 25 ms. That had been [rejected](bugs/bug-edge-pause-misses-deadline.md) for the sake of new viewers, but the edge judges their first keyframe by itself. With 200 viewers, 99.25% instead of 98.77% were on time, together with the other two changes, in one run on a busy machine. |
+| The oldest frame of a resumed viewer's backlog was too late for its downlink, which withheld all video up to the next keyframe. | That frame is a gap like an expired one. `slow_viewer` gaps fell from 174-877 per run to 0. The frames after it still wait for a keyframe to be decodable. |
+
+8e2876e6 and 22565f4a in turn, on a 32-core AMD EPYC VM that ran nothing else; the host delayed seed 3 of the former.
+
+| Case and seeds | Longest stall before, ms | After, ms | Decodable before; after | Broken before | Broken after |
+| --- | --- | --- | --- | --- | --- |
+| Hang; 1, 2, 3 | 1,128; 1,038; 1,276 | 763; 766; 1,032 | 96.8-97.0%; 97.5-98.6% | Both, in all | None; none; both, once each |
+| Hang with `4g`; 1, 3 | 1,139; 1,304 | 840; 1,070 | 96.6-97.1%; 98.2-98.4% | Both, in all | None; `stall`, once |
+| Kill; 1, 2 | 708; 702 | **821; 792** | 99.4%; 98.9-99.4% | None | None; `deadline`, once |
+
+**A kill got worse**, presumably since the longer backlog adds to the burst at the next edge. That burst is the limit in all cases: the longest stalls waited for 420 to 770 ms
+between their subscription and its first frame, against about 260 ms on an idle edge. In every run, 200 to 1,700 viewers were also sent on to a third, cold edge, from 300 ms after the fault.
+The steps of a few hundred per 100 ms fit the eviction, which takes the queue of the sessions' setup for an overload; the runs did not record its counter. A saturated worker also counted as full, and discarded resumptions that had waited for 50 ms.
+A worker whose viewers have just grown by a tenth now does neither. **That change has only a unit test; the benchmark has not run with it.**
+
+Wrong guesses were the emulator's tunnels and the size of the probes. Not built:
+
+- Decode-only frames within a session. They would restore the picture after a short loss without a keyframe, also after a stall of the edge's network, but change the protocol's contract.
+- Spreading a failed site's viewers over several neighbors, which would divide the burst.
+- Taking a stream from the next edge's own transit, which saves the round trip to the publisher if that edge is the failed one's hub.
 
 ## Steps
 

@@ -11,6 +11,9 @@ constexpr double max_utilization_for_resumed_viewers = 0.92;
 /// Beyond this, feedback comes too late to spare parity and retransmissions, and clients probe and
 /// open tunnels, so the overload sustains itself.
 constexpr Duration max_datagram_delay = 120ms;
+/// The setup of as many sessions as a worker can serve takes about this long.
+constexpr Duration filling_time = 500ms;
+constexpr double min_filling_growth = 1.1;
 /// Bounds the growth of the limit.
 constexpr double min_measured_utilization = 0.1;
 
@@ -22,7 +25,8 @@ ViewerLimit::Reservation ViewerLimit::reserve_connection(double cost) {
 }
 
 void ViewerLimit::record_sample(double utilization, Duration datagram_delay) {
-  is_exceeded_ = datagram_delay_ > max_datagram_delay && datagram_delay >= datagram_delay_;
+  is_exceeded_ =
+      !is_filling() && datagram_delay_ > max_datagram_delay && datagram_delay >= datagram_delay_;
   datagram_delay_ = datagram_delay;
   recent_costs_.push_back(*reserved_cost_);
   recent_utilizations_.push_back(utilization);
@@ -39,6 +43,11 @@ void ViewerLimit::record_sample(double utilization, Duration datagram_delay) {
     other_utilization_ = std::clamp(measurement.utilization - cost_scale_ * measurement.cost, 0.0,
                                     other_utilization_);
   }
+}
+
+bool ViewerLimit::is_filling() const {
+  return *reserved_cost_ >
+         min_filling_growth * *(recent_costs_.end() - filling_time / LoopMonitor::sample_interval);
 }
 
 bool ViewerLimit::is_reached(bool is_resuming) const {

@@ -33,6 +33,9 @@ class ViewerLimit {
 
   /// New viewers leave a reserve for those that come from a failed edge.
   [[nodiscard]] bool is_reached(bool is_resuming = false) const;
+  /// The connections have grown by a tenth within half a second, as when another edge has failed.
+  /// A queue or a saturation is then the work of their setup, which ends by itself.
+  [[nodiscard]] bool is_filling() const;
   /// Datagrams of clients queue ever longer, so the viewers cost more than was predicted: their
   /// stream has started, or its bitrate has risen. A keyframe's burst delays only writes, and the
   /// queue after a pause shrinks.

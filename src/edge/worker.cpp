@@ -621,7 +621,10 @@ void Worker::sample_utilization(TimePoint now) {
   const bool has_room =
       !viewer_limit_.is_reached() && (check_limit(statistics_.viewers, config_.max_viewer_count) ||
                                       viewer_quota_.has_evictable_viewer());
-  statistics_.is_full.set(check_availability() && !is_core_shedding_ && has_room ? 0 : 1);
+  // A full worker discards late resumptions, which would prolong a failover.
+  const bool is_available =
+      check_availability(/*is_running=*/viewer_limit_.is_filling()).has_value();
+  statistics_.is_full.set(is_available && !is_core_shedding_ && has_room ? 0 : 1);
   const size_t active_connection_count = connections_.size() - idle_connections_.get_item_count();
   statistics_.is_at_connection_limit.set(
       active_connection_count < get_share(config_.max_connection_count) ? 0 : 1);

@@ -71,6 +71,21 @@ TEST(ViewerLimitTest, IsExceededByGrowingDatagramQueueButNotAfterAPause) {
   EXPECT_TRUE(limit.is_exceeded());
 }
 
+TEST(ViewerLimitTest, IsNotExceededByTheSetupOfAFailedEdgesViewers) {
+  ViewerLimit limit;
+  std::vector<ViewerLimit::Reservation> reservations;
+  Duration delay{};
+  for (int index = 0; index < 8; ++index) {
+    reservations.push_back(limit.reserve_connection(150 * viewer_cost::native_udp));
+    limit.record_sample(1, delay += 40ms);
+    EXPECT_FALSE(limit.is_exceeded()) << index;
+  }
+  for (int index = 0; index < 10; ++index) {
+    limit.record_sample(1, delay += 10ms);
+  }
+  EXPECT_TRUE(limit.is_exceeded());
+}
+
 TEST(ViewerLimitTest, KeepsReserveForResumedViewersAndReleasesClosedConnections) {
   ViewerLimit limit;
   std::vector<ViewerLimit::Reservation> reservations;
