@@ -33,4 +33,11 @@ The only node of a site stopped for 100 to 240 ms at a time, with 30 to 200 ms b
 | Before | 3,320 ms | 21 | 91.3% |
 | Silences add up | 580 ms | 0 | 98.4% |
 
+A node that stops for 130 of every 250 ms tells its clients to move after 1.0 to 1.3 s in the simulator, without the further 2 s. A lag that crosses 10% is reported and judged at once, not at the next update.
+
 With three nodes, the same fault stalled viewers for 444 ms before any change, so it does not show the gain of the shorter confirmation. A client does not notice stalls of under about 150 ms.
+
+## Not solved
+
+A node that stops receiving can still flood an advertisement that excludes a healthy one, whose clients then move needlessly. Adding the round trip of its shortest link to the
+exclusion's confirmation period changed neither known case, and was dropped.

@@ -13,4 +13,4 @@
 
 **Test.** `parity_sustains_congestion`.
 
-**Open again.** With other timing tests on the same machine, a fourth run had 3.8% of its frames in gaps. The cause is not traced, so the bug stays open and its script is an expected failure.
+**Second fix.** On a busy machine up to 9.5% of the frames were still in gaps. That entry has the three causes; the script is now a plain assertion.

@@ -19,8 +19,7 @@ constexpr Duration one_way_confirmation_period = 250ms;
 std::optional<Restriction> find_delay(const NodeObservations& node) {
   // The clients of a busy node would take its lag to the next one. The site's verdict `is_slow`
   // takes several stalls, so it needs no further confirmation.
-  if (node.is_slow && node.health.has_recent_lag &&
-      node.health.lag_percent >= min_impairment_percent &&
+  if (node.is_slow && node.health.has_recent_lag && is_lagging(node.health) &&
       node.health.core_load_percent < 100 * overload::recovered_utilization) {
     return Restriction{NodeFault::stalled_host};
   }

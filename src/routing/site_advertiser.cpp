@@ -81,6 +81,12 @@ void SiteAdvertiser::set_local_status(NodeStatus status, TimePoint now) {
   local_status_ = status;
 }
 
+void SiteAdvertiser::set_local_health(NodeHealth health) {
+  if (is_lagging(std::exchange(local_health_, health)) != is_lagging(health)) {
+    schedule_update(last_update_);
+  }
+}
+
 void SiteAdvertiser::set_local_histogram(const PriorityHistogram& histogram) {
   if (histogram.compute_distance(local_histogram_) > node_load_threshold) {
     local_histogram_ = histogram;

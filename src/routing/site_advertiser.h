@@ -21,7 +21,7 @@ class SiteAdvertiser {
 
   void set_topology(const Topology& topology, TimePoint now);
   void set_local_status(NodeStatus status, TimePoint now);
-  void set_local_health(NodeHealth health) { local_health_ = health; }
+  void set_local_health(NodeHealth health);
   /// Call it when `get_next_wakeup` is due, with the histogram of the streams that the node
   /// ingests.
   void set_local_histogram(const PriorityHistogram& histogram);

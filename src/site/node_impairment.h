@@ -9,6 +9,10 @@ namespace zephyr {
 /// A node with a lower `NodeImpairment::percent` is healthy.
 inline constexpr int min_impairment_percent = 10;
 
+inline bool is_lagging(const NodeHealth& health) {
+  return health.lag_percent >= min_impairment_percent;
+}
+
 /// The channel from the local node to another node of its site.
 struct InSitePath {
   /// 0 for a loss that retransmissions repair in time.

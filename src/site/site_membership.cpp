@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "site/node_impairment.h"
 #include "wire/common_codec.h"
 
 namespace zephyr {
@@ -20,6 +21,7 @@ constexpr Duration majority_confirmation_delay = 200ms;
 
 bool has_structural_difference(const NodeReport& first, const NodeReport& second) {
   return has_structural_difference(first.status, second.status) ||
+         is_lagging(first.health) != is_lagging(second.health) ||
          first.is_omitted != second.is_omitted || first.has_gateway != second.has_gateway ||
          !std::ranges::equal(first.links, second.links, [](const auto& left, const auto& right) {
            return left.first == right.first && left.second.is_up == right.second.is_up;
