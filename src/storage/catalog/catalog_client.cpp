@@ -27,7 +27,7 @@ struct MergeRound {
   /// Empty after the result.
   CatalogClient::WriteCallback callback;
   CatalogWrite result;
-  /// See `is_older_index_disabled`.
+  /// See `CatalogClient::check_older_index`.
   bool allows_quorum = true;
   size_t answer_count = 0;
   std::map<NodeId, BootId> votes;
@@ -81,18 +81,6 @@ struct MergeRound {
   }
 };
 
-/// An edge of release f418d12 lists only what the index in `cell` has, unless that lacks its
-/// quorum. A quorum of `members` proves that it does, if they include the cell's.
-bool is_older_index_disabled(const CellSpec& cell, const HolderSet& members,
-                             const NetworkView& view) {
-  const auto is_upgraded = [&](NodeId node) {
-    return view.supports_protocol_version(node, ProtocolVersion::release_0_4);
-  };
-  return std::ranges::all_of(cell.members, [&](NodeId node) { return members.contains(node); }) ||
-         std::cmp_greater_equal(std::ranges::count_if(cell.members, is_upgraded),
-                                get_quorum_size(cell));
-}
-
 }  // namespace
 
 pb::Request CatalogClient::create_request(const StreamName& name) const {
@@ -120,12 +108,40 @@ void CatalogClient::send_merge(const StreamName& name, const CatalogRecord& delt
   const HolderSet& members = shards_.get_members(name);
   const auto round = std::make_shared<MergeRound>(std::move(proposal), members.size(),
                                                   now + vote_timeout, std::move(callback));
-  round->allows_quorum =
-      is_older_index_disabled(shards_.get_cells().get_home_cell(name), members, view_);
+  round->allows_quorum = check_older_index(name, now);
   for (const NodeId member : members) {
     rpc_.start_call(member, request, {}, {.timeout = vote_timeout},
                     std::bind_front(&MergeRound::handle_reply, round, member), now);
   }
+}
+
+bool CatalogClient::check_older_index(const StreamName& name, TimePoint now) {
+  const CellSpec& cell = shards_.get_cells().get_home_cell(name);
+  const HolderSet& members = shards_.get_members(name);
+  const auto is_upgraded = [&](NodeId node) {
+    const std::optional<NodeStatus> status = view_.find_node_status(node);
+    return view_.supports_protocol_version(node, ProtocolVersion::release_0_4) ||
+           (status && upgraded_boots_.contains({node, status->boot_id}));
+  };
+  if (std::ranges::all_of(cell.members, [&](NodeId node) { return members.contains(node); }) ||
+      std::cmp_greater_equal(std::ranges::count_if(cell.members, is_upgraded),
+                             get_quorum_size(cell))) {
+    return true;
+  }
+  // That release removes the versions from the advertisements that it forwards.
+  pb::Request request;
+  request.mutable_catalog()->mutable_get_store_position();
+  for (const NodeId node : cell.members) {
+    const auto record_reply = [this, node](const Reply& reply, TimePoint) {
+      if (reply.response.has_catalog()) {
+        upgraded_boots_.emplace(node, reply.boot_id);
+      }
+    };
+    if (!is_upgraded(node) && view_.find_node_status(node)) {
+      rpc_.start_call(node, request, {}, {}, record_reply, now);
+    }
+  }
+  return false;
 }
 
 void CatalogClient::merge_entries(const StreamName& name, CatalogEntries entries,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <random>
+#include <set>
 
 #include "storage/catalog/catalog_record.h"
 #include "storage/catalog/shard_map.h"
@@ -131,6 +132,10 @@ class CatalogClient {
   /// A member votes if it accepts the ballots of `proposal`.
   void send_merge(const StreamName& name, const CatalogRecord& delta, CatalogRecord proposal,
                   WriteCallback callback, TimePoint now);
+  /// An edge of release f418d12 lists only what the index in the stream's cell has, unless that
+  /// lacks its quorum. Returns whether a quorum of the shard implies that it does. If not, it asks
+  /// the cell's members for the next call.
+  bool check_older_index(const StreamName& name, TimePoint now);
   /// Merges the promises from `create_delta`, with higher ballots while they are refused.
   void prepare_ballot(const StreamName& name, DeltaFactory create_delta, Ballot known_ballot,
                       size_t attempt, WriteCallback callback, TimePoint now);
@@ -146,6 +151,8 @@ class CatalogClient {
   RpcEndpoint& rpc_;
   TimerQueue& timers_;
   std::mt19937_64 random_;
+  /// Members of cells that have answered a catalog request.
+  std::set<std::pair<NodeId, BootId>> upgraded_boots_;
 };
 
 }  // namespace zephyr::storage
