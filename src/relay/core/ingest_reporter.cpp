@@ -44,8 +44,9 @@ void IngestReporter::handle_query(NodeId source, ByteSpan payload, TimePoint now
 }
 
 void IngestReporter::change_watching_count(const ChangeWatchingCount& command) {
-  if (const auto count = watching_counts_.try_emplace(command.stream).first;
-      (count->second += command.change) == 0) {
+  const auto count = watching_counts_.try_emplace(command.stream).first;
+  count->second += command.change;
+  if (count->second == 0) {
     watching_counts_.erase(count);
   }
 }

@@ -153,6 +153,7 @@ class QuorumRestartTest : public testing::Test {
 
   std::vector<MemoryKeyValueStore::Entries> take_backups() {
     std::vector<MemoryKeyValueStore::Entries> backups;
+    backups.reserve(cluster.get_site_count());
     for (size_t site = 0; site < cluster.get_site_count(); ++site) {
       backups.push_back(cluster.get_node(site).metadata.get_snapshot());
     }
