@@ -45,7 +45,18 @@ These are bounds that `RecordStoreTest` and `CatchUpTest` assert, on synthetic e
 | Sent for a restart with 100 records of 1,800 segments, none missed | 3,000 bytes |
 | The same with a record of 72 h, of which 30 segments were missed | 30,000 bytes |
 
-## Not built
+## Commit rate
 
-A region still has one shard, so each member takes all of the region's commits. The commit rate, the memory and the start-up time have not been measured. After a restart of a
-shard's quorum, and at each start of a lone relay, a member still merges the inventory of every store.
+`catalog_benchmark` offers commits to one member with its real threads and disk, without the network. It ran on two cores of a VM that was fully loaded with compilers.
+
+| Offered per second | Write buffers | Result |
+| --- | --- | --- |
+| 4,000, on 7.7 million entries | 2 of 16 MiB | All synced; p99 58 ms, 206 µs of CPU time each, 172 MB (one run) |
+| The same | 8 of 4 MiB, with a filter | All synced; p99 36, 81 and 96 ms, 228 to 237 µs, 150 MB |
+| 16,000, with 32,000 waiting requests allowed | 2 of 16 MiB | 3,900 per second, with a median of 5.8 s: no vote would have counted. |
+| 16,000, with 4,096 allowed | 8 of 4 MiB | 9,300 per second, p99 656 ms, on a catalog of a sixth of that size |
+
+The smaller buffers cost a tenth more CPU time. They were chosen because a lightly loaded member filled a buffer of 16 MiB for a quarter of an hour, which `make soak` takes for growth.
+That did not settle the soak: in a run of 20 min beside other tests, members still ended at 51 to 60 MiB and a relay without a shard at 45, all rising.
+
+A commit decodes and encodes its whole extent, and makes five reads and four writes; RocksDB has about half of the time. Storing the entries of an open extent one by one would cut both, and is not built.

@@ -44,8 +44,6 @@ only `VoteDoesNotOutliveVoterDiskWithinTheVoteTimeout`.
 
 `zephyr run scenarios/steady.toml` on four cores of a loaded machine: 1,186 segments acknowledged, p99 619 ms.
 
-## Not built
+## Later changes
 
-Entries are in memory, at roughly 200 bytes each, and a member catches up by reading all of them. That does not hold the design point of 125,000 segments per second for 72 h.
-`CatalogTable` is the only class that touches the values, so paging needs an asynchronous range read and a database of its own: the metadata database is verified in full at each start, and shared with the registrars.
-The commit rate has not been measured.
+This version kept its entries in memory, in one shard for each region. See [the catalog on disk](catalog-on-disk.md), [its shards](catalog-shards.md) and [long listings](storage-scale.md#long-listings).

@@ -14,6 +14,45 @@ range of stream ids, which are hashes, whenever a page has a successor, up to 16
 against an older member, and a small index still costs one call. In simulation, 40 pages took at most 10 round trips instead of 40.
 Exchanging digests would avoid the transfer altogether, and is what a cell with tens of millions of entries needs; it is not built.
 
+## Towards 32 million segments
+
+A store had about 225 bytes for each segment: a B-tree of whole values, and during the scan a list of all records. `PackedSegments` codes each as its difference from the previous one,
+and the scan passes on one file at a time. With 2 million segments in 5,700 files, the peak fell from 456-462 MB to 130-143 MB, of which an empty relay has 63. The two changes were not measured apart.
+That extrapolates to 1.1 to 1.3 GB for 32 million.
+
+The time is missed. On two cores of a loaded VM the uncached start took 5.4 s against 7.0 s, and 34 s against 42 s while a soak shared the cores. It needs 1 µs of CPU time for each segment, so at least 32 s for 32 million,
+whose summaries have 8.4 GB. A file has one or two segments of each stream, so a shorter summary would gain little. It takes an index of the packed extents for each few hundred files, which is not built.
+Mapping such an index into memory was rejected, because a damaged disk would then end the relay.
+
+## Long listings
+
+A listing of 72 h decoded and encoded 129,600 entries at each of three members, merged all three at the edge, and got a message for each copy from both stores. Now a member sends its stored extents
+as they are, the edge decodes each digest once, and a store states each complete extent by a bitmap and a digest, which the edge compares with the catalog. An extent that differs is requested in full.
+The passes over the order use one iterator instead of a lookup for each position. These were not timed apart.
+
+| Three relays on two cores, three runs each, one release after the other | 0.3.1 | Now |
+| --- | --- | --- |
+| One playlist | 0.66 to 0.79 s | 0.48 to 0.54 s |
+| 20 at once | 9.9 to 11.0 s | 5.4 to 5.6 s |
+| 150 at once (one run) | | 40 s, all with status 200 |
+
+The CPU time is only a little below that of 0.3.1, at 0.40 s against 0.47 s for each of the 20; the rest is the overlap of the storage thread with the formatting. Most of it is now in the edge's passes over its B-tree of entries, and in page faults.
+
+A cache at the edge was rejected: a running stream would invalidate it every 2 s, and the first request would gain nothing.
+
+## The rate of repair
+
+Repair started no chunk above 4 MiB in flight, so that new segments never queue far behind it. That is 168 Mbit/s at a round trip of 200 ms. The limit now grows by half of each chunk that meets no queue of 100 ms,
+and falls by as much otherwise. `repair_rate` simulates a link of 1 Gbit/s, a fifth of it live; each row is one deterministic run, and no live frame was late in any.
+
+| Share of the spare capacity | Round trip of 40 ms: before; after | 200 ms: before; after |
+| --- | --- | --- |
+| No loss | 0.94; 0.94 | 0.21; 0.91 |
+| 1% loss | 0.71; 0.93 | 0.15; 0.82 |
+| The capacity silently halves | 0.84; 0.84 | 0.55; 0.81 |
+
+A message for a whole extent was not needed: 16 extents with four segments each keep 48 MB ready. The simulator's disks have no bandwidth, so a disk's rate was not measured.
+
 ## Popular replays
 
 Every request downloaded its segment. Requests now share a download, and the edge caches it. A plain cache would serve a segment

@@ -1,0 +1,45 @@
+# Shards of the catalog
+
+## Problem
+
+A region had one shard, on the members of its cell. A member [commits](catalog-on-disk.md#commit-rate) about 9,000 entries per second, and the design point has 125,000 in four regions.
+After a restart of a shard's quorum, each member also merged every stored segment of the region from the stores.
+
+## Placement
+
+Only the last option was built. An [earlier attempt](catalog.md#what-failed) is the first.
+
+| Option | Verdict |
+| --- | --- |
+| Members chosen by hash among the nodes of the cell's sites | One change of the topology replaces several members of a shard at once, and acknowledgements stop. |
+| The same, with the recovery that follows any change of several members | Safe while sites grow. When they shrink, the nodes that have the records leave with that change. |
+| A committed list of members for each shard, moved like a cell | Sixteen times the cells in every document, and in every plan that an operator reads. |
+| **Each member of the cell stands for a replica, which its site spreads over 1, 8 or 16 nodes** | **Chosen.** The only new state is a site's previous width during a change. Small deployments keep their one shard, and a site of over 16 nodes moves nothing when it grows. |
+
+A shard is a range of stream ids, so a member's pull reads only that range at a store or a peer. With four regions of large sites a shard's share of the peak is 1,953 commits per second.
+If one region had all streams it would be 7,800, which is close to a member's limit.
+
+The planner had never waited for the catalog: it could replace all members of a cell in seconds, and remove the former ones, while the first newcomer was still pulling. Members now advertise
+that they are catching up, and both kinds of step wait for that.
+
+## What failed
+
+| Attempt | What showed it | Change |
+| --- | --- | --- |
+| A site with two members is not spread | A cell of three grows to four before a replacement, so that step would have replaced two members. Found on paper. | The lower member stays spread. |
+| A quorum of the shard acknowledges | An independent test upgraded all nodes but the cell's. Their index kept its quorum, so edges of 0.3.1 listed 6 of 6 acknowledged recordings as empty. | An acknowledgement also needs an upgraded majority of the cell. |
+| The advertised protocol versions tell that | `test_older_edge_lists_every_acknowledged_recording` got no acknowledgement for 3 of 4 streams: a relay of 0.3.1 removes the versions that it forwards. | The ingest node asks those members. |
+
+## Inventories at a restart
+
+Members that have kept their disks need the inventories only if those disks are a backup, which no member can tell.
+
+| Option | Verdict |
+| --- | --- |
+| Skip them if a quorum has kept its disks | A restored quorum would omit acknowledged broadcasts until the stores' hourly verification. |
+| Read each store's newest extents until a page adds nothing | Another member's progress, or a commit since the restart, makes a page look known above unknown ones. |
+| Ask for the segments since the wall time of the disk's last write | A clock step would decide what a listing has. |
+| **Record each store's last write every 10 min, on the member's own disk** | **Chosen.** A backup has the positions of its own time. A position names a segment and its location, so a store with another disk ignores it. |
+
+A restart merges 10 to 20 min of 72 h. In `QuorumRestartTest` it reads none of 500 earlier segments, and a backup regains all later ones. A member with an empty disk or a new shard still reads everything,
+unless a quorum of settled members answers first.
