@@ -60,6 +60,18 @@ On a busy machine it still failed, and the metrics showed 4 to 6 MB/s of parity 
 **The budgets that remain.** The bound on a node's copies and that of source repair are now one `CopyBudget`. It and `ParityBudget` were to yield to the link's budget, but a link's
 capacity bounds neither the processor time of copies, which [collapsed overloaded hosts](overload-feedback.md), nor parity on a link whose capacity has silently fallen.
 
+**The second step of the level.** `CapacityDropTest` depended on its seed. The queue kept 17 to 19 of 40 streams, and the level's second step then shed up to six more: it came after 700 ms, when the smoothed load
+still held part of the earlier excess, and it was squared. That suits a thread, where too small a step damages every stream, but not a link.
+
+| Streams never shed in 32 seeds, least and median | One node, 20 ms | Two nodes, 40 ms | One node, 125 ms |
+| --- | --- | --- | --- |
+| Before | 9; 15 | 9; 14 | 10; 14 |
+| The second step after 1.2 s | 10; 17 | 9; 16 | 10; 14 |
+| The second step is not squared | 14; 18 | 12; 16 | 10; 14 |
+| Both; chosen | 17; 18 | 12; 16 | 10; 14 |
+
+At 125 ms the level is not the cause, and three of those seeds stay below the test's 12. `PaddingDoesNotReduceDelivery` failed with three of eight seeds before this change; see the creeping estimate below.
+
 ## Limits
 
 - **The first round trip.** The sender learns of a drop one buffer (50 ms), one round trip and 50 ms of measurement after it, and a queue of 15 ms must form first. A datagram that is lost until then

@@ -55,7 +55,8 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
     damper_.record_health(link_.is_up && !link_.is_lossy, now);
     link_.is_withheld = damper_.is_withheld(now);
     shed_controller_.record_demand({.demand_ratio = load_bps_.get_mean() / link_.capacity_bps,
-                                    .target_ratio = config_.target_utilization},
+                                    .target_ratio = config_.target_utilization,
+                                    .sheds_in_queue = true},
                                    histogram_, now);
     link_.shed_level = static_cast<float>(shed_controller_.get_level());
     update_storage_backlog(sample.demand_ratio * configured_capacity_bps, now);

@@ -13,6 +13,8 @@ namespace {
 constexpr double max_backlog_s = 0.15;
 /// A level needs this long to reach the ingest nodes, and its effect to return and be measured.
 constexpr Duration feedback_delay = 700ms;
+/// A link's smoothed load still has a tenth of its earlier excess after that delay.
+constexpr Duration link_feedback_delay = 1200ms;
 /// Restored streams resume at their next keyframes, within about this time.
 constexpr Duration resume_time_constant = 1500ms;
 /// One step up keeps at least this part of the load.
@@ -48,7 +50,8 @@ void ShedController::record_demand(const ResourceDemand& demand, const PriorityH
     ++raise_count_;
     raise_level(demand, histogram);
     // The queue drains, and then that of the repairs which it caused.
-    next_step_time_ = now + feedback_delay + 2 * demand.queue_delay;
+    next_step_time_ = now + (demand.sheds_in_queue ? link_feedback_delay : feedback_delay) +
+                      2 * demand.queue_delay;
   } else if (level_ > 0) {
     lower_level(demand, histogram);
     next_step_time_ = now + config_.advertisement_interval;
@@ -85,7 +88,8 @@ void ShedController::raise_level(const ResourceDemand& demand, const PriorityHis
   }
   // If the last step was too small, part of the demand does not depend on the level, or the
   // resource has larger audiences than the network.
-  const double step_factor = std::pow(demand.target_ratio / demand.demand_ratio, raise_count_);
+  const int exponent = demand.sheds_in_queue ? std::max(raise_count_ - 1, 1) : raise_count_;
+  const double step_factor = std::pow(demand.target_ratio / demand.demand_ratio, exponent);
   level_ = histogram.find_shed_level(
       std::max(flowing_share * std::max(step_factor, min_step_factor), min_kept_share));
 }

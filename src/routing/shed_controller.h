@@ -12,6 +12,9 @@ struct ResourceDemand {
   double target_ratio = 0;
   /// How long the traffic that is already queued hides the effect of a step.
   Duration queue_delay{};
+  /// The resource's queue sheds its excess by priority. A step that is too small then harms no kept
+  /// stream, so further steps are later and smaller.
+  bool sheds_in_queue = false;
 };
 
 /// Finds the shed level at which the demand on a link or node fits its capacity. The level is
