@@ -32,7 +32,7 @@ Audio is copied into each rendition, so a link that carries two pays for it twic
 
 ## Left
 
-A viewer that subscribes before the broadcast starts gets the top rendition's first keyframe, since nothing announces renditions earlier.
+A viewer that subscribes before the broadcast starts gets the top rendition's first keyframe, since nothing announces renditions earlier; [rooms](#a-host-who-starts-in-a-watched-room) are exempt.
 On a 1 Mbit/s path with 1% loss, a lowest rendition of 0.6 Mbit/s is only 92% decodable over QUIC and 97% over TCP; the cause was not traced.
 
 ## Rooms lost video to their own probes
@@ -44,3 +44,11 @@ with 7 of its 12 Mbit/s of media. The prober now belongs to the connection. `joi
 | --- | --- | --- | --- |
 | 4 | 99.80% to 99.96% | 707, 1,449 to 642, 1,225 | 11,109 to 8,855 |
 | 9 | 98.63% to 99.996% | 965, 2,081 to 730, 1,408 | 6,136 to 4,589 |
+
+## A host who starts in a watched room
+
+On real relays, rooms then still lost 0.1 to 0.3% of their video, and in a run that we examined nearly all of it while hosts were starting. Each began at the top rendition's
+first keyframe, and three of those overloaded the downlink until their next keyframes. A connection with three to nine streams on a radio path now
+watches the lowest rendition of each stream that has not arrived, so that its keyframe is there too. With viewers who precede their hosts, four simulated seeds went from 99.77% to 99.97%.
+
+Rooms of four still lose about 0.05% in the simulator. In the one case that we traced, three hosts were on the top rendition at once.

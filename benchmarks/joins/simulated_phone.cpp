@@ -41,9 +41,10 @@ void SimulatedPhone::start_view() {
     }
     view.start_time = now;
     view.is_swipe = has_started_;
+    view.is_early = !view.source->has_started();
     if (view.is_prefetch_interrupted) {
       view.options.prefetch = PrefetchMode::none;
-      subscribe_view({view.source, view.options, now, view.is_swipe});
+      subscribe_view({view.source, view.options, now, view.is_swipe, view.is_early});
       unsubscribe_view(channel);
       continue;
     }
@@ -162,7 +163,7 @@ void SimulatedPhone::handle_frame(View& view, const Frame& frame) {
   const bool is_on_time =
       edge_.get_time() + round_trip_ / 2 - frame.ingest_time <= DownlinkBudget::max_arrival_age;
   view.is_decodable = is_on_time && (view.is_decodable || frame.media.is_keyframe);
-  if (view.is_decodable && !std::exchange(view.has_picture, true) && frame.sequence.value > 0) {
+  if (view.is_decodable && !std::exchange(view.has_picture, true)) {
     record_join(view);
   }
   figures_.expected_count += view.has_picture ? 1 : 0;
@@ -170,6 +171,9 @@ void SimulatedPhone::handle_frame(View& view, const Frame& frame) {
 }
 
 void SimulatedPhone::record_join(const View& view) {
+  if (view.is_early) {
+    return;
+  }
   const Duration delay = edge_.get_time() - view.start_time;
   figures_.join.add_sample(delay);
   if (view.is_swipe) {

@@ -44,6 +44,8 @@ class SimulatedPhone final : public WriteTarget {
     /// `never` before `start_view`.
     TimePoint start_time = never;
     bool is_swipe = false;
+    /// The broadcast began after the view, which therefore has no join time.
+    bool is_early = false;
     bool has_picture = false;
     bool is_decodable = false;
     bool is_prefetch_interrupted = false;

@@ -19,6 +19,7 @@ class SimulatedSource {
 
   [[nodiscard]] const StreamName& get_name() const { return name_; }
   [[nodiscard]] Track get_track(FrameSequence sequence) const { return tracks_.at(sequence.value); }
+  [[nodiscard]] bool has_started() const { return !tracks_.empty(); }
   [[nodiscard]] Duration get_stop_time() const { return stop_time_; }
 
  private:

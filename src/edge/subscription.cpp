@@ -18,6 +18,19 @@ constexpr Duration scheduled_keyframe_allowance = 1s;
 constexpr Duration max_slow_resume_backlog = 200ms;
 /// For the pacing of a new session, whose rate is not measured yet.
 constexpr Duration resume_margin = 10ms;
+/// The subscriptions of a room. A swipe has two, and more than these are no player's.
+constexpr size_t min_room_size = 3;
+constexpr size_t max_room_size = 9;
+
+/// Returns the lower rendition that a new stream of `target` will probably start in, or 0.
+RenditionIndex select_anticipated_rendition(const WriteTarget& target,
+                                            const DownlinkBudget& budget) {
+  const bool is_room_on_phone =
+      target.subscription_count >= min_room_size && target.subscription_count <= max_room_size &&
+      budget.get_estimate().min_round_trip >= DownlinkBudget::min_radio_round_trip;
+  return target.anticipated_rendition == 0 && is_room_on_phone ? max_rendition_count - 1
+                                                               : target.anticipated_rendition;
+}
 
 }  // namespace
 
@@ -56,11 +69,6 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
     // The request becomes part of the stream's first watch.
     if (stream_->request_fast_start(now).empty()) {
       stream_->get_statistics().fast_start_misses.add();
-      if (target_.anticipated_rendition > 0 && is_adaptive_) {
-        switcher_ = std::make_unique<RenditionSwitcher>(*this);
-        switcher_->anticipate_rendition(stream_->open_rendition(target_.anticipated_rendition),
-                                        now);
-      }
     }
   } else {
     start_at_keyframe(now);
@@ -223,6 +231,13 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
   const TimePoint now = budget.get_time();
   if (!decode_only_frames_.empty() && !write_decode_only_frames(output, max_byte_count, budget)) {
     return false;
+  }
+  if (fast_start_ && is_adaptive_ && !switcher_ && !stream_->get_newest_position()) {
+    if (const RenditionIndex rendition = select_anticipated_rendition(target_, budget);
+        rendition > 0) {
+      switcher_ = std::make_unique<RenditionSwitcher>(*this);
+      switcher_->anticipate_rendition(stream_->open_rendition(rendition), now);
+    }
   }
   if (stream_->get_rendition_count() > 1 && is_adaptive_ && !switcher_) {
     switcher_ = std::make_unique<RenditionSwitcher>(*this);

@@ -136,6 +136,7 @@ TEST_F(RenditionTest, ConnectionThatStartedLowFetchesTheLowestRenditionWithItsNe
     broadcast_.run_for(100ms);
     const SecondChannel second(viewer, broadcast_.worker, {.uses_fast_start = true});
     viewer.subscription_count = 1;
+    broadcast_.worker.advance_time({});
     EXPECT_EQ(broadcast_.find_stream(2) != nullptr, is_anticipated);
     broadcast_.run_for(600ms);
     EXPECT_EQ(second.rendition, 2);
@@ -147,6 +148,17 @@ TEST_F(RenditionTest, ConnectionThatStartedLowFetchesTheLowestRenditionWithItsNe
   broadcast_.run_for(1s);
   EXPECT_EQ(second.rendition, 0);
   EXPECT_EQ(broadcast_.find_stream(2), nullptr);
+}
+
+TEST_F(RenditionTest, HostWhoStartsInAWatchedRoomBeginsInARenditionThatFits) {
+  ShapedViewer& viewer = broadcast_.add_viewer(5, {.uses_fast_start = true});
+  viewer.subscription_count = 4;
+  broadcast_.worker.advance_time(3s);
+  EXPECT_NE(broadcast_.find_stream(2), nullptr);
+  broadcast_.run_for(1s);
+  ASSERT_FALSE(viewer.arrivals.empty());
+  EXPECT_EQ(viewer.arrivals.front().entry.frame->sequence.value, 0);
+  EXPECT_EQ(viewer.arrivals.front().entry.frame->media.rendition, 2);
 }
 
 TEST_F(RenditionTest, FastStartUsesTopRenditionIfLowerOnesNeverArrive) {
