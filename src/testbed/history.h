@@ -164,6 +164,8 @@ struct History {
   std::vector<CaptureHistory> captures;
   std::vector<LastMileHistory> last_miles;
   std::vector<StalledClients> stalled_clients;
+  /// Of this machine's load threads, in any order. A history file has them in its `HostRecord`.
+  std::vector<TimeRange> load_stalls;
   uint32_t connection_count = 0;
   uint32_t max_subscriptions_per_connection = 0;
   /// One sentence with the measured value for each way in which the harness fell behind.

@@ -164,15 +164,15 @@ class SummaryWriter {
     size_t stalled_host_count = 0;
     double max_stall_ms = 0;
     for (const Report& host : report_["hosts"]) {
-      stalled_host_count += host["processor_stalls"].empty() && host["steal_stalls"].empty() &&
-                                    host["network_stalls"].empty()
-                                ? 0
-                                : 1;
-      for (const char* key : {"processor_stalls", "steal_stalls", "network_stalls"}) {
+      bool has_stall = false;
+      for (const char* key :
+           {"processor_stalls", "steal_stalls", "load_stalls", "network_stalls"}) {
         for (const Report& stall : host[key]) {
+          has_stall = true;
           max_stall_ms = std::max(max_stall_ms, stall["length_ms"].get<double>());
         }
       }
+      stalled_host_count += has_stall ? 1 : 0;
     }
     write_row("machine stalls", "on {} of {} machines, at most {:.0f} ms", stalled_host_count,
               report_["hosts"].size(), max_stall_ms);

@@ -84,9 +84,9 @@ void visit_fields(auto& visit, NodeTraffic& value) {
 }
 void visit_fields(auto& visit, HostRecord& value) {
   visit(value.index, value.client_host_count, value.address, value.nodes, value.has_clients,
-        value.processor_stalls, value.steal_stalls, value.network_stalls, value.sent_echo_count,
-        value.timely_echo_count, value.busy_percent, value.steal_percent, value.sent_mbps,
-        value.received_mbps);
+        value.processor_stalls, value.steal_stalls, value.load_stalls, value.network_stalls,
+        value.sent_echo_count, value.timely_echo_count, value.busy_percent, value.steal_percent,
+        value.sent_mbps, value.received_mbps);
 }
 void visit_fields(auto& visit, StalledClients& value) {
   visit(value.stalls, value.viewer_ids, value.streams);

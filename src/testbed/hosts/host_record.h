@@ -20,6 +20,8 @@ struct HostRecord {
   std::vector<TimeRange> processor_stalls;
   /// The cores lost most of their time to steal. Sorted and disjoint.
   std::vector<TimeRange> steal_stalls;
+  /// A thread of the load generator waited for a core. Sorted and disjoint.
+  std::vector<TimeRange> load_stalls;
   /// No peer's echo arrived in time. Sorted and disjoint.
   std::vector<TimeRange> network_stalls;
   uint64_t sent_echo_count = 0;

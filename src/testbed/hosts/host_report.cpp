@@ -30,6 +30,7 @@ Report describe_hosts(const Scenario& scenario, std::vector<HostRecord> hosts) {
          {"nodes", nodes},
          {"processor_stalls", describe_stalls(host.processor_stalls)},
          {"steal_stalls", describe_stalls(host.steal_stalls)},
+         {"load_stalls", describe_stalls(host.load_stalls)},
          {"network_stalls", describe_stalls(host.network_stalls)},
          {"timely_echo_ratio", divide_counts(host.timely_echo_count, host.sent_echo_count)},
          {"busy_percent_by_second", host.busy_percent},

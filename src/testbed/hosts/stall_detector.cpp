@@ -17,6 +17,14 @@ std::vector<TimeRange> StallDetector::list_stalls(Duration now) const {
   return copy.stalls_;
 }
 
+void RunQueueDetector::record_iteration(Duration time, Duration total_wait) {
+  if (iteration_time_ && total_wait - total_wait_ > max_wait) {
+    stalls_.push_back({*iteration_time_, time});
+  }
+  iteration_time_ = time;
+  total_wait_ = total_wait;
+}
+
 std::vector<TimeRange> merge_time_ranges(std::vector<TimeRange> ranges, TimeRange window) {
   std::ranges::sort(ranges);
   std::vector<TimeRange> merged;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "testbed/history.h"
@@ -21,6 +22,23 @@ class StallDetector {
 
  private:
   Duration heartbeat_time_;
+  std::vector<TimeRange> stalls_;
+};
+
+/// Records the iterations of an event loop in which its thread waited over `max_wait` for a core.
+/// Its own work does not count, so neither does that of a failover.
+class RunQueueDetector {
+ public:
+  static constexpr Duration max_wait = 100ms;
+
+  /// `total_wait` is the thread's cumulative time in the kernel's run queue.
+  void record_iteration(Duration time, Duration total_wait);
+
+  [[nodiscard]] const std::vector<TimeRange>& get_stalls() const { return stalls_; }
+
+ private:
+  std::optional<Duration> iteration_time_;
+  Duration total_wait_{};
   std::vector<TimeRange> stalls_;
 };
 

@@ -75,6 +75,7 @@ void LoadThread::run_event_loop() {
 
 void LoadThread::run_due_tasks() {
   const Duration run_time = get_run_time();
+  run_queue_detector_.record_iteration(run_time, scheduler_clock_.read_times().waiting);
   while (!tasks_.empty() && tasks_.begin()->first <= run_time) {
     const auto entry = tasks_.extract(tasks_.begin());
     const TimePoint now = clock_.get_time();
@@ -90,6 +91,7 @@ void LoadThread::export_history(History& history) {
   for (const auto& client : clients_) {
     client->export_history(history);
   }
+  std::ranges::copy(run_queue_detector_.get_stalls(), std::back_inserter(history.load_stalls));
   if (last_mile_) {
     history.last_miles.push_back(*last_mile_);
   }

@@ -5,7 +5,9 @@
 #include <map>
 #include <thread>
 
+#include "base/scheduler_clock.h"
 #include "client/tcp_client.h"
+#include "testbed/hosts/stall_detector.h"
 #include "testbed/last_mile/last_mile_shaper.h"
 #include "testbed/load/load_context.h"
 
@@ -90,6 +92,8 @@ class LoadThread {
   std::vector<std::unique_ptr<LoadClient>> clients_;
   std::multimap<Duration, Task> tasks_;
   LoadCounters counters_;
+  SchedulerClock scheduler_clock_;
+  RunQueueDetector run_queue_detector_;
   StreamAffinity affinity_;
   Duration max_task_delay_{};
   std::optional<LastMileHistory> last_mile_;
