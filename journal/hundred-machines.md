@@ -102,3 +102,5 @@ Next, without polling: does a busy edge now read the subscriptions of a failover
 The same build with polling, for two seeds.
 
 One relay per machine again, since the remaining stalls after the hub's death were on the machines that the failover site shares with the new transit site.
+
+A busy loop keeps the kernel from pulling a waiting thread to that core. Does the kernel's own halt polling give the low steal without the relays' waits?
