@@ -32,6 +32,7 @@ There is no cache of records: a merge loads the extents under its keys, calls `C
 | `WriteBuffer buffer(parent)` | It called the copy constructor. A test of the full disk failed, and one with a large catalog did not end. | The copy constructor is deleted. |
 | Each read of the test cluster takes a 5 ms step | Four tests of the unreachable count read it at once or after 10 ms. | The cluster runs reads in zero time. On a relay the count lags by the scan of the extents' summaries. |
 | The count of unreachable segments is read while its scan runs | Review: `topology apply` took that 0 as permission to remove a stopped node. | The member advertises that it is counting, and the change is refused meanwhile. |
+| After a failed write the database is closed and opened again | On a failed file system the member then lost its cached records, and with a second site down the quorum. A database that was deleted meanwhile would have come back empty without a recovery. | It is reopened only while its `CURRENT` file is readable, and counts as lost if that is missing. |
 | `Env::SetAllowNonOwnerAccess(false)` | RocksDB 7.8 still created readable files. | The directory is private, and its files are restricted after each opening. |
 
 ## Figures

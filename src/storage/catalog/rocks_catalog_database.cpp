@@ -80,7 +80,15 @@ class RocksStore final : public storage::SortedStore {
 
   /// RocksDB accepts no write after a failed one.
   void reopen_after_failure() {
-    if (!is_writable_ && !is_damaged_ && std::chrono::steady_clock::now() >= reopen_time_) {
+    const auto now = std::chrono::steady_clock::now();
+    if (is_writable_ || is_damaged_ || now < reopen_time_) {
+      return;
+    }
+    reopen_time_ = now + reopen_interval;
+    // On a failed disk the open database still has its buffers and its cache. A deleted one is
+    // damaged, and must not come back empty unnoticed.
+    if (std::string content; is_empty_ || check_status(rocksdb::ReadFileToString(
+                                              options_.env, directory_ / "CURRENT", &content))) {
       open_database();
     }
   }

@@ -151,5 +151,23 @@ TEST_F(RocksCatalogDatabaseTest, DiskThatAcceptsNoWritesServesReadsAndSyncsLater
   EXPECT_TRUE(damage_report.get_descriptions().empty());
 }
 
+TEST_F(RocksCatalogDatabaseTest, DatabaseThatIsDeletedToFreeSpaceIsReportedAsLost) {
+  write_values('a');
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  const rlimit full_disk{0, limit.rlim_max};
+  const auto handler = signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &full_disk);
+  TransactionStatus status = write_values('b');
+  fs::remove_all(path);
+  setrlimit(RLIMIT_FSIZE, &limit);
+  signal(SIGXFSZ, handler);
+  for (int attempt = 0; attempt < 1000 && status == TransactionStatus::unsynced; ++attempt) {
+    std::this_thread::sleep_for(50ms);
+    status = read_values().first;
+  }
+  EXPECT_EQ(status, TransactionStatus::lost);
+}
+
 }  // namespace
 }  // namespace zephyr::storage
