@@ -14,7 +14,7 @@ constexpr double rise_headroom = 1.35;
 constexpr double unproven_window_bytes = DownlinkBudget::initial_window_bytes / 2;
 
 /// A fast start that would take longer begins in a lower rendition.
-constexpr Duration max_catch_up_time = 200ms;
+constexpr Duration max_fast_start_time = 200ms;
 
 /// The hold after a move down. It doubles if that follows a move up within `failed_rise_window`.
 constexpr Duration min_hold_duration = 2s;
@@ -56,7 +56,7 @@ RenditionIndex RenditionSelector::select_first_rendition(const DownlinkBudget& b
       std::max(find_best_rendition(first_budget, current, rendition_count, rate, rise_headroom),
                find_best_rendition(DownlinkBudget(estimate, budget.get_time()), current,
                                    rendition_count, total_rate, rise_headroom));
-  const Duration time_limit = max_catch_up_time + fetch_delay;
+  const Duration time_limit = max_fast_start_time + fetch_delay;
   if (group_bytes == 0 ||
       rate.next_keyframe_time + rate.keyframe_age < budget.get_time() + time_limit) {
     return index;
