@@ -2,6 +2,7 @@
 
 import http.client
 import re
+import shutil
 import subprocess
 import types
 import urllib.request
@@ -114,6 +115,32 @@ def test_download_fails_instead_of_omitting_media(relays, wait_until, tmp_path):
         ControlClient(relays.get_admin_url("a1")).call_operation("DELETE", f"{PATH}/recordings")
         with pytest.raises((http.client.IncompleteRead, ConnectionError)):
             response.read()
+
+
+def test_download_states_lost_segments_and_joins_other_picture_sizes(
+    relays, wait_until, browser, tmp_path  # noqa: F811
+):
+    clips = [create_clip(tmp_path / f"{size}.mp4", 4, size=size) for size in ("160x90", "320x240")]
+    record_broadcast(relays, wait_until, clips[0], "h1", record_regions=["home"])
+    record_broadcast(relays, wait_until, clips[0], "a1", record_regions=["away"])
+    record_broadcast(relays, wait_until, clips[1], "h1", record_regions=["home"])
+    url = get_replay_url(relays, "f1", "recording.mp4")
+    browser.get(get_replay_url(relays, "f1", "no-page"))
+    assert browser.execute_async_script(PLAY_FILE_SCRIPT, url) == pytest.approx(12.4, abs=0.4)
+    frames = probe_media(url, "-show_frames", "-select_streams", "v")["frames"]
+    widths = [frame["width"] for frame in frames]
+    assert widths == [160] * 8 * FRAME_RATE + [320] * 4 * FRAME_RATE
+
+    relays.kill_relays(["a1", "a2"])
+    assert fetch_status(url) == 503
+    for site in ("a1", "a2"):
+        shutil.rmtree(relays.get_data_directory(site))
+    relays.start_relays(["a1", "a2"])
+    wait_until(lambda: fetch_status(url) == 410)
+    assert b"partial=1" in fetch_url(url)[1]
+    with urllib.request.urlopen(url + "?partial=1") as response:
+        assert response.headers["Zephyr-Lost-Segments"] == "2"
+    assert len(decode_video(url + "?partial=1")) == 8 * FRAME_RATE
 
 
 def test_only_a_public_replay_may_be_cached_by_a_cdn(relays, wait_until, clip):  # noqa: F811

@@ -1,16 +1,18 @@
 """Dated broadcasts, deletion on request, and tokens that restrict a recording, on two regions."""
 
 import json
+import re
 import shutil
 import subprocess
 import time
 import types
+import urllib.request
 
 import pytest
 from control_client import ControlClient
 from http_tools import fetch_status, fetch_url
 from media_tools import decode_video
-from replay_tools import fetch_playlist, list_segment_urls, sum_durations
+from replay_tools import fetch_playlist, list_segment_urls, play_with_hls_js, sum_durations
 from restartable_deployment import deployment, encode_short_clip, ports  # noqa: F401
 from scripted_broadcast import ScriptedPublisher, encode_packets
 from test_token_validity import sign_token
@@ -125,6 +127,32 @@ def test_deleting_one_broadcast_ends_its_replay_and_erases_it(relays, wait_until
     assert list_broadcasts(relays) == [] and fetch_status(get_replay_url(relays, "h2")) == 404
     record_broadcast(relays, wait_until, clips[1])
     assert decode_video(get_replay_url(relays, "h2")) == clips[1].checksums
+
+
+def test_running_playlist_keeps_its_numbers_after_a_deletion(relays, wait_until, clips, browser):
+    def list_numbered_segments(playlist):
+        first_number = int(re.search(r"MEDIA-SEQUENCE:(\d+)", playlist)[1])
+        return dict(enumerate(list_segment_urls(url, playlist), first_number))
+
+    generations = [record_broadcast(relays, wait_until, clip) for clip in clips]
+    client, url = ControlClient(relays.get_admin_url("a1")), get_replay_url(relays, "f1")
+    with connect_publisher(relays, "h1") as publisher:
+        publisher.send_packets(clips[1].packets)
+        wait_until(lambda: sum_durations(fetch_playlist(url)) > 12)
+        with urllib.request.urlopen(url) as response:
+            url, segments = response.url, list_numbered_segments(response.read().decode())
+        for generation in generations[::2]:
+            client.call_operation("DELETE", f"{PATH}/recordings?generation={generation}")
+    wait_until(lambda: "ENDLIST" in fetch_playlist(url))
+    playlist = fetch_playlist(url)
+    kept_segments = {n: u for n, u in segments.items() if f"/{generations[0]}-" not in u}
+    assert kept_segments.items() <= list_numbered_segments(playlist).items()
+    assert min(kept_segments) == min(list_numbered_segments(playlist)) > 0
+    gap_count = sum(f"/{generations[2]}-" in segment_url for segment_url in segments.values())
+    assert playlist.count("#EXT-X-GAP") == gap_count > 0
+    report = play_with_hls_js(browser, url)
+    # hls.js reports that it skips the gap.
+    assert {error.split()[0] for error in report["errors"]} <= {"fragGap", "bufferSeekOverHole"}
 
 
 def test_deletion_reaches_the_journal_that_another_stream_keeps(relays, wait_until, clips):
