@@ -39,7 +39,8 @@ and would have kept a dead holder from being removed.
 Repair works without the catalog's quorum, so a limit that only the catalog had would be broken exactly when nodes fail. A record header has no room for names. So each chunk carries the limit,
 each store keeps it in its metadata, and the catalog has a copy for a store that loses that.
 
-The usual limit is one region, in which "two regions" can never hold. Keeping one copy would have meant no acknowledgement, and a permanent alert. Two sites of the region count instead.
+The usual limit is one region, in which "two regions" can never hold. Keeping one copy would have meant a permanent alert, so two sites of the region get the copies.
+The first version also acknowledged such a segment, which narrowed the promise that an acknowledged one survives the loss of a region. The publisher now only learns that it is stored.
 
 ## Downloads
 

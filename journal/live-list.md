@@ -54,5 +54,5 @@ That was not enough. A change of under 10% still waited up to 6 s at each of up 
 rendition of a switch, because they need the stream. No threshold gives 5 s, since the report budget that bounds the home's load allows one report a second at each level.
 
 Every node is queried for the list anyway, so its page now also has the number of viewers of each stream that it serves. The collector adds them up, and a count is exactly as old as the list.
-Workers send the core a change of +1 or -1 when a viewer starts or stops watching. The price is 9 bytes for each pair of a stream and an edge: by arithmetic 45 MB for one collection if the design point's
-30 million viewers form 5 million pairs, against 12 MB for the streams. Counts are keyed by the 64-bit id, so two live names with the same id show their sum.
+Workers send the core a change of +1 or -1 when a viewer starts or stops watching. The price is 13 bytes for each pair of a stream and an edge: by arithmetic 65 MB for one collection if the design point's
+30 million viewers form 5 million pairs, against 12 MB for the streams. A count has 32 further bits of the name's digest, since two names can have the same 64-bit id.

@@ -31,6 +31,8 @@ struct SetViewerCount {
 struct ChangeWatchingCount {
   /// The published stream, not a rendition.
   StreamId stream{};
+  /// See `compute_name_checksum`.
+  uint32_t name_checksum = 0;
   int32_t change = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cassert>
 
+#include "base/name_checksum.h"
 #include "base/prefetch.h"
 
 namespace zephyr {
@@ -272,8 +273,10 @@ void LiveStream::remove_viewer() {
 
 void LiveStream::change_watching_count(int32_t change) {
   std::vector<ChangeWatchingCount>& changes = table_.watching_changes_;
-  if (changes.empty() || changes.back().stream != name_.get_main_id()) {
-    changes.push_back({name_.get_main_id()});
+  const uint32_t checksum = compute_name_checksum(name_);
+  if (changes.empty() || changes.back().stream != name_.get_main_id() ||
+      changes.back().name_checksum != checksum) {
+    changes.push_back({name_.get_main_id(), checksum});
   }
   changes.back().change += change;
 }

@@ -127,7 +127,8 @@ class ResultBuilder {
                  id < record_.order.next_id) {
         // Otherwise the publisher of the open session will upload the complete segment.
         SegmentInfo& info = event_.segments->emplace_back(describe_entry(stored_id, entry));
-        info.is_durable = is_durable.value_or(info.is_durable) && id == stored_id;
+        info.is_durable = is_durable.value_or(info.is_durable) && id == stored_id &&
+                          !is_single_region(record_.get_region_limit(id.generation));
       }
     }
   }

@@ -269,9 +269,13 @@ SubmissionQueue::Submission Recorder::create_submission(const Session& session) 
       positions_.schedule_extent(session.name, get_extent_id(reported_id));
     }
     const auto recording = recordings_.find(session.publisher);
-    if (outcome == SegmentOutcome::deleted) {
-      // No upload can succeed, so the publisher may release the segment.
+    if (outcome == SegmentOutcome::deleted ||
+        (outcome == SegmentOutcome::acknowledged &&
+         is_single_region(context_.region_limits.get_limit(reported_id)))) {
+      // No upload can make the segment durable, so the publisher may release it.
       if (recording != recordings_.end() && recording->second.spooling_segmenter == nullptr) {
+        recording->second.stored_index =
+            std::max(recording->second.stored_index.value_or(0), index);
         listener_.handle_segment_acknowledged(
             {session.publisher, reported_id, /*is_durable=*/false});
       }

@@ -43,7 +43,7 @@ inline RecordingMode select_recording_mode(const StorageConfig& config, const To
     return {};
   }
   // A client keeps the segments that it chooses until they are acknowledged or confirmed.
-  const bool is_acknowledged = has_two_regions(topology);
+  const bool is_acknowledged = has_two_regions(topology) && !is_single_region(options.regions);
   const bool has_client_segments =
       options.has_client_segments && (is_acknowledged || options.accepts_stored_segments);
   return {true, is_acknowledged, has_client_segments};

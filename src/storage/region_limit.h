@@ -13,6 +13,11 @@ namespace zephyr::storage {
 using RegionLimit = std::vector<std::string>;
 inline const RegionLimit no_region_limit;
 
+/// The copies are then at two sites. No such segment is acknowledged or listed as durable.
+inline bool is_single_region(const RegionLimit& limit) {
+  return limit.size() == 1;
+}
+
 /// Of two sessions' limits, keeps the one with fewer regions. An intersection could be empty.
 void merge_region_limit(RegionLimit& limit, const RegionLimit& other);
 

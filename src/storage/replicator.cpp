@@ -370,7 +370,7 @@ void Replicator::finish_commit(const PendingPtr& pending, const CatalogEntry& en
 
 void Replicator::acknowledge_segment(PendingSegment& pending, TimePoint now) {
   const SegmentId& id = pending.segment.id;
-  ++durable_count_;
+  durable_count_ += is_single_region(context_.region_limits.get_limit(id)) ? 0 : 1;
   repairer_.release_segment(id);
   finish_segment(pending, now);
   pending.callback(id.index, SegmentOutcome::acknowledged);
@@ -397,8 +397,8 @@ void Replicator::defer_second_copy(const SegmentId& id, OutcomeCallback callback
   }
   repairer_.adopt_segment(
       id,
-      [this, callback = std::move(callback)](uint32_t segment_index) {
-        ++durable_count_;
+      [this, id, callback = std::move(callback)](uint32_t segment_index) {
+        durable_count_ += is_single_region(context_.region_limits.get_limit(id)) ? 0 : 1;
         callback(segment_index, SegmentOutcome::acknowledged);
       },
       now);

@@ -48,11 +48,11 @@ struct StorageContext {
     return first_region && second_region && *first_region != *second_region;
   }
 
-  /// Copies at both nodes make a segment durable: the nodes are in different regions, or at
-  /// different sites if `limit` allows only one region.
+  /// With copies at both nodes, a segment needs no further one: the nodes are in different regions,
+  /// or at different sites if `limit` allows only one region.
   [[nodiscard]] bool are_independent(const RegionLimit& limit, NodeId first, NodeId second) const {
     return are_in_different_regions(first, second) ||
-           (limit.size() == 1 && has_two_regions() && first.site != second.site &&
+           (is_single_region(limit) && has_two_regions() && first.site != second.site &&
             find_region(first) && find_region(second));
   }
   /// For a segment that this node records or stores.

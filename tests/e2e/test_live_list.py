@@ -128,3 +128,19 @@ def test_viewer_counts_are_current_and_omit_prefetches_and_previews(start_relay,
         assert list_counts()[0] == 22
         viewer.close()
         assert list_counts() == [1] + [0] * 549
+
+
+def test_viewers_of_another_name_with_the_same_id_are_not_counted(
+    start_relay, wait_until, tmp_path
+):
+    def list_counts():
+        return [s["viewer_count"] for s in client.call_operation("GET", "/v1/streams")["streams"]]
+
+    relay = start_relay()
+    client = ControlClient(relay.get_http_url("admin"))
+    name, other_name = "e2cd405791ee6d82", "ffd3356230bef6c1"
+    with contextlib.closing(NativeClient(relay.get_address("native"))) as connection:
+        claim_streams(connection, [name], (tmp_path / "token.key").read_bytes().strip())
+        connection.subscribe_to_streams([other_name] * 2 + [name])
+        wait_until(lambda: list_counts() != [0])
+        assert connection.count_closed_channels() == 0 and list_counts() == [1]

@@ -208,12 +208,23 @@ def test_tokens_and_the_policy_restrict_a_recording(relays, wait_until, clips):
     assert list_sites_with_media(relays, clips[0]) == []
     assert list_sites_with_media(relays, clips[1], "segments") == ["a1", "a2"]
     client = ControlClient(relays.get_admin_url("f1"))
-    assert len(client.call_operation("GET", f"{PATH}/segments")["segments"]) == 2
+    listing = client.call_operation("GET", f"{PATH}/segments")
+    assert (len(listing["segments"]), len(listing["single_region_segments"])) == (0, 2)
 
     relays.kill_relays(["f1"])
     relays.start_relays(["f1"], ['record.regions=["home", "far"]'])
     record_broadcast(relays, wait_until, clips[2], "f1", record_regions=["home", "away"])
     assert list_sites_with_media(relays, clips[2], "segments") == ["h1", "h2"]
+
+
+def test_native_publisher_of_one_region_ends_without_acknowledgements(relays, tmp_path):
+    command = [relays.binary, "token", "--key-file", relays.directory / "token.key"]
+    token = subprocess.check_output(command + ["--publish", STREAM, "--record-regions", "away"])
+    clip = encode_short_clip(tmp_path / "clip.flv", 5)
+    command = [relays.binary, "publish", STREAM, clip, "--token", token.strip()]
+    subprocess.run(command + ["--edge", relays.get_address("h1", ports.NATIVE_PORT)], check=True)
+    assert decode_video(get_replay_url(relays, "f1", "recording.mp4")) == decode_video(clip)
+    assert relays.read_metrics("h1")["storage_durable_segments_total"] == 0
 
 
 def test_invalid_recording_claim_refuses_the_publisher(relays, tmp_path):

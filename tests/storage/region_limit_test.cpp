@@ -18,10 +18,19 @@ using testing::SizeIs;
 class RegionLimitTest : public RetentionTest {
  protected:
   SegmentId record_limited_segment(std::vector<std::string> regions, uint32_t index = 0) {
-    cluster->get_node(0).storage->start_recording(
-        static_cast<PublisherId>(name.get_id()), name, {1, 7},
-        {.has_client_segments = true, .regions = std::move(regions)});
-    return record_segment(0, index);
+    const bool is_durable = regions.size() != 1;
+    EXPECT_EQ(cluster->get_node(0).storage->start_recording(static_cast<PublisherId>(name.get_id()),
+                                                            name, {1, 7},
+                                                            {.has_client_segments = true,
+                                                             .accepts_stored_segments = true,
+                                                             .regions = std::move(regions)}),
+              is_durable);
+    const SegmentId id = cluster->upload_segment(0, name, index, 10'000);
+    cluster->run_for(1s);
+    EXPECT_EQ(cluster->acknowledged_ids.contains(id), is_durable);
+    EXPECT_EQ(cluster->outcomes[SegmentOutcome::acknowledged].empty(), !is_durable);
+    EXPECT_EQ(cluster->stored_ids.contains(id), !is_durable);
+    return id;
   }
 
   size_t count_stored_limits(size_t site) {
@@ -55,7 +64,7 @@ TEST_F(RegionLimitTest, OneRegionHasTwoSitesAndRepairStaysInItWithoutTheCatalog)
   ASSERT_THAT(holders, AllOf(SizeIs(2), Each(is_in_region)));
   cluster->run_for(20s);
   EXPECT_EQ(cluster->get_node(holders[0]).storage->get_status().single_region_segment_count, 0);
-  EXPECT_TRUE(cluster->list_segments(1, name).value().at(0).is_durable);
+  EXPECT_FALSE(cluster->list_segments(1, name).value().at(0).is_durable);
   set_members_isolated(true);
   cluster->kill_node(holders[0]);
   restart_node(holders[1], {});

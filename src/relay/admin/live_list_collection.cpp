@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/name_checksum.h"
 #include "topology/cell_map.h"
 #include "wire/common_codec.h"
 
@@ -79,7 +80,7 @@ void LiveListCollection::handle_page(ByteSpan payload) {
   const Query query = open_queries_.extract(found).mapped();
   for (proto::live_list::Stream& stream : *page->mutable_streams()) {
     if (const Result<StreamName> name = StreamName::parse(stream.name())) {
-      stream_ids_.push_back(name->get_id());
+      name_keys_.emplace_back(name->get_id(), compute_name_checksum(*name));
       streams_.push_back(
           {std::move(*stream.mutable_name()), stream.generation(), stream.start_time_s(),
            stream.bitrate_bps(), stream.attempt(), /*viewer_count=*/0, query.node_index,
@@ -87,8 +88,10 @@ void LiveListCollection::handle_page(ByteSpan payload) {
     }
   }
   for (const auto index :
-       std::views::iota(0, std::min(page->watched_streams_size(), page->viewer_counts_size()))) {
-    viewer_counts_[StreamId{page->watched_streams(index)}] += page->viewer_counts(index);
+       std::views::iota(0, std::min({page->watched_streams_size(), page->name_checksums_size(),
+                                     page->viewer_counts_size()}))) {
+    viewer_counts_[{StreamId{page->watched_streams(index)}, page->name_checksums(index)}] +=
+        page->viewer_counts(index);
   }
   if (page->next_stream() > query.first_stream && page->next_stream() <= query.last_stream) {
     add_remaining_queries(query, page->next_stream());
@@ -126,7 +129,7 @@ LiveList LiveListCollection::take_list() {
     coverage_.is_complete = false;
   }
   for (size_t index = 0; index < streams_.size(); ++index) {
-    streams_[index].viewer_count = viewer_counts_[stream_ids_[index]];
+    streams_[index].viewer_count = viewer_counts_[name_keys_[index]];
   }
   return {std::move(coverage_), std::move(streams_)};
 }

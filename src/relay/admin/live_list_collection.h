@@ -36,6 +36,9 @@ class LiveListCollection {
   LiveList take_list();
 
  private:
+  /// The id and the checksum of a name.
+  using NameKey = std::pair<StreamId, uint32_t>;
+
   struct Node {
     NodeId id;
     Duration round_trip{};
@@ -60,8 +63,8 @@ class LiveListCollection {
   uint64_t next_query_id_;
   std::vector<LiveStreamSummary> streams_;
   /// Parallel to `streams_`.
-  std::vector<StreamId> stream_ids_;
-  absl::flat_hash_map<StreamId, uint32_t> viewer_counts_;
+  std::vector<NameKey> name_keys_;
+  absl::flat_hash_map<NameKey, uint32_t> viewer_counts_;
 };
 
 }  // namespace zephyr

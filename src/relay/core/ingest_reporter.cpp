@@ -7,7 +7,7 @@ namespace {
 
 constexpr int max_live_page_size = 500;
 /// About 20 kB, as the streams of a page.
-constexpr int max_page_viewer_counts = 2000;
+constexpr int max_page_viewer_counts = 1600;
 /// Several times the cost of reporting one stream, and one viewer count.
 constexpr Duration report_time_per_stream = 4us;
 constexpr auto report_time_per_count = 500ns;
@@ -44,7 +44,7 @@ void IngestReporter::handle_query(NodeId source, ByteSpan payload, TimePoint now
 }
 
 void IngestReporter::change_watching_count(const ChangeWatchingCount& command) {
-  const auto count = watching_counts_.try_emplace(command.stream).first;
+  const auto count = watching_counts_.try_emplace({command.stream, command.name_checksum}).first;
   count->second += command.change;
   if (count->second == 0) {
     watching_counts_.erase(count);
@@ -67,12 +67,14 @@ void IngestReporter::add_streams(const proto::live_list::Query& query, proto::li
 
 void IngestReporter::add_viewer_counts(const proto::live_list::Query& query,
                                        proto::live_list::Page& page) const {
-  for (auto item = watching_counts_.lower_bound(StreamId{query.first_stream()});
-       item != watching_counts_.end() && is_in_page(item->first, query, page); ++item) {
-    if (page.viewer_counts_size() >= max_page_viewer_counts) {
-      page.set_next_stream(std::to_underlying(item->first));
+  for (auto item = watching_counts_.lower_bound({StreamId{query.first_stream()}, 0});
+       item != watching_counts_.end() && is_in_page(item->first.first, query, page); ++item) {
+    const auto& [id, checksum] = item->first;
+    if (page.viewer_counts_size() >= max_page_viewer_counts && std::prev(item)->first.first != id) {
+      page.set_next_stream(std::to_underlying(id));
     } else {
-      page.add_watched_streams(std::to_underlying(item->first));
+      page.add_watched_streams(std::to_underlying(id));
+      page.add_name_checksums(checksum);
       page.add_viewer_counts(item->second);
     }
   }
@@ -92,6 +94,7 @@ void IngestReporter::advance_time(TimePoint now) {
   while (!page.watched_streams().empty() &&
          !is_in_page(StreamId{*page.watched_streams().rbegin()}, query, page)) {
     page.mutable_watched_streams()->RemoveLast();
+    page.mutable_name_checksums()->RemoveLast();
     page.mutable_viewer_counts()->RemoveLast();
   }
   next_reply_time_ = now + report_time_per_stream * page.streams_size() +

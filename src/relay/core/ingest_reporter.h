@@ -37,7 +37,8 @@ class IngestReporter {
 
   const PublisherTable& publishers_;
   MessageSender& sender_;
-  absl::btree_map<StreamId, int32_t> watching_counts_;
+  /// By the id and the name's checksum.
+  absl::btree_map<std::pair<StreamId, uint32_t>, int32_t> watching_counts_;
   std::deque<std::pair<NodeId, proto::live_list::Query>> queries_;
   TimePoint next_reply_time_ = TimePoint::min();
   uint64_t dropped_query_count_ = 0;
