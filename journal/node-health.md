@@ -26,12 +26,14 @@ The conditions themselves remain, since each has a simulator test that needs it.
 | A viewer moves after 400 ms of gaps | Not built: its own downlink or the publisher may be the cause, and then every viewer of the stream moves. |
 | **A silence that another edge's reply has attributed to the edge counts toward the next timeout for 1 s** | Chosen. The probe is the comparison that a single node lacks, and it needs no new timeout. |
 
-The only node of a site stopped for 100 to 240 ms at a time, with 30 to 200 ms between, for 7 s. It had 240 phones, 170 ms from their publishers. One run each, on a busy machine:
+The only node of a site stopped for 100 to 240 ms at a time, with 30 to 200 ms between, for 7 s. It had 240 phones, 170 ms from their publishers. Seeds 1 to 3, alternating on a busy machine:
 
-| Client | Longest stall | Stalls over 1 s | Decodable |
-| --- | --- | --- | --- |
-| Before | 3,320 ms | 21 | 91.3% |
-| Silences add up | 580 ms | 0 | 98.4% |
+| Version | Longest stall, ms | Stalls over 1 s | Decodable | `deadline` broke |
+| --- | --- | --- | --- | --- |
+| Before | 4,007; 779; 2,901 | 135; 0; 10 | 82.5%; 87.3%; 96.9% | In all |
+| Silences add up, with the [standby subscription](session-resumption.md#the-hang) | 599; 799; 497 | 0 | 98.0%; 95.1%; 98.0% | With seed 2 |
+
+The first change alone took seed 1 from 3,320 to 580 ms, in one run each.
 
 A node that stops for 130 of every 250 ms tells its clients to move after 1.0 to 1.3 s in the simulator, without the further 2 s. A lag that crosses 10% is reported and judged at once, not at the next update.
 

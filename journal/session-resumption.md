@@ -31,7 +31,8 @@ The load generator was late in the three kills and the third hang of 8cd47e06, w
 | Hang, 40 viewers behind `4g` | Not run | 1,545; 1,394; 1,386 | Both, in all |
 
 `session_cost` in the same runs: a new session takes 654 to 770 us, a resumed one 74 to 79 us. In a profile of both, the kernel had 31%, and
-nettle with GMP 23%. Signing through OpenSSL is untried.
+nettle with GMP 23%. A profile of new sessions alone gave the kernel 30%, and nettle with GMP 25%, which covers the signature and two X25519 operations.
+Even without all three a session would take 490 to 580 us, against a target of 500, so signing through OpenSSL was not built.
 
 ## The hang
 
@@ -55,7 +56,12 @@ breaks in a view of this length. On saturated cores three reports were 10 to 45 
 **A kill got worse**, presumably since the longer backlog adds to the burst at the next edge. That burst is the limit in all cases: the longest stalls waited for 420 to 770 ms
 between their subscription and its first frame, against about 260 ms on an idle edge. In every run, 200 to 1,700 viewers were also sent on to a third, cold edge, from 300 ms after the fault.
 The steps of a few hundred per 100 ms fit the eviction, which takes the queue of the sessions' setup for an overload; the runs did not record its counter. A saturated worker also counted as full, and discarded resumptions that had waited for 50 ms.
-A worker whose viewers have just grown by a tenth now does neither. **That change has only a unit test; the benchmark has not run with it.**
+A worker whose viewers have just grown by a tenth now does neither. **The benchmark has not run with that change.** With 900 viewers and one worker on four saturated cores, where eviction is off anyway, alternating runs were inconclusive:
+
+| Seeds 1 to 3 | Discarded datagrams | On time | Longest stall, ms |
+| --- | --- | --- | --- |
+| Before | 2,529; 752; 2,114 | 94.8%; 95.9%; 97.2% | 1,804; 1,487; 1,325 |
+| After | 0; 0; 7,463 | 98.0%; 98.6%; 94.0% | 1,742; 1,128; 2,060 |
 
 Wrong guesses were the emulator's tunnels and the size of the probes. Not built:
 
