@@ -20,7 +20,7 @@ The check was on paper; none of the remedies was built or measured for it. Rows 
 | [A playlist at an edge of 0.3.1; a damaged value of 0.2.0](committed-positions.md#what-cannot-be-decided) | Released code and data cannot be changed. |
 | [A jump of an encoder that is behind; a jump in B-frames](publisher-timeline.md#what-cannot-be-decided) | The second holds from 500 ms of reordering. From 250 ms it is a stated choice between a wrong timestamp and the path's share of the deadline. |
 | [WHIP frames after the last packet](publisher-timeline.md#what-cannot-be-decided) | They were never ingested, so no promise covers them. |
-| [A rotated replay is stretched](video-orientation.md) | The recording is right, and the players ignore the new matrix. Only transcoding would avoid it. |
+| [A rotated replay is stretched](video-orientation.md) | The recording is right, and the players ignore the new matrix. The tester agreed that only transcoding would avoid it, wrongly: Chromium's case has since been fixed without it. |
 
 ## Arguments with a hole
 
@@ -49,4 +49,8 @@ The other rows cost time, refuse a request or report a gap, or are defects of ot
 | Row | Answer | Verdict |
 | --- | --- | --- |
 | The superseded publisher; the snapshot of a former sole member | Release 0.3.1 documents that tickets survive a restart without their disk, and that only a changed cell waits at a boot. | Both hold now. Those statements are in its `docs/sessions.md`, so two promises conflict, and the rarer execution gets the wrong answer. |
-| One of two sites misses its replacement | The change is refused while a site is absent, unless it is forced. | Holds for `--force`. A partition that begins just before the change is undetected, and not covered: waiting until the other site has stored the version would exclude it. |
+| One of two sites misses its replacement | The change waits until both sites have stored its announcement, unless it is forced. | Holds. A first answer only refused the change while a site was absent, which left the time before that is detected. |
+| The slow RTMP backlog | A ping to an encoder that has just finished makes its host reset the connection, which destroys the queued end of the recording. | Holds: the edge cannot tell that encoder from B, so the ping is no input that it can safely ask for. |
+| Two sites' playlist, segments at 0.3.1 stores, the WHIP pause, `viewer_count`, 3,000 runs | Fixed, or refused without the partial option | |
+
+The uploads of a void ticket have no answer. Those segments were never acknowledged, and their publisher is told.
