@@ -280,7 +280,8 @@ bool ShardRecovery::has_history(const ShardId& id, bool has_entries) const {
   const auto is_intact = [&](NodeId member) {
     const Shard* state =
         member == context_.view.get_local_node() ? &shard : find_peer_shard(member, id);
-    return state != nullptr && state->is_intact;
+    // A settled member has the history even if it booted with an empty disk, as at the founding.
+    return state != nullptr && (state->is_intact || state->is_settled);
   };
   if (std::cmp_greater_equal(std::ranges::count_if(shard.members, is_intact), quorum_size)) {
     return true;
