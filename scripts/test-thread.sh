@@ -8,6 +8,7 @@ report_directory=$PWD/build/thread/reports
 rm -rf "$report_directory"
 mkdir "$report_directory"
 export TSAN_OPTIONS="log_path='$report_directory/report'"
+TSAN_OPTIONS+=" suppressions='$PWD/tests/thread-sanitizer.supp'"
 # The storage tests let a child process crash on a damaged database.
 TSAN_OPTIONS+=" handle_segv=0 handle_sigbus=0"
 export ZEPHYR_BINARY=$PWD/build/thread/zephyr
