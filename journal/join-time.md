@@ -67,3 +67,10 @@ A stream of 3 Mbit/s does not keep the measurement of 12 Mbit/s fresh, which is 
 | A p95 of 100 after a prefetch of 400 ms behind `4g` | The request and the first byte take 60 ms, and a cold fetch 340 at p95, so the slowest prefetches have sent nothing when the swipe ends. Beside the watched stream, half a group then takes 600 ms. The p95 was 564 to 677 on real relays, and 412 with renditions in the simulator. A lead of 1 s had a median of 41. |
 | A p95 of 900 behind `4g` | 870 to 952 in six runs. Warm joins have 618 to 754, against the 700 to 900 that the link allows for the oldest groups. Cold ones add the round trip, 260 at p95. |
 | 150, 500 and 800 in `swipes.toml` | 43% of its joins are behind `4g`, so its p95 is their p88 and its p99 their p98. The others have 21, 320 and 558 at worst. |
+
+## Real relays
+
+The figures in [docs/joins.md](../docs/joins.md#measurements) are from `f6213423`, before [rooms anticipated their new hosts](renditions.md#a-host-who-starts-in-a-watched-room).
+Seed 2 of `swipes.toml` broke `deadline` there. Its violations were not kept, so the cause is unknown. That run had the worst rooms (99.7% decodable), and its VM waited 100 s for
+the host's processors, against 32 and 38 s in the others. With the later change, three runs of the rooms alone on a busy machine kept every promise, with a `decodable_ratio` of 0.9993 to 0.9999.
+One run of the whole scenario there had no violation, but a saturated harness and rooms at 99.4%.
