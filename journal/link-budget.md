@@ -70,7 +70,27 @@ still held part of the earlier excess, and it was squared. That suits a thread, 
 | The second step is not squared | 14; 18 | 12; 16 | 10; 14 |
 | Both; chosen | 17; 18 | 12; 16 | 10; 14 |
 
-At 125 ms the level is not the cause, and three of those seeds stay below the test's 12. `PaddingDoesNotReduceDelivery` failed with three of eight seeds before this change; see the creeping estimate below.
+At 125 ms the level was not the cause. The datagrams of the first round trip were sent again by priority, although the link's full buffer made them late, and displaced the originals of other streams.
+
+| Change at 125 ms, cumulative; 32 seeds | Streams never shed | Last lost frame, ms; the test allows under 450 |
+| --- | --- | --- |
+| Before | 10 to 17 | 436 |
+| An overloaded channel judges a retransmission by the link's current delay | 15 to 20 | 465; shedding had hidden those streams' losses |
+| An overflowing lane reports every 4 ms instead of 20 | 15 to 20 | 444 |
+
+A smaller shortfall or a shorter window as evidence changed nothing, and a lower first estimate shed more.
+
+**The creeping estimate.** On that link the estimate rose to 115% of the capacity, and the buffer overflowed before the report of its queue returned. `PaddingDoesNotReduceDelivery` passed with 6 of 16 seeds.
+
+| Growth above the measured capacity | Seeds with frames that were missed but not shed |
+| --- | --- |
+| 5% per second | 12 of 16, up to 1,465 viewer-frames |
+| None beyond 100% or 105% | Still over the test's bound in 4 and 2 of 12. An earlier attempt also left a recovered link its estimate. |
+| 2.5% | 2 of 16 |
+| 1.5%, while the link carries half of that capacity; chosen | 0 of 32 |
+
+The price: a busy link that has recovered, and sheds nothing, takes about 12 s instead of 4 to disprove its measurement. Four of those seeds deliver 168,000 to 172,000 viewer-frames, below the test's
+175,000, which was set for the audiences of its own seed. That seed delivers 187,000 to 196,000 at 32 different times of the drop.
 
 ## Limits
 
@@ -81,8 +101,6 @@ At 125 ms the level is not the cause, and three of those seeds stay below the te
   but would take 10 round trips to grow ninefold on every healthy link; an [earlier slow start](bugs/bug-open-backbone-issues.md) made fetches fail.
 - **A backlog of segments with 1 Mbit/s per node** still does not drain. One cause is that a chunk is on one channel, which has an equal part of its node's headroom. Sending all of a node's storage on one channel
   left 5.1 segments per stream instead of 17.8 (the limit is 5), and giving a sole backlogged channel all the headroom 14.6. Neither was kept.
-- On a link with a round trip of 250 ms, the estimate creeps above the capacity and the buffer overflows about every 15 s. Stopping its growth at 105% of the measurement lowered the
-  misses of eight seeds from 1,075 to 0 with one node per site, but raised them from 1,834 to 4,528 with four, and a link that had recovered kept its estimate. Not kept.
 - **Real relays still lose frames when the trunk fails**, although the simulator does not: `herd.toml` with all other capacities at 92%, on a shared machine, lost 7,300 and 19,500 viewer-frames,
   against 194,000 and 16,900 before, in alternating runs. The simulator spends three times its usual CPU time in the 100 ms in which the sources reroute, so we suspect CPU time; it was not profiled.
 - A channel orders only its own streams. With 2.5 streams per channel, 5 to 13 of 40 streams were never shed, instead of 15 to 20.

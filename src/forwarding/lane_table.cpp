@@ -7,6 +7,9 @@ namespace {
 
 /// Reports follow a channel's own wake-ups, so they need no timer.
 constexpr Duration min_report_interval = 20ms;
+/// While a link overflows. One report lets the site measure it, and the next applies the result.
+constexpr Duration overflow_report_interval = 4ms;
+constexpr double max_overflow_delivery_ratio = 0.85;
 /// A round trip that has risen by this much is reported sooner.
 constexpr Duration max_unreported_rise = 5ms;
 
@@ -295,7 +298,11 @@ void LaneTable::report_measurements(Lane& lane, bool is_forced, TimePoint now) {
   const bool is_probing = channel.is_probing();
   const bool has_new_probing = std::exchange(lane.was_probing, is_probing) != is_probing;
   const ChannelMeasurements measurements = channel.get_measurements();
-  if (!is_forced && !has_new_probing && now < lane.next_report &&
+  const DeliveryMeter::Rates& rates = measurements.delivery;
+  const bool is_overflowing =
+      rates.is_queued && rates.delivered_bps < max_overflow_delivery_ratio * rates.sent_bps;
+  const Duration advance = is_overflowing ? min_report_interval - overflow_report_interval : 0ms;
+  if (!is_forced && !has_new_probing && now + advance < lane.next_report &&
       measurements.round_trip_time < lane.reported_round_trip + max_unreported_rise) {
     return;
   }

@@ -187,7 +187,11 @@ bool SessionSender::retransmit_next_symbol(TrafficClass traffic_class, TimePoint
   }
   Symbol symbol = std::move(symbols.front());
   symbols.pop_front();
-  if (symbol.deadline < now + dependencies_.delay.get_minimum_delay() ||
+  // A retransmission that the link's queue would make late only displaces the originals of others.
+  const Duration delay = dependencies_.queue.is_overloaded()
+                             ? dependencies_.delay.get_delay()
+                             : dependencies_.delay.get_minimum_delay();
+  if (symbol.deadline < now + delay ||
       (dependencies_.config.recovery_mode == RecoveryMode::fec && symbol.has_only_media())) {
     ++dependencies_.counters.expired_symbols;
     return true;

@@ -27,6 +27,11 @@ constexpr double min_saturated_share = 0.85;
 /// A standing queue takes back the growth at this multiple of its rate, before the queue overflows.
 /// So the estimate still rises on a link that has one for under a sixth of the time.
 constexpr double growth_reversal_factor = 5;
+/// Above the measured capacity the growth slows to this share, so that the queue which it causes is
+/// reported before it overflows, also on a long link.
+constexpr double excess_growth_share = 0.3;
+/// That applies while the link carries this share of the measured capacity.
+constexpr double min_busy_share = 0.5;
 /// Delivering this multiple of the measured capacity without a queue disproves the measurement.
 constexpr double disproof_factor = 1.2;
 constexpr Duration disproof_duration = 300ms;
@@ -127,10 +132,13 @@ void CapacityEstimator::review_experiment(const LinkSample& sample, bool is_cong
 void CapacityEstimator::probe_capacity(const LinkSample& sample, Duration elapsed) {
   const double growth = config_.capacity_growth_per_second * to_seconds(elapsed);
   double& capacity_bps = estimate_->capacity_bps;
+  const bool may_overflow = capacity_bps > estimate_->measured_bps &&
+                            sample.sent_bps > min_busy_share * estimate_->measured_bps;
+  const double growth_share = may_overflow ? excess_growth_share : 1;
   capacity_bps = sample.is_queued ? std::clamp(drain_factor * estimate_->measured_bps,
                                                capacity_bps / (1 + growth_reversal_factor * growth),
                                                capacity_bps)
-                                  : capacity_bps * (1 + growth);
+                                  : capacity_bps * (1 + growth_share * growth);
   const bool exceeds_measurement =
       !sample.is_queued && sample.delivered_bps > disproof_factor * estimate_->measured_bps;
   excess_duration_ = exceeds_measurement ? excess_duration_ + elapsed : Duration{};
