@@ -84,3 +84,21 @@ light relay took 0.05 cores instead of 0.09, in one pair of runs.
 | A wrong guess: halving the bursts nearly halves the cost | It gave 18%. The session's code, unlike the kernel's, cost mostly per packet and per frame. |
 
 Not tried: AF_XDP, path MTU discovery, and one feedback for two bursts.
+
+## What remains
+
+In alternating runs on a quiet VM (docs/performance.md) one stream gained 1.34x, `phones.toml` 1.36x, lightly loaded relays 1.43x, and WebTransport 1.1x, which is within its range.
+The busy VM had suggested 1.6x for one stream, so cache misses, which most steps removed, weigh less on a quiet one. The median latency rose by 22 to 25 ms, and the p99 of the
+light relays by about 25 ms. `last-mile.toml` is unchanged: 100% in five cells, and 77 to 89% against 72 to 92% at `gru` behind `weak-4g`. WHEP measured 11% lower than 0.3.1; that was not examined.
+
+The profiles are from the busy VM.
+
+| Gap | Profile | What could close it |
+| --- | --- | --- |
+| One stream: 48% of the roofline, not 80% | Kernel 50%, AES-GCM 12%, our code 38%. The first two equal the roofline's own time, so our code may take 15% of today's total. No class of it exceeds 6%. | State per burst instead of per packet and frame, and one packetization for all viewers of a stream. That redesign is not built. |
+| Light relays: 1.43x, not 2.5x | The control thread, storage and the catalog take 0.37 of 0.70 cores, and 0.3.1 took 0.92 in all. | Even free viewers and publishers would give only 2.5x, so the backbone and recording must become cheaper too. |
+| `phones.toml`: 1.36x, not 2x | Workers 74%, at 10.5 sends per viewer and second; control thread 16%; recording 10%. | The same redesign. |
+| WebTransport: 1.1x, not 3x | ngtcp2 30%, GnuTLS about 14%, kernel 31%. A native viewer, which has none of the first two, costs half as much. | Even our own QUIC packet path would give only 2x, until native viewers are cheaper. |
+| Recorded UDP publishers | At five viewers per stream, the publisher and its recording cost about as much as its viewers. The edge answers it up to 40 times per second. | Less feedback on an uplink with slack. |
+
+With 1,800 viewers offered to one worker within 14 s, it served 2,182 (1,964-2,361) per core, but admitted the last of them late or never: the assumed cost of a viewer is still that of 0.3.1.
