@@ -76,6 +76,7 @@ Each entry records a design decision: the problem, the options with their number
 
 - [One committed catalog](catalog.md)
 - [The catalog on disk](catalog-on-disk.md)
+- [Shards of the catalog](catalog-shards.md)
 - [Committing every served position](committed-positions.md)
 - [A journal for open segments](frame-journal.md)
 - [Damaged data files](damaged-files.md)
@@ -157,6 +158,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Independent check of the catalog, the spool and the shared configuration](independent-check-catalog.md)
 - [Independent check of failures at peak and the control API](independent-check-peak-and-control.md)
 - [Independent check of the impossibility proofs](independent-check-of-proofs.md)
+- [Independent check of UDP clients, events, deletion and the upgrade](independent-check-udp-events-and-deletion.md)
 - [Tests of open bugs](known-issue-tests.md)
 - [The last mile in the testbed](last-mile-testbed.md)
 - [Measuring the link cost and the latency of each pair](link-cost.md)
