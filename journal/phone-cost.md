@@ -89,7 +89,8 @@ Not tried: AF_XDP, path MTU discovery, and one feedback for two bursts.
 
 In alternating runs on a quiet VM (docs/performance.md) one stream gained 1.34x, `phones.toml` 1.36x, lightly loaded relays 1.43x, and WebTransport 1.1x, which is within its range.
 The busy VM had suggested 1.6x for one stream, so cache misses, which most steps removed, weigh less on a quiet one. The median latency rose by 22 to 25 ms, and the p99 of the
-light relays by about 25 ms. `last-mile.toml` is unchanged: 100% in five cells, and 77 to 89% against 72 to 92% at `gru` behind `weak-4g`. WHEP measured 11% lower than 0.3.1; that was not examined.
+light relays by about 25 ms. `last-mile.toml` is unchanged: 100% in five cells, and 77 to 89% against 72 to 92% at `gru` behind `weak-4g`. So is `bad-uplink.toml`, against the source before this work: 57 to 64% against 59 to 66% on the slow uplink, 90 to 91% with the dip, and otherwise 100%.
+Edge failover was not measured with the long interval. WHEP measured 11% lower than 0.3.1; that was not examined.
 
 The profiles are from the busy VM.
 

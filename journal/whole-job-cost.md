@@ -124,3 +124,14 @@ These runs last 30 s, so the ramp weighs more. The gain is 1 to 3%, for 18 s on 
 The profile has no large part that is ours. TCP writes are 22%, of which 6 points wake the load generator; UDP is 13%; on Zen 3, AES-GCM is 12% and
 Reed-Solomon 8%. Our own code is 35%, and no function of it exceeds 1%. One shard in place of 16 gave 3.18 against 3.07 and 3.10. Even without any of our own
 code the figure would be about 6.2 (calculated), so 5.6 needs longer ticks, which the latency limit forbids.
+
+## Version 0.3.1 against 0.3.0
+
+Version 0.3.1 alternated with 0.3.0 on such a VM, in three pairs with one seed. Every promise held.
+
+| Figure | 0.3.0 | 0.3.1 | Source of 0.3.1 |
+| --- | --- | --- | --- |
+| Gbit/s per relay core, seed 7 | 4.03 (3.97-4.10) | 3.85 and 4.16; 3.06 in a run that its host starved | `2d2e323` |
+| `steady` with recording, seed 1: `relay_cpu_s` | 197 (192-199) | 201 (193-212) | `621fb57` |
+| `herd`, seed 1: `relay_cpu_s` | 446 (437-464) | 458 (429-464) | `621fb57` |
+| The same: `latency_ms.p99` | 289 (281-291) | 316 (310-321) | `621fb57` |
