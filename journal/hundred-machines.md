@@ -104,3 +104,5 @@ The same build with polling, for two seeds.
 One relay per machine again, since the remaining stalls after the hub's death were on the machines that the failover site shares with the new transit site.
 
 A busy loop keeps the kernel from pulling a waiting thread to that core. Does the kernel's own halt polling give the low steal without the relays' waits?
+
+Seed 1 has now kept every promise twice at 100 nodes, and seed 2 last had two stalls of a known cause. The question for 300 nodes in 40 sites, on the same kind of machine: does any other violation appear with the size?
