@@ -28,7 +28,7 @@ cost at 12 nodes for the same build and rates.
 
 ## Runs
 
-[results.md](../docs/results.md#scale) has the last four. Every run is listed here; one more of 12 nodes missed its start time.
+Every run of the first series is listed here; one more of 12 nodes missed its start time.
 
 | Run | Nodes | Change | Decodable | Stalls over 1 s | CPU s per Gbit |
 | --- | --- | --- | --- | --- | --- |
@@ -81,28 +81,108 @@ We suspected huge pages, and ran the soak test on `d6f291a` with and without the
 four relays that grew most also had the largest metadata databases, 7 to 15 MB, mostly catalog records; we infer state for each finished stream, without a trace. The run with huge pages ended after 15 minutes, when a relay aborted with
 "pure virtual method called", which [is fixed](bugs/bug-closed-socket-stays-polled.md).
 
-## The questions for the next clusters
+## The second series: 100 and 300 nodes
 
-1,000 nodes must fit on 256 machines of 8 cores: beyond that count the tunnels delay the first packet to each peer. So every size now runs at that density, about five relays to a machine.
+### The questions
 
-1. Twelve nodes: what does a delivered Gbit cost on such machines, and which limit does a machine reach first?
-2. 100 nodes: with a probe that reads the steal counters, which violations remain in the second verdict, and what causes each?
-3. 300 and then 1,000 nodes, each after the smaller size has passed: does any promise break with the size?
+Each was written down before its cluster started.
 
-That density saturated the tunnels at 100 nodes, so the next cluster returns to two relays per machine, and leaves out the machines with the most steal.
+1. 1,000 nodes must fit on 256 machines, since the tunnels of a larger cluster delay the first packet to each peer. Can five relays share a machine, and what does a Gbit cost there (runs 7, 8)?
+2. With a probe that reads the steal counter, which violations remain in the second verdict, and what causes each (9)?
+3. Does polling in idle cores lower the steal (10, 12, 16, 17, 21)?
+4. Does each fix below remove the stalls after the hub's death (12 to 20)?
+5. Seed 1 had then kept every promise twice at 100 nodes, and seed 2 had two stalls of a known cause. Does any other violation appear at 300 nodes (23)? That run did not pass, so we did not try 1,000.
 
-With idle polling on all three cores, every machine lost 10% under load, which looks like a quota. The next cluster has four cores and polls on three. Its question: do the takeover without the lease wait, and the faster move from a stalled host, remove the remaining stalls?
+### All runs of this series
 
-Next question, for two seeds, with and without polling: does the faster detection at a busy node remove the stalls after the hub's death?
+The scenario did not change. Except in run 7 the tunnels' MTU was 60,000 instead of 1,500, which lets TCP send larger packets. In runs 9 to 23 the machines were the 73 to 94% with the least steal in a test of 10 s.
+That test predicted little: in run 16, three client machines that it had found idle lost half of their time. "Loop" is a busy loop at idle priority on all cores but one.
 
-Next: one relay per machine, so that a stalled machine is a single fault, and the failover site shares no machine with the new transit site.
+| Run | Nodes, seed | Machines × cores; polling | Change | Decodable | Stalls over 1 s; in the second verdict | Mean steal, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7 | 12, 1 | 5 × 8; none | | 0.99993 | 0; 0 | 3 |
+| 8 | 100, 1 | 26 × 8; none | | 0.874 | 80,552; 34,053 | 18 |
+| 9 | 100, 1 | 66 × 3; none | | 0.9992 | 215; 209 | 15 |
+| 10 | 100, 1 | 66 × 3; loop on every core | | 0.9986 | 1,008; 839 | 11 |
+| 11 | 100, 1 | 66 × 4; loop | A bug of the testbed gave all 125,000 clients a connection each | 0.002 | 148,132; 147,434 | |
+| 12 | 100, 1 | 66 × 4; loop | A takeover waits for no lease; a stalled host moves its clients sooner | 0.9993 | 17; 15 | 7 |
+| 13 | 100, 1 | 66 × 4; loop | Missed probes | 0.9986 | 1,304; 1,304 | 8 |
+| 14 | 100, 1 | 116 × 3; loop | Confirmed suspicions | 0.9971 | 1,347; 1,084 | 8 |
+| 15 | 100, 2 | Those of 13 and 14 | Two attempts missed their start time | | | |
+| 16 | 100, 1 | 66 × 4; none | The share of request backlogs; standby subscriptions | 0.952 | 17,788; 328 | 18 |
+| 17, 18 | 100; 1, 2 | 66 × 4; loop | | 0.9950, 0.9978 | 3,047; 28 and 489; 288 | 5, 6 |
+| 19, 20 | 100; 1, 2 | 124 × 4; loop | | 0.99986, 0.9962 | 0; 0 and 4,885; 531 | 7, 6 |
+| 21, 22 | 100; 2, 1 | 124 × 4; halt polling | The probe counts the load threads' waits | 0.99977, 0.99981 | 2; 2 and 0; 0 | 10, 10 |
+| 23 | 300, 1 | 240 × 4; halt polling | | 0.99952 | 185; 51 | |
+| 24 | 12, 1 | 15 × 4; halt polling | | 0.999998 | 0; 0 | |
 
-Next, without polling: does a busy edge now read the subscriptions of a failover in time, and does its control thread run, wait or fault?
+The machines again differed more than the builds, so the gains below come from unit tests and from the relays' metrics, which we sampled every 200 ms around the hub's death.
 
-The same build with polling, for two seeds.
+**Five relays on a machine** saturated the tunnels, at about 700 Mbit/s. The links' traffic then rose from 2.0 to 5.5 Gbit/s, against 1.8 in run 9, by parity, detours and replays. We did not change that response.
+So 1,000 nodes of this scenario do not fit on 256 such machines.
 
-One relay per machine again, since the remaining stalls after the hub's death were on the machines that the failover site shares with the new transit site.
+### Three budgets that counted iterations
 
-A busy loop keeps the kernel from pulling a waiting thread to that core. Does the kernel's own halt polling give the low steal without the relays' waits?
+When the hub dies, its neighbor takes all its clients, and an iteration there takes 20 to 40 ms instead of 8. The simulator has no processor limit, and resumed the same viewers within 340 ms, while real ones waited 0.9 to 1.6 s.
 
-Seed 1 has now kept every promise twice at 100 nodes, and seed 2 last had two stalls of a known cause. The question for 300 nodes in 40 sites, on the same kind of machine: does any other violation appear with the size?
+**The link to the dead hub stayed up for 1.1 s.** We first suspected the token buckets of advertisements, because `channel_up` was 0 after 250 ms; but that gauge is also 0 for a suspect channel. A failure needs 32 unanswered
+datagrams that are 3 ms apart, and a channel sent one batch per iteration. Each late timer also counted as a pause of the process, whose time is no silence.
+
+| Time to detect a failure in the unit test, ms, at iterations of | 8 ms | 20 ms | 40 ms |
+| --- | --- | --- | --- |
+| Before | 296 | 740 | 1,440 |
+| Only: send the missed probes together | 216 | 500 | 600 |
+| Only: lateness within the scheduling margin is no pause | 296 | 720 | 1,400 |
+| Both | 216 | 260 | 480 |
+
+Requiring fewer probes would have been simpler, but 16 are lost in 1% of the bursts with a mean length of 4.
+
+**The slowest node decided for its site.** In run 13, three of four nodes had given up the hub after 450 ms. The fourth needed 1.2 s, and was meanwhile the others' gateway for all their packets to the hub, which it dropped as expired.
+A node whose channels are all suspect now reports the link as down if half of its site has just done so. The last neighbor then advertised the failure after 0.55 s in run 14, instead of 1.3 s.
+A suspicion flag in the reports would have done the same, with a change of the wire format. The window of 2 s keeps a false suspicion from taking down a link that only one node still has.
+
+**Subscriptions waited 0.7 s to be read.** Connections with a backlog of requests were meant to get a third of a worker, but got 1 ms per iteration, which was 3%. They now get half of the time since their last turn, up to 15 ms. In run 14 the busiest node's
+1,350 new viewers took 600 ms, and it refused 1,300 more after 0.7 to 1.2 s; in run 16 all its 2,570 took under 450 ms. This affects connections with many subscriptions, not phones.
+
+### The machines
+
+A halted core of a VM waits for the host at each wake-up, which counts as steal.
+
+| Option | Result |
+| --- | --- |
+| No polling | Mean steal of 15 to 18%, and up to 58% for a machine throughout a run |
+| A busy loop at idle priority on every core | Steal fell from 15-35% to 2% on the worst of 20 idle machines, but under load every machine lost 10%, which looks like a quota. |
+| The same on all cores but one | Steal of 5 to 8%, but relays waited as long as they ran. We infer that a core which never idles pulls no waiting thread. In run 20 a relay that used 0.4 cores shed streams for 13 s. |
+| **The kernel's halt polling, 2 ms** | Chosen. Steal of 10%, and the relays' waits fell from 1,040-1,100 s to 190-210 s. |
+
+Run 20 also shows a weakness that remains: a node whose control thread waits for a core keeps its workers inline, and sheds.
+
+### The probe
+
+| Signal | Result |
+| --- | --- |
+| One core loses half of 200 ms to steal | Rejected: it marked 48 of 66 machines in run 9, and excused 7% of the frames for 6 of 215 stalls. |
+| **All cores together do** | In run 16 the second verdict had 328 of 17,788 stalls. |
+| A load thread is late | Not used: the work of a failover, which a relay's stall causes, could make it late. |
+| **A load thread waits 100 ms for a core in one iteration** | Added after run 18, where one was 738 ms late while the probe's threads, which have a higher priority, ran. We infer that it waited behind the tunnel. |
+
+The second verdict leaves out much: 19% of the frames in run 22, because a stalled client machine also excuses the viewers of its publishers.
+
+### What remains
+
+All stalls of runs 21 and 23 that no client machine explains were at edges on a stalled machine. One late frame makes the edge withhold the video until a keyframe fits, and those gaps keep the connection from being silent.
+Decode-only frames within a session would end the wait, but need a change of the protocol. In run 23, some viewers left such an edge and were back at it 20 ms later, 17 s before it stalled again; we did not trace why.
+
+The testbed sends all clients of a dead site to the one nearest site, and a hot stream's to one node there, while `/v1/edges` would spread them. We kept that, since changing it would make the scenario easier.
+
+We did not work on the exchange of retention policies at the first boot, the heartbeats per cell, the home load of resuming viewers, the copies for clients without affinity, or a loaded simulation of 3,000 nodes.
+
+### The stall in the simulator
+
+At 1,000 simulated nodes the longest stall was now 1,016 ms, before any fault. It recurs with one node in each of the 90 sites, for one seed of three. A site's last viewer left, and another joined about 0.7 s later, while the ingest node still
+sent to that site. The new viewer started on three frames, the ingest node then removed the site, and the new watch arrived 1 s later. We infer that it waited for the report budget toward the root site, whose interval is 1.05 s, and that the earlier
+stall of 1,238 ms had the same cause. It is not fixed.
+
+### The last question
+
+The code has changed since run 21. Does seed 2 at 100 nodes show a violation of another cause on `b1a2ce1d`?
