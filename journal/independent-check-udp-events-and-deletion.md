@@ -38,7 +38,7 @@ Not checked: browsers, WebRTC's audio, power loss, separate machines, and topolo
    A directed run showed it for 6 of 6 streams. Fixed by `88099f03`: the acknowledgement waits for a majority of the cell.
 2. **A playlist URL from an edge of 0.3.1 gets other entries at an upgraded edge**, if the recording is finished: the 100 ms between two broadcasts move from one entry to the next. Before `8414a838` both releases agreed. No frame is lost. Open.
 3. One listing during a rollback omitted a segment that had been acknowledged 6.5 s earlier, 2.2 s after a node was killed. The record does not name the edge, so it may be the behavior of 0.3.1. Not traced, and not seen again.
-4. When a publisher's site could no longer send, its edge told it to move only after 0.6 s in 7 of 12 cases, and viewers stalled for up to 1.26 s. The clients lagged in those runs. On `4f67e484`, with little lag, all 17 notices
+4. When a publisher's site could no longer send, its edge told it to move only after 0.6 s in 6 of 13 cases, and viewers stalled for up to 1.26 s. The clients lagged in those runs. On `4f67e484`, with little lag, all 17 notices
    came within 0.43 s and the longest stall was 0.73 s. We do not know whether the load or a change of the failure detection made the difference.
 
 The tester's own errors: a final playlist that was read through a redirect lacks the late parts, as documented; and `recording.completed` is repeated with a new id and count after a resumption.
