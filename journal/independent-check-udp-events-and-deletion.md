@@ -26,9 +26,13 @@ Unless a row says otherwise, six relays form five sites with link proxies, and t
 | | 8123 | A bit flipped, a file truncated or deleted in a catalog's log, tables or manifest, six times | Held; no crash |
 | | | The still scene behind `4g` at 100 ms, and `weak-4g` | No late frame. Behind `weak-4g`, RTMP and FLV viewers got no video for 4 and 7 s; UDP lost none. |
 | `0188384a` | 8115 | As finding 1 | No omitted segment |
+| `e2bef834`, the final code | 8124 | A takeover at each random fault | Held: 99.99% on time, 401 reconnects within 0.70 s, longest stall 0.33 s |
+| | 8125 | Moderation, deletions and webhooks | Held |
+| | 8126 | UDP clients, random faults | Held: 99.99% on time, longest stall 0.45 s with one failure and 5.4 s with several |
+| | 8127 | Beside 1,400 phones, with the edge's core 92% busy | Held: 99.95% on time, longest stall 0.58 s; 1,389 phones served, with 99.998% of their frames on time |
 
 A script used the recordings API from its documentation alone, and searched every disk for the clips' bytes. Lists, clips, downloads and 21 invalid or extreme requests and claims gave the documented answers.
-A deleted broadcast, running or not, and one with `record: false` were on no disk, also during a lapse of the leases, after a crash, and after a failover with an expired token. `record_regions` held through the loss of a holder.
+A deleted broadcast, running or not, and one with `record: false` were on no disk, also during a lapse of the leases, after a crash, and after a failover with an expired token, on `4f67e484` and on the final code. `record_regions` held through the loss of a holder.
 
 Not checked: browsers, WebRTC's audio, power loss, separate machines, and topology changes under the audit.
 
@@ -45,7 +49,7 @@ The tester's own errors: a final playlist that was read through a redirect lacks
 
 ## Earlier reproductions
 
-Of the 43 storage and operations scripts, 35 held on `1da8bdc2`, with one core each.
+Of the 43 storage and operations scripts, 35 held on `1da8bdc2`, with one core each. 32 of those ran again on `0188384a`, and held.
 
 | Others | Cause |
 | --- | --- |
@@ -66,6 +70,9 @@ Of the 43 storage and operations scripts, 35 held on `1da8bdc2`, with one core e
 | `LostDiskDuringReplacementTest` | The old case now stops the replaced member; a running one keeps the ticket | Yes |
 | The lease invariant of `SessionCluster` | Exempts attempts that their own client has closed | Yes for every other claim; the audit sends such claims too |
 | `SealTest`, `HlsPlaylistTest`, `test_orientation.py` | Expected failures became assertions; the remaining one has no upgraded member | Stricter |
+| `OneOfTwoSitesThatMissesItsReplacement...` | The site first gets the announcement, and must then refuse | Yes for an unforced change. The old trigger is now `--force`, which has a proof and no test of its wrong answer. |
+| `TracksMeetAtOneTimeBetweenSessions`, the hls.js duration, `HlsListingTest` | A browser's playlist, or 100 ms more | The same tolerances; the first now covers only browsers, and a new test covers both spacings |
+| `JournalDirectoryTest`, the audit's deleted generations | A hole is a reported loss; durability exempts what a deletion request covers | Yes |
 | `SlowNodeTest`, `StandbyTest` | An earlier move, a subscription in place of a preparation | Yes: the same upper bounds |
 | `RetentionTest`, `RegionLimitTest`, `test_dead_ingest.py`, `StorageCluster::sent_bytes` | Follow changed behavior | Yes |
 | The testbed's checker | Accepts decode-only video after presented audio | Yes: the protocol allows it, and both other verdicts have tests |
