@@ -92,10 +92,11 @@ Each was written down before its cluster started.
 3. Does polling in idle cores lower the steal (10, 12, 16, 17, 21)?
 4. Does each fix below remove the stalls after the hub's death (12 to 20)?
 5. Seed 1 had then kept every promise twice at 100 nodes, and seed 2 had two stalls of a known cause. Does any other violation appear at 300 nodes (23)? That run did not pass, so we did not try 1,000.
+6. Does the code that has changed since run 21 show a violation of another cause (25)? It showed none, but the cause of that run's two stalls is not fixed.
 
 ### All runs of this series
 
-The scenario did not change. Except in run 7 the tunnels' MTU was 60,000 instead of 1,500, which lets TCP send larger packets. In runs 9 to 23 the machines were the 73 to 94% with the least steal in a test of 10 s.
+The scenario did not change. Except in run 7 the tunnels' MTU was 60,000 instead of 1,500, which lets TCP send larger packets. In runs 9 to 23 and 25 the machines were the 73 to 94% with the least steal in a test of 10 s.
 That test predicted little: in run 16, three client machines that it had found idle lost half of their time. "Loop" is a busy loop at idle priority on all cores but one.
 
 | Run | Nodes, seed | Machines × cores; polling | Change | Decodable | Stalls over 1 s; in the second verdict | Mean steal, % |
@@ -115,6 +116,7 @@ That test predicted little: in run 16, three client machines that it had found i
 | 21, 22 | 100; 2, 1 | 124 × 4; halt polling | The probe counts the load threads' waits | 0.99977, 0.99981 | 2; 2 and 0; 0 | 10, 10 |
 | 23 | 300, 1 | 240 × 4; halt polling | | 0.99952 | 185; 51 | |
 | 24 | 12, 1 | 15 × 4; halt polling | | 0.999998 | 0; 0 | |
+| 25 | 100, 2 | 124 × 4; halt polling | `b1a2ce1d` | 0.99993 | 0; 0 | |
 
 The machines again differed more than the builds, so the gains below come from unit tests and from the relays' metrics, which we sampled every 200 ms around the hub's death.
 
@@ -182,7 +184,3 @@ We did not work on the exchange of retention policies at the first boot, the hea
 At 1,000 simulated nodes the longest stall was now 1,016 ms, before any fault. It recurs with one node in each of the 90 sites, for one seed of three. A site's last viewer left, and another joined about 0.7 s later, while the ingest node still
 sent to that site. The new viewer started on three frames, the ingest node then removed the site, and the new watch arrived 1 s later. We infer that it waited for the report budget toward the root site, whose interval is 1.05 s, and that the earlier
 stall of 1,238 ms had the same cause. It is not fixed.
-
-### The last question
-
-The code has changed since run 21. Does seed 2 at 100 nodes show a violation of another cause on `b1a2ce1d`?
