@@ -154,7 +154,7 @@ Each entry records a design decision: the problem, the options with their number
 - [The whole-stack fault campaign](fault-campaign.md)
 - [Fuzzing the parsers](fuzzing.md)
 - [Judging a run](history-checker.md)
-- [100 nodes on separate machines](hundred-machines.md)
+- [100 and 300 nodes on separate machines](hundred-machines.md)
 - [Independent check of the catalog, the spool and the shared configuration](independent-check-catalog.md)
 - [Independent check of failures at peak and the control API](independent-check-peak-and-control.md)
 - [Independent check of the impossibility proofs](independent-check-of-proofs.md)
