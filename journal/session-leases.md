@@ -83,3 +83,6 @@ At 100 nodes a takeover after a hub's death stalled viewers for up to 1.06 s. Th
 
 The statement covers only the claimant's own ticket. A false one lets a publisher overlap itself, and nobody else: the revocation still blocks stops and other tickets.
 A handover that keeps sending to its old edge does not make it. A registrar of 0.3.1 ignores it and waits.
+
+By itself, in the scripted cluster with a round trip of 20 ms, the takeover from an isolated edge takes under 40 ms instead of a lease of over 300. On relays it was measured only together with
+[other changes](hundred-machines.md#all-runs-of-this-series): at 12 nodes, the longest stall after the hub's death fell from 932 to 429 ms, one run each.
