@@ -83,3 +83,14 @@ Single runs on a busy machine; few gains are isolated.
 | The next session starts with the measured downlink, together with resumption | `drain_stalls_slow_quic_viewer`: 0.46 s, one run |
 | A burst of probes after heavy loss | `rate_limited_udp_stalls_viewer`: 300 of 300 frames, one run. A limit of bytes is not detected. |
 | `PrepareStream` and the earlier verdict | `edge_pause_misses_deadline` passed three of three runs. |
+
+## With the write interval, and no eviction during the burst
+
+`baa362be` against `e2bef834`, alternating on a quiet machine of 32 cores. The gain is that of all changes between them.
+
+| Case, seed | Longest stall, ms | Decodable, % | Promises that `e2bef834` broke |
+| --- | --- | --- | --- |
+| Hang, 1 | 1,280; 761 | 96.9; 98.9 | None |
+| Hang, 2 | 1,424; 684 | 96.7; 99.1 | `deadline`; the report was not kept |
+| Hang, 3 | 1,304; 651 | 96.5; 98.4 | None |
+| Kill, 3 | 744; 498 | 98.9; 99.7 | None |
