@@ -51,10 +51,17 @@ def find_reload_violation(previous: Event, playlist: Event) -> str | None:
     return None
 
 
+def is_recording_deleted(history: History) -> bool:
+    """A deletion was confirmed, and the last native listing succeeded without any segment."""
+    return bool(history.deletions and history.listings) and history.listings[-1]["keys"] == []
+
+
 def check_final_playlist(history: History) -> Iterator[Violation]:
     """Compare with the native replay, which check_final_replay compares with the confirmations."""
     playlists = [playlist for playlist in history.playlists if playlist["is_final"]]
     if not playlists:
+        return
+    if is_recording_deleted(history) and " 404 " in str(playlists[-1]["error"]):
         return
     if not playlists[-1]["is_ended"]:
         yield Violation(PROMISE, "no_end", playlists[-1]["time"], str(playlists[-1]["error"]))
