@@ -1,7 +1,7 @@
 """Simulates topologies whose links lose in long bursts, with and without the code across paths.
 
 Prints the decodable share and the link cost of each. `--write DIRECTORY` saves the scenarios, which
-`zephyr run` accepts too. See docs/path-coding.md.
+`zephyr run` accepts too. See docs/internals/path-coding.md.
 """
 
 import argparse

@@ -5,9 +5,9 @@
 The testbed's checker and the client library were written with the product. If they share a wrong
 assumption with the relay, every scenario passes. The audit's authors wrote none of the product and
 took no code from `src/testbed` or `src/client`. The promises that it checks are the five of the brief,
-the two session rules of `docs/sessions.md`, "each sequence number once, as a frame or a gap"
-(`docs/native-protocol.md`), rising FLV timestamps and `onGap` (`docs/clients.md`), and complete
-listings (`docs/storage.md`).
+the two session rules of `docs/internals/sessions.md`, "each sequence number once, as a frame or a gap"
+(`docs/internals/native-protocol.md`), rising FLV timestamps and `onGap` (`docs/guides/clients.md`), and complete
+listings (`docs/internals/storage.md`).
 
 ## Decisions
 

@@ -4,7 +4,7 @@
 
 The extent index knew which stores might hold an extent. Everything else was inferred at each listing: whether the list was complete (repair reports, refill tracking,
 listing checks), whether a broadcast had ended (timeouts, interrupted broadcasts) and which number an entry had (pins, checkpoints). Twenty known issues lost media or answered
-wrongly, and the entries in [bugs/](bugs/) show each patch opening the next case. [docs/catalog.md](../docs/catalog.md) describes the result.
+wrongly, and the entries in [bugs/](bugs/) show each patch opening the next case. [docs/internals/catalog.md](../docs/internals/catalog.md) describes the result.
 
 ## Options for the protocol
 

@@ -32,7 +32,7 @@ browser's clock can stop in system sleep, and frames buffered before it look fre
 | Bound it by the advertised base delay | Not built. That follows a queue within 2 s, and a booting node has no advertisement. |
 | Carry no media until a channel has settled | Not built. A standing queue looks settled. |
 | Always use the outgoing sample minus the lowest delay ever seen | Not built. After a link moves to a longer route, its frames would look older by the difference. |
-| That bound, but the middle while both directions have changed alike | Chosen; [links.md](../docs/links.md#time) has the rules. |
+| That bound, but the middle while both directions have changed alike | Chosen; [links.md](../docs/internals/links.md#time) has the rules. |
 
 Three details:
 

@@ -53,7 +53,7 @@ An RTMP or HTTP-FLV player presents whatever its socket yields; the formats carr
 The edge's inputs are equal up to the write, so it writes in both or in neither. Afterwards it can only send further segments, such as a reset. In B these wait behind the frame in the same queue, and
 a player that is suspended has already acknowledged the frame. So no action of the edge prevents the late frame.
 
-**What is minimized.** The edge [writes no frame](../docs/edge.md#slow-downlinks) that it expects to be late, and stops once acknowledgements are overdue.
+**What is minimized.** The edge [writes no frame](../docs/internals/edge.md#slow-downlinks) that it expects to be late, and stops once acknowledgements are overdue.
 If the outage loses segments instead of queueing them, a reset would prevent their retransmission. That part is a choice, not an impossibility: common FLV players do not reconnect, so every outage of
 half a second would end their playback, which breaks `stall`. `flv_viewer_gets_late_frames` shows this case and stays an expected failure.
 

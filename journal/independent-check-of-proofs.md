@@ -40,7 +40,7 @@ The check was on paper; none of the remedies was built or measured for it. Rows 
 | Row | Remedy |
 | --- | --- |
 | `viewer_count` includes prefetches and previews, although the API calls it live viewers. Its delay is documented, and no wrong answer. | Count only viewers that play. |
-| Beyond 3,000 runs, a stream's positions are not committed, so its playlist can change. `docs/catalog.md` states it, and the known issues do not. | Refuse such a listing without the partial option, or store the runs in pages. |
+| Beyond 3,000 runs, a stream's positions are not committed, so its playlist can change. `docs/internals/catalog.md` states it, and the known issues do not. | Refuse such a listing without the partial option, or store the runs in pages. |
 
 The other rows cost time, refuse a request or report a gap, or are defects of other programs.
 
@@ -48,7 +48,7 @@ The other rows cost time, refuse a request or report a gap, or are defects of ot
 
 | Row | Answer | Verdict |
 | --- | --- | --- |
-| The superseded publisher; the snapshot of a former sole member | Release 0.3.1 documents that tickets survive a restart without their disk, and that only a changed cell waits at a boot. | Both hold now. Those statements are in its `docs/sessions.md`, so two promises conflict, and the rarer execution gets the wrong answer. |
+| The superseded publisher; the snapshot of a former sole member | Release 0.3.1 documents that tickets survive a restart without their disk, and that only a changed cell waits at a boot. | Both hold now. Those statements are in its `docs/internals/sessions.md`, so two promises conflict, and the rarer execution gets the wrong answer. |
 | One of two sites misses its replacement | The change waits until both sites have stored its announcement, unless it is forced. | Holds. A first answer only refused the change while a site was absent, which left the time before that is detected. |
 | The slow RTMP backlog | A ping to an encoder that has just finished makes its host reset the connection, which destroys the queued end of the recording. | Holds: the edge cannot tell that encoder from B, so the ping is no input that it can safely ask for. |
 | Two sites' playlist, segments at 0.3.1 stores, the WHIP pause, `viewer_count`, 3,000 runs | Fixed, or refused without the partial option | |

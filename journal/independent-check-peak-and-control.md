@@ -37,9 +37,9 @@ Not checked: the browser, WebRTC, SRT's journal, token scopes, the age and viewe
 
 1. **A damaged record in the frame journal loses the later frames without a report.** The next start takes it for a torn tail, ignores the rest of the file, which all sessions share, and deletes it.
    The replay exits with 0, and no count, damaged file or recovered recording states the loss; the log has a warning. `test_damaged_journal_record_loses_no_later_frame_unreported` loses 50 synced frames in 3 of 3 runs, and passes without the damage.
-2. **The testbed's checker rejects decode-only video that follows presented audio** of the same session. The [protocol](../docs/native-protocol.md) allows it after a lost first keyframe, so `zephyr run` can report a broken `order` wrongly. It has no test.
+2. **The testbed's checker rejects decode-only video that follows presented audio** of the same session. The [protocol](../docs/internals/native-protocol.md) allows it after a lost first keyframe, so `zephyr run` can report a broken `order` wrongly. It has no test.
 3. The admission after a boot is wider than its known issue said: with an empty disk it also covers tokens that were revoked before the node stopped, and lasts while the node reaches no peer.
-4. `docs/spool.md` describes a deletion on request, which no command or admin request offers.
+4. `docs/internals/spool.md` describes a deletion on request, which no command or admin request offers.
 
 ## Changed fault tests, `d001c1d0` to `6b74181c`
 

@@ -61,7 +61,7 @@ sender is near the mean. A browser offers streams but no parity, so even a bette
 The first controller starved itself: beside a bulk download on 6 Mbit/s the viewer lost nearly all video, and TCP took 4.7-5.5 Mbit/s.
 Rate samples across two bursts measure the sender's share, so each decrease caused the next. Under a standing queue only packets of
 one burst are sampled now, and above 120 ms the sender holds 64% of the link. Pairs of audio packets had also counted as busy
-while the other flow's queue rose, which gave estimates of 0.3 Mbit/s. `docs/last-mile.md` has the result. Linux's BBR overflows the queue
+while the other flow's queue rose, which gave estimates of 0.3 Mbit/s. `docs/internals/last-mile.md` has the result. Linux's BBR overflows the queue
 with 5-11% loss and still takes most of the link; only an equally aggressive sender would hold its share.
 
 ## The tunnel

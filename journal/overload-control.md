@@ -2,7 +2,7 @@
 
 Target: at two and three times capacity, 90% of the peak's decodable goodput, the kept streams 99.9% decodable,
 and clients and streams back within 3 s. **Partly met**: the goodput mostly is, the 99.9% only in some runs.
-The current figures are in [docs/overload.md](../docs/overload.md).
+The current figures are in [docs/internals/overload.md](../docs/internals/overload.md).
 
 ## Problem
 

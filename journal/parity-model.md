@@ -9,7 +9,7 @@ with 60 streams, and 2 to 4 of 8 with one.
 
 ## Design
 
-[docs/links.md](../docs/links.md#loss-recovery) describes it. The wire format and the decoder are unchanged, so a released relay
+[docs/internals/links.md](../docs/internals/links.md#loss-recovery) describes it. The wire format and the decoder are unchanged, so a released relay
 decodes every block. The policy, its budget and the model have 15 constants. What replaced what:
 
 | Before | Now |

@@ -45,7 +45,7 @@ The transport drops by the deadlines that `SendPolicy` gives it. Its first resul
 | As built for viewers | 8% | Never recovers |
 | Under overload, parity only above a 2% risk; overflow is not random loss; a started frame may use the time up to its expiry | 69% | The estimate stays at 1.7 of 3.7 Mbit/s |
 | A 200 ms sample beside the 40 ms one; probes during backfill | 64% | Recovers at the first or second keyframe |
-| The parity limit from 75% load on; a sample's jitter term is at most its first packet's delay; probes at 3 times the estimate | See `docs/client-library.md` | Before it, 3 of 9 dips cost a group of pictures more than 3 s later |
+| The parity limit from 75% load on; a sample's jitter term is at most its first packet's delay; probes at 3 times the estimate | See `docs/guides/client-library.md` | Before it, 3 of 9 dips cost a group of pictures more than 3 s later |
 
 Near the deadline each frame got two or three parity packets even without loss, which lengthened the queue for the next frame. The
 stuck estimate was a feedback loop too: a wrong rate causes prediction errors, those count as jitter, and the jitter is added to the

@@ -1,7 +1,7 @@
 # One shed controller, with a histogram
 
 Target: at two and three times capacity, 90% of the peak's goodput, the kept streams 99.9% decodable, and recovery within 3 s.
-**Met for a starved transit node; not met for six relays on one CPU.** [docs/overload.md](../docs/overload.md) has the figures.
+**Met for a starved transit node; not met for six relays on one CPU.** [docs/internals/overload.md](../docs/internals/overload.md) has the figures.
 
 ## Problem
 

@@ -8,7 +8,7 @@ symbol over the latest sources, so it might repair sooner and with less. A desig
 ## Method
 
 `experiments/fixed-rate-codes.patch` puts four codes on the long hop of `long-haul` (20, 125 and 30 ms), each at a fixed ratio and with the same time from a
-source to its last parity. The window is the random linear code of the [code across paths](../docs/path-coding.md), of up to 255 sources; a busy channel deals its
+source to its last parity. The window is the random linear code of the [code across paths](../docs/internals/path-coding.md), of up to 255 sources; a busy channel deals its
 sources to several windows, as it does to blocks. `spaced` has one parity symbol for sources that are far apart, and `copy` one late copy.
 
 With every code each loss is also retransmitted, without parity, so that the sender need not know what the window has recovered. That adds the
@@ -51,4 +51,4 @@ the following windows, and our parity leaves in the batch of its sources. It als
 of the decoder's rank at the sender to save the retransmissions.
 
 Those 2 points are what `long-haul` lacks to meet both of its targets with a margin ([parity-model.md](parity-model.md#results)), so that is the case for
-trying it again. Behind long bursts no code on one path reaches 99.9% at any of these ratios; that needs [several paths](../docs/path-coding.md).
+trying it again. Behind long bursts no code on one path reaches 99.9% at any of these ratios; that needs [several paths](../docs/internals/path-coding.md).

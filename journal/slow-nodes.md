@@ -14,7 +14,7 @@ reproduces that on one machine: a transit node stops for half of the time, in pa
 | Let its peers vote by their suspicions | Not built. Idle in-site channels give no evidence, and a slow node suspects its peers as well. |
 | Let the node withdraw by itself | Not built. On a slow site all nodes would withdraw, one after the other. |
 | Weighted hash ranges | Not built. Every change of weight moves streams of healthy nodes, and pauses do not shrink with the load. |
-| The node measures its lag; the advertiser compares it with the rest of the site | Chosen; [sites.md](../docs/sites.md#slow-and-draining-nodes) has the rules. |
+| The node measures its lag; the advertiser compares it with the rest of the site | Chosen; [sites.md](../docs/internals/sites.md#slow-and-draining-nodes) has the rules. |
 
 | `slow-node.toml`, seeds 1 to 3, alternating | Before | After |
 | --- | --- | --- |

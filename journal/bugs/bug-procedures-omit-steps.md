@@ -1,6 +1,6 @@
 # Four procedures of the manual omitted a step
 
-Found by independent testing of operations, which followed `docs/deployment.md` word for word.
+Found by independent testing of operations, which followed `docs/guides/deployment.md` word for word.
 
 | Procedure | What happened | Added step |
 | --- | --- | --- |

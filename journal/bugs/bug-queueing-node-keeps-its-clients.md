@@ -4,7 +4,7 @@ Left open by the design of [slow nodes](../slow-nodes.md). With a queue of 500 m
 
 **Cause.** Only a node without a quorum told its clients to move, and a channel stays up with a round trip of up to 3 s.
 
-**Fix.** A [delayed node](../../docs/sites.md#slow-and-draining-nodes) reports to its edge as an isolated one does. Advertising its links as down
+**Fix.** A [delayed node](../../docs/internals/sites.md#slow-and-draining-nodes) reports to its edge as an isolated one does. Advertising its links as down
 was rejected, since its registrar and its store still work. A real relay answered 503 after 3.5 s, and 200 within 0.5 s of the queue's end.
 
 **Cost.** A takeover for each publisher of the node, even if its viewers are local.

@@ -4,8 +4,8 @@
 
 #include "base/bytes.h"
 
-/// The key files of docs/configuration.md. The readers throw an error that names the file, and
-/// never quotes it, unless it holds exactly one secret of 32 bytes or more.
+/// The key files of docs/guides/configuration.md. The readers throw an error that names the file,
+/// and never quotes it, unless it holds exactly one secret of 32 bytes or more.
 namespace zephyr {
 
 /// The cluster secret's file name in a data directory or a testbed state directory.

@@ -57,7 +57,7 @@ struct MediaFrame {
   std::shared_ptr<const CodecConfiguration> configuration;
   SharedBytes payload;
   /// From a publisher to its ingest node only: the same picture in renditions 1 and up, or null.
-  /// See docs/renditions.md.
+  /// See docs/guides/renditions.md.
   std::shared_ptr<const std::vector<MediaFrame>> lower_renditions;
 
   /// With those of `lower_renditions`.

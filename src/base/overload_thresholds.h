@@ -3,7 +3,7 @@
 #include "base/time.h"
 
 /// What a relay does as its threads fall behind, from the mildest action to the most severe. Each
-/// threshold applies to a measurement of `LoopMonitor`; see docs/overload.md.
+/// threshold applies to a measurement of `LoopMonitor`; see docs/internals/overload.md.
 namespace zephyr::overload {
 
 /// Batch: the interval between two iterations grows by its configured value with each step of the

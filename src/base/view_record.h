@@ -11,7 +11,7 @@ namespace zephyr {
 /// By `GapReason`.
 inline constexpr std::array gap_reason_names{"expired", "overload", "slow_viewer", "failover"};
 
-/// What one viewer got of one stream at one edge; see docs/events.md.
+/// What one viewer got of one stream at one edge; see docs/guides/events.md.
 struct ViewRecord {
   struct Loss {
     /// Also those of an unknown number of frames.

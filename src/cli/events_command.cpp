@@ -6,7 +6,7 @@
 #include "cli/admin_client.h"
 #include "cli/command_registry.h"
 
-// `events`: the list of docs/events.md.
+// `events`: the list of docs/guides/events.md.
 namespace zephyr {
 namespace {
 

@@ -5,7 +5,7 @@
 #include "cli/admin_client.h"
 #include "cli/command_registry.h"
 
-// `streams` and `revoke`: the requests of docs/control-api.md.
+// `streams` and `revoke`: the requests of docs/guides/control-api.md.
 namespace zephyr {
 namespace {
 

@@ -22,8 +22,8 @@ class ConfigurationHost {
   virtual DatagramSink& get_exchange_sink() = 0;
 };
 
-/// Keeps this node on the newest configuration, and commits changes; see docs/topology-changes.md.
-/// Sans-I/O.
+/// Keeps this node on the newest configuration, and commits changes; see
+/// docs/guides/topology-changes.md. Sans-I/O.
 class ConfigurationService final : DatagramSink {
  public:
   static constexpr Duration poll_interval = 200ms;

@@ -14,7 +14,7 @@
 
 namespace zephyr {
 
-/// One node's part of the subscription directory. Sans-I/O; see docs/directory.md.
+/// One node's part of the subscription directory. Sans-I/O; see docs/internals/directory.md.
 class Directory {
  public:
   /// Further streams are not watched until entries are released.

@@ -7,7 +7,8 @@
 
 namespace zephyr {
 
-/// Chooses the rendition that one viewer's downlink sustains. Sans-I/O; see docs/renditions.md.
+/// Chooses the rendition that one viewer's downlink sustains. Sans-I/O; see
+/// docs/guides/renditions.md.
 class RenditionSelector {
  public:
   /// Records that rendition `index` has `ratio` times the bitrate of rendition `current`,

@@ -58,7 +58,7 @@ class BackboneListener {
 };
 
 /// One node's part of the overlay: its channels, its router, and the media and message paths over
-/// them. Sans-I/O; docs/forwarding.md describes the protocol.
+/// them. Sans-I/O; docs/internals/forwarding.md describes the protocol.
 ///
 /// The channels, transit and egress belong to the shards, which any thread may run. The functions
 /// of this class are the control part, and belong to one thread. In each iteration that passes in

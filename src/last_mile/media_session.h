@@ -8,7 +8,8 @@
 namespace zephyr::last_mile {
 
 /// One end of an ordered message stream in both directions, over any path that carries packets.
-/// Each message arrives once and in order, or its drop notice does. See docs/last-mile.md.
+/// Each message arrives once and in order, or its drop notice does. See
+/// docs/internals/last-mile.md.
 class MediaSession {
  public:
   MediaSession(Duration initial_round_trip, ReceiverLimits limits, DropHandler handle_drop)

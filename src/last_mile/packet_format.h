@@ -12,7 +12,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 
-/// The packets of a `MediaSession`; see docs/last-mile.md.
+/// The packets of a `MediaSession`; see docs/internals/last-mile.md.
 namespace zephyr::last_mile {
 
 /// With QUIC's overhead this fits the minimum MTU of IPv6.

@@ -23,7 +23,7 @@ Bytes create_resume_rejection(QuicConnectionId id);
 /// A connection keyed by a `ResumptionTicket`, with symmetric cryptography only. The client's first
 /// datagram carries early data. The session's keys also depend on a random value in the server's
 /// reply, so a replay cannot establish the connection, and only the receiver of that reply can. See
-/// docs/last-mile.md.
+/// docs/internals/last-mile.md.
 class ResumedConnection final : public SecureConnection {
  public:
   static constexpr size_t max_early_data_bytes = 1100;

@@ -40,9 +40,9 @@ struct ChannelUsage {
   bool operator==(const ChannelUsage&) const = default;
 };
 
-/// The sans-I/O, encrypted channel to one neighbor node; docs/links.md describes the protocol.
-/// Both nodes must create their end. Packets arrive in any order, and at most once while neither
-/// node restarts and the path MTU does not fall.
+/// The sans-I/O, encrypted channel to one neighbor node; docs/internals/links.md describes the
+/// protocol. Both nodes must create their end. Packets arrive in any order, and at most once while
+/// neither node restarts and the path MTU does not fall.
 ///
 /// In each loop iteration the owner passes in every pending datagram, selecting the channel by
 /// the sender and lane of `parse_datagram_header`, queues packets, and then calls `advance_time` on

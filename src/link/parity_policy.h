@@ -63,7 +63,7 @@ struct LinkConditionSample {
 };
 
 /// Decides which symbols of a channel get parity, and how much: the least that reaches a residual
-/// loss under the measured loss process. docs/links.md explains the model.
+/// loss under the measured loss process. docs/internals/links.md explains the model.
 class ParityPolicy {
  public:
   /// The sources of a spaced block, which has one parity symbol.

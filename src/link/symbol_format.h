@@ -7,7 +7,7 @@
 #include "wire/datagram.h"
 
 // A symbol is the unit of retransmission and of parity: an id followed by records, each of which
-// holds a packet or a part of one. docs/links.md specifies the format.
+// holds a packet or a part of one. docs/internals/links.md specifies the format.
 
 namespace zephyr {
 

@@ -6,7 +6,7 @@
 #include "base/frame.h"
 
 /// Carries lines of text in video frames, in units that decoders skip: unregistered user data SEI
-/// messages in H.264 and HEVC, and private metadata OBUs in AV1. See docs/timed-metadata.md.
+/// messages in H.264 and HEVC, and private metadata OBUs in AV1. See docs/guides/timed-metadata.md.
 namespace zephyr {
 
 struct VideoUnitFormat {

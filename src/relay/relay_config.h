@@ -34,7 +34,7 @@ struct RelayArguments {
   std::optional<LocalConfiguration> configuration;
 };
 
-/// Everything that docs/configuration.md describes, validated, with the files it names read.
+/// Everything that docs/guides/configuration.md describes, validated, with the files it names read.
 struct RelayConfig {
   /// The file that was read, if any.
   std::optional<std::filesystem::path> config_file;

@@ -11,7 +11,7 @@ namespace zephyr {
 /// Decides which node advertises the local site, also while some of its nodes cannot reach each
 /// other. The result is one advertiser with a channel to every live node; a node that this
 /// advertiser does not reach is excluded. It ignores provisional advertisements, which differ
-/// between the nodes. docs/sites.md has the rules.
+/// between the nodes. docs/internals/sites.md has the rules.
 class AdvertiserElection {
  public:
   /// The references must outlive the election.

@@ -60,7 +60,7 @@ enum class NodeCapability : uint8_t {
 };
 inline constexpr size_t node_capability_count = 4;
 
-/// Why a node lacks a capability. docs/sites.md describes each.
+/// Why a node lacks a capability. docs/internals/sites.md describes each.
 enum class NodeFault : uint8_t {
   omitted,
   cut_off,

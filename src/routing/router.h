@@ -48,7 +48,7 @@ struct RoutingSnapshot {
 };
 
 /// One node's routing state: site membership, the link-state database and stream placement.
-/// Sans-I/O. docs/routing.md describes the protocol.
+/// Sans-I/O. docs/internals/routing.md describes the protocol.
 class Router final : public NetworkView {
  public:
   /// `sender` must send a message of `Service::link_state` or `Service::site` directly on the

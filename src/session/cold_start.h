@@ -5,7 +5,7 @@
 
 namespace zephyr {
 
-/// Decides how a recovery ends if too few members have kept voting; see docs/sessions.md.
+/// Decides how a recovery ends if too few members have kept voting; see docs/internals/sessions.md.
 ///
 /// If the intact disks intersect every quorum, they have every entry, and the tickets stay valid.
 /// Otherwise the quorum is lost, and the cell is reset: its tickets become void, except those that

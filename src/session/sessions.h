@@ -25,7 +25,7 @@ class Registrar;
 struct SessionContext;
 
 /// Publisher sessions of one node: the claims of its edge, and its registrars. Sans-I/O; see
-/// docs/sessions.md. Outgoing messages are batched until the next `advance_time`.
+/// docs/internals/sessions.md. Outgoing messages are batched until the next `advance_time`.
 class Sessions {
  public:
   /// `boot_id` differs on every boot and seeds the nonces. `cluster_secret` signs tickets. Reads

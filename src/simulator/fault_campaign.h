@@ -35,7 +35,8 @@ struct CampaignResult {
 };
 
 /// Runs the deployment, the clients and the faults that `seed` determines, and checks every event.
-/// docs/simulator.md lists the faults and the checks. Runs on different threads are independent.
+/// docs/testing/simulator.md lists the faults and the checks. Runs on different threads are
+/// independent.
 CampaignResult run_fault_campaign(uint64_t seed, const NodeCoreConfig& node_config = {},
                                   bool changes_topology = false);
 

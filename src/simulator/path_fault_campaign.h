@@ -27,7 +27,7 @@ inline constexpr std::array all_path_faults{
     PathFault::isolated_nodes,     PathFault::dead_nodes, PathFault::random_paths};
 
 /// Applies `fault` for longer than any watch or lease lives, to the deployment and the nodes that
-/// `seed` determines, and checks that no viewer stalls. docs/simulator.md has the rules.
+/// `seed` determines, and checks that no viewer stalls. docs/testing/simulator.md has the rules.
 CampaignResult run_path_fault_campaign(uint64_t seed, PathFault fault);
 
 }  // namespace zephyr

@@ -17,7 +17,7 @@ class SafetyChecker {
   /// No acknowledged segment may be deleted before `retention_age`; 0 sets no limit.
   explicit SafetyChecker(Duration retention_age = {}) : retention_age_(retention_age) {}
 
-  /// Call it when a fault breaks what deadlines assume: see "Clocks" in docs/simulator.md.
+  /// Call it when a fault breaks what deadlines assume: see "Clocks" in docs/testing/simulator.md.
   void stop_checking_deadlines() { checks_deadlines_ = false; }
   void resume_checking_deadlines() { checks_deadlines_ = true; }
 

@@ -46,7 +46,8 @@ class SimulationListener {
 
 /// Runs the `NodeCore` of every node of a scenario on one thread, with virtual time, clocks, links
 /// and disks. The same arguments and calls give the same run. While a simulation exists, an abort,
-/// such as a failed assertion, prints its seed and time. docs/simulator.md describes the model.
+/// such as a failed assertion, prints its seed and time. docs/testing/simulator.md describes the
+/// model.
 class Simulation {
  public:
   /// Boots every node at time 0. Only the sites and links of `scenario` are used.

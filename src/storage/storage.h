@@ -87,7 +87,7 @@ class StorageListener {
 };
 
 /// The sans-I/O recording subsystem of one node: recorder, store, catalog, repair and replay.
-/// `docs/storage.md` describes the protocol.
+/// `docs/internals/storage.md` describes the protocol.
 class Storage {
  public:
   /// Scans `metadata` and `disk`. The references must outlive this object, and neither store may

@@ -21,7 +21,7 @@ struct NodeTraffic {
 /// `metrics` is the reply to `/metrics` of `node`, which is in the site `site_name`.
 NodeTraffic parse_node_traffic(NodeId node, std::string_view site_name, std::string_view metrics);
 
-/// The keys `in_site_copy_ratio` and `node_load_ratio` of docs/report.md.
+/// The keys `in_site_copy_ratio` and `node_load_ratio` of docs/testing/report.md.
 nlohmann::ordered_json describe_node_traffic(std::span<const NodeTraffic> traffic);
 
 }  // namespace zephyr

@@ -5,7 +5,7 @@
 #include "testbed/duration_histogram.h"
 #include "testbed/run_record.h"
 
-/// The report of docs/report.md.
+/// The report of docs/testing/report.md.
 namespace zephyr {
 
 using Report = nlohmann::ordered_json;

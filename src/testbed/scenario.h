@@ -13,8 +13,9 @@
 #include "testbed/last_mile/last_mile_model.h"
 #include "topology/topology.h"
 
-/// A validated scenario file; see docs/scenarios.md. Defaults are filled in and names resolved: a
-/// `SiteId` is an index into `Scenario::sites`, and times count from the start of the run.
+/// A validated scenario file; see docs/testing/scenarios.md. Defaults are filled in and names
+/// resolved: a `SiteId` is an index into `Scenario::sites`, and times count from the start of the
+/// run.
 namespace zephyr {
 
 enum class TransportChoice : uint8_t;

@@ -2,8 +2,8 @@
 
 #include "topology/topology.h"
 
-/// Which nodes hold the catalog of a cell's streams; see docs/catalog.md. Each member of the cell
-/// stands for one replica, which a large site spreads over its first nodes.
+/// Which nodes hold the catalog of a cell's streams; see docs/internals/catalog.md. Each member of
+/// the cell stands for one replica, which a large site spreads over its first nodes.
 namespace zephyr {
 
 /// The number of nodes over which a site of `node_count` nodes spreads a replica: 1, 8 or 16.

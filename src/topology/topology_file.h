@@ -7,7 +7,8 @@
 #include "base/toml_table.h"
 #include "topology/topology.h"
 
-/// The topology file of docs/configuration.md. Its readers throw errors that name file and line.
+/// The topology file of docs/guides/configuration.md. Its readers throw errors that name file and
+/// line.
 namespace zephyr {
 
 /// By site name.

@@ -5,7 +5,8 @@
 #include "base/time.h"
 #include "wire/overlay_packet.h"
 
-/// What a code across paths adds to the overlay's packets; docs/path-coding.md gives the layout.
+/// What a code across paths adds to the overlay's packets; docs/internals/path-coding.md gives the
+/// layout.
 namespace zephyr {
 
 /// Names the sources of a parity symbol and determines their coefficients.

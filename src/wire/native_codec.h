@@ -8,7 +8,7 @@
 #include "wire/native.pb.h"
 
 /// The message framing and the media messages of the native client protocol. The protocol needs
-/// only an ordered byte stream; see docs/native-protocol.md.
+/// only an ordered byte stream; see docs/internals/native-protocol.md.
 namespace zephyr {
 
 inline constexpr uint32_t native_protocol_version = 1;

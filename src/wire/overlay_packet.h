@@ -8,7 +8,7 @@
 #include "wire/route.h"
 
 /// The packets that channels carry: an overlay header, which each hop rewrites, and a body, which
-/// no hop changes. docs/forwarding.md gives the layout.
+/// no hop changes. docs/internals/forwarding.md gives the layout.
 namespace zephyr {
 
 inline constexpr uint8_t overlay_version = 1;

@@ -9,8 +9,9 @@
 #include "base/frame.h"
 #include "wire/crc32c.h"
 
-/// The encoding of a recorded segment; `docs/storage.md` has the layout. Equal ids and frames give
-/// equal bytes, so a publisher's backfill matches what the edge built from the live frames.
+/// The encoding of a recorded segment; `docs/internals/storage.md` has the layout. Equal ids and
+/// frames give equal bytes, so a publisher's backfill matches what the edge built from the live
+/// frames.
 namespace zephyr {
 
 inline constexpr size_t max_segment_bytes = size_t{32} << 20;

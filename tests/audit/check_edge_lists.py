@@ -1,4 +1,4 @@
-"""`/v1/edges` omits dead and cut-off edges (docs/configuration.md)."""
+"""`/v1/edges` omits dead and cut-off edges (docs/guides/configuration.md)."""
 
 from collections.abc import Iterator
 

@@ -1,4 +1,4 @@
-"""The promises of docs/events.md."""
+"""The promises of docs/guides/events.md."""
 
 import collections
 from collections.abc import Iterator

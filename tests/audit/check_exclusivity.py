@@ -1,4 +1,4 @@
-"""The two rules of docs/sessions.md, which hold under every fault."""
+"""The two rules of docs/internals/sessions.md, which hold under every fault."""
 
 from collections.abc import Iterator
 

@@ -1,4 +1,4 @@
-"""The promises of docs/control-api.md about stops, bans and revocations."""
+"""The promises of docs/guides/control-api.md about stops, bans and revocations."""
 
 from collections.abc import Iterator
 

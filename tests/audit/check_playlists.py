@@ -1,4 +1,4 @@
-"""The promises of docs/hls.md: a playlist only appends, and replays every confirmed segment."""
+"""From docs/guides/hls.md: a playlist only appends, and replays every confirmed segment."""
 
 import collections
 from collections.abc import Iterator

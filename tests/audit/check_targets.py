@@ -37,7 +37,7 @@ def check_gaps(history: History, viewer: Viewer) -> Iterator[Violation]:
 
 
 def check_session_ends(history: History) -> Iterator[Violation]:
-    """One failure ends no accepted session of another edge (docs/sessions.md)."""
+    """One failure ends no accepted session of another edge (docs/internals/sessions.md)."""
     for session in history.accepted_sessions:
         if session.end_reason.partition(":")[0] in ("", "cancelled", "ended", "superseded"):
             continue

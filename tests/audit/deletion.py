@@ -58,7 +58,7 @@ async def delete_recordings(stream: StreamContext, duration_s: float) -> None:
 
 
 def list_generations_on_disk(name: str, data_directory: Path) -> set[int]:
-    """Stores, the spool and its journal all have the encoding of docs/storage.md."""
+    """Stores, the spool and its journal all have the encoding of docs/internals/storage.md."""
     prefix = re.escape(b"ZSEG\x01" + hashlib.sha256(name.encode()).digest()[:8])
     generations = set()
     for path in data_directory.rglob("*"):

@@ -1,4 +1,4 @@
-"""A connection of the native protocol (docs/native-protocol.md) with its clock and liveness."""
+"""A native connection (docs/internals/native-protocol.md) with its clock and liveness."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""The segment encoding of docs/storage.md."""
+"""The segment encoding of docs/internals/storage.md."""
 
 import asyncio
 import hashlib

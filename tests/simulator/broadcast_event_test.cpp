@@ -1,4 +1,4 @@
-// The event list and the webhooks of docs/events.md, on whole nodes.
+// The event list and the webhooks of docs/guides/events.md, on whole nodes.
 
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>

@@ -1,4 +1,4 @@
-/** The page at a node's admin URL. Its query parameters are listed in docs/dashboard.md. */
+/** The page at a node's admin URL. Its query parameters are listed in docs/guides/dashboard.md. */
 import { ActivityTimer } from "../pages/activity_timer";
 import {
   describeError,

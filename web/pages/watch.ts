@@ -1,4 +1,4 @@
-/** The page at /live/STREAM. Its query parameters are listed in docs/browser.md. */
+/** The page at /live/STREAM. Its query parameters are listed in docs/guides/browser.md. */
 import { FRAME_DEADLINE_MS } from "../client/viewer";
 import { DEFAULT_PLAYOUT_DELAY_MS } from "../player/websocket_player";
 import {

@@ -1,4 +1,4 @@
-/** Reads timed metadata from video frames. docs/timed-metadata.md has the format. */
+/** Reads timed metadata from video frames. docs/guides/timed-metadata.md has the format. */
 import { ByteReader } from "../client/byte_reader";
 import type { Frame, TrackConfiguration } from "../client/messages";
 import { listUnits, readLengthSize, SEI_UNIT_TYPES } from "./nal_units";

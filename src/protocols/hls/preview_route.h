@@ -4,7 +4,7 @@
 
 namespace zephyr {
 
-/// Adds `GET /live/STREAM/keyframe.mp4`; see docs/clients.md.
+/// Adds `GET /live/STREAM/keyframe.mp4`; see docs/guides/clients.md.
 void add_preview_route(HttpRouter& router);
 
 }  // namespace zephyr

@@ -24,7 +24,8 @@ class NativeTransport {
   [[nodiscard]] virtual bool is_tls() const = 0;
 };
 
-/// The edge's side of the native protocol for one connection; see docs/native-protocol.md.
+/// The edge's side of the native protocol for one connection; see
+/// docs/internals/native-protocol.md.
 class NativeSession {
  public:
   static constexpr size_t max_control_bytes = size_t{16} << 10;

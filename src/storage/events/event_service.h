@@ -6,7 +6,7 @@
 namespace zephyr {
 
 /// A node's part in the events of the control API: the logs of its shards, and its own log, whose
-/// only reader is its webhook. It belongs to the storage thread; see docs/events.md.
+/// only reader is its webhook. It belongs to the storage thread; see docs/guides/events.md.
 class EventService {
  public:
   EventService(storage::StorageContext& context, storage::CatalogTable& table, BootId boot_id,

@@ -86,7 +86,7 @@ struct LongestWait {
   auto operator<=>(const LongestWait&) const = default;
 };
 
-/// What the checker measures; docs/report.md defines each quantity.
+/// What the checker measures; docs/testing/report.md defines each quantity.
 struct Findings {
   static constexpr Duration timeline_step = 100ms;
 

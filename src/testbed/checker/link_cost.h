@@ -61,8 +61,8 @@ class LinkTrafficSink final : public MetricsSink {
   LinkTraffic& traffic_;
 };
 
-/// The keys `link_cost_ratio` and `link_cost_parts` of docs/report.md. `ip_bytes` is the total that
-/// was offered to all links.
+/// The keys `link_cost_ratio` and `link_cost_parts` of docs/testing/report.md. `ip_bytes` is the
+/// total that was offered to all links.
 nlohmann::ordered_json describe_link_cost(uint64_t ip_bytes, const RequiredBytes& required,
                                           const LinkTraffic& traffic);
 

@@ -25,7 +25,7 @@ struct PairLatency {
 /// By the publisher's site and the viewer's site.
 using PairLatencies = std::map<std::pair<SiteId, SiteId>, PairLatency>;
 
-/// The value of `latency_by_pair` in docs/report.md.
+/// The value of `latency_by_pair` in docs/testing/report.md.
 nlohmann::ordered_json describe_pair_latencies(const Scenario& scenario,
                                                const PairLatencies& latencies);
 

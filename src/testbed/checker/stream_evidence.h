@@ -9,7 +9,7 @@
 
 namespace zephyr {
 
-/// The bounds of the promises; docs/report.md explains them.
+/// The bounds of the promises; docs/testing/report.md explains them.
 inline constexpr Duration max_stall = 1s;
 inline constexpr Duration max_reconnect = 2s;
 /// Added to the keyframe interval, gives the time after which a new viewer expects frames.

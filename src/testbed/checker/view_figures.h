@@ -5,7 +5,7 @@
 #include "testbed/history.h"
 #include "testbed/scenario.h"
 
-/// The join times and freezes of subscriptions, by last-mile profile; see docs/report.md.
+/// The join times and freezes of subscriptions, by last-mile profile; see docs/testing/report.md.
 namespace zephyr {
 
 /// A longer time between the send times of two displayed pictures is a freeze.

@@ -98,7 +98,7 @@ def get_rtmp_url(stream):
 
 
 def get_srt_output(stream, query=""):
-    """Return the output options of the ffmpeg command in docs/srt.md."""
+    """Return the output options of the ffmpeg command in docs/guides/srt.md."""
     return (
         f"-pes_payload_size 0 -f mpegts -srt_streamid '#!::r=live/{stream},m=publish'"
         f" 'srt://127.0.0.1:1935?linger=1{query}'"

@@ -182,7 +182,7 @@ class Cluster:
                            timeout_s=timeout_s, check=False)
 
 
-# The native protocol; see docs/native-protocol.md.
+# The native protocol; see docs/internals/native-protocol.md.
 
 def encode_varint(value):
     output = bytearray()

@@ -1,4 +1,4 @@
-/** The packets of a media session; see docs/last-mile.md. */
+/** The packets of a media session; see docs/internals/last-mile.md. */
 import { ByteReader } from "../byte_reader";
 import { encodeVarint } from "../protobuf";
 
