@@ -126,6 +126,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Resuming sessions at any edge](session-resumption.md)
 - [Connecting on ordinary networks](connection-setup.md)
 - [The last-mile transport](last-mile-transport.md)
+- [How many rate estimators the last mile needs](last-mile-estimators.md)
 - [What the pages may claim](page-status.md)
 - [The publisher on a bad uplink](publisher-uplink.md)
 - [WHEP behind a phone's link](whep-last-mile.md)
