@@ -49,7 +49,7 @@ With a sample at each paced write it is 473 ms.
 
 Alternating the versions over seeds 1 to 3 gave a p50 of 414-478 before and 201-218 after, a p95 of 1,810-1,842 and 797-825, and a link cost of 2.58-2.65 and
 1.73-1.78. One run of the old version had a saturated harness. Relay CPU rose by 7 to 13%, for about 12% more delivered frames.
-The full scenario ran only with the new version; [docs/guides/joins.md](../docs/guides/joins.md#measurements) has it.
+The full scenario ran only with the new version; [docs/guides/joins.md](../docs/client-results.md#joins) has it.
 
 ## Wrong guesses
 

@@ -1,7 +1,7 @@
 # Independent check of UDP clients, HLS, events, deletion and the upgrade
 
 A tester who wrote none of the product checked release builds from `ba134c76` on, as real processes on four cores of a busy 32-core machine, with up to two runs at once.
-The [audit](../docs/guarantees.md#the-audit) gained WHIP, WHEP, the library on encrypted UDP, an HLS player that reloads at another edge each time, given fault lists and upgrades.
+The [audit](../docs/testing/audit.md) gained WHIP, WHEP, the library on encrypted UDP, an HLS player that reloads at another edge each time, given fault lists and upgrades.
 Unless a row says otherwise, six relays form five sites with link proxies, and three or four streams run for 100 to 240 s. In runs beside compilers the clients lagged for up to a third of the time, which weakens their time bounds.
 
 ## Runs

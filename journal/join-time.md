@@ -70,7 +70,7 @@ A stream of 3 Mbit/s does not keep the measurement of 12 Mbit/s fresh, which is 
 
 ## Real relays
 
-The figures in [docs/guides/joins.md](../docs/guides/joins.md#measurements) are from `f6213423`, before [rooms anticipated their new hosts](renditions.md#a-host-who-starts-in-a-watched-room).
+The figures in [docs/guides/joins.md](../docs/client-results.md#joins) are from `f6213423`, before [rooms anticipated their new hosts](renditions.md#a-host-who-starts-in-a-watched-room).
 Seed 2 of `swipes.toml` broke `deadline` there. Its violations were not kept, so the cause is unknown. That run had the worst rooms (99.7% decodable), and its VM waited 100 s for
 the host's processors, against 32 and 38 s in the others. With the later change, three runs of the rooms alone on a busy machine kept every promise, with a `decodable_ratio` of 0.9993 to 0.9999.
 One run of the whole scenario there had no violation, but a saturated harness and rooms at 99.4%.

@@ -1,6 +1,6 @@
 # Tests of open bugs
 
-An open bug has a test that is expected to fail, so that its fix is noticed. [Guarantees](../docs/guarantees.md#tests-of-known-issues)
+An open bug has a test that is expected to fail, so that its fix is noticed. [Guarantees](../docs/testing/development.md#tests-of-known-issues)
 describes the mechanism.
 
 A plain expected failure would also accept a broken harness. A script therefore counts only if it exits with 1 after its

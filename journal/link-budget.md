@@ -1,7 +1,7 @@
 # One budget for each link, and shedding in the queue
 
 Target: after a link at 80% load silently loses half its capacity, the streams that are not shed lose nothing after 300 ms.
-**Met on a short link, and up to a round trip plus 220 ms otherwise**; the figures are in [docs/internals/overload.md](../docs/internals/overload.md#a-link-that-loses-capacity).
+**Met on a short link, and up to a round trip plus 220 ms otherwise**; the figures are in [docs/internals/overload.md](../docs/component-results.md#a-link-that-loses-capacity).
 
 ## Problem
 

@@ -1,4 +1,4 @@
-"""The audit's steps as commands; docs/guarantees.md shows how they combine."""
+"""The audit's steps as commands; docs/testing/audit.md shows how they combine."""
 
 import argparse
 import asyncio

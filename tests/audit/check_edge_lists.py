@@ -1,4 +1,4 @@
-"""`/v1/edges` omits dead and cut-off edges (docs/guides/configuration.md)."""
+"""`/v1/edges` omits dead and cut-off edges (docs/guides/building-an-app.md)."""
 
 from collections.abc import Iterator
 

@@ -1,4 +1,4 @@
-"""From docs/guides/hls.md: a playlist only appends, and replays every confirmed segment."""
+"""From docs/guides/replay.md: a playlist only appends, and replays every confirmed segment."""
 
 import collections
 from collections.abc import Iterator
