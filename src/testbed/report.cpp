@@ -11,6 +11,7 @@
 #include "testbed/hosts/host_report.h"
 #include "testbed/last_mile/last_mile_report.h"
 #include "testbed/load/workload.h"
+#include "testbed/phase_report.h"
 
 namespace zephyr {
 namespace {
@@ -291,6 +292,7 @@ Report divide_counts(uint64_t numerator, uint64_t denominator) {
 
 Report describe_distribution(const DurationHistogram& histogram) {
   return {{"p50", to_milliseconds(histogram.get_quantile(0.5))},
+          {"p90", to_milliseconds(histogram.get_quantile(0.9))},
           {"p95", to_milliseconds(histogram.get_quantile(0.95))},
           {"p99", to_milliseconds(histogram.get_quantile(0.99))},
           {"max", to_milliseconds(histogram.get_maximum())},
@@ -322,6 +324,7 @@ Report create_report(const Scenario& scenario, const RunRecord& record) {
   report["is_vacuous"] = has_viewers && findings.frames.expected == 0;
   add_client_figures(findings, record.history, report);
   report.update(describe_views(scenario, record.history, findings.views));
+  report["phases"] = describe_phases(scenario, record.history, findings);
   add_link_figures(scenario, findings, record.measurements, report);
   report["egress_gbps"] =
       static_cast<double>(findings.delivered_bytes) * 8 / 1e9 / to_seconds(scenario.duration);

@@ -160,13 +160,18 @@ Findings check_history(const Scenario& scenario, const History& history,
   const std::vector<StreamEvidence> streams =
       group_by_stream(scenario, history, cells, exempt_stalls);
 
+  // The stream with the most viewers takes the longest, so it must not start last.
+  std::vector<const StreamEvidence*> queue(streams.size());
+  std::ranges::transform(streams, queue.begin(), [](const auto& stream) { return &stream; });
+  std::ranges::sort(queue, std::greater{},
+                    [](const StreamEvidence* stream) { return stream->viewers.size(); });
   std::atomic<size_t> next_index = 0;
   const auto check_streams = [&] {
     Findings findings;
     for (size_t index = next_index++; index < streams.size(); index = next_index++) {
-      if (!missing_sites.contains(streams[index].plan->site)) {
-        check_publishers(streams[index], timeline, findings);
-        check_viewers(scenario, timeline, streams[index], findings);
+      if (!missing_sites.contains(queue[index]->plan->site)) {
+        check_publishers(*queue[index], timeline, findings);
+        check_viewers(scenario, timeline, *queue[index], findings);
       }
     }
     return findings;

@@ -86,6 +86,7 @@ void Findings::merge_findings(const Findings& other) {
   add_elements(latency_by_pair, other.latency_by_pair);
   required_bytes += other.required_bytes;
   views.insert(views.end(), other.views.begin(), other.views.end());
+  interruptions.insert(interruptions.end(), other.interruptions.begin(), other.interruptions.end());
   for (size_t index = 0; index < gap_frame_counts.size(); ++index) {
     gap_frame_counts[index] += other.gap_frame_counts[index];
   }

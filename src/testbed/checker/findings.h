@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/view_record.h"
+#include "testbed/checker/interruption.h"
 #include "testbed/checker/link_cost.h"
 #include "testbed/checker/pair_latency.h"
 #include "testbed/checker/view_figures.h"
@@ -117,6 +118,7 @@ struct Findings {
   DurationHistogram acknowledgement;
   /// They refer to the checked `History`.
   std::vector<View> views;
+  std::vector<Interruption> interruptions;
 
   LongestWait stall;
   LongestWait edge_failover_stall;

@@ -276,6 +276,8 @@ class ViewerChecker {
         std::min(arrivals_.latest_start,
                  arrivals_.frames.empty() ? Duration::max() : arrivals_.frames.front().time);
     std::vector<size_t> unreported_sequences;
+    // Why the next picture does not directly follow the last one.
+    std::optional cause = Interruption::Cause::new_session;
     for (size_t sequence =
              std::ranges::lower_bound(frames, expected_begin_, {}, &SentFrame::get_send_time) -
              frames.begin();
@@ -313,10 +315,12 @@ class ViewerChecker {
         arrivals_.decodable_times.push_back(outcome.receive_time);
       }
       if (is_video && is_on_time && decoder.has_picture) {
-        arrivals_.picture_times.push_back(outcome.receive_time);
+        record_picture(outcome.receive_time, std::exchange(cause, std::nullopt), exceptions);
         last_picture_send_time_ = send_time;
-      } else if (is_video && is_expected && last_picture_send_time_) {
-        arrivals_.has_freeze |= send_time - *last_picture_send_time_ >= max_picture_interval;
+      } else if (is_video) {
+        cause = cause.value_or(Interruption::Cause::loss);
+        arrivals_.has_freeze |= is_expected && last_picture_send_time_ &&
+                                send_time - *last_picture_send_time_ >= max_picture_interval;
       }
       if (!is_expected) {
         findings_.excused_frame_count += is_due ? 1 : 0;
@@ -341,6 +345,20 @@ class ViewerChecker {
     }
     report_unreported_frames(*session.history, unreported_sequences);
     return counts;
+  }
+
+  void record_picture(Duration time, std::optional<Interruption::Cause> cause,
+                      const ViewerExceptions& exceptions) {
+    if (!arrivals_.picture_times.empty()) {
+      const TimeRange wait{arrivals_.picture_times.back(), time};
+      if (exceptions.get_viewer_edge(wait.begin) != exceptions.get_viewer_edge(wait.end)) {
+        cause = Interruption::Cause::viewer_failover;
+      }
+      if (cause) {
+        findings_.interruptions.push_back({viewer_, wait, *cause});
+      }
+    }
+    arrivals_.picture_times.push_back(time);
   }
 
   static void apply_report(const ViewerEvent* report, FrameOutcome& outcome) {

@@ -41,8 +41,9 @@ class ViewerExceptions {
   /// False if no wait can have `WaitMeasurement::has_edge_failure`.
   [[nodiscard]] bool has_edge_failures() const { return has_edge_failures_; }
 
- private:
   [[nodiscard]] NodeId get_viewer_edge(Duration time) const;
+
+ private:
   /// Splits `range` at every time at which a fault, an edge or a read pause begins or ends.
   [[nodiscard]] std::vector<TimeRange> split_range(TimeRange range) const;
   [[nodiscard]] bool is_reading_paused(Duration time) const;

@@ -1,0 +1,8 @@
+# Where the time goes at full size
+
+## The questions
+
+Each was written down before its cluster started.
+
+1. Is the limit of the machines' tunnels one of packets or of bytes? That decides how 1,000 relays fit on 256 machines. Three machines answer it.
+2. Do five relays of 200, in 30 sites, stay below those limits, and with which placement? Do the scripts and the collection of the histories work? That takes 52 machines.
