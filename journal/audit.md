@@ -3,8 +3,8 @@
 ## Problem
 
 The testbed's checker and the client library were written with the product. If they share a wrong
-assumption with the relay, every scenario passes. The audit's authors wrote none of the product and
-took no code from `src/testbed` or `src/client`. The promises that it checks are the five of the brief,
+assumption with the relay, every scenario passes. The audit was written independently of the product, and
+took no code from `src/testbed` or `src/client`. The promises that it checks are the five main ones,
 the two session rules of `docs/internals/sessions.md`, "each sequence number once, as a frame or a gap"
 (`docs/internals/native-protocol.md`), rising FLV timestamps and `onGap` (`docs/guides/clients.md`), and complete
 listings (`docs/internals/storage.md`).
@@ -126,7 +126,7 @@ Two stalls of 1.18 s were the checker's error. An SRT publisher's own edge had s
 under the 2 s rule, but its session had ended 41 ms before the viewers' last frame and was not found.
 
 After finding 10, subtracting the probe's measured delay from a frame's age was proposed, since the
-promise counts from ingest. The reviewer refused it: it passes frames that the present rule fails.
+promise counts from ingest. An independent review refused it: it passes frames that the present rule fails.
 Violations carry the probe's delays as a note.
 
 ## The run that confirmed finding 9

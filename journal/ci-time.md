@@ -1,6 +1,6 @@
 # The time that CI takes
 
-CI ran five stages in series, in 26 to 43 minutes on 32 cores, and timing tests had rejected two of four submissions.
+CI ran five stages in series, in 26 to 43 minutes on 32 cores, and timing tests had failed two of four runs.
 The figures are CPU times on a shared 32-core VM, from single runs; other jobs ran beside most of them.
 
 ## Where the time went

@@ -1,6 +1,6 @@
 # Independent check of the catalog, the spool and the shared configuration
 
-Someone who wrote none of this code listed its promises, recorded what clients sent and received while real relays
+This check, which is independent of the code's development, listed its promises, recorded what clients sent and received while real relays
 failed, and compared the two. The relays shared four cores of a busy machine, so the load was light (8 streams with
 minimal segments at five times real time) and only the two scenario runs judge time bounds.
 

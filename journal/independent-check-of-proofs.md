@@ -1,6 +1,6 @@
 # Independent check of the impossibility proofs
 
-A known issue that loses data or gives a wrong answer may stay only if no design can fix it. A tester who wrote none of the code read each such row of `baa362be` and its argument.
+A known issue that loses data or gives a wrong answer may stay only if no design can fix it. This check, which is independent of the code's development, read each such row of `baa362be` and its argument.
 An argument by two indistinguishable executions holds only if
 
 1. the component's inputs are equal in both, also those that it could ask for,
@@ -20,7 +20,7 @@ The check was on paper; none of the remedies was built or measured for it. Rows 
 | [A playlist at an edge of 0.3.1; a damaged value of 0.2.0](committed-positions.md#what-cannot-be-decided) | Released code and data cannot be changed. |
 | [A jump of an encoder that is behind; a jump in B-frames](publisher-timeline.md#what-cannot-be-decided) | The second holds from 500 ms of reordering. From 250 ms it is a stated choice between a wrong timestamp and the path's share of the deadline. |
 | [WHIP frames after the last packet](publisher-timeline.md#what-cannot-be-decided) | They were never ingested, so no promise covers them. |
-| [A rotated replay is stretched](video-orientation.md) | The recording is right, and the players ignore the new matrix. The tester agreed that only transcoding would avoid it, wrongly: Chromium's case has since been fixed without it. |
+| [A rotated replay is stretched](video-orientation.md) | The recording is right, and the players ignore the new matrix. The check agreed that only transcoding would avoid it, wrongly: Chromium's case has since been fixed without it. |
 
 ## Arguments with a hole
 
@@ -32,7 +32,7 @@ The check was on paper; none of the remedies was built or measured for it. Rows 
 | [A snapshot of a former sole member that had peers](configuration.md#a-founder-that-loses-its-disk) | Condition 3. A restart while every peer is down is a second fault, and the catalog already waits there. | Treat every boot as the boot of a copy: wait for one peer or `zephyr recover`. That also deletes the inode check. |
 | With two sites, the playlist lacks the last acknowledged segments if the registrar fails | No proof: the fix was rejected for three round trips. One failure hides acknowledged segments from HLS, with status 200. | With two members, acknowledge once the position is committed, or commit the next position together with its entry. |
 | A playlist at an upgraded edge changes during an upgrade | Without an upgraded majority, appending only and serving at all conflict, which holds. A segment that only 0.3.1 stores have is no such case. | Serve the committed prefix until repair has committed that segment. |
-| [A slow RTMP backlog in whole frames](deadline-limits.md#before-the-edge) | Condition 1. A ping's reply waits in the proxy's queue in B, and not in A; ffmpeg answers pings. It holds for encoders that do not. The frames are timely by their arrival, so the brief's promise is kept. | Ping during a suspected backlog, and date frames by the reply's delay. |
+| [A slow RTMP backlog in whole frames](deadline-limits.md#before-the-edge) | Condition 1. A ping's reply waits in the proxy's queue in B, and not in A; ffmpeg answers pings. It holds for encoders that do not. The frames are timely by their arrival, so the promise `deadline` is kept. | Ping during a suspected backlog, and date frames by the reply's delay. |
 | [A WHIP audio pause within a video pause](publisher-timeline.md#what-cannot-be-decided) | Condition 1. The `abs-send-time` extension tells a pause from a queue, and the edge does not negotiate it. It holds for senders without it. | Negotiate it, and measure the pause on the sender's clock. |
 
 ## No proof

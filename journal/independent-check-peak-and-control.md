@@ -1,6 +1,6 @@
 # Independent check of joins, the control API and the frame journal
 
-A tester who wrote none of the code checked the release build of `6a08d3fb` on real processes, on four cores of a busy 32-core machine, with up to four runs at once.
+This check, which is independent of the code's development, ran the release build of `6a08d3fb` on real processes, on four cores of a busy 32-core machine, with up to four runs at once.
 That build lacks `decf7718` to `6b74181c`. Nothing ran near a relay's capacity: the highest load was 0.4 Gbit/s.
 
 ## Promises and runs
@@ -22,7 +22,7 @@ Not checked: the browser, WebRTC, SRT's journal, token scopes, the age and viewe
 | --- | --- | --- |
 | 1 | Audit, seed 7101, link proxies, 200 s | 99.95% on time with a healthy path; 495 confirmed segments replayed; longest stall 0.76 s. **3 known keyframe waits** of 1.9 to 2.0 s. 4 frames exceed 500 ms only with the clients' own lag. |
 | 2 | Audit, seed 7102, `--moderated`, 200 s | 54 stops, 55 bans, 56 revocations. **One stop's notice missed all 4 viewers**: the next broadcast began 136 ms before the reply, 5.5 s after a lost disk. |
-| 3 | Audit, seed 7104, `--directed`, 200 s | 99.99% on time; 722 reconnects within 0.8 s. It reported 469 lost segments, by the tester's mistake: `--failed west` names a region, so only a sample is fetched. The full replay from the same disks, with `sea` down, had all 494. |
+| 3 | Audit, seed 7104, `--directed`, 200 s | 99.99% on time; 722 reconnects within 0.8 s. It reported 469 lost segments, by a mistake in the command: `--failed west` names a region, so only a sample is fetched. The full replay from the same disks, with `sea` down, had all 494. |
 | 4 | Six relays, 100 s of kills, pauses, empty disks and restarts of all | 141 ban changes and 8,036 reads, none stale; 403 revocations, none lost. **6 of 10,376 answered requests admitted a revoked token**, each just after a boot. |
 | 5 | Three relays: about 30 invalid or extreme inputs, then each disk erased twice in turn | No wrong answer. An unhealthy node with an empty disk and paused peers answered a revoked token with 503, not 403. |
 | 6 | 15 bans while a region is added, a cell shrinks and a region is removed | All kept |

@@ -1,6 +1,6 @@
 # Independent check of UDP clients, HLS, events, deletion and the upgrade
 
-A tester who wrote none of the product checked release builds from `ba134c76` on, as real processes on four cores of a busy 32-core machine, with up to two runs at once.
+This check, which is independent of the product's development, ran release builds from `ba134c76` on, as real processes on four cores of a busy 32-core machine, with up to two runs at once.
 The [audit](../docs/testing/audit.md) gained WHIP, WHEP, the library on encrypted UDP, an HLS player that reloads at another edge each time, given fault lists and upgrades.
 Unless a row says otherwise, six relays form five sites with link proxies, and three or four streams run for 100 to 240 s. In runs beside compilers the clients lagged for up to a third of the time, which weakens their time bounds.
 
@@ -45,7 +45,7 @@ Not checked: browsers, WebRTC's audio, power loss, separate machines, and topolo
 4. When a publisher's site could no longer send, its edge told it to move only after 0.6 s in 6 of 13 cases, and viewers stalled for up to 1.26 s. The clients lagged in those runs. On `4f67e484`, with little lag, all 17 notices
    came within 0.43 s and the longest stall was 0.73 s. We do not know whether the load or a change of the failure detection made the difference.
 
-The tester's own errors: a final playlist that was read through a redirect lacks the late parts, as documented; and `recording.completed` is repeated with a new id and count after a resumption.
+The check's own errors: a final playlist that was read through a redirect lacks the late parts, as documented; and `recording.completed` is repeated with a new id and count after a resumption.
 
 ## Earlier reproductions
 

@@ -71,7 +71,7 @@ one. It was built, and campaign seed 11 refuted it: after both copies of one seg
 hid all the stream's other segments, which breaks `durability`.
 
 The cost is a round trip to the cell for each acknowledgement, and about 31,000 marks per second at each member at the
-brief's load (calculated). Keyed by extent, each mark would dirty its own LMDB page among 50 million entries. The marks are
+design load (calculated). Keyed by extent, each mark would dirty its own LMDB page among 50 million entries. The marks are
 therefore keyed by a serial number, so the 62,000 growing extents of a cell share about 1,100 pages.
 
 ## One copy

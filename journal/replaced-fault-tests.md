@@ -3,8 +3,8 @@
 ## Problem and method
 
 The catalog, the versioned configuration and the incarnations removed or renamed about 270 tests. A fault test may only be replaced by one as strict.
-A reviewer who wrote none of the code read the whole diff of the tests and checkers since f418d12. Where a successor had other faults or fewer assertions,
-the former test was run against the new code, with only the partial option added. The reviewer ran unit tests and simulations, and only read the end-to-end tests, whose results below are their authors'.
+This check, which is independent of the code's development, read the whole diff of the tests and checkers since f418d12. Where a successor had other faults or fewer assertions,
+the former test was run against the new code, with only the partial option added. It ran unit tests and simulations, and only read the end-to-end tests, whose results below are those reported with each change.
 
 The verdicts are **equal** (as strict or stricter), **obsolete** (the mechanism or the release is gone), **reversed** (a design rule demands the opposite) and **weakened**.
 
@@ -27,9 +27,9 @@ The verdicts are **equal** (as strict or stricter), **obsolete** (the mechanism 
 | `test_broadcasts_keep_their_order` | Changes across a stop | Passes; removing a stopped region needs `--force` | Both modes |
 | `browser_presents_b_frames_late` | At most 1% over 500 ms | Passes | Restored |
 | `StatesNoLossAfterDeletionOfAnUnverifiedRepairCopy`, `PercentEncodesToken`, renumbering after an upgrade, the datagram tests of `SiteIdExchangeTest` | No successor with these faults | Pass | Restored; `document_exchange_test.cpp` |
-| `KnownIssueOneWaySplitExcludesNoNodeOfTheLargerSide` | It skips, since its seed no longer has the race | The bug is not fixed | Its author then replaced it by a search of up to 1,000 staged schedules, which fails if none has the race. The reviewer has not checked that successor. |
+| `KnownIssueOneWaySplitExcludesNoNodeOfTheLargerSide` | It skips, since its seed no longer has the race | The bug is not fixed | It was then replaced by a search of up to 1,000 staged schedules, which fails if none has the race. That successor has not been checked. |
 
-The authors' lists named most changes, but seldom the lost assertion. Most regressions were behind tests that had been deleted "with their mechanism", although they also described behavior.
+The lists that came with the changes named most changes, but seldom the lost assertion. Most regressions were behind tests that had been deleted "with their mechanism", although they also described behavior.
 
 ## Accepted
 

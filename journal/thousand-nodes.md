@@ -198,11 +198,11 @@ We checked the remedies in the simulator, with 90 sites and streams at 5 fps.
 
 A client whose own machine stalls for a second still breaks the bound, and each large run had such a machine.
 
-**Two attempts to confirm this on real machines gave no result**, and used up the budget. In the first, the request for 247
-machines failed after three minutes. The second ran on 238 four-core machines, and a timer that enforced the budget destroyed
+**Two attempts to confirm this on real machines gave no result**, and used up the machine time. In the first, the request for 247
+machines failed after three minutes. The second ran on 238 four-core machines, and a timer that limited that time destroyed
 them 113 s after the start of the 90 s workload, before any history had been collected. Earlier runs had ended at 104 to 113 s,
 so we cannot tell whether it was healthy. We had set the timer in advance, from a rehearsal on four machines, and the set-up took 77 s
-instead of about 40. Setting it from the remaining budget would have given 40 s more, and sending the
+instead of about 40. Setting it from the remaining machine time would have given 40 s more, and sending the
 progress logs during the run would have saved a partial result.
 
 ## A link-state storm
