@@ -41,3 +41,15 @@ tail from a damaged one. Files can no longer be deleted in any order: a stale ch
 
 The intact frames of a damaged segment are not replayed. Under the segment's id they would hide the loss, and under its incomplete id they would never be durable and give no `EXT-X-GAP`.
 `DamagedJournalTest` changes every byte of a journal in turn, and then random ranges and tails: each intact record is restored, each loss is reported, and no single byte reports an intact segment.
+
+## A missing newest file
+
+A later file's checkpoint revealed the loss of an earlier file, but nothing revealed that of the newest.
+
+| Option | Verdict |
+| --- | --- |
+| An empty marker file for each journal file | Not built: it reports a loss without naming the segments, so a prefix from an earlier file would be replayed as whole. |
+| One copy of the newest checkpoint | Not built: after a power failure it can be older than the files, and it needs a sync before each deletion to tell a loss from a release. |
+| **A copy of the last checkpoint and the later releases for each file, in another directory** | Chosen. It is read only in place of its missing file, so its order is that of the files, and it needs no sync of its own. |
+
+The copy is deleted before its file, which costs one sync of a directory for each deletion. Deleting both directories is the loss of that part of the disk, and is not detected.

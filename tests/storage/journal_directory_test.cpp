@@ -118,6 +118,39 @@ TEST_F(JournalDirectoryTest, DeletedFileLeavesItsSegmentsWithMissingFrames) {
   EXPECT_THAT(restore_frame_counts(), ElementsAre(Pair(0, 0), Pair(1, 1)));
 }
 
+TEST_F(JournalDirectoryTest, DeletedOrEmptiedNewestFileIsReportedWithItsSegments) {
+  for (const bool is_deleted : {true, false}) {
+    for (const uint32_t index : {0, 1, 2}) {
+      append_frame(index, 0);
+    }
+    release_segment(1);
+    const std::filesystem::path path = list_files().at(0);
+    if (is_deleted) {
+      std::filesystem::remove(path);
+    } else {
+      std::filesystem::resize_file(path, 0);
+    }
+    for (int boot = 0; boot < 2; ++boot) {
+      EXPECT_THAT(restore_frame_counts(), ElementsAre(Pair(0, 0), Pair(2, 0)));
+      EXPECT_EQ(journal_damage->get_descriptions().size(), 1);
+    }
+    release_segment(0);
+    release_segment(2);
+    EXPECT_THAT(restore_frame_counts(), IsEmpty());
+    EXPECT_THAT(journal_damage->get_descriptions(), IsEmpty());
+  }
+}
+
+TEST_F(JournalDirectoryTest, DeletedNewestFileLeavesNoPrefixOfItsSegmentsAsComplete) {
+  append_frame(0, 0);
+  append_frame(1, 0);
+  const std::filesystem::path first_path = list_files().at(0);
+  restore_segments();
+  append_frame(1, 1);
+  std::filesystem::remove(list_files().at(list_files().at(0) == first_path ? 1 : 0));
+  EXPECT_THAT(restore_frame_counts(), ElementsAre(Pair(0, 1), Pair(1, 0)));
+}
+
 TEST_F(JournalDirectoryTest, ErasesTheFramesOfOneBroadcastWithoutDamage) {
   JournalFrames record = create_record(5, 0);
   record.file.key.id.generation = record.file.epoch.generation = 2;

@@ -30,9 +30,13 @@ std::filesystem::path JournalDirectory::get_path(uint64_t file_number) const {
   return directory_ / fmt::format("{}-{}", file_number, files_.at(file_number).salt);
 }
 
-JournaledSegments JournalDirectory::restore_segments(DamageReport& damage_report) {
-  create_private_directory(directory_);
-  for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+std::filesystem::path JournalDirectory::get_index_path(uint64_t file_number) const {
+  return index_directory_ / get_path(file_number).filename();
+}
+
+void JournalDirectory::add_files(const std::filesystem::path& directory) {
+  create_private_directory(directory);
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     const std::pair<std::string, std::string> fields =
         absl::StrSplit(entry.path().filename().string(), '-');
     if (uint64_t number = 0, salt = 0; entry.is_regular_file() &&
@@ -42,10 +46,33 @@ JournaledSegments JournalDirectory::restore_segments(DamageReport& damage_report
       last_file_number_ = std::max(last_file_number_, number);
     }
   }
+}
+
+JournalScan JournalDirectory::scan_file(uint64_t file_number, DamageReport& damage_report) const {
+  const std::filesystem::path path = get_path(file_number);
+  const std::filesystem::path index_path = get_index_path(file_number);
+  const uint64_t salt = files_.at(file_number).salt;
+  const SharedBytes bytes = read_journal_file(path);
+  if (bytes.empty() && std::filesystem::exists(index_path)) {
+    damage_report.add_file(index_path,
+                           fmt::format("its journal file {} is missing or empty", path.string()));
+    // The remains of a longer checkpoint are no damage.
+    return {.records = scan_journal_file(read_journal_file(index_path), salt).records};
+  }
+  JournalScan scan = scan_journal_file(bytes, salt);
+  if (scan.damaged_bytes != 0) {
+    damage_report.add_file(path, fmt::format("{} synced bytes are unreadable", scan.damaged_bytes));
+  }
+  return scan;
+}
+
+JournaledSegments JournalDirectory::restore_segments(DamageReport& damage_report) {
+  add_files(index_directory_);
+  add_files(directory_);
   JournaledSegments segments;
   bool has_damaged_tail = false;
   for (auto& [number, file] : files_) {
-    const JournalScan scan = scan_journal_file(read_journal_file(get_path(number)), file.salt);
+    const JournalScan scan = scan_file(number, damage_report);
     for (const auto& [record, offset, size_bytes] : scan.records) {
       apply_journal_record(record, segments);
       if (const auto* frames = std::get_if<JournalFrames>(&record)) {
@@ -57,10 +84,6 @@ JournaledSegments JournalDirectory::restore_segments(DamageReport& damage_report
       }
     }
     has_damaged_tail |= scan.has_damaged_tail;
-    if (scan.damaged_bytes != 0) {
-      damage_report.add_file(get_path(number),
-                             fmt::format("{} synced bytes are unreadable", scan.damaged_bytes));
-    }
   }
   for (auto& [id, segment] : segments) {
     // Any of the segments can have had further frames.
@@ -78,6 +101,7 @@ Result<void> JournalDirectory::open_file() {
   if (file_.is_open()) {
     return {};
   }
+  index_ = FileDescriptor();
   end_position_ = {.salt = generate_random_uint64()};
   files_[++last_file_number_].salt = end_position_.salt;
   const std::filesystem::path path = get_path(last_file_number_);
@@ -100,6 +124,21 @@ Result<void> JournalDirectory::write_record(const JournalRecord& record) {
     file_ = FileDescriptor();
   }
   return result;
+}
+
+void JournalDirectory::write_index_record(const JournalRecord& record) {
+  const std::filesystem::path path = get_index_path(last_file_number_);
+  if (std::holds_alternative<JournalCheckpoint>(record)) {
+    index_end_offset_ = 0;
+    if (!index_.is_open()) {
+      index_ = FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    }
+  }
+  if (index_.is_open()) {
+    const Bytes bytes = encode_journal_record(record, {end_position_.salt, index_end_offset_});
+    std::ignore = write_at_offset(index_, path, bytes, index_end_offset_);
+    index_end_offset_ += bytes.size();
+  }
 }
 
 Result<void> JournalDirectory::write_checkpoint() {
@@ -141,7 +180,8 @@ Result<void> JournalDirectory::append_frames(std::span<const JournalFrames> reco
     segments_[record.file.key.id] = {record.file, record.first_frame_index + record.frames.size(),
                                      record.duration};
   }
-  // Both follow the sync, so that they never cover a torn write.
+  // These three follow the sync, so that they never cover a torn write.
+  write_index_record(JournalCheckpoint{segments_});
   const Bytes header =
       encode_journal_record(JournalHeader{end_position_.offset}, {end_position_.salt});
   result = write_at_offset(file_, get_path(last_file_number_), header, 0);
@@ -155,6 +195,7 @@ void JournalDirectory::release_segment(const SegmentId& id) {
   }
   if ((files_.size() > 1 || !segments_.empty()) && open_file()) {
     std::ignore = write_record(JournalRelease{id});
+    write_index_record(JournalRelease{id});
   }
   delete_unused_files();
 }
@@ -205,12 +246,21 @@ void JournalDirectory::delete_unused_files() {
   if (!unused_numbers.empty() && files_.size() > 1 && file_.is_open() && write_checkpoint()) {
     std::ignore = sync_file();
   }
+  // An index that outlasted its file would report a loss.
+  size_t deleted_index_count = 0;
+  for (const uint64_t number : unused_numbers) {
+    deleted_index_count += unlink(get_index_path(number).c_str()) == 0 ? 1 : 0;
+  }
+  if (deleted_index_count != 0) {
+    std::ignore = sync_directory(index_directory_);
+  }
   for (const uint64_t number : unused_numbers) {
     unlink(get_path(number).c_str());
     files_.erase(number);
   }
   if (!files_.contains(last_file_number_)) {
     file_ = FileDescriptor();
+    index_ = FileDescriptor();
   }
 }
 

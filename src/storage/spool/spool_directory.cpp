@@ -90,7 +90,7 @@ void SpoolDirectory::restore_files() {
         known->second.state = SpoolState::proven;
       }
     } else if (name != ledger_file_name && name != incoming_file_name &&
-               name != journal_directory_name) {
+               !name.starts_with(journal_directory_name)) {
       spdlog::warn("ignoring a file in {}: {}", directory_.string(), file.error().message);
     }
   }
