@@ -79,6 +79,9 @@ playlist by about 100 ms. No player saw that, since none reloads after `EXT-X-EN
 
 The filler after a final gap gives its number to the next broadcast.
 
+Release 0.3.1 ends each broadcast but the last with the 100 ms. A player that it had redirected, and that reloaded at an upgraded edge after the end, therefore got other entries. Such a URL has `pin=`, and now keeps that release's spacing.
+The original URL cannot: 0.3.1 lengthens its last entry when a broadcast follows, so an edge either repeats that change or differs from 0.3.1 in one of the two playlists. No player reloads either.
+
 ## Playlists of stored segments
 
 A playlist that starts while a segment has no `MediaInfo` ignores all of it, because a store can supply it later. It has one entry for each stored segment, while the cursor

@@ -49,6 +49,9 @@ PartSpacing select_part_spacing(const HlsRecording& recording, const HlsPlaylist
   if (options.is_reloaded) {
     return PartSpacing::trailing;
   }
+  if (options.has_older_pin) {
+    return PartSpacing::between_broadcasts;
+  }
   // A copy of a finished recording gains no silence at its end.
   if (!options.player.needs_aligned_tracks) {
     return PartSpacing::leading;

@@ -13,6 +13,8 @@ struct HlsPlaylistOptions {
   bool is_reloaded = false;
   std::string grant;
   bool allows_partial = false;
+  /// An edge of release 0.3.1 has redirected the player to this URL, and served its entries.
+  bool has_older_pin = false;
 
   /// Returns the parameters that each URL gets, since players do not repeat those of the playlist.
   [[nodiscard]] std::string format_query() const;

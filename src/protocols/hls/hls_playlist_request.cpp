@@ -35,6 +35,7 @@ struct PlaylistInput {
   std::string selection_query;
   std::optional<HlsFormat> format;
   bool allows_partial = false;
+  bool has_older_pin = false;
 };
 
 /// Players reload the URL that they were redirected to, also after their token has expired.
@@ -56,8 +57,8 @@ HttpResponse create_playlist_response(const PlaylistInput& input) {
   if (!format) {
     return make_error_response(HttpStatus::unprocessable_entity, format.error());
   }
-  const HlsPlaylistOptions options{*format, input.player, input.format.has_value(), input.grant,
-                                   input.allows_partial};
+  const HlsPlaylistOptions options{*format,     input.player,         input.format.has_value(),
+                                   input.grant, input.allows_partial, input.has_older_pin};
   const auto text = std::make_shared<const std::string>(format_hls_playlist(recording, options));
   if (text->empty()) {
     return make_error_response(
@@ -264,7 +265,8 @@ class PlaylistRequest final : public HlsRequest {
                       .is_grant_new = is_grant_new,
                       .selection_query = selection_.format_query(),
                       .format = format_,
-                      .allows_partial = allows_partial_});
+                      .allows_partial = allows_partial_,
+                      .has_older_pin = find_parameter("pin").has_value()});
     if (segment_count <= max_inline_segment_count) {
       send_uncached(create_playlist_response(*input));
     } else {

@@ -98,6 +98,15 @@ TEST_F(HlsListingTest, RepeatsLongListingWithMemoryForItsSize) {
   EXPECT_EQ(commands[1].max_segment_count, 10'000);
 }
 
+TEST_F(HlsListingTest, RedirectUrlOfOlderReleaseKeepsItsEntriesAfterTheEnd) {
+  std::vector<TimelineEntry> timeline = make_timeline(4);
+  timeline.back().info.id.generation = 2;
+  core_.set_listing(create_listing(timeline));
+  // Release 0.3.1 ends each broadcast but the last with the spacing.
+  EXPECT_THAT(read_body("?pin=1"),
+              AllOf(HasSubstr("#EXTINF:2.100,\n1-"), HasSubstr("#EXTINF:2.000,\n2-")));
+}
+
 TEST_F(HlsListingTest, FailsWhileSegmentIsUnavailableAndStatesItsLossAfterward) {
   std::vector<TimelineEntry> timeline = make_timeline(4);
   timeline.back().info.id.generation = 2;
