@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "configuration/change_planner.h"
+#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -74,6 +75,60 @@ TEST_F(TwoSiteChangeTest, ForceEndsTheWaitForALostSite) {
   simulation_.run_for(2s);
   EXPECT_EQ(get_document().topology.sites, create_topology(2).sites);
   EXPECT_FALSE(get_document().topology.is_site_change_announced);
+}
+
+/// Site `b` keeps running, although `--force` has declared that it never runs again.
+class ForcedSiteReplacementTest : public TwoSiteChangeTest {
+ protected:
+  static constexpr NodeId third_node{SiteId{2}, 0};
+
+  void SetUp() override {
+    workload_.set_event_observer([this](const CoreEvent& event) {
+      if (const auto* acknowledged = std::get_if<SegmentAcknowledged>(&event)) {
+        acknowledged_ids_.push_back(acknowledged->id);
+      } else if (const auto* listed = std::get_if<SegmentsListed>(&event)) {
+        listing_ = *listed;
+      }
+    });
+    simulation_.set_node_isolated(second_node, true);
+    simulation_.run_for(3s);
+    simulation_.apply_topology(first_node, create_topology(2), /*is_forced=*/true);
+    simulation_.run_for(2s);
+    ASSERT_TRUE(simulation_.reload_topology(third_node, create_topology(2)));
+    simulation_.restart_node(third_node);
+    acknowledged_ids_.clear();
+    simulation_.run_for(20s);
+    ASSERT_GT(acknowledged_ids_.size(), 3);
+  }
+
+  /// Returns nothing if the listing fails.
+  std::optional<size_t> count_omitted_segments(NodeId node) {
+    std::vector<SegmentId> ids = acknowledged_ids_;
+    listing_.reset();
+    simulation_.submit_command(node, ListSegments{RequestId{1}, workload_.get_stream_name(0)});
+    simulation_.run_for(10s);
+    if (!listing_.value().segments) {
+      return std::nullopt;
+    }
+    for (const SegmentInfo& segment : *listing_.value().segments) {
+      std::erase(ids, segment.id);
+    }
+    return ids.size();
+  }
+
+  std::vector<SegmentId> acknowledged_ids_;
+  std::optional<SegmentsListed> listing_;
+};
+
+TEST_F(ForcedSiteReplacementTest, EachSiteOfTheNewTopologyListsEverySegment) {
+  EXPECT_EQ(count_omitted_segments(first_node), 0);
+  simulation_.kill_node(first_node);
+  EXPECT_EQ(count_omitted_segments(third_node), 0);
+}
+
+TEST_F(ForcedSiteReplacementTest, KnownIssueRemovedSiteOmitsNoSegment) {
+  const std::optional<size_t> omitted_count = count_omitted_segments(second_node);
+  expect_known_issue([&] { EXPECT_EQ(omitted_count.value_or(0), 0); });
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "session/session_cluster.h"
 
 namespace zephyr {
@@ -154,6 +155,28 @@ TEST_P(SurvivorTest, ResetsWithoutSurvivorsIfALogDoesNotArrive) {
 
 INSTANTIATE_TEST_SUITE_P(Cells, SurvivorTest,
                          testing::Values(CellLoss{1, 1}, CellLoss{3, 2}, CellLoss{3, 3}));
+
+/// The only edge that has logged the successor loses its disk with the cell.
+class LostSuccessorLogTest : public SurvivorTest {
+ protected:
+  void TearDown() override {}
+};
+
+TEST_P(LostSuccessorLogTest, KnownIssueRefusesTheSupersededTicket) {
+  supersede_isolated_session(second_edge);
+  cluster_.stop_node(second_edge);
+  cluster_.get_disk(second_edge).restore_snapshot({});
+  cluster_.restart_node(second_edge);
+  lose_quorum();
+  const std::optional<CloseReason> refusal = resume_broadcast(tickets_[0]);
+  expect_known_issue([&] { EXPECT_NE(refusal, std::nullopt); });
+  // The successor's reconnect ends the superseded publisher again.
+  EXPECT_EQ(resume_broadcast(tickets_[1]), std::nullopt);
+  EXPECT_EQ(resume_broadcast(tickets_[0]), CloseReason::superseded);
+}
+
+INSTANTIATE_TEST_SUITE_P(Cells, LostSuccessorLogTest,
+                         testing::Values(CellLoss{1, 1}, CellLoss{3, 3}));
 
 }  // namespace
 }  // namespace zephyr
