@@ -49,6 +49,15 @@ Two cases remained. A shard with one upgraded member had no quorum. But a member
 has lost its disk. Counting its answer as a vote would let two upgraded members each form a quorum with it, so the rule is the votes of all upgraded members, and `RecentBoots` covers an upgrade during the round.
 Acknowledgements and trims still need a real quorum. And a segment that only f418d12 stores had could get no entry, since their listings have no checksums. Their inventories do.
 
+## A rollback
+
+The audit once saw a listing omit an acknowledged segment during a rollback, at an unknown edge. Reading both releases gave one cause at each kind of edge. Both are reproduced, and we do not know which the audit had met.
+
+| Edge | Cause | Change |
+| --- | --- | --- |
+| 0.3.1 | A rolled-back member rebuilds its index from the stores, and takes a refusal for an empty store. Two such members were a quorum that knew nothing of the upgraded stores: on real processes, a recording was listed as empty. | An upgraded store does not answer. That release counts a timeout as incomplete, and then asks every store. Answering would need the old index's page format again. |
+| Upgraded | A copy from an ingest node of 0.3.1 was listed only after its commit. If a member or the store was killed in between, the listing succeeded without it. | The listing includes the copy, and HLS answers 503 for that request. |
+
 ## Long orders
 
 Beyond 3,000 runs an order does not fit in a message, and its further positions were computed at each listing, so they could change. Such a playlist is now refused without the partial option.

@@ -49,3 +49,33 @@ A reader gets about 16,000 events per second, since a page of a cell has at most
 Viewer records, on two cores, three runs: 50,000 views in 3.7 to 4.2 s all had their record within 0.3 to 0.7 s more; a single one took 0.02 to 0.06 s. Their cost for each frame has not been measured.
 
 `RandomFaultEventTest` passes 240 of 240 seeds. If a round does not wait for a read quorum, 6 of its first 12 seeds fail.
+
+## Three holes in the first version
+
+**A start that its edge never reports.** The edge accepts a session with the quorum's votes, and tells the registrars half a round trip later. If it died or was cut off in between, a broadcast had no events.
+An edge that dies just before the votes arrive and one that dies just after send the same messages, so the cell must err in one of the two.
+
+| Option | Verdict |
+| --- | --- |
+| Accept only once a quorum has the edge's report | Not built: one more round trip for each start and failover. |
+| Each vote is a start | Not built. Two simultaneous starts, or a client that leaves during its claim, would give events of an unaccepted broadcast without any fault. |
+| **A voter presumes the start only if it loses the edge before a report or a release** | Chosen. The release says whether the session was accepted, and travels in the heartbeat that acknowledges a revocation, so a connected edge causes no false start. |
+
+Both quorums share a voter, which presumes the start before its vote for the successor leaves. A presumed start that finds a later broadcast in the log is therefore of an unaccepted session, and is dropped.
+The first test of a release without frames passed on the old code, because the links had repaired its outage of 50 ms; it now lasts 1.5 s.
+
+What remains is the loss of the edge together with every voter, which is one node if the cell has one member. That member must accept publishers while it is cut off, since that looks like the death of the other site.
+If it then loses its disk, no remaining node has had a message about the broadcast. Without a partition the window is one round trip to the other site; closing it would add that round trip to each start.
+
+**A name that moves to an added region.** The simulator showed the new cell's `started` and `ended` of a later broadcast before the former cell's backlog.
+
+| Option | Verdict |
+| --- | --- |
+| Readers and the posting member wait for the former cell | Not built: cursors and webhooks each need a barrier across shards, and a failing webhook of one region would stop another. |
+| The events stay with the former cell | Not built: its members no longer have the facts. |
+| **The new log starts with a copy of those names' events** | Chosen. Both logs are prefixes of one sequence, with equal ids, so any interleaving is in order once repetitions are discarded. Readers are unchanged. |
+
+A former member without such a name answers at once from its indexes. Otherwise it scans 50,000 events for each round trip, so by arithmetic a full log of 50 million delays the new region's first events by 1,000 round trips.
+
+**`recording.completed` after 32 s.** With full stores it reported 1 of 4 segments, while the edge had the others in its spool. The monitor now asks the broadcast's nodes for pending segments, as a listing does, and reads the catalog again after their answer.
+An edge that is cut off with spooled segments and one that has died send nothing alike, and the event is promised after a dead edge. So it comes without those segments once the edge has been absent for 30 s.

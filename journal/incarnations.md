@@ -70,6 +70,20 @@ disk replacement with two sites. A replacement ticket would change only the epoc
 
 A lone relay that loses its disk still refuses every ticket. There, A and B differ only in what that disk held, without any partition, and we refuse.
 
+## The segments of a void ticket
+
+A publisher whose ticket was refused ended with its backlog: everything since the outage began.
+
+| Option | Verdict |
+| --- | --- |
+| Store them in the broadcast | The ticket may have been superseded, so they could be frames that must never be replayed. |
+| The client starts a new broadcast with them | It would supersede the rightful publisher, and date old media as new. |
+| A request that uploads without a claim | A stopped or superseded publisher could use it too. |
+| **The refusal leaves the channel open for uploads to a recovered recording** | Chosen; only it was built. The registrars have then checked for a stop and a successor, and the client's backfill is reused. |
+
+The upload delays `handle_finish`, so the state `recovering` tells an app at once to start its next broadcast. A claim with an expired token gets no upload: such a token proves only a running broadcast,
+and any old ticket could otherwise push other recovered recordings out of their size limit.
+
 ## A newcomer and one lost disk
 
 A simulation replaced `b` of {a, b, c} by `d`, rolled `a` back before `d` had recovered, and restarted all nodes. One lost disk is a minority, so the tickets stayed valid, but an entry of {a, b} was on no member.

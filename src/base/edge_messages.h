@@ -72,6 +72,8 @@ struct PublishOptions {
   std::vector<std::string> regions;
   /// The publisher sends nothing more in any lower attempt of its ticket.
   bool has_closed_earlier_attempts = false;
+  /// The publisher handles `PublisherClosed::void_epoch`.
+  bool uploads_with_void_ticket = false;
 };
 
 /// Answered by `ClaimAccepted` or `PublisherClosed`. The edge has verified the publish token.
@@ -222,11 +224,14 @@ enum class CloseReason : uint8_t {
   stopped,
 };
 
-/// The last event for a publisher.
+/// The last event for a publisher, unless `void_epoch` is set.
 struct PublisherClosed {
   PublisherId publisher{};
   CloseReason reason = CloseReason::rejected;
   std::string detail;
+  /// The registrars no longer know the ticket of this epoch. Until `ClosePublisher`, each
+  /// `UploadSegment` goes to a recovered recording, and gets a `SegmentAcknowledged`.
+  std::optional<Epoch> void_epoch;
 };
 
 struct KeyframeRequested {
@@ -244,7 +249,7 @@ struct SegmentAcknowledged {
   PublisherId publisher{};
   SegmentId id;
   /// If false, the publisher may only release it: it has the one copy of a deployment with one
-  /// region, or its id is deleted.
+  /// region, its id is deleted, or it is in a recovered recording.
   bool is_durable = true;
 };
 

@@ -183,6 +183,9 @@ class PublishCommand final : private PublisherListener {
       spdlog::warn("stalled: neither {} nor another edge replies", edge_address_);
     } else if (status.state == PublisherState::connecting) {
       spdlog::warn("not live: connecting to an edge");
+    } else if (status.state == PublisherState::recovering) {
+      spdlog::warn("not live: the ticket is void; uploading {} segments as a recovered recording",
+                   status.unacknowledged_segment_count);
     } else if (previous_state != PublisherState::connecting) {
       spdlog::info("live again: every frame is sent");
     }

@@ -37,6 +37,7 @@ Publisher::Publisher(Client& client, StreamName name, EdgeList edges, PublisherL
       hold_timer_(client, std::bind_front(&Publisher::handle_hold_timeout, this)),
       timeline_timer_(
           client, [this](TimePoint now) { release_timeline_frames(now, TimelineRelease::due); }),
+      recovery_timer_(client, std::bind_front(&Publisher::finish_recovery, this)),
       backlog_(config_.segments),
       policy_({config_.max_bitrate_bps, config_.uplink_allowance, config_.max_send_backlog}) {}
 
@@ -112,6 +113,7 @@ void Publisher::send_claim(Session& session) {
   claim.set_accepts_stored_segments(true);
   claim.set_has_timeline(true);
   claim.set_accepts_metadata(true);
+  claim.set_uploads_with_void_ticket(true);
   claim.set_has_closed_earlier_attempts(sessions_.front().get() == &session);
   session.channel.send_control(message);
 }
@@ -123,6 +125,8 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
     send_claim(session);
   } else if (message.has_accepted()) {
     handle_accepted(session, message.accepted(), now);
+  } else if (message.has_void_ticket()) {
+    handle_void_ticket(session, message.void_ticket(), now);
   } else if (message.has_keyframe_requested() && !session.is_abandoned) {
     if (policy_.permits_keyframe_request(status_.uplink, now)) {
       listener_.handle_keyframe_request();
@@ -141,7 +145,7 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
     }
   } else if (message.has_segment_stored()) {
     if (release_segment(message.segment_stored().index(), now)) {
-      listener_.handle_upload_progress();
+      report_upload_progress(now);
     }
   } else if (message.has_closed()) {
     const uint32_t reason = message.closed().reason();
@@ -150,6 +154,8 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
         reason == std::to_underlying(CloseReason::unavailable)) {
       selector_.add_alternate_edge(message.closed().alternate_address());
       handle_session_failure(session, {detail}, now);
+    } else if (void_ticket_detail_) {
+      finish_recovery(now);
     } else {
       const bool is_superseded = reason == std::to_underlying(CloseReason::superseded);
       const bool is_stopped = reason == std::to_underlying(CloseReason::stopped);
@@ -238,13 +244,16 @@ void Publisher::finish_broadcast(const Result<void>& result) {
   accept_timer_.cancel_expiry();
   backfill_timer_.cancel_expiry();
   hold_timer_.cancel_expiry();
+  recovery_timer_.cancel_expiry();
   timeline_ = {};
   listener_.handle_finish(result);
 }
 
 void Publisher::update_state(TimePoint now) {
   PublisherState state = PublisherState::live;
-  if (Session* const session = find_sending_session(); session == nullptr) {
+  if (void_ticket_detail_) {
+    state = PublisherState::recovering;
+  } else if (Session* const session = find_sending_session(); session == nullptr) {
     state = PublisherState::connecting;
   } else if (const EdgeConnection& connection = session->channel.get_connection();
              connection.is_suspected() &&

@@ -159,6 +159,11 @@ class Publisher {
   void send_claim(Session& session);
   void handle_control(Session& session, const proto::native::EdgeMessage& message, TimePoint now);
   void handle_accepted(Session& session, const proto::native::Accepted& accepted, TimePoint now);
+  /// Ends the broadcast, and uploads the backlog on `session` as a recovered recording.
+  void handle_void_ticket(Session& session, const proto::native::VoidTicket& notice, TimePoint now);
+  /// Tells the listener, and postpones the end of a recovery.
+  void report_upload_progress(TimePoint now);
+  void finish_recovery(TimePoint now);
   /// The edge has acknowledged the segment, or confirmed it as stored. Returns false for a
   /// repetition.
   bool release_segment(uint32_t index, TimePoint now);
@@ -213,6 +218,10 @@ class Publisher {
   ClientTimer claim_timer_;
   ClientTimer hold_timer_;
   ClientTimer timeline_timer_;
+  /// Ends an upload with a void ticket that makes no progress.
+  ClientTimer recovery_timer_;
+  /// Set once the ticket is void: the edge's reason.
+  std::optional<std::string> void_ticket_detail_;
   /// Set while the frames of a handover wait for the new session's acceptance.
   std::optional<TimePoint> hold_start_time_;
   std::vector<InputFrame> held_frames_;

@@ -1,6 +1,7 @@
 // A `Publisher`'s uploads of unacknowledged segments, and the end that waits for them.
 
 #include "client/publisher_session.h"
+#include "wire/common_codec.h"
 
 namespace zephyr {
 namespace {
@@ -44,7 +45,48 @@ void Publisher::advance_backfill(TimePoint now) {
   }
 }
 
+void Publisher::handle_void_ticket(Session& session, const proto::native::VoidTicket& notice,
+                                   TimePoint now) {
+  if (&session != current_) {
+    handle_session_failure(session, {notice.detail()}, now);
+    return;
+  }
+  accept_timer_.cancel_expiry();
+  // The pending frames join the backlog, and no session carries them.
+  while (sessions_.size() > 1) {
+    remove_session(*sessions_.front(), {notice.detail()});
+  }
+  session.epoch.reset();
+  void_ticket_detail_ = notice.detail();
+  end_broadcast(now);
+  if (!is_finished_) {
+    session.epoch = from_proto(notice.epoch());
+    backlog_.reset_upload_times();
+    backfill_timer_.set_expiry(now);
+    report_upload_progress(now);
+    update_state(now);
+  }
+}
+
+void Publisher::report_upload_progress(TimePoint now) {
+  if (void_ticket_detail_) {
+    recovery_timer_.set_expiry(now + config_.acknowledgement_timeout + config_.accept_timeout);
+  }
+  listener_.handle_upload_progress();
+}
+
+void Publisher::finish_recovery(TimePoint /*now*/) {
+  const size_t lost_count = backlog_.get_segment_count();
+  finish_broadcast(make_error(
+      "publisher of {} was rejected: {}{}", name_.get_text(), void_ticket_detail_.value(),
+      lost_count == 0 ? "" : fmt::format("; {} segments could not be uploaded", lost_count)));
+}
+
 void Publisher::end_stream(TimePoint now) {
+  if (void_ticket_detail_) {
+    finish_recovery(now);
+    return;
+  }
   end_deadline_ = std::min(end_deadline_, now + config_.accept_timeout);
   Session* const session = find_sending_session();
   if (!was_accepted_ || (session == nullptr && now >= end_deadline_)) {
@@ -102,7 +144,7 @@ void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
   upload->sent_bytes += size;
   if (const std::pair position(upload->index, upload->sent_bytes); position > upload_position_) {
     upload_position_ = position;
-    listener_.handle_upload_progress();
+    report_upload_progress(now);
   }
   if (chunk.is_last) {
     upload.reset();

@@ -17,6 +17,9 @@ enum class PublisherState : uint8_t {
   stalled,
   /// `PublisherListener::handle_finish` was called.
   finished,
+  /// The broadcast has ended, because its registrars have lost the ticket. Frames are ignored, so
+  /// start a new one. `handle_finish` follows the upload of the unacknowledged segments.
+  recovering,
 };
 
 struct TrackCounters {

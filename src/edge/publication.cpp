@@ -63,7 +63,7 @@ void Publication::drop_frame(FrameSequence sequence) {
 }
 
 void Publication::upload_segment(uint32_t index, SharedBytes bytes) {
-  if (is_accepted()) {
+  if (accepts_media()) {
     worker_.send_command(UploadSegment{id_, index, std::move(bytes)});
   }
 }
@@ -92,7 +92,7 @@ void Publication::handle_event(const CoreEvent& event) {
     state_ = State::accepted;
     listener_.handle_claim_accepted(*accepted);
   } else if (const auto* closed = std::get_if<PublisherClosed>(&event)) {
-    state_ = State::closed;
+    state_ = closed->void_epoch ? State::void_ticket : State::closed;
     listener_.handle_closed(*closed);
   } else if (const auto* request = std::get_if<KeyframeRequested>(&event)) {
     listener_.handle_keyframe_request(*request);

@@ -15,7 +15,8 @@ class PublicationListener {
 
   virtual void handle_ticket(const TicketIssued& event) = 0;
   virtual void handle_claim_accepted(const ClaimAccepted& event) = 0;
-  /// The last call. The publication ignores whatever it is given afterwards.
+  /// The last call, unless `event.void_epoch` is set. The publication ignores whatever it is given
+  /// afterwards.
   virtual void handle_closed(const PublisherClosed& event) = 0;
   virtual void handle_keyframe_request(const KeyframeRequested& /*event*/) {}
   virtual void handle_metadata(const MetadataSubmitted& /*event*/) {}
@@ -51,10 +52,12 @@ class Publication {
   void handle_event(const CoreEvent& event);
 
   [[nodiscard]] bool is_accepted() const { return state_ == State::accepted; }
+  /// Also with a void ticket, when only `upload_segment` has an effect.
+  [[nodiscard]] bool accepts_media() const { return is_accepted() || state_ == State::void_ticket; }
   [[nodiscard]] const StreamName& get_name() const { return name_; }
 
  private:
-  enum class State : uint8_t { idle, ticket_requested, claiming, accepted, closed };
+  enum class State : uint8_t { idle, ticket_requested, claiming, accepted, void_ticket, closed };
 
   void handle_revocation();
 

@@ -8,7 +8,17 @@
 namespace zephyr {
 namespace {
 
+bool is_void_ticket_refusal(session_proto::RefusalReason reason) {
+  return reason == session_proto::REFUSAL_DELETED_NAME ||
+         reason == session_proto::REFUSAL_UNRESERVED_TICKET ||
+         reason == session_proto::REFUSAL_VOID_TICKET;
+}
+
 std::pair<CloseReason, const char*> describe_refusal(session_proto::RefusalReason reason) {
+  if (is_void_ticket_refusal(reason)) {
+    return {CloseReason::rejected,
+            "the registrars no longer know the ticket; start a new broadcast"};
+  }
   switch (reason) {
     case session_proto::REFUSAL_SUPERSEDED:
       return {CloseReason::superseded, "a newer session has claimed the stream"};
@@ -27,11 +37,6 @@ std::pair<CloseReason, const char*> describe_refusal(session_proto::RefusalReaso
     case session_proto::REFUSAL_NOT_RESUMABLE:
     case session_proto::REFUSAL_UNKNOWN_BROADCAST:
       return {CloseReason::rejected, "the token has expired, and the broadcast is not running"};
-    case session_proto::REFUSAL_DELETED_NAME:
-    case session_proto::REFUSAL_UNRESERVED_TICKET:
-    case session_proto::REFUSAL_VOID_TICKET:
-      return {CloseReason::rejected,
-              "the registrars no longer know the ticket; start a new broadcast"};
     default:
       return {CloseReason::unavailable, "a registrar refused the request"};
   }
@@ -192,6 +197,7 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
     to_proto(request.epoch, output.mutable_claim()->mutable_epoch());
     output.mutable_claim()->set_phase(static_cast<session_proto::Phase>(request.target_level));
     output.mutable_claim()->set_end_sequence(request.end_sequence.value);
+    output.mutable_claim()->set_was_accepted(request.was_accepted);
     output.mutable_claim()->set_is_resume_only(request.is_resume_only &&
                                                request.stage == Stage::claiming);
     output.mutable_claim()->set_has_other_vote(output.claim().is_resume_only() &&
@@ -277,10 +283,10 @@ void Claimant::handle_renewal(const std::string& region, NodeId source,
 
   const bool had_lease = channel->get_lease_expiry() > now;
   channel->apply_renewal(renewal, [&](const auto& revocation) {
-    handle_refusal(cell, member_index, revocation, now);
+    handle_refusal(cell, member_index, revocation, /*is_revocation=*/true, now);
   });
   for (const session_proto::Refusal& refusal : renewal.refusals()) {
-    handle_refusal(cell, member_index, refusal, now);
+    handle_refusal(cell, member_index, refusal, /*is_revocation=*/false, now);
   }
   for (const session_proto::Answer& answer : renewal.answers()) {
     handle_answer(cell, member_index, answer, now);
@@ -400,7 +406,8 @@ void Claimant::retry_abstaining_members(Request& request) {
 }
 
 void Claimant::handle_refusal(Cell& cell, size_t member_index,
-                              const session_proto::Refusal& refusal, TimePoint now) {
+                              const session_proto::Refusal& refusal, bool is_revocation,
+                              TimePoint now) {
   const auto found = requests_.find(refusal.request_id());
   if (found != requests_.end() && refusal.reason() == session_proto::REFUSAL_BANNED) {
     handle_ban_refusal(found->second, member_index, from_proto(refusal.ban()), now);
@@ -438,8 +445,21 @@ void Claimant::handle_refusal(Cell& cell, size_t member_index,
     if (reason == CloseReason::superseded || reason == CloseReason::stopped) {
       acceptances_.record_closure(found->second.name, found->second.epoch, now);
     }
+    // An expired token permits no upload without a running broadcast.
+    const bool permits_uploads =
+        is_void_ticket_refusal(refusal.reason()) &&
+        (found->second.stage == Stage::accepted ||
+         (found->second.stage == Stage::claiming && !found->second.is_resume_only));
+    const auto void_epoch = permits_uploads ? std::optional(found->second.epoch) : std::nullopt;
     release_request(found->second, false, now);
-    report_closure({publisher, reason, detail}, now);
+    report_closure({publisher, reason, detail, void_epoch}, now);
+  }
+  // The heartbeat that acknowledges the revocation says whether the vote has led to an acceptance.
+  if (const auto request = requests_.find(refusal.request_id());
+      is_revocation && request != requests_.end() && request->second.cell == &cell &&
+      request->second.levels[member_index] < session_proto::PHASE_LIVE) {
+    cell.channels[member_index].enqueue_request(refusal.request_id());
+    return;
   }
   // This registrar holds nothing for the request any more, so it needs no release.
   session_proto::Answer answer;
@@ -495,6 +515,7 @@ void Claimant::release_request(Request& request, bool ends_stream, TimePoint now
   }
   if (request.stage == Stage::accepted) {
     request.end_sequence = context_.listener.get_end_sequence(request.publisher);
+    request.was_accepted = true;
   } else if (request.is_resume_only) {
     // Registrars merge any ended epoch, and none has confirmed that this one may run.
     ends_stream = false;

@@ -93,6 +93,7 @@ class Claimant {
     FrameSequence end_sequence;
     /// Until it is set, no registrar knows the request, and closing it needs no release.
     bool was_sent = false;
+    bool was_accepted = false;
     /// See `ClaimStream`.
     bool is_resume_only = false;
     bool has_closed_earlier_attempts = false;
@@ -133,7 +134,7 @@ class Claimant {
   void handle_answer(Cell& cell, size_t member_index, const session_proto::Answer& answer,
                      TimePoint now);
   void handle_refusal(Cell& cell, size_t member_index, const session_proto::Refusal& refusal,
-                      TimePoint now);
+                      bool is_revocation, TimePoint now);
   static void retry_members(Request& request, std::bitset<max_cell_size>& members);
   static void retry_abstaining_members(Request& request);
   void handle_deadline(Request& request, TimePoint now);

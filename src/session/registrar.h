@@ -35,6 +35,11 @@ struct SessionHolder {
   bool has_closed_earlier_attempts = false;
   session_proto::Phase phase = session_proto::PHASE_CLAIMED;
   bool has_vote = false;
+
+  /// The edge may have accepted the session, and has not said so.
+  [[nodiscard]] bool awaits_report() const {
+    return has_vote && phase == session_proto::PHASE_CLAIMED;
+  }
 };
 
 /// This node's part in one cell: a max-register per stream whose votes are backed by leases. On a
@@ -77,6 +82,11 @@ class Registrar {
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
  private:
+  static session_proto::RefusalReason get_supersession_reason(const Epoch& higher_epoch);
+  static bool is_same_broadcast(const Epoch& left, const Epoch& right) {
+    return left.generation == right.generation && left.start_nonce == right.start_nonce;
+  }
+
   [[nodiscard]] bool is_voting() const { return is_member_ && !recovery_; }
   /// The cell is that of the deployment, not only of a topology file.
   [[nodiscard]] bool is_cell_committed() const {
@@ -102,8 +112,10 @@ class Registrar {
                    bool sets_ban, TimePoint now);
   void handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
                           const session_proto::Claim& query, TimePoint now);
-  /// The edge has stated that the session of `epoch` was accepted.
-  void report_acceptance(const RegistrarEntry& entry, const Epoch& epoch);
+  /// For `state`, see `SessionListener::handle_broadcast_fact`.
+  void report_acceptance(const RegistrarEntry& entry, const Epoch& epoch, StreamState state);
+  /// Reports those of `revoked_votes_` whose revocations no longer delay a successor.
+  void report_revoked_votes();
   /// Sends the vote and the reservations of `key` that no longer wait for anything.
   void answer_requests(EntryKey key);
   /// A lower session may hold a lease and still get frames from its client.
@@ -191,6 +203,8 @@ class Registrar {
   DiskAnnouncer announcer_{context_, table_, std::bind_front(&Registrar::awaits_witness, this)};
   ReleaseLog releases_{context_, table_};
   absl::flat_hash_map<EntryKey, SessionHolder> holders_;
+  /// The epochs of former holders for which `SessionHolder::awaits_report` holds.
+  absl::btree_map<std::pair<EntryKey, Requester>, Epoch> revoked_votes_;
   /// Ticket requests that wait for their entry to be synced.
   absl::btree_set<std::pair<EntryKey, Requester>> reservations_;
   /// Stops that wait for that, and for the revocations of their entry.

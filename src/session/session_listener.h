@@ -35,7 +35,8 @@ class SessionListener {
                                     TimePoint now) = 0;
 
   /// If `record` is live, its edge has told a local registrar that the session was accepted, which
-  /// may have been superseded since. If it has ended, so has every earlier session. Can be
+  /// may have been superseded since. If it is claimed, the registrar has voted for the session and
+  /// has lost the edge before such a report. If it has ended, so has every earlier session. Can be
   /// repeated.
   virtual void handle_broadcast_fact(const StreamName& /*name*/, const StreamRecord& /*record*/) {}
 

@@ -271,7 +271,7 @@ std::vector<SegmentId> list_doubtful_ids(const ListingState& listing) {
   const auto& broadcasts = listing.catalog.record.broadcasts;
   const auto first_announced = std::ranges::find_if(
       broadcasts, [](const auto& broadcast) { return !broadcast.second.nodes.empty(); });
-  for (const SegmentId& id : listing.answers.unverified_ids) {
+  for (const SegmentId& id : listing.answers.salvaged_ids) {
     if (first_announced == broadcasts.end() || id.generation < first_announced->first) {
       ids.push_back(id);
     }

@@ -4,6 +4,22 @@
 #include "storage/position_assigner.h"
 
 namespace zephyr::storage {
+namespace {
+
+Result<void> check_upload(const StreamName& name, const SegmentId& id, const SharedBytes& bytes) {
+  const auto segment = parse_segment(bytes, max_segment_frame_count);
+  if (!segment) {
+    return make_error("uploaded segment {} is invalid: {}", id.index, segment.error().message);
+  }
+  if (segment->header.id != id) {
+    return make_error("uploaded segment has id {}; expected {} of stream {}",
+                      format_segment_id(segment->header.id), format_segment_id(id),
+                      name.get_text());
+  }
+  return {};
+}
+
+}  // namespace
 
 Recorder::Recorder(StorageContext& context, Replicator& replicator, BroadcastWriter& broadcasts,
                    PositionAssigner& positions, Spool& spool, StorageListener& listener,
@@ -181,19 +197,27 @@ Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now
   if (recording == recordings_.end()) {
     return {};
   }
-  const auto segment = parse_segment(upload.bytes, max_segment_frame_count);
-  if (!segment) {
-    return make_error("uploaded segment {} is invalid: {}", upload.index, segment.error().message);
-  }
   const Session& session = recording->second.session;
   const SegmentId id = session.get_segment_id(upload.index);
-  if (segment->header.id != id) {
-    return make_error("uploaded segment has id {}; expected {} of stream {}",
-                      format_segment_id(segment->header.id), format_segment_id(id),
-                      session.name.get_text());
+  const Result<void> result = check_upload(session.name, id, upload.bytes);
+  if (result) {
+    submissions_.submit_segment(id, upload.bytes, create_submission(session), now);
   }
-  submissions_.submit_segment(id, upload.bytes, create_submission(session), now);
-  return {};
+  return result;
+}
+
+Result<void> Recorder::recover_upload(const StreamName& name, const Epoch& epoch,
+                                      const UploadSegment& upload) {
+  const SegmentId id{name.get_id(), epoch.generation, epoch.start_nonce, upload.index};
+  const Result<void> result = check_upload(name, id, upload.bytes);
+  if (result) {
+    spool_.write_recovered_segment(
+        {{id}, name, epoch, SpoolState::recovered}, upload.bytes,
+        [this, id, publisher = upload.publisher] {
+          listener_.handle_segment_acknowledged({publisher, id, /*is_durable=*/false});
+        });
+  }
+  return result;
 }
 
 void Recorder::stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames,

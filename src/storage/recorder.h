@@ -28,6 +28,8 @@ class Recorder {
   void resolve_held_frames(PublisherId publisher, TimePoint end_time, TimePoint now,
                            bool discards_rest);
   Result<void> upload_segment(const UploadSegment& upload, TimePoint now);
+  Result<void> recover_upload(const StreamName& name, const Epoch& epoch,
+                              const UploadSegment& upload);
   /// Seals the broadcast unless its publisher can resume.
   void stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames, TimePoint now);
   [[nodiscard]] bool has_pending_segments() const {

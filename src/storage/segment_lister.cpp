@@ -70,6 +70,18 @@ CatalogEntries list_unread_entries(const CatalogRecord& record) {
   return gaps;
 }
 
+/// The copies that an f418d12 ingest node may have acknowledged, and that the catalog still lacks.
+CatalogRecord list_unregistered_copies(const ListingState& listing) {
+  CatalogRecord copies;
+  for (const auto& [id, copy] : listing.answers.uncommitted_copies) {
+    if (listing.catalog.has_older_release && !listing.answers.salvaged_ids.contains(id) &&
+        !listing.catalog.record.has_bytes(id) && !listing.catalog.record.is_trimmed(id)) {
+      copies.entries[id] = copy;
+    }
+  }
+  return copies;
+}
+
 /// The seals that `record` lacks for the broadcasts that have ended.
 CatalogRecord list_missing_seals(const CatalogRecord& record, const OrderHints& hints) {
   CatalogRecord seals;
@@ -347,9 +359,11 @@ void SegmentLister::reread_catalog(const ListingPtr& listing, TimePoint now) {
     CatalogRecord values = read.record;
     values.compaction_point = {};
     catalog.record.merge_record(values);
-    if (read.has_quorum) {
+    const CatalogRecord copies = list_unregistered_copies(*current);
+    if (read.has_quorum && copies.entries.empty()) {
       commit_order(current, time);
     } else {
+      catalog.record.merge_record(copies);
       finish_without_commit(*current, time);
     }
   };

@@ -154,6 +154,10 @@ struct Storage::Components {
         return service.handle_inventory(caller, request.get_inventory(), now);
       case pb::Request::kListCopies:
         return service.handle_inventory(caller, request.list_copies(), now);
+      case pb::Request::kRebuildIndex:
+        // The caller takes any answer for the whole store. Without one, its listings ask each
+        // store.
+        return;
       case pb::Request::KIND_NOT_SET:
         break;
     }
@@ -235,6 +239,11 @@ bool Storage::is_spooling() const {
 
 Result<void> Storage::upload_segment(const UploadSegment& upload, TimePoint now) {
   return components_->recorder.upload_segment(upload, now);
+}
+
+Result<void> Storage::recover_upload(const StreamName& name, const Epoch& epoch,
+                                     const UploadSegment& upload) {
+  return components_->recorder.recover_upload(name, epoch, upload);
 }
 
 void Storage::stop_recording(PublisherId publisher, TimePoint now, bool ends_stream,

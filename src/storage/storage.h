@@ -124,6 +124,10 @@ class Storage {
   /// Call it after a lease check. Fails if the bytes are not a valid segment with this publisher's
   /// generation, start nonce and `upload.index`; the caller then rejects the publisher.
   Result<void> upload_segment(const UploadSegment& upload, TimePoint now);
+  /// The same for a void ticket: adds the segment to a recovered recording. Once that is synced,
+  /// the listener gets an acknowledgement that is not durable, also after `stop_recording`.
+  Result<void> recover_upload(const StreamName& name, const Epoch& epoch,
+                              const UploadSegment& upload);
 
   /// Call it when the publisher closes or is closed. Complete segments are still replicated.
   /// With `has_held_frames`, `resolve_held_frames` must follow, and then another call.

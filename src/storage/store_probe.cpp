@@ -233,6 +233,11 @@ class StoreProbe : public std::enable_shared_from_this<StoreProbe> {
     }
     const bool is_verified = segment.has_checksum() && !segment.is_salvaged();
     const auto [merged, is_first] = answers_.uncommitted_copies.try_emplace(id, copy);
+    if (!segment.is_salvaged()) {
+      answers_.salvaged_ids.erase(id);
+    } else if (is_first) {
+      answers_.salvaged_ids.insert(id);
+    }
     if (is_first && !is_verified) {
       answers_.unverified_ids.insert(id);
     } else if (is_verified && answers_.unverified_ids.erase(id) != 0 &&

@@ -18,6 +18,8 @@ struct StoreAnswers {
   /// Those of `uncommitted_copies` that no entry may be made of: the store has salvaged them, or
   /// runs a release that reports no checksum.
   absl::btree_set<SegmentId> unverified_ids;
+  /// Those of `unverified_ids` of which every copy is salvaged.
+  absl::btree_set<SegmentId> salvaged_ids;
   /// Corrupt or unreadable copies.
   absl::btree_set<SegmentId> suspect_ids;
   /// See `SealCache`.

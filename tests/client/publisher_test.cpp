@@ -127,6 +127,47 @@ TEST_F(PublisherTest, BoundsIngestTimeOnEdgeClock) {
             send_time + ScriptedEdge::clock_offset + 30ms);
 }
 
+class VoidTicketTest : public PublisherTest {
+ protected:
+  /// Leaves segment 1 and the open segment 2 unacknowledged.
+  void SetUp() override {
+    start_live_publisher();
+    send_frames(3 * frames_per_segment);
+    acknowledge_segment("a", 0);
+  }
+
+  void send_void_ticket(const std::string& address) {
+    EXPECT_TRUE(edges[address].requests.back().claim().uploads_with_void_ticket());
+    send_control(address, [&](auto& message) {
+      to_proto(Epoch{1, 7, 1}, message.mutable_void_ticket()->mutable_epoch());
+      message.mutable_void_ticket()->set_detail("scripted cause");
+    });
+    EXPECT_EQ(publisher->get_status().state, PublisherState::recovering);
+    send_frames(frames_per_segment);
+  }
+};
+
+TEST_F(VoidTicketTest, UploadsTheBacklogAcrossEdgesAndThenFails) {
+  send_void_ticket("a");
+  EXPECT_EQ(edges["a"].frames.size(), 3 * frames_per_segment);
+  ASSERT_THAT(edges["a"].segments, ElementsAre(Key(1), Key(2)));
+  EXPECT_EQ(edges["a"].segments[1], encode_expected_segment(1));
+  confirm_stored_segment("a", 1);
+  reset_connection("a");
+  send_void_ticket("b");
+  ASSERT_THAT(edges["b"].segments, ElementsAre(Key(2)));
+  EXPECT_EQ(edges["b"].segments[2], encode_expected_segment(2));
+  EXPECT_FALSE(result);
+  confirm_stored_segment("b", 2);
+  EXPECT_THAT(result.value().error().message, testing::EndsWith("rejected: scripted cause"));
+}
+
+TEST_F(VoidTicketTest, StatesTheLossIfNoEdgeStoresTheBacklog) {
+  send_void_ticket("a");
+  advance_time(12s);
+  EXPECT_THAT(result.value().error().message, HasSubstr("2 segments could not be uploaded"));
+}
+
 TEST_F(PublisherTest, FailoverKeepsTicketAndBackfillsOnlyUnacknowledgedSegments) {
   start_live_publisher();
   send_frames(2 * frames_per_segment + 5);

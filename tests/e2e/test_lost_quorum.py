@@ -5,6 +5,7 @@ import shutil
 import subprocess
 
 import pytest
+from media_tools import decode_video
 from restartable_deployment import deployment, encode_short_clip  # noqa: F401
 
 from audit import native_connection as native
@@ -143,3 +144,38 @@ def test_newest_broadcast_continues_after_a_lost_quorum(
     errors = publisher.communicate(timeout=90)[1]
     assert publisher.returncode == 0, errors
     assert '1 running broadcasts of region "europe" keep their tickets' in deployment.read_log("a")
+
+
+def test_publisher_with_a_void_ticket_uploads_a_recovered_recording(
+    deployment, start_process, wait_until, tmp_path  # noqa: F811
+):
+    long_clip = encode_short_clip(tmp_path / "long.flv", 60)
+    deployment.write_topology({"europe": ["a"]})
+    deployment.start_relays()
+    publisher = start_process(
+        [deployment.binary, "publish", STREAM, long_clip]
+        + ["--edge", deployment.get_address("a", NATIVE_PORT)]
+        + ["--token", deployment.create_token(STREAM, "publish").decode()],
+        stderr=subprocess.PIPE,
+    )
+    wait_until(lambda: deployment.read_metrics("a")["storage_stored_segments"] > 0)
+    deployment.kill_relays()
+    shutil.rmtree(deployment.get_data_directory("a") / "metadata")
+    deployment.start_relays()
+    errors = publisher.communicate(timeout=50)[1].decode()
+    assert publisher.returncode == 1 and "no longer know the ticket" in errors, errors
+
+    options = ["--data-dir", deployment.get_data_directory("a")]
+    listing = subprocess.check_output([deployment.binary, "recovered", "list", *options], text=True)
+    assert listing.startswith(f"{STREAM}@1-"), errors
+    recovered_path, replay_path = tmp_path / "recovered.flv", tmp_path / "replay.flv"
+    command = [deployment.binary, "recovered", "export", *options, listing.split()[0]]
+    subprocess.run([*command, "-o", recovered_path], check=True)
+    command = [deployment.binary, "replay", STREAM, "-o", replay_path]
+    command += ["--edge", deployment.get_address("a", NATIVE_PORT)]
+    subprocess.run([*command, "--token", deployment.create_token(STREAM, "replay")], check=True)
+    frames, replayed, recovered = map(decode_video, (long_clip, replay_path, recovered_path))
+    # The relay's boot takes 2 s, which are 30 frames.
+    start, end = frames.index(recovered[0]), frames.index(recovered[-1]) + 1
+    assert recovered == frames[start:end] and end - len(replayed) >= 25
+    assert replayed == frames[:len(replayed)] and start <= len(replayed)

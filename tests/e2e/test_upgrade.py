@@ -1,6 +1,7 @@
 """A live upgrade from the previous release, node by node, and the refusal of older relays."""
 
 import os
+import subprocess
 import time
 
 import pytest
@@ -125,6 +126,35 @@ def test_rolling_upgrade_of_one_region_keeps_recording(
     assert replay_frames(previous_binary, "c") == frames
     upgrade_relay("c")
     assert replay_frames(zephyr_binary, "c") == frames
+
+
+def test_rolled_back_cell_lists_the_segments_of_upgraded_stores(
+    deployment, previous_binary, tmp_path  # noqa: F811
+):
+    members, stores = ["a", "b", "c"], ["d", "e"]
+    regions = {"europe": members, "asia": ["d"], "america": ["e"]}
+    deployment.write_topology(regions, cells={region: members for region in regions})
+    deployment.start_relays(binary=previous_binary)
+    for site in members + stores:
+        deployment.kill_relays([site])
+        deployment.start_relays([site])
+    # The token keeps both copies on stores that stay upgraded.
+    token = subprocess.check_output(
+        [deployment.binary, "token", "--publish", STREAM, "--record-regions", "asia,america"]
+        + ["--key-file", deployment.directory / "token.key"],
+        text=True,
+    ).strip()
+    clip = encode_short_clip(tmp_path / "clip.flv", 3)
+    edge = deployment.get_address("d", ports.NATIVE_PORT)
+    command = [deployment.binary, "publish", STREAM, clip, "--edge", edge, "--token", token]
+    subprocess.run(command, check=True, timeout=60)
+    segments = deployment.replay_segments("d", STREAM)
+    assert len(segments) == 2
+
+    for site in members:
+        deployment.kill_relays([site])
+        deployment.start_relays([site], binary=previous_binary)
+        assert deployment.replay_segments("a", STREAM) == segments, f"after the rollback of {site}"
 
 
 @pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])

@@ -14,24 +14,24 @@ SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
 # Maps a GoogleTest filter to its replacements: (file name, original text, mutated text).
 MUTATIONS = {
     "UnsafeShortcutTest.WaitsForTheLeaseOfAnUnreachableHolder": [
-        ("registrar.cpp", "end() && !awaits_revocation(key, found->second)", "end()"),
+        ("registrar_requests.cpp", "end() && !awaits_revocation(key, found->second)", "end()"),
     ],
     "UnsafeShortcutTest.WaitsForEveryEarlierHolder": [
         (
-            "registrar.cpp",
+            "registrar_requests.cpp",
             "leases_.add_refusal(edge, request_id, reason);",
             "leases_.add_refusal(edge, request_id, reason);"
             "table_.find_entry(key)->last_start_nonce = 1;",
         ),
         (
-            "registrar.cpp",
+            "registrar_requests.cpp",
             "end() && !awaits_revocation(key, found->second)",
             "end() && (!awaits_revocation(key, found->second)"
             " || table_.find_entry(key)->last_start_nonce == 1)",
         ),
     ],
     "UnsafeShortcutTest.WaitsForAnotherBroadcastDespiteClosedAttempts": [
-        ("registrar.cpp", " && is_same_broadcast(*lowest_epoch, holder.epoch)", ""),
+        ("registrar_requests.cpp", " && is_same_broadcast(*lowest_epoch, holder.epoch)", ""),
     ],
     "UnsafeShortcutTest.CarriesRevocationsInEveryRenewal": [
         ("registrar_channel.cpp", "applied_revocation_count_ >= renewal.revocation_count()", "1"),
@@ -86,13 +86,13 @@ MUTATIONS = {
         ("cold_start.cpp", "!has_reset_cell_ && (highest", "false && (highest"),
     ],
     "*.RefusesEveryTicketAfterEveryDiskHasBeenErased": [
-        ("registrar.cpp", "claim.requires_reservation()", "false"),
+        ("registrar_requests.cpp", "claim.requires_reservation()", "false"),
     ],
     "*.KeepsOneLeaseHolderAfterLostQuorums": [
         ("entry_table.cpp", "next_counter_ = first_counter_;", "next_counter_.reset();"),
     ],
     "*.ResetsItsCellWhenALateWitnessShowsARollback": [
-        ("registrar.cpp", "cold_start_->try_reset_sole_member()", "false"),
+        ("registrar_recovery.cpp", "cold_start_->try_reset_sole_member()", "false"),
     ],
     "*.RefusesALapsedSessionThatWasSupersededAtAnEdgeThatRestarts/*": [
         ("acceptance_log.cpp", "!changed_names_.empty() && next_commit_ <= now", "false"),
@@ -101,7 +101,7 @@ MUTATIONS = {
         ("acceptance_log.cpp", "max_recipient_count = 2", "max_recipient_count = 0"),
     ],
     "*.WaitsForTheLeaseOfAHolderThatGetsNoRevocation/*": [
-        ("registrar.cpp", "return !leases_.is_blocked(key);", "return true;"),
+        ("registrar_recovery.cpp", "return !leases_.is_blocked(key);", "return true;"),
     ],
 }
 

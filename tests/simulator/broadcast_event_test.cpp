@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "known_issue.h"
 #include "simulator/random_source.h"
 #include "simulator/simulation.h"
 #include "storage/events/event_service.h"
@@ -13,12 +14,13 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-/// Fully linked sites of one node. All but the last, which is only an edge, form the cell.
+/// Fully linked sites of one node. The first three form the cell of "asia", and the fourth is only
+/// an edge. Further ones are in the region "africa".
 Scenario create_event_scenario(int site_count) {
   std::string text = "name = \"mesh\"\nduration_s = 60\n";
   for (int index = 0; index < site_count; ++index) {
-    text += fmt::format("[[sites]]\nname = \"s{}\"\nregion = \"asia\"\nlatitude = {}\n", index,
-                        index == 3 ? 40 : index);
+    text += fmt::format("[[sites]]\nname = \"s{}\"\nregion = \"{}\"\nlatitude = {}\n", index,
+                        index < 4 ? "asia" : "africa", index == 3 ? 40 : index);
     text += "longitude = 0\n";
     for (int other = 0; other < index; ++other) {
       text +=
@@ -37,6 +39,7 @@ struct EventBackend {
         const std::string_view name = event_type_names.at(event.type());
         histories[event.stream()].push_back(
             fmt::format("{} {}", name.substr(name.find('.') + 1), event.epoch().generation()));
+        segment_count += event.segment_count();
       } else {
         ++duplicate_count;
       }
@@ -47,6 +50,8 @@ struct EventBackend {
   /// By stream, without the duplicates.
   std::map<std::string, std::vector<std::string>> histories;
   size_t duplicate_count = 0;
+  /// Of all completed recordings.
+  size_t segment_count = 0;
   bool has_expired_events = false;
   event_pb::Cursor cursor;
 };
@@ -57,8 +62,12 @@ class BroadcastEventTest : public testing::Test, SimulationListener {
   static constexpr std::array<NodeId, 3> members{{{SiteId{0}, 0}, {SiteId{1}, 0}, {SiteId{2}, 0}}};
 
   explicit BroadcastEventTest(int site_count = 4, uint64_t seed = 1)
-      : scenario_(create_event_scenario(site_count)),
-        simulation_({.step_interval = 2ms}, scenario_, seed, *this) {
+      : BroadcastEventTest(create_event_scenario(site_count), std::nullopt, seed) {}
+
+  BroadcastEventTest(Scenario scenario, std::optional<Topology> initial_topology, uint64_t seed)
+      : scenario_(std::move(scenario)),
+        simulation_({.step_interval = 2ms, .initial_topology = std::move(initial_topology)},
+                    scenario_, seed, *this) {
     spdlog::set_level(spdlog::level::off);
     for (const NodeId node : scenario_.list_nodes()) {
       set_webhook(node);
@@ -103,6 +112,57 @@ class BroadcastEventTest : public testing::Test, SimulationListener {
     simulation_.run_for(1s);
     simulation_.submit_command(node, ClosePublisher{publisher, /*ends_stream=*/true});
     simulation_.run_for(200ms);
+  }
+
+  /// Returns when the claim has reached the members, before their votes reach `edge`.
+  PublisherId send_claim(const std::string& stream) {
+    last_ticket_.clear();
+    const PublisherId publisher = start_broadcast(stream);
+    while (last_ticket_.empty()) {
+      simulation_.run_for(1ms);
+    }
+    simulation_.run_for(30ms);
+    return publisher;
+  }
+
+  void set_edge_output_failed(bool is_failed) {
+    for (const NodeId member : members) {
+      simulation_.set_path_failed(edge, member, is_failed);
+    }
+  }
+
+  /// Returns a session that `edge` has accepted, and whose later messages are lost.
+  PublisherId start_unreported_broadcast(const std::string& stream) {
+    const PublisherId publisher = send_claim(stream);
+    const size_t event_count = expected_[stream].size();
+    set_edge_output_failed(true);
+    simulation_.run_for(40ms);
+    EXPECT_GT(expected_[stream].size(), event_count);
+    return publisher;
+  }
+
+  void set_stores_full(bool is_full) {
+    for (const NodeId node : scenario_.list_nodes()) {
+      simulation_.get_segment_disk(node).set_full(is_full);
+    }
+  }
+
+  /// Ends a broadcast of four segments, of which `edge` has three only in its spool.
+  void record_with_full_stores() {
+    const PublisherId publisher = start_broadcast("a");
+    for (uint32_t index = 0; index < 4; ++index) {
+      simulation_.run_for(2s);
+      set_stores_full(index >= 2);
+      simulation_.submit_command(
+          edge, PublishFrame{publisher,
+                             FrameSequence{index},
+                             simulation_.get_node_time(edge),
+                             {.is_keyframe = true,
+                              .decode_time = 3s * index,
+                              .configuration = std::make_shared<CodecConfiguration>(Codec::opaque),
+                              .payload = SharedBytes(Bytes(100))}});
+    }
+    simulation_.submit_command(edge, ClosePublisher{publisher, /*ends_stream=*/true});
   }
 
   /// Returns the unreachable regions.
@@ -173,6 +233,71 @@ TEST_F(BroadcastEventTest, DeadEdgeEndsItsBroadcast) {
   simulation_.run_for(13s);
   ASSERT_THAT(expected_.at("a"), ElementsAre("started 1", "ended 1"));
   expect_all_events(members[0]);
+}
+
+TEST_F(BroadcastEventTest, EdgeThatDiesBeforeItReportsAnAcceptanceLosesNoEvent) {
+  start_unreported_broadcast("a");
+  simulation_.kill_node(edge);
+  simulation_.run_for(13s);
+  expect_all_events(members[0]);
+}
+
+TEST_F(BroadcastEventTest, UnreportedBroadcastPrecedesItsSuccessor) {
+  start_unreported_broadcast("a");
+  run_broadcast("a", members[0]);
+  simulation_.run_for(1s);
+  ASSERT_THAT(expected_.at("a"), ElementsAre("started 1", "ended 1", "started 2", "ended 2"));
+  expect_all_events(members[0]);
+}
+
+TEST_F(BroadcastEventTest, ReleaseReportsAnAcceptanceWithoutFrames) {
+  const PublisherId publisher = start_unreported_broadcast("a");
+  simulation_.submit_command(edge, ClosePublisher{publisher, /*ends_stream=*/true});
+  simulation_.run_for(1500ms);
+  set_edge_output_failed(false);
+  simulation_.run_for(3s);
+  expect_all_events();
+}
+
+TEST_F(BroadcastEventTest, ClaimThatItsEdgeHasNotAcceptedHasNoEvents) {
+  simulation_.submit_command(edge, ClosePublisher{send_claim("a")});
+  // The two starts overlap by every interval up to two round trips.
+  for (Duration delay = 0ms; delay < 90ms; delay += 3ms) {
+    const std::string stream = fmt::format("b{}", delay / 1ms);
+    const PublisherId first = start_broadcast(stream);
+    simulation_.run_for(delay);
+    run_broadcast(stream, members[0]);
+    simulation_.submit_command(edge, ClosePublisher{first, /*ends_stream=*/true});
+  }
+  simulation_.kill_node(edge);
+  simulation_.run_for(13s);
+  ASSERT_FALSE(expected_.contains("a"));
+  ASSERT_TRUE(std::ranges::any_of(expected_,
+                                  [](const auto& history) { return history.second.size() == 2; }));
+  expect_all_events(members[0]);
+}
+
+TEST_F(BroadcastEventTest, RecordingCompletesOnlyOnceItsEdgeHasStoredEverySegment) {
+  record_with_full_stores();
+  simulation_.run_for(100s);
+  expect_all_events();
+  set_stores_full(false);
+  simulation_.run_for(45s);
+  expected_["a"].emplace_back("completed 1");
+  expect_all_events();
+  EXPECT_EQ(receiver_.segment_count, 4);
+}
+
+TEST_F(BroadcastEventTest, KnownIssueCompletionCountsTheSegmentsOfACutOffEdge) {
+  record_with_full_stores();
+  simulation_.run_for(1s);
+  simulation_.set_node_isolated(edge, true);
+  simulation_.run_for(100s);
+  simulation_.set_node_isolated(edge, false);
+  set_stores_full(false);
+  simulation_.run_for(45s);
+  ASSERT_EQ(receiver_.histories.at("a").back(), "completed 1");
+  expect_known_issue([&] { EXPECT_EQ(receiver_.segment_count, 4); });
 }
 
 TEST_F(BroadcastEventTest, OnlyAReconnectAfterTheOrphanTimeoutIsAResumption) {
@@ -292,6 +417,78 @@ TEST_F(TwoSiteEventTest, EitherSiteHasEveryEvent) {
     simulation_.run_for(10s);
   }
   EXPECT_EQ(expected_.at("a").size(), 4);
+}
+
+TEST_F(TwoSiteEventTest, KnownIssueBroadcastThatIsLostWithItsOnlyVoterHasEvents) {
+  start_broadcast("a", members[0]);
+  while (expected_.empty()) {
+    simulation_.run_for(1ms);
+  }
+  restart_node(members[0], DiskState::empty);
+  simulation_.run_for(60s);
+  expect_known_issue([&] { EXPECT_EQ(receiver_.histories, expected_); });
+}
+
+class AddedRegionEventTest : public BroadcastEventTest {
+ protected:
+  static constexpr std::array<NodeId, 3> added_nodes{
+      {{SiteId{4}, 0}, {SiteId{5}, 0}, {SiteId{6}, 0}}};
+
+  AddedRegionEventTest()
+      : BroadcastEventTest(create_event_scenario(7), create_event_scenario(4).make_topology(), 1) {}
+
+  /// A node restarts by itself once it has fetched the topology.
+  void handle_node_exit(NodeId node) override {
+    simulation_.schedule_action(simulation_.get_time(), [this, node] { set_webhook(node); });
+  }
+
+  void add_region() {
+    const Topology topology = scenario_.make_topology();
+    simulation_.apply_topology(members[0], topology);
+    simulation_.run_for(1s);
+    for (const NodeId node : added_nodes) {
+      ASSERT_TRUE(simulation_.reload_topology(node, topology));
+      restart_node(node, DiskState::kept);
+    }
+    simulation_.run_for(12s);
+  }
+};
+
+TEST_F(AddedRegionEventTest, EventsOfAMovedNameStayInOrder) {
+  // The former cell delivers its backlog last.
+  blocked_nodes_.insert(members.begin(), members.end());
+  run_broadcast("africa.a");
+  run_broadcast("b");
+  start_broadcast("africa.a");
+  simulation_.run_for(1s);
+  add_region();
+  run_broadcast("africa.a");
+  simulation_.run_for(5s);
+  ASSERT_EQ(expected_.at("africa.a").size(), 6);
+  EXPECT_THAT(receiver_.histories, ElementsAre(*expected_.find("africa.a")));
+  for (const NodeId member : members) {
+    simulation_.pause_storage(member, 8s);
+  }
+  read_events(poller_, edge);
+  blocked_nodes_.clear();
+  simulation_.run_for(30s);
+  expect_all_events();
+}
+
+TEST_F(AddedRegionEventTest, EmptiedMembersNeedNoFormerCell) {
+  run_broadcast("africa.a");
+  add_region();
+  for (const NodeId member : members) {
+    simulation_.kill_node(member);
+  }
+  for (const NodeId node : added_nodes) {
+    restart_node(node, DiskState::empty);
+    simulation_.run_for(8s);
+  }
+  run_broadcast("africa.a");
+  simulation_.run_for(5s);
+  ASSERT_EQ(expected_.at("africa.a").size(), 4);
+  EXPECT_EQ(receiver_.histories, expected_);
 }
 
 class RandomFaultEventTest : public BroadcastEventTest, public testing::WithParamInterface<int> {

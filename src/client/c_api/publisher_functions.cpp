@@ -6,7 +6,7 @@ using namespace zephyr;
 
 namespace {
 
-static_assert(ZEPHYR_PUBLISHER_FINISHED == std::to_underlying(PublisherState::finished));
+static_assert(ZEPHYR_PUBLISHER_RECOVERING == std::to_underlying(PublisherState::recovering));
 
 ZephyrPublisherStatus to_c_status(const PublisherStatus& status) {
   return {.state = std::to_underlying(status.state),

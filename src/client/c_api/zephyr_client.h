@@ -228,7 +228,10 @@ enum {
   ZEPHYR_PUBLISHER_DEGRADED,
   /* The edge has been silent for 500 ms and no other edge has replied. */
   ZEPHYR_PUBLISHER_STALLED,
-  ZEPHYR_PUBLISHER_FINISHED
+  ZEPHYR_PUBLISHER_FINISHED,
+  /* The broadcast has ended, because its registrars have lost the ticket. Frames are ignored, so
+   * start a new one. `handle_finish` follows the upload of the unacknowledged segments. */
+  ZEPHYR_PUBLISHER_RECOVERING
 };
 
 typedef struct {

@@ -77,7 +77,16 @@ class NativeSession::PublisherChannel final : public PublicationListener {
   }
 
   void handle_closed(const PublisherClosed& event) override {
-    session_.send_closed(channel_, event.reason, event.detail);
+    if (!event.void_epoch) {
+      session_.send_closed(channel_, event.reason, event.detail);
+      return;
+    }
+    session_.has_published_ = true;
+    session_.target_.allow_media_input();
+    EdgeMessage message;
+    to_proto(*event.void_epoch, message.mutable_void_ticket()->mutable_epoch());
+    message.mutable_void_ticket()->set_detail(event.detail);
+    session_.send_control(channel_, message);
   }
 
   void handle_keyframe_request(const KeyframeRequested& /*event*/) override {
@@ -169,7 +178,7 @@ Result<void> NativeSession::handle_message(const NativeMessage& message, TimePoi
     if (entry == publishers_.end() && has_completed_handshake_) {
       return {};  // Sent before the client learned that the channel was closed.
     }
-    if (entry == publishers_.end() || !entry->second->publication->is_accepted()) {
+    if (entry == publishers_.end() || !entry->second->publication->accepts_media()) {
       return make_error("media on channel {} precedes its acceptance",
                         std::to_underlying(message.channel));
     }
@@ -263,7 +272,8 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
                           .accepts_stored_segments = claim.accepts_stored_segments(),
                           .has_timeline = claim.has_timeline(),
                           .accepts_metadata = claim.accepts_metadata(),
-                          .has_closed_earlier_attempts = claim.has_closed_earlier_attempts()});
+                          .has_closed_earlier_attempts = claim.has_closed_earlier_attempts(),
+                          .uploads_with_void_ticket = claim.uploads_with_void_ticket()});
       return {};
     }
     case ClientMessage::kListSegments:

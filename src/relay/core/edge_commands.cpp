@@ -263,8 +263,11 @@ void NodeCore::record_unsent_frame(PublisherEntry& publisher, FrameSequence sequ
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, const UploadSegment& command,
                                TimePoint now) {
-  if (sessions_.find_leased_epoch(command.publisher, now) &&
-      publishers_.get_publisher(command.publisher).options.record) {
+  const PublisherEntry* const publisher = publishers_.find_publisher(command.publisher);
+  if (publisher != nullptr && publisher->void_epoch) {
+    storage_.recover_upload(
+        {command, std::make_shared<const StreamName>(publisher->name), *publisher->void_epoch});
+  } else if (sessions_.find_leased_epoch(command.publisher, now) && publisher->options.record) {
     storage_.upload_segment(command);
   }
 }
@@ -387,8 +390,19 @@ void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
       event.reason == CloseReason::superseded ? PublicationEventType::superseded
       : event.reason == CloseReason::stopped  ? PublicationEventType::stopped
                                               : PublicationEventType::closed;
+  std::optional<PublisherEntry> uploader;
+  if (const PublisherEntry* const entry = publishers_.find_publisher(publisher);
+      event.void_epoch && entry != nullptr && !entry->has_left() && entry->options.record &&
+      entry->options.uploads_with_void_ticket && storage_.is_recording_enabled()) {
+    uploader = {.worker = entry->worker, .name = entry->name, .void_epoch = event.void_epoch};
+  } else {
+    event.void_epoch.reset();
+  }
   post_publisher_event(publisher, std::move(event));
   release_publisher(publisher, cause, now);
+  if (uploader) {
+    publishers_.add_publisher(publisher, std::move(*uploader));
+  }
 }
 
 void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, TimePoint now) {

@@ -47,6 +47,8 @@ struct PublisherEntry {
   size_t held_bytes = 0;
   /// The spool has frames from before the acceptance.
   bool has_unclaimed_frames = false;
+  /// See `PublisherClosed`. The state is then `claiming`, without a claim.
+  std::optional<Epoch> void_epoch;
   /// Valid if `has_left`.
   ClosePublisher close_command;
   TimePoint close_deadline;

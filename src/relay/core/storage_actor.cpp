@@ -143,6 +143,14 @@ void StorageActor::execute_command(const UploadSegment& command, TimePoint now) 
   }
 }
 
+void StorageActor::execute_command(const RecoverUpload& command, TimePoint /*now*/) {
+  if (Result<void> result = storage_.recover_upload(*command.name, command.epoch, command.upload);
+      !result) {
+    events_.emplace_back(PublisherClosed{command.upload.publisher, CloseReason::rejected,
+                                         std::move(result.error().message)});
+  }
+}
+
 void StorageActor::execute_command(const StopRecording& command, TimePoint now) {
   storage_.stop_recording(command.publisher, now, command.ends_stream, command.has_held_frames);
 }

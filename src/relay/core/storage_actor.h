@@ -63,6 +63,7 @@ class StorageActor final : StorageListener, KeyValueStore {
   void execute_command(const SpoolUnclaimedFrame& command, TimePoint now);
   void execute_command(const FinishUnclaimedFrames& command, TimePoint now);
   void execute_command(const UploadSegment& command, TimePoint now);
+  void execute_command(const RecoverUpload& command, TimePoint now);
   void execute_command(const StopRecording& command, TimePoint now);
   void execute_command(const AbandonSegments& command, TimePoint now);
   void execute_command(const ListSegments& command, TimePoint now);

@@ -81,6 +81,13 @@ void StorageClient::upload_segment(const UploadSegment& upload) {
   queue_recording_command(upload, upload.bytes.size());
 }
 
+void StorageClient::recover_upload(RecoverUpload command) {
+  if (!check_overflow(config_.max_queued_bytes / 2)) {
+    const size_t size_bytes = command.upload.bytes.size();
+    queue_recording_command(std::move(command), size_bytes);
+  }
+}
+
 void StorageClient::stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames) {
   queue_recording_command(StopRecording{publisher, ends_stream, has_held_frames});
 }

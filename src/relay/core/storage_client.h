@@ -29,6 +29,7 @@ class StorageClient {
   /// For the driver, which runs it on any one thread.
   [[nodiscard]] StorageActor& get_actor() const { return *actor_; }
 
+  [[nodiscard]] bool is_recording_enabled() const { return config_.is_recording_enabled; }
   [[nodiscard]] Result<storage::RegionLimit> select_region_limit(
       const PublishOptions& options) const {
     return storage::select_region_limit(config_, router_.get_topology(), options);
@@ -45,6 +46,7 @@ class StorageClient {
 
   void spool_unclaimed_frame(const StreamName& name, PublishFrame frame, TimePoint now);
   void finish_unclaimed_frames(PublisherId publisher, bool is_accepted);
+  void recover_upload(RecoverUpload command);
   void abandon_pending_segments();
 
   /// The listener lacks the immediate events of a call of the functions above.

@@ -35,6 +35,12 @@ struct FinishUnclaimedFrames {
   bool is_accepted = false;
 };
 
+struct RecoverUpload {
+  UploadSegment upload;
+  std::shared_ptr<const StreamName> name;
+  Epoch epoch;
+};
+
 struct StopRecording {
   PublisherId publisher{};
   bool ends_stream = false;
@@ -68,9 +74,10 @@ struct BroadcastFact {
 
 using StorageCommand =
     std::variant<StartRecording, PublishFrame, HoldFrame, ResolveHeldFrames, SpoolUnclaimedFrame,
-                 FinishUnclaimedFrames, UploadSegment, StopRecording, AbandonSegments, ListSegments,
-                 FetchSegment, CancelRequest, ReceivedMessage, NetworkSnapshot, MetadataCompletion,
-                 QueuePosition, SessionRecordChanged, BroadcastFact, DeleteRecordings>;
+                 FinishUnclaimedFrames, UploadSegment, RecoverUpload, StopRecording,
+                 AbandonSegments, ListSegments, FetchSegment, CancelRequest, ReceivedMessage,
+                 NetworkSnapshot, MetadataCompletion, QueuePosition, SessionRecordChanged,
+                 BroadcastFact, DeleteRecordings>;
 
 struct SegmentOutcomeReported {
   StreamName name;

@@ -11,6 +11,8 @@ using event_pb::Event;
 using Table = EventLog::Table;
 
 constexpr size_t event_id_bytes = 16;
+/// Below the retention, so that no member restores an event whose id the others have erased.
+constexpr Duration max_copied_event_age = 36h;
 
 bool is_opening_event(const Event& event) {
   return event.type() == event_pb::BROADCAST_STARTED || event.type() == event_pb::BROADCAST_RESUMED;
@@ -110,6 +112,10 @@ void add_opening_event(EventLog& log, const Event& opening, const Event& cause) 
 
 void apply_acceptance(EventLog& log, const Event& fact) {
   std::optional<Event> last = find_last_event(log, fact.stream());
+  // A voter of an accepted session reports it before its vote for the successor.
+  if (fact.is_presumed() && last && get_broadcast_key(*last) > get_broadcast_key(fact)) {
+    return;
+  }
   if (!last || get_broadcast_key(*last) != get_broadcast_key(fact)) {
     add_opening_event(log, derive_event(fact, event_pb::BROADCAST_STARTED, fact.time_us()), fact);
   } else if (zephyr::from_proto(fact.epoch()) > zephyr::from_proto(last->epoch())) {
@@ -154,6 +160,14 @@ void copy_event(EventLog& log, const Event& event) {
     add_new_event(log, event);
   } else if (!log.find_value<Event>(Table::ids, event.id())) {
     add_opening_event(log, event, event);
+  }
+}
+
+void copy_events(EventLog& log, const event_pb::Page& page) {
+  for (const Event& event : page.events()) {
+    if (event.age_s() <= max_copied_event_age / 1s && is_valid_shard_event(event)) {
+      copy_event(log, event);
+    }
   }
 }
 

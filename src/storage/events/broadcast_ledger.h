@@ -20,6 +20,8 @@ bool is_valid_shard_event(const event_pb::Event& event);
 void apply_fact(EventLog& log, const event_pb::Event& fact);
 /// Appends `event`, which is of another member's log, unless `log` has it.
 void copy_event(EventLog& log, const event_pb::Event& event);
+/// The same for the valid events of `page`, except those that other logs may have trimmed.
+void copy_events(EventLog& log, const event_pb::Page& page);
 /// Erases the index entries of `event`, which has been trimmed.
 void erase_event_indexes(EventLog& log, const event_pb::Event& event);
 

@@ -16,7 +16,7 @@ constexpr Duration min_suspicion_duration = 20s;
 /// A suspicion of this age is of a broadcast that has ended.
 constexpr Duration max_suspicion_duration = 10min;
 /// The delay between two checks of a recording doubles up to this check, about 32 s after the end.
-/// From then on the recording counts as complete without a seal: its edge or publisher is gone.
+/// From then on the recording is complete without a seal, unless an ingest node has segments.
 constexpr uint32_t last_seal_check = 6;
 /// Until this check, only the stream's root registrar reads the catalog.
 constexpr uint32_t first_shared_check = 4;
@@ -62,6 +62,39 @@ IndexScan scan_indexes(EventLog& log, const std::string& open_key, const std::st
     log.write_value(EventLog::Table::pending_recordings, key, pending);
   }
   return scan;
+}
+
+/// Reports whether one of `nodes` may still store a segment of `generation`. A node that has been
+/// absent for `replacement_delay` counts as lost. `callback` may run before the function returns.
+void query_ingest_nodes(StorageContext& context, const StreamName& name, uint64_t generation,
+                        const HolderSet& nodes,
+                        const std::function<void(bool, TimePoint)>& callback, TimePoint now) {
+  struct Query {
+    size_t pending_count = 0;
+    bool is_recording = false;
+  };
+  const auto query = std::make_shared<Query>(nodes.size());
+  pb::Request request;
+  to_proto({name.get_id()}, request.mutable_list_segments()->mutable_first());
+  request.mutable_list_segments()->set_stream_name(name.get_text());
+  for (const NodeId node : nodes) {
+    const auto handle_reply = [&context, node, generation, query, callback](const Reply& reply,
+                                                                            TimePoint time) {
+      // The page has only the lowest pending ids, and those of earlier broadcasts come first.
+      const auto& pending_ids = reply.response.pending_ids();
+      query->is_recording |=
+          reply.is_ok() ? reply.response.recording_generation() == generation ||
+                              (!pending_ids.empty() && pending_ids[0].generation() <= generation)
+                        : context.peers.find_absence(node, time) < context.config.replacement_delay;
+      if (--query->pending_count == 0) {
+        callback(query->is_recording, time);
+      }
+    };
+    context.rpc.start_call(node, request, {}, {}, handle_reply, now);
+  }
+  if (nodes.empty()) {
+    callback(false, now);
+  }
 }
 
 }  // namespace
@@ -141,39 +174,63 @@ void BroadcastMonitor::check_recording(const std::string& key,
     return;
   }
   const uint64_t generation = pending.end().epoch().generation();
-  const auto handle_read = [this, key, pending, generation](const CatalogRead& read,
-                                                            TimePoint time) {
+  const CatalogRange range{get_first_id(name.get_id(), generation),
+                           get_first_id(name.get_id(), generation + 1)};
+  const auto finish_check = [this, key, pending](const CatalogRead& read, TimePoint time) {
     --active_read_count_;
+    if (read.has_quorum) {
+      complete_recording(key, pending.end(), read.record, time);
+    }
+  };
+  const auto handle_ingest_state = [this, name, range, finish_check](bool is_recording,
+                                                                     TimePoint time) {
+    if (is_recording) {
+      --active_read_count_;
+    } else {
+      // The last segment may have been committed since the first read.
+      context_.catalog.read_range(name, range, finish_check, time);
+    }
+  };
+  const auto handle_read = [this, name, generation, finish_check, handle_ingest_state,
+                            needs_seal = pending.check_count() < last_seal_check](
+                               const CatalogRead& read, TimePoint time) {
     const auto broadcast = read.record.broadcasts.find(generation);
-    const bool is_sealed = broadcast != read.record.broadcasts.end() && broadcast->second.is_sealed;
-    if (!read.has_quorum || (!is_sealed && pending.check_count() < last_seal_check)) {
-      return;
+    const bool is_known = broadcast != read.record.broadcasts.end();
+    if (is_known && broadcast->second.is_sealed) {
+      finish_check(read, time);
+    } else if (needs_seal || !read.has_quorum) {
+      --active_read_count_;
+    } else {
+      query_ingest_nodes(context_, name, generation,
+                         is_known ? broadcast->second.nodes : HolderSet(), handle_ingest_state,
+                         time);
     }
-    event_pb::Event fact = pending.end();
-    fact.set_type(event_pb::RECORDING_COMPLETED);
-    fact.set_time_us(get_wall_time_us(context_, time));
-    for (const auto& [id, entry] : read.record.entries) {
-      if (entry.has_bytes() && id.generation == generation && !read.record.is_trimmed(id) &&
-          !(is_incomplete_id(id) && read.record.entries.contains(get_complete_id(id)))) {
-        fact.set_segment_count(fact.segment_count() + 1);
-        fact.set_duration_us(fact.duration_us() + entry.duration.count());
-      }
-    }
-    if (fact.segment_count() > 0) {
-      replica_.add_fact(fact, time);
-      return;
-    }
-    replica_.get_table().start_transaction(
-        [key](EventLog& log) {
-          log.erase_value(EventLog::Table::pending_recordings, key);
-          return true;
-        },
-        [](std::optional<bool>, TimePoint) {}, time);
   };
   ++active_read_count_;
-  context_.catalog.read_range(
-      name, {get_first_id(name.get_id(), generation), get_first_id(name.get_id(), generation + 1)},
-      handle_read, now);
+  context_.catalog.read_range(name, range, handle_read, now);
+}
+
+void BroadcastMonitor::complete_recording(const std::string& key, event_pb::Event fact,
+                                          const CatalogRecord& record, TimePoint now) {
+  fact.set_type(event_pb::RECORDING_COMPLETED);
+  fact.set_time_us(get_wall_time_us(context_, now));
+  for (const auto& [id, entry] : record.entries) {
+    if (entry.has_bytes() && id.generation == fact.epoch().generation() && !record.is_trimmed(id) &&
+        !(is_incomplete_id(id) && record.entries.contains(get_complete_id(id)))) {
+      fact.set_segment_count(fact.segment_count() + 1);
+      fact.set_duration_us(fact.duration_us() + entry.duration.count());
+    }
+  }
+  if (fact.segment_count() > 0) {
+    replica_.add_fact(fact, now);
+    return;
+  }
+  replica_.get_table().start_transaction(
+      [key](EventLog& log) {
+        log.erase_value(EventLog::Table::pending_recordings, key);
+        return true;
+      },
+      [](std::optional<bool>, TimePoint) {}, now);
 }
 
 }  // namespace zephyr::storage

@@ -17,6 +17,9 @@ class BroadcastMonitor {
   void check_open_broadcast(const event_pb::Event& opening, TimePoint now);
   void check_recording(const std::string& key, const event_pb::PendingRecording& pending,
                        TimePoint now);
+  /// `fact` is the end of the broadcast. A recording without segments has no event.
+  void complete_recording(const std::string& key, event_pb::Event fact, const CatalogRecord& record,
+                          TimePoint now);
 
   StorageContext& context_;
   EventReplica& replica_;

@@ -87,6 +87,7 @@ event_pb::Page EventLog::read_page(uint64_t sequence, size_t limit) {
   position.set_sequence(sequence);
   if (sequence == head_.last_sequence()) {
     page.set_is_last(true);
+    page.set_is_imported(head_.is_imported());
     *page.mutable_peer_positions() = head_.peer_positions();
   }
   return page;

@@ -15,15 +15,10 @@ constexpr Duration fact_batch_delay = 20ms;
 /// With names of the maximum length, they fit in one message beside a page.
 constexpr size_t max_round_fact_count = 600;
 constexpr size_t max_unlogged_fact_count = 1'000'000;
-/// Below the retention, so that no member restores an event whose id the others have erased.
-constexpr Duration max_copied_event_age = 36h;
 
 void copy_page(EventLog& log, const event_pb::Page& page, const HolderSet& members) {
-  for (const event_pb::Event& event : page.events()) {
-    if (event.age_s() <= max_copied_event_age / 1s && is_valid_shard_event(event)) {
-      copy_event(log, event);
-    }
-  }
+  copy_events(log, page);
+  log.get_head().set_is_imported(page.is_imported() || log.get_head().is_imported());
   EventPositions& positions = *log.get_head().mutable_peer_positions();
   positions.erase(std::remove_if(positions.begin(), positions.end(),
                                  [&](const event_pb::Position& position) {
@@ -41,6 +36,11 @@ EventReplica::EventReplica(StorageContext& context, EventTable table, TimePoint 
     : context_(context),
       table_(std::move(table)),
       webhooks_(context, table_, /*erases_delivered_events=*/false),
+      import_(context, table_,
+              [this](TimePoint time) {
+                activity_time_ = time;
+                schedule_tick(time);
+              }),
       activity_time_(now),
       round_time_(now) {
   webhooks_.set_enabled(false);
@@ -116,6 +116,9 @@ void EventReplica::handle_tick(TimePoint now) {
     return;
   }
   schedule_tick(now + idle_round_interval);
+  if (is_recovered_) {
+    import_.advance_import(!facts_.empty(), now);
+  }
   if (!needs_round(now)) {
     return;
   }
@@ -133,10 +136,10 @@ void EventReplica::handle_tick(TimePoint now) {
 void EventReplica::start_round() {
   ++round_;
   phase_ = Phase::pulling;
+  const bool may_log = is_recovered_ && import_.is_complete();
   auto fact = facts_.lower_bound({last_stream_ + '\0', {}, {}});
   for (fact = fact == facts_.end() ? facts_.begin() : fact;
-       is_recovered_ && fact != facts_.end() && round_facts_.size() < max_round_fact_count;
-       ++fact) {
+       may_log && fact != facts_.end() && round_facts_.size() < max_round_fact_count; ++fact) {
     round_facts_.insert(*fact);
     last_stream_ = fact->second.stream();
   }
@@ -263,7 +266,9 @@ void EventReplica::try_finish_round(TimePoint now) {
   if (vote_count < get_read_quorum_size(members.size()) && answer_count + 1 < members.size()) {
     return;
   }
-  is_recovered_ = true;
+  if (!std::exchange(is_recovered_, true)) {
+    import_.advance_import(!facts_.empty(), now);
+  }
   webhooks_.set_enabled(true);
   phase_ = Phase::logging;
   const auto finish_round = [this](std::optional<bool> result, TimePoint time) {
@@ -273,7 +278,7 @@ void EventReplica::try_finish_round(TimePoint now) {
         facts_.erase(key);
       }
     }
-    if (result && !facts_.empty()) {
+    if (result && !facts_.empty() && import_.is_complete()) {
       schedule_tick(time);
     }
     webhooks_.deliver_events(time);
@@ -295,9 +300,18 @@ void EventReplica::try_finish_round(TimePoint now) {
       finish_round, now);
 }
 
+bool EventReplica::has_released_names(const std::string& region, const std::string& prefix) const {
+  const auto fact = facts_.lower_bound({prefix, {}, {}});
+  return context_.catalog.get_shard_map().get_event_members().contains(region) &&
+         (fact == facts_.end() || !fact->second.stream().starts_with(prefix));
+}
+
 void EventReplica::handle_request(const Caller& caller, const event_pb::Request& request,
                                   TimePoint now) {
-  if (request.is_from_member() ? get_members().empty() : !is_recovered()) {
+  const std::string& importing_region = request.importing_region();
+  const std::string prefix = importing_region.empty() ? "" : importing_region + '.';
+  if ((request.is_from_member() ? get_members().empty() : !is_recovered()) ||
+      (!prefix.empty() && !has_released_names(importing_region, prefix))) {
     context_.rpc.send_status(caller, pb::STATUS_UNAVAILABLE, now);
     return;
   }
@@ -322,13 +336,14 @@ void EventReplica::handle_request(const Caller& caller, const event_pb::Request&
       add_fact(fact, now);
     }
   }
-  const auto read_log = [position = request.position(), limit = request.limit(),
+  const auto read_log = [position = request.position(), limit = request.limit(), prefix,
                          requires_position = request.requires_position()](EventLog& log) {
     const std::optional<uint64_t> sequence = log.resolve_position(position);
     if (!sequence && requires_position) {
       return event_pb::Page();
     }
-    return log.read_page(sequence.value_or(0), limit);
+    return prefix.empty() ? log.read_page(sequence.value_or(0), limit)
+                          : read_moved_events(log, sequence.value_or(0), prefix);
   };
   auto send_page = [this, caller, response = std::move(response)](
                        std::optional<event_pb::Page> page, TimePoint time) mutable {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/events/broadcast_ledger.h"
+#include "storage/events/event_import.h"
 #include "storage/events/webhook_queue.h"
 
 namespace zephyr::storage {
@@ -51,10 +52,13 @@ class EventReplica {
   void send_pull(NodeId node, const event_pb::Position& position, TimePoint now);
   void handle_pull_reply(NodeId node, uint64_t round, const Reply& reply, TimePoint now);
   void try_finish_round(TimePoint now);
+  /// The log has every event of the names that start with `prefix`, which have moved to `region`.
+  [[nodiscard]] bool has_released_names(const std::string& region, const std::string& prefix) const;
 
   StorageContext& context_;
   EventTable table_;
   WebhookQueue webhooks_;
+  EventImport import_;
   /// Until they are in the log.
   Facts facts_;
   /// Those of the current round, and the earlier ones that the peers have returned.

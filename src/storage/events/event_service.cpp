@@ -76,6 +76,7 @@ void EventService::add_broadcast_fact(const StreamName& name, const StreamRecord
     fact.set_stream(name.get_text());
     to_proto(record.epoch, fact.mutable_epoch());
     fact.set_stop_generation(record.stop_generation);
+    fact.set_is_presumed(record.state == StreamState::claimed);
     shard->second.replica.add_fact(fact, now);
   }
 }

@@ -109,6 +109,23 @@ void Spool::save_segment(const SpoolFile& file, SharedBytes bytes, TimePoint now
   write_entry(entry, std::move(callback));
 }
 
+void Spool::write_recovered_segment(const SpoolFile& file, SharedBytes bytes,
+                                    std::function<void()> handle_sync) {
+  if (is_deleted(file.name, file.key.id)) {
+    handle_sync();
+  } else if (const size_t size_bytes = bytes.size(); memory_bytes_ < config_.max_pending_bytes) {
+    memory_bytes_ += size_bytes;
+    disk_.write_file(file, std::move(bytes),
+                     [this, size_bytes, handle_sync = std::move(handle_sync)](
+                         const Result<void>& result, TimePoint) {
+                       memory_bytes_ -= size_bytes;
+                       if (result) {
+                         handle_sync();
+                       }
+                     });
+  }
+}
+
 void Spool::write_entry(const EntryPtr& entry, SaveCallback callback) {
   ++write_count_;
   entry->location = Location::writing;

@@ -27,6 +27,10 @@ class Spool {
   /// run before the function returns.
   void save_segment(const SpoolFile& file, SharedBytes bytes, TimePoint now,
                     SaveCallback callback = {});
+  /// For a segment that its publisher keeps, and repeats until `handle_sync` has confirmed it.
+  /// `handle_sync` also runs, at once, for a deleted segment.
+  void write_recovered_segment(const SpoolFile& file, SharedBytes bytes,
+                               std::function<void()> handle_sync);
   /// Fails if the bytes were dropped or are corrupt. `callback` runs after the function returns.
   void load_segment(const SpoolKey& key, SpoolDisk::ReadCallback callback, TimePoint now);
 

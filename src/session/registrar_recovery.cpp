@@ -1,0 +1,238 @@
+// A `Registrar`'s transfers of whole tables: after a boot, a change of members or a move of names.
+
+#include <spdlog/spdlog.h>
+
+#include "session/registrar.h"
+
+namespace zephyr {
+
+bool Registrar::can_finish_recovery() const {
+  if (!recovery_ || !cold_start_ || survivors_ || !table_.is_fully_synced()) {
+    return false;
+  }
+  return recovery_->has_recovered_quorum()
+             ? recovery_->is_complete() && is_cell_committed()
+             : is_cell_committed() && (!import_ || import_->is_complete()) &&
+                   cold_start_->is_complete(*recovery_);
+}
+
+void Registrar::handle_survey_reply(TimePoint now) {
+  if (is_voting() && cold_start_) {
+    if (cold_start_->try_reset_sole_member()) {
+      revoke_void_tickets(now);
+    }
+    announcer_.handle_network_change();
+  }
+}
+
+void Registrar::handle_import_reply(NodeId source, const session_proto::Message& message,
+                                    TimePoint now) {
+  if (import_ &&
+      import_->accept_reply(message.cell().region(), source, message.state_reply(), now)) {
+    for (const session_proto::Entry& entry : message.state_reply().entries()) {
+      merge_recovery_entry(source, /*is_source_recovered=*/true, entry, now);
+    }
+  }
+}
+
+void Registrar::handle_merge_message(NodeId source, const session_proto::Message& message,
+                                     TimePoint now) {
+  if (message.has_state_request()) {
+    if (is_voting() || is_merge_source_ || (is_member_ && now >= silence_end_)) {
+      send_state(source, message.state_request(), now);
+    }
+  } else if (merge_ && merge_->accept_reply(source, message.state_reply(), now)) {
+    for (const session_proto::Entry& input : message.state_reply().entries()) {
+      if (const RegistrarEntry* entry = merge_undeleted_entry(input, now)) {
+        merge_->await_sync(entry->key);
+      }
+    }
+  }
+}
+
+void Registrar::merge_recovery_entry(NodeId source, bool is_source_recovered,
+                                     session_proto::Entry input, TimePoint now) {
+  const StreamRecord record = from_proto(input.record());
+  const bool has_epoch = record.state != StreamState::unknown;
+  std::optional<StreamRecord> quorum_record;
+  if (has_epoch && !is_source_recovered) {
+    if (const Result<StreamName> name = StreamName::parse(input.stream_name())) {
+      const bool has_local_epoch = find_record(*name).has_value();
+      if (!has_local_epoch || !table_.find_entry(*name)->is_confirmed) {
+        quorum_record = recovery_.value().add_epoch_holder(source, *name, record, has_local_epoch);
+      }
+      // Storing it would make this member count as another holder.
+      if (!has_local_epoch && record.epoch.generation <= context_.deleted_generation) {
+        input.clear_record();
+      }
+    }
+  }
+  if (RegistrarEntry* entry = merge_entry(input, now)) {
+    if (quorum_record) {
+      merge_record(*entry, *quorum_record, now);
+    }
+    // A refused claim leaves an entry with neither an epoch nor a reservation.
+    const bool confirms_reservation =
+        input.reserved_generation() > 0 && entry->record.state == StreamState::unknown;
+    entry->is_confirmed |=
+        quorum_record.has_value() || (is_source_recovered && (has_epoch || confirms_reservation));
+  }
+}
+
+session_proto::StateReply& Registrar::start_state_reply(
+    session_proto::Message& message, const session_proto::StateRequest& request) const {
+  session_proto::StateReply& reply = *message.mutable_state_reply();
+  *reply.mutable_request() = request;
+  reply.set_boot_id(std::to_underlying(context_.boot_id));
+  reply.set_is_recovered(is_recovered());
+  if (recovery_ && cold_start_) {
+    cold_start_->write_status(*reply.mutable_cold_start());
+  }
+  return reply;
+}
+
+void Registrar::set_next_page(session_proto::StateReply& reply, EntryTable::Iterator entry) const {
+  reply.set_is_last_page(entry == table_.get_entries().end());
+  if (!reply.is_last_page()) {
+    reply.set_next_stream(std::to_underlying(entry->first.stream));
+  }
+}
+
+void Registrar::send_state(NodeId destination, const session_proto::StateRequest& request,
+                           TimePoint now) {
+  session_proto::Message message;
+  session_proto::StateReply& reply = start_state_reply(message, request);
+  const auto& entries = table_.get_entries();
+  auto entry = entries.lower_bound({StreamId{request.first_stream()}});
+  for (size_t size = 0; continues_page(entry, size < context_.config.max_page_bytes); ++entry) {
+    session_proto::Entry* output = reply.add_entries();
+    to_proto(entry->second, output);
+    size += output->ByteSizeLong();
+  }
+  set_next_page(reply, entry);
+  context_.send_message(destination, cell_, message, now);
+}
+
+bool Registrar::try_release_name(const RegistrarEntry& entry, TimePoint now) {
+  const EntryKey key = entry.key;
+  if (holders_.contains(key)) {
+    revoke_holder(key, session_proto::REFUSAL_WRONG_CELL);
+    orphans_.add_orphan(key, now);
+  }
+  return !leases_.is_blocked(key);
+}
+
+void Registrar::send_moved_entries(NodeId destination, const session_proto::StateRequest& request,
+                                   TimePoint now) {
+  // Bounds the work for one page if few entries move.
+  constexpr size_t max_scanned_count = 20'000;
+  // Until its cell map has the region, this member accepts requests for the names.
+  if (!is_voting() || merge_ ||
+      std::ranges::count(context_.cell_map.get_cells(), request.importing_region(),
+                         &CellSpec::region) == 0) {
+    return;
+  }
+  // The new cell takes the names with void tickets for deleted.
+  const uint64_t void_generation = context_.get_void_generation(cell_.region);
+  floor_.raise_floor(void_generation, void_generation);
+  session_proto::Message message;
+  session_proto::StateReply& reply = start_state_reply(message, request);
+  bool is_released = true;
+  const auto& entries = table_.get_entries();
+  auto entry = entries.lower_bound({StreamId{request.first_stream()}});
+  for (size_t count = 0, size = 0;
+       continues_page(entry, count < max_scanned_count && size < context_.config.max_page_bytes);
+       ++count, ++entry) {
+    if (context_.cell_map.get_home_cell(entry->second.name).region != request.importing_region()) {
+      continue;
+    }
+    is_released &= try_release_name(entry->second, now);
+    if (entry->second.get_generation() > void_generation || is_banned(entry->second)) {
+      session_proto::Entry* output = reply.add_entries();
+      to_proto(entry->second, output);
+      if (entry->second.record.epoch.generation <= void_generation) {
+        output->clear_record();
+      }
+      size += output->ByteSizeLong();
+    }
+  }
+  // Otherwise the importing member asks again.
+  if (is_released) {
+    set_next_page(reply, entry);
+    context_.send_message(destination, cell_, message, now);
+  }
+}
+
+void Registrar::advance_survivor_survey(TimePoint now) {
+  survivors_.value().advance_time(now);
+  if (!survivors_->is_complete()) {
+    return;
+  }
+  const uint64_t void_generation = context_.get_void_generation(cell_.region);
+  size_t survivor_count = 0;
+  for (const auto& [name, record] : survivors_->list_survivors()) {
+    // Another member may have finished its reset, and accepted a new ticket.
+    if (record.epoch.generation <= void_generation) {
+      RegistrarEntry& entry = table_.find_or_add_entry(name);
+      merge_record(entry, record, now);
+      merge_exemption(entry, {void_generation, record.epoch.generation});
+      entry.is_confirmed = true;
+      ++survivor_count;
+    }
+  }
+  survivors_.reset();
+  spdlog::warn("{} running broadcasts of region \"{}\" keep their tickets; the others start anew",
+               survivor_count, cell_.region);
+}
+
+void Registrar::finish_recovery(TimePoint now) {
+  if (!recovery_.value().has_recovered_quorum()) {
+    cold_start_.value().open_incarnation(recovery_.value());
+  }
+  table_.start_counter(survey_.get_witnessed_counter(cell_.region, context_.view.get_local_node(),
+                                                     context_.boot_id));
+  if (cell_.members.size() > 1) {
+    delete_unconfirmed_epochs();
+  }
+  recovery_.reset();
+  import_.reset();
+  if (cell_.members.size() > 1) {
+    cold_start_.reset();
+  }
+  recovery_end_ = now;
+  for (const auto& [key, entry] : table_.get_entries()) {
+    const StreamState state = entry.record.state;
+    if ((state == StreamState::claimed || state == StreamState::live) && !holders_.contains(key)) {
+      orphans_.add_orphan(key, now);
+    }
+  }
+  // Every edge that holds a session sends a heartbeat within one lease.
+  next_readiness_check_ = orphans_.is_empty() ? never : now + context_.config.max_lease;
+  spdlog::info("the registrar of region \"{}\" has recovered with {} streams", cell_.region,
+               get_entry_count());
+}
+
+// Forgetting an epoch is safe: `may_be_forgotten` then refuses every ticket up to its generation.
+void Registrar::delete_unconfirmed_epochs() {
+  std::vector<EntryKey> keys;
+  for (const auto& [key, entry] : table_.get_entries()) {
+    if (!entry.is_confirmed && context_.deleted_generation > 0 &&
+        entry.record.epoch.generation <= context_.deleted_generation && !holders_.contains(key)) {
+      keys.push_back(key);
+    }
+  }
+  for (const EntryKey key : keys) {
+    orphans_.remove_orphan(key);
+    RegistrarEntry& entry = *table_.find_entry(key);
+    if (entry.reserved_generation <= context_.deleted_generation) {
+      absl::erase_if(reservations_, [&](const auto& item) { return item.first == key; });
+      absl::erase_if(stops_, [&](const auto& item) { return item.first == key; });
+      table_.delete_entry(key);
+    } else {
+      entry.record = {};
+      table_.mark_changed(entry);
+    }
+  }
+}
+
+}  // namespace zephyr

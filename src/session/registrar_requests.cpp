@@ -1,0 +1,321 @@
+// A `Registrar`'s answers to edges: reservations, votes, stops and revocations.
+
+#include "base/stop_epoch.h"
+#include "session/registrar.h"
+
+namespace zephyr {
+
+session_proto::RefusalReason Registrar::get_supersession_reason(const Epoch& higher_epoch) {
+  return is_stop_epoch(higher_epoch) ? session_proto::REFUSAL_STOPPED
+                                     : session_proto::REFUSAL_SUPERSEDED;
+}
+
+void Registrar::handle_request(const EdgeId& edge, const session_proto::Request& request,
+                               TimePoint now) {
+  const Result<StreamName> name = StreamName::parse(request.stream_name());
+  if (!name || !(request.has_reservation() || request.has_claim())) {
+    ++context_.counters.invalid_messages;
+    return;
+  }
+  if (context_.cell_map.get_home_cell(*name).region != cell_.region) {
+    leases_.add_refusal(edge, request.id(), session_proto::REFUSAL_WRONG_CELL);
+    return;
+  }
+  if (get_entry_count() >= context_.config.max_stream_count && !table_.find_entry(*name)) {
+    ++context_.counters.overflows;
+    leases_.add_refusal(edge, request.id(), session_proto::REFUSAL_TABLE_FULL);
+    return;
+  }
+  RegistrarEntry& entry = table_.find_or_add_entry(*name);
+  if (request.has_reservation() && request.reservation().start_nonce() != entry.last_start_nonce) {
+    entry.contention_time = entry.last_request_time;
+  }
+  entry.last_request_time = now;
+  merge_ban(entry, from_proto(request.ban()));
+  if (request.has_reservation()) {
+    handle_reservation({edge, request.id(), request.reservation().is_for_moderation()}, entry,
+                       request.reservation());
+  } else if (const Epoch epoch = from_proto(request.claim().epoch());
+             is_stop_epoch(epoch) && request.claim().phase() < session_proto::PHASE_RELEASED) {
+    handle_stop({edge, request.id()}, entry, epoch, request.has_ban(), now);
+  } else if (request.claim().has_query_time_us()) {
+    handle_epoch_query({edge, request.id()}, entry, request.claim(), now);
+  } else {
+    handle_claim({edge, request.id()}, entry, request.claim(), now);
+  }
+}
+
+void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& entry,
+                                   const session_proto::Reservation& reservation) {
+  if (reservations_.size() >= context_.config.max_request_count) {
+    ++context_.counters.overflows;
+    return;
+  }
+  // A publisher that retries during its ban must neither cost commits nor hold back a stop.
+  if (is_banned(entry) && !requester.is_for_moderation) {
+    write_ban(entry.ban, leases_.add_refusal(requester.edge, requester.request_id,
+                                             session_proto::REFUSAL_BANNED));
+    return;
+  }
+  uint64_t generation = reservation.minimum_generation();
+  // A second round may have been delayed beyond the deletion of its entry.
+  if (generation > 0 && generation <= context_.deleted_generation && entry.get_generation() == 0) {
+    generation = context_.generation_floor + 1;
+  } else if (generation == 0 && entry.last_start_nonce != reservation.start_nonce() &&
+             !reservation.is_read_only()) {
+    generation = get_highest_generation(entry) + 1;
+    entry.last_start_nonce = reservation.start_nonce();
+  }
+  const EntryKey key = entry.key;
+  if (generation > entry.reserved_generation) {
+    entry.reserved_generation = generation;
+    table_.mark_changed(entry);
+  }
+  reservations_.emplace(key, requester);
+  answer_requests(key);
+}
+
+void Registrar::handle_stop(const Requester& requester, RegistrarEntry& entry, const Epoch& epoch,
+                            bool sets_ban, TimePoint now) {
+  // A ticket that was issued before the ban arrived would outlive a stop with a lower generation.
+  const uint64_t ticket_generation =
+      std::max(entry.ticket_generation,
+               is_stop_epoch(entry.record.epoch) ? 0 : entry.record.epoch.generation);
+  if (may_be_forgotten(entry, epoch) || (sets_ban && epoch.generation < ticket_generation)) {
+    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_SUPERSEDED)
+        .set_generation(get_highest_generation(entry));
+    return;
+  }
+  merge_record(entry, {epoch, StreamState::ended, requester.edge.node}, now);
+  if (stops_.size() >= context_.config.max_request_count) {
+    ++context_.counters.overflows;
+    return;
+  }
+  stops_.emplace(entry.key, requester);
+  answer_requests(entry.key);
+}
+
+void Registrar::handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
+                                   const session_proto::Claim& query, TimePoint now) {
+  const Epoch epoch = from_proto(query.epoch());
+  if (epoch >= entry.record.epoch && !may_be_forgotten(entry, epoch)) {
+    leases_.add_answer(requester.edge, requester.request_id, query.phase());
+  } else if (epoch == entry.previous_epoch && entry.epoch_change_time > recovery_end_ &&
+             epoch.generation > context_.get_void_generation(cell_.region)) {
+    // The time of a change during the recovery could be later than a vote of an earlier boot.
+    const Duration age = std::chrono::ceil<Duration>((now - entry.epoch_change_time) *
+                                                     context_.config.lease_wait_factor);
+    session_proto::Answer& answer =
+        leases_.add_answer(requester.edge, requester.request_id, query.phase());
+    answer.set_superseded_time_us(query.query_time_us() - age.count());
+    answer.set_is_superseded_by_stop(entry.is_previous_epoch_stopped);
+  } else {
+    leases_.add_refusal(requester.edge, requester.request_id,
+                        get_supersession_reason(entry.record.epoch));
+  }
+}
+
+void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
+                             const session_proto::Claim& claim, TimePoint now) {
+  const EntryKey key = entry.key;
+  const Epoch epoch = from_proto(claim.epoch());
+  const NodeId ingest_node = requester.edge.node;
+  // Release 0.3.1 sets only `end_sequence`.
+  if (claim.phase() == session_proto::PHASE_LIVE || claim.was_accepted() ||
+      claim.end_sequence() > 0) {
+    report_acceptance(entry, epoch, StreamState::live);
+  }
+  if (claim.phase() > session_proto::PHASE_CLAIMED) {
+    revoked_votes_.erase({key, requester});
+  }
+  if (claim.phase() >= session_proto::PHASE_RELEASED) {
+    const bool has_ended = claim.phase() == session_proto::PHASE_ENDED;
+    const auto holder = holders_.find(key);
+    if (holder != holders_.end() && holder->second.requester == requester) {
+      holders_.erase(holder);
+      orphans_.add_orphan(key, now);
+    }
+    if (has_ended && epoch == entry.record.epoch) {
+      orphans_.remove_orphan(key);
+    }
+    const FrameSequence end_sequence{claim.end_sequence()};
+    if ((has_ended || end_sequence.value > 0) && !may_be_forgotten(entry, epoch)) {
+      // This member may have missed the claim.
+      if (has_ended && epoch > entry.record.epoch) {
+        context_.listener.handle_broadcast_fact(entry.name, {epoch, StreamState::ended});
+      }
+      merge_record(
+          entry,
+          {epoch, has_ended ? StreamState::ended : StreamState::live, ingest_node, end_sequence},
+          now);
+    }
+    leases_.add_answer(requester.edge, requester.request_id, claim.phase());
+    return;
+  }
+  if (epoch < entry.record.epoch) {
+    leases_.add_refusal(requester.edge, requester.request_id,
+                        get_supersession_reason(entry.record.epoch));
+    return;
+  }
+  // Another member has learned that the broadcast survives, and has voted for it.
+  if (claim.survived_void_generation() > entry.exemption.void_generation) {
+    merge_exemption(entry, {claim.survived_void_generation(), epoch.generation});
+  }
+  const bool knows_broadcast = is_same_broadcast(epoch, entry.record.epoch);
+  if (may_be_forgotten(entry, epoch)) {
+    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_DELETED_NAME);
+    return;
+  }
+  if (claim.is_resume_only() && !knows_broadcast && !claim.has_other_vote()) {
+    leases_.add_refusal(requester.edge, requester.request_id,
+                        session_proto::REFUSAL_UNKNOWN_BROADCAST);
+    return;
+  }
+  // A quorum has reserved the generation, unless the ticket is from disks that no node remembers.
+  if (claim.requires_reservation() && epoch.generation > entry.get_generation() &&
+      !is_exempt(entry, epoch)) {
+    leases_.add_refusal(requester.edge, requester.request_id,
+                        session_proto::REFUSAL_UNRESERVED_TICKET);
+    return;
+  }
+  if (claim.is_resume_only() && knows_broadcast && entry.record.state == StreamState::ended) {
+    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_NOT_RESUMABLE);
+    return;
+  }
+  if (epoch == entry.record.epoch && entry.record.state == StreamState::ended) {
+    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_ENDED);
+    return;
+  }
+  const bool is_live = claim.phase() == session_proto::PHASE_LIVE;
+  merge_record(entry, {epoch, is_live ? StreamState::live : StreamState::claimed, ingest_node},
+               now);
+  if (entry.start_time_s == 0) {
+    entry.start_time_s = time_s_;
+  }
+  SessionHolder& holder =
+      holders_
+          .try_emplace(key, SessionHolder{requester, epoch, claim.has_closed_earlier_attempts()})
+          .first->second;
+  holder.phase = std::max(holder.phase, claim.phase());
+  orphans_.remove_orphan(key);
+  answer_requests(key);
+}
+
+void Registrar::report_acceptance(const RegistrarEntry& entry, const Epoch& epoch,
+                                  StreamState state) {
+  if (epoch != entry.record.epoch || entry.record.state != StreamState::live) {
+    context_.listener.handle_broadcast_fact(entry.name,
+                                            {epoch, state, {}, {}, entry.record.stop_generation});
+  }
+  if (epoch <= entry.record.epoch && entry.record.state == StreamState::ended) {
+    context_.listener.handle_broadcast_fact(entry.name, entry.record);
+  }
+}
+
+void Registrar::report_revoked_votes() {
+  for (auto vote = revoked_votes_.begin(); vote != revoked_votes_.end();) {
+    const EntryKey key = vote->first.first;
+    if (leases_.is_blocked(key)) {
+      ++vote;
+      continue;
+    }
+    if (const RegistrarEntry* entry = table_.find_entry(key)) {
+      report_acceptance(*entry, vote->second, StreamState::claimed);
+    }
+    vote = revoked_votes_.erase(vote);
+  }
+}
+
+void Registrar::answer_requests(EntryKey key) {
+  if (!table_.is_synced(key)) {
+    return;
+  }
+  auto reservation = reservations_.lower_bound(std::pair{key, Requester{}});
+  while (reservation != reservations_.end() && reservation->first == key) {
+    RegistrarEntry& entry = *table_.find_entry(key);
+    const Requester requester = reservation->second;
+    reservation = reservations_.erase(reservation);
+    // The edge repeats the request, and is then refused.
+    if (is_banned(entry) && !requester.is_for_moderation) {
+      continue;
+    }
+    if (!requester.is_for_moderation) {
+      entry.ticket_generation = entry.reserved_generation;
+    }
+    // Earlier requests are forgotten at a boot, and with the entry of an unused name.
+    const Duration uncontended_duration =
+        std::min(entry.last_request_time - std::max(entry.contention_time, recovery_end_),
+                 context_.config.unused_name_timeout);
+    session_proto::Answer& answer = leases_.add_answer(
+        requester.edge, requester.request_id, std::max<uint64_t>(entry.reserved_generation, 1));
+    answer.set_uncontended_us(uncontended_duration.count());
+    write_ban(entry.ban, answer);
+  }
+  for (auto stop = stops_.lower_bound(std::pair{key, Requester{}});
+       stop != stops_.end() && stop->first == key && !leases_.is_blocked(key);
+       stop = stops_.erase(stop)) {
+    write_ban(table_.find_entry(key)->ban,
+              leases_.add_answer(stop->second.edge, stop->second.request_id,
+                                 session_proto::PHASE_CLAIMED));
+  }
+  const auto found = holders_.find(key);
+  if (found != holders_.end() && !awaits_revocation(key, found->second)) {
+    SessionHolder& holder = found->second;
+    holder.has_vote = true;
+    const RegistrarEntry& entry = *table_.find_entry(key);
+    session_proto::Answer& answer =
+        leases_.add_answer(holder.requester.edge, holder.requester.request_id, holder.phase);
+    answer.set_survived_void_generation(
+        is_exempt(entry, entry.record.epoch) ? entry.exemption.void_generation : 0);
+    answer.set_start_time_s(entry.start_time_s);
+  }
+}
+
+bool Registrar::awaits_revocation(EntryKey key, const SessionHolder& holder) const {
+  const std::optional<Epoch> lowest_epoch = leases_.find_lowest_revoked_epoch(key);
+  return lowest_epoch &&
+         !(holder.has_closed_earlier_attempts && is_same_broadcast(*lowest_epoch, holder.epoch));
+}
+
+void Registrar::revoke_holder(EntryKey key, session_proto::RefusalReason reason) {
+  if (const auto holder = holders_.extract(key)) {
+    const auto& [edge, request_id, is_for_moderation] = holder.mapped().requester;
+    if (holder.mapped().awaits_report()) {
+      revoked_votes_[{key, holder.mapped().requester}] = holder.mapped().epoch;
+    }
+    if (holder.mapped().has_vote) {
+      leases_.revoke_vote(edge, request_id, key, holder.mapped().epoch, reason);
+    } else {
+      leases_.add_refusal(edge, request_id, reason);
+    }
+  }
+}
+
+void Registrar::revoke_void_tickets(TimePoint now) {
+  for (const auto& [key, entry] : table_.get_entries()) {
+    if (holders_.contains(key) && may_be_forgotten(entry, entry.record.epoch)) {
+      revoke_holder(key, session_proto::REFUSAL_VOID_TICKET);
+      orphans_.add_orphan(key, now);
+    }
+  }
+}
+
+void Registrar::remove_edge(const EdgeId& edge, TimePoint now) {
+  absl::erase_if(reservations_, [&](const auto& item) { return item.second.edge == edge; });
+  absl::erase_if(stops_, [&](const auto& item) { return item.second.edge == edge; });
+  for (auto holder = holders_.begin(); holder != holders_.end();) {
+    if (holder->second.requester.edge == edge) {
+      if (holder->second.awaits_report()) {
+        report_acceptance(*table_.find_entry(holder->first), holder->second.epoch,
+                          StreamState::claimed);
+      }
+      // The session has had no holder since the end of the edge's lease.
+      orphans_.add_orphan(holder->first, now - context_.config.edge_timeout);
+      holders_.erase(holder++);
+    } else {
+      ++holder;
+    }
+  }
+}
+
+}  // namespace zephyr
