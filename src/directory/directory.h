@@ -104,7 +104,8 @@ class Directory {
   /// These three return when they next have work.
   TimePoint update_site_media(WatchEntry& entry, const Interest& interest, TimePoint now);
   TimePoint update_ingest(WatchEntry& entry, const Interest& interest, TimePoint now);
-  TimePoint report_interest(WatchEntry& entry, const Interest& interest, TimePoint now);
+  TimePoint report_interest(WatchEntry& entry, Interest interest, TimePoint now);
+  void send_report(WatchEntry& entry, const Interest& interest, TimePoint now);
   /// Gives an ingest node destinations that the root may not know, or cannot report.
   void hand_over_interest(const WatchEntry& standby, NodeId ingest_node, bool needs_keyframe,
                           TimePoint now);

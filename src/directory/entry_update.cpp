@@ -2,14 +2,9 @@
 #include "directory/watch_timing.h"
 #include "wire/common_codec.h"
 
-// Derives a directory entry's outputs: its report to its parent, and the media plane's state.
+// Derives a directory entry's parent and the media plane's state; entry_report.cpp reports to it.
 namespace zephyr {
 namespace {
-
-/// Audiences rank streams for shedding, so only a change of up to 10% waits for a refresh.
-bool is_significant_change(uint32_t old_audience, uint32_t audience) {
-  return std::max(old_audience, audience) - std::min(old_audience, audience) > old_audience / 10;
-}
 
 Interest compute_interest(const WatchEntry& entry, SiteId local_site, TimePoint now) {
   Interest interest{.audience = entry.viewer_count};
@@ -40,10 +35,6 @@ TimePoint find_earliest_expiry(const Range& items) {
 void sort_unique_nodes(decltype(WatchEntry::receivers)& nodes) {
   std::ranges::sort(nodes);
   nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
-}
-
-std::string encode_sites(const SiteSet& sites) {
-  return std::string(to_string_view(sites.encode()));
 }
 
 }  // namespace
@@ -251,82 +242,6 @@ void Directory::update_parent(WatchEntry& entry, TimePoint now) {
   entry.needs_keyframe |= now < entry.keyframe_retry_end;
   entry.report_budget = {};
   schedule_entry(entry, now);
-}
-
-TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest, TimePoint now) {
-  const Duration refresh_phase(std::to_underlying(entry.name.get_id()) %
-                               (watch_refresh_interval / 2).count());
-  const Duration refresh_delay = watch_refresh_interval - refresh_phase;
-  TimePoint due_time =
-      get_next_multiple(entry.report_time + refresh_delay, lazy_report_granularity);
-  const SiteSet unwatched_sites = entry.unwatched_sites - interest.sites;
-  if (entry.needs_keyframe || !entry.reference_requesters.empty() ||
-      !(interest.sites - entry.reported.sites).empty() ||
-      (interest.needs_location && !entry.reported.needs_location)) {
-    due_time = now;
-  } else if (interest.sites != entry.reported.sites) {
-    due_time = get_next_multiple(entry.report_time + lazy_report_delay, lazy_report_granularity);
-  } else if (is_significant_change(entry.reported.audience, interest.audience)) {
-    // It waits for a full budget, so that a join can follow it at once.
-    const TimePoint ready_time =
-        std::max(entry.report_time + lazy_report_delay, entry.report_budget.get_ready_time(0us));
-    due_time = std::min(due_time, get_next_multiple(ready_time, lazy_report_granularity));
-  }
-  const Duration interval = entry.level != WatchLevel::site || entry.reports_to_root_site ||
-                                    entry.may_report_to_ingest_site
-                                ? entry.report_interval
-                                : std::min(entry.report_interval, max_transit_report_interval);
-  // A burst of two reports passes at once; later ones are `interval` apart, which may have fallen.
-  TokenBucket budget = entry.report_budget;
-  budget.limit_debt(2 * interval, entry.report_time);
-  // A departure leaves the second report of the burst to a join.
-  if (!(unwatched_sites & entry.reported.sites).empty()) {
-    due_time = std::min(due_time, budget.get_ready_time(0us));
-  }
-  due_time = std::max(due_time, budget.get_ready_time(interval));
-  const bool is_within_budget = due_time <= now;
-  if (entry.is_keyframe_urgent) {
-    due_time = std::min(due_time, entry.next_urgent_report_time);
-  }
-  if (due_time > now) {
-    return due_time;
-  }
-
-  proto::directory::Watch& watch =
-      add_watch(entry.name, entry.level, *entry.parent, next_generation_++, now);
-  watch.set_sites(encode_sites(interest.sites));
-  watch.set_audience(interest.audience);
-  watch.set_grafted_sites(encode_sites(std::exchange(entry.unreported_grafts, {})));
-  watch.set_unwatched_sites(encode_sites(unwatched_sites));
-  entry.unwatched_sites -= unwatched_sites;
-  for (const NodeId requester : std::exchange(entry.reference_requesters, {})) {
-    watch.add_reference_requesters(pack_node_id(requester));
-  }
-  if (std::exchange(entry.needs_keyframe, false)) {
-    watch.set_needs_keyframe(true);
-    entry.keyframe_retry_end = now + keyframe_retry_window;
-  }
-  watch.set_is_keyframe_urgent(std::exchange(entry.is_keyframe_urgent, false));
-  watch.set_is_expedited(entry.level == WatchLevel::node && now < entry.expedite_end);
-  watch.set_needs_location(interest.needs_location);
-  watch.set_record_digest(compute_record_digest(entry.record));
-  if (std::exchange(entry.may_parent_lack_record, false) && is_running(entry.record.state)) {
-    to_proto(StreamRecord{entry.record.epoch, entry.record.state}, watch.mutable_known_record());
-  }
-  if (entry.level == WatchLevel::root) {
-    if (const std::optional<NodeId> standby = parent_selector_.select_standby(entry)) {
-      copy_interest(entry, interest, {*standby, WatchLevel::standby}, now);
-    }
-  }
-  entry.reported = interest;
-  entry.report_time = now;
-  if (is_within_budget) {
-    budget.consume_tokens(interval, now);
-  } else {
-    entry.next_urgent_report_time = now + urgent_report_interval;
-  }
-  entry.report_budget = budget;
-  return get_next_multiple(now + refresh_delay, lazy_report_granularity);
 }
 
 proto::directory::Watch& Directory::add_watch(const StreamName& name, WatchLevel level,

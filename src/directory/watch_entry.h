@@ -75,8 +75,10 @@ struct WatchEntry {
   TimePoint expedite_end = TimePoint::min();
   /// A viewer that has failed over waits for the keyframe of `needs_keyframe`.
   bool is_keyframe_urgent = false;
-  /// When a report may next exceed `report_budget` for such a viewer.
+  /// When a report may next exceed `report_budget`, for such a viewer or one of `removed_sites`.
   TimePoint next_urgent_report_time = TimePoint::min();
+  /// The sites that reports have removed within `return_window`; see `max_return_delay`.
+  std::vector<SiteExpiry> removed_sites;
 
   /// `record.ingest_node` is meaningful only if `has_location`.
   StreamRecord record;
@@ -126,6 +128,10 @@ struct WatchEntry {
   /// For `Directory::scan_order_`.
   ScanHook scan_hook;
 };
+
+inline std::string encode_sites(const SiteSet& sites) {
+  return std::string(to_string_view(sites.encode()));
+}
 
 constexpr bool is_running(StreamState state) {
   return state == StreamState::claimed || state == StreamState::live;

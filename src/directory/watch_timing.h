@@ -37,9 +37,15 @@ inline constexpr Duration graft_lifetime = 4s;
 inline constexpr Duration keyframe_retry_window = 1500ms;
 inline constexpr Duration expedite_window = keyframe_retry_window;
 
-/// An urgent keyframe request may exceed an entry's report budget once in this interval, which is
-/// the 2 s of the bound on a home site's reports and a margin for jitter.
+/// An urgent keyframe request or a returning site may exceed an entry's report budget once in this
+/// interval, which is the 2 s of the bound on a home site's reports and a margin for jitter.
 inline constexpr Duration urgent_report_interval = 2100ms;
+
+/// A site that returns this soon after a report has removed it may have started its viewer on the
+/// last frames of its previous watch. That viewer is stalled while the return waits for the budget.
+inline constexpr Duration return_window = 1500ms;
+/// So a return is urgent at an entry whose reports are further apart than this.
+inline constexpr Duration max_return_delay = 250ms;
 
 /// The longest sustained interval between reports to a site that is neither the stream's root site
 /// nor its ingest site. The delays of all levels add up in a join.

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "directory/directory_cluster.h"
 #include "known_issue.h"
 
@@ -385,6 +387,49 @@ TEST_F(ExhaustedBudgetTest, NewSiteReachesChildOfRootWithinTransitInterval) {
   const WatchEntry* entry =
       cluster.get_owner(1).directory.find_entry(cluster.get_name(), WatchLevel::site);
   EXPECT_TRUE(entry->watchers.front().interest.sites.contains(get_site(18)));
+}
+
+TEST_F(ExhaustedBudgetTest, SitesThatReturnAfterTheirRemovalWaitForNoBudget) {
+  const SiteSet& destinations = cluster.get_node(2).destinations;
+  const auto run_until_destination = [&](int site, bool is_expected) {
+    Duration elapsed{};
+    for (; destinations.contains(get_site(site)) != is_expected && elapsed < 10s; elapsed += 10ms) {
+      cluster.request_keyframe(17, 0);
+      cluster.run_for(10ms);
+    }
+    return elapsed;
+  };
+  cluster.set_viewer_count(18, 0, 1);
+  cluster.set_viewer_count(19, 0, 1);
+  run_until_destination(19, true);
+  for (int round = 0; round < 5; ++round) {
+    cluster.set_viewer_count(18, 0, 0);
+    cluster.set_viewer_count(19, 0, 0);
+    ASSERT_LT(run_until_destination(18, false), 4s);
+    ASSERT_LT(run_until_destination(19, false), 4s);
+    for (const int site : {18, 19}) {
+      cluster.set_viewer_count(site, 0, 1);
+      EXPECT_LE(run_until_destination(site, true), 400ms) << "site " << site << ", round " << round;
+    }
+    cluster.run_for(300ms);
+  }
+}
+
+TEST(DirectoryCelebrityTest, BoundsTheHomeLoadWhileSitesLeaveAndReturn) {
+  for (int child_count = 1; child_count <= 8; ++child_count) {
+    DirectoryCluster cluster = create_two_level_cluster(child_count);
+    cluster.set_message_faults(0, 20ms);
+    cluster.publish_stream(0, 1);
+    for (int site = 1; site <= child_count; ++site) {
+      cluster.set_viewer_count(site, 0, 1);
+    }
+    std::mt19937 random(child_count);
+    for (int step = 0; step < 2000; ++step) {
+      cluster.set_viewer_count(1 + child_count + random() % (3 * child_count), 0, random() % 2);
+      cluster.run_for(200ms / child_count);
+    }
+    EXPECT_LE(get_home_load_peak(cluster), 32) << child_count << " children";
+  }
 }
 
 TEST(TransitIntervalTest, AppliesToReportsSentBeforeLocationWasKnown) {
