@@ -7,6 +7,10 @@ namespace {
 
 constexpr std::string_view policy_key_prefix = "storage/1/retention_policy/";
 constexpr Duration policy_retry_delay = 1s;
+/// When a deployment starts, every node lacks every policy. These keep its request rate independent
+/// of the number of nodes; the replies to one batch share a few commits.
+constexpr Duration policy_request_interval = 20ms;
+constexpr Duration policy_batch_interval = 1s;
 
 RetentionPolicy decode_policy(const pb::RetentionPolicy& policy) {
   return {Duration(policy.retention_age_us()), policy.has_size_limit()};
@@ -22,21 +26,40 @@ RetentionPolicies::RetentionPolicies(StorageContext& context, TimePoint now) : c
   });
   context_.timers.schedule_timer(now, [this](TimePoint time) {
     for (const NodeId node : context_.view.get_topology().list_nodes()) {
-      request_policy(node, time);
+      enqueue_request(node, time);
     }
   });
 }
 
 void RetentionPolicies::handle_arrivals(const HolderSet& nodes, TimePoint now) {
   for (const NodeId node : nodes) {
-    request_policy(node, now);
+    enqueue_request(node, now);
+  }
+}
+
+void RetentionPolicies::enqueue_request(NodeId node, TimePoint now) {
+  if (find_policy(node) || !asked_nodes_.insert(node).second) {
+    return;
+  }
+  const uint64_t local_node = pack_node_id(context_.view.get_local_node());
+  queued_nodes_.emplace(mix_bits(local_node << 32 | pack_node_id(node)), node);
+  if (queued_nodes_.size() == 1) {
+    send_requests(now);
+  }
+}
+
+void RetentionPolicies::send_requests(TimePoint now) {
+  while (!queued_nodes_.empty() && request_budget_.get_debt(now) < policy_batch_interval) {
+    request_budget_.consume_tokens(policy_request_interval, now);
+    request_policy(queued_nodes_.extract(queued_nodes_.begin()).value().second, now);
+  }
+  if (!queued_nodes_.empty()) {
+    context_.timers.schedule_timer(request_budget_.get_ready_time(0us),
+                                   std::bind_front(&RetentionPolicies::send_requests, this));
   }
 }
 
 void RetentionPolicies::request_policy(NodeId node, TimePoint now) {
-  if (find_policy(node) || !asked_nodes_.insert(node).second) {
-    return;
-  }
   const auto handle_reply = [this, node](const Reply& reply, TimePoint time) {
     asked_nodes_.erase(node);
     if (reply.is_ok()) {
@@ -51,7 +74,7 @@ void RetentionPolicies::request_policy(NodeId node, TimePoint now) {
         status && status->boot_id != reply.boot_id) {
       context_.timers.schedule_timer(
           time + policy_retry_delay,
-          std::bind_front(&RetentionPolicies::request_policy, this, node));
+          std::bind_front(&RetentionPolicies::enqueue_request, this, node));
     }
   };
   pb::Request request;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "base/token_bucket.h"
 #include "storage/storage_context.h"
 
 namespace zephyr::storage {
@@ -28,13 +29,18 @@ class RetentionPolicies {
   [[nodiscard]] std::optional<RetentionPolicy> find_policy(NodeId node) const;
 
  private:
+  void enqueue_request(NodeId node, TimePoint now);
+  void send_requests(TimePoint now);
   void request_policy(NodeId node, TimePoint now);
   [[nodiscard]] pb::RetentionPolicy get_local_policy() const;
 
   StorageContext& context_;
   absl::btree_map<NodeId, pb::RetentionPolicy> policies_;
-  /// The nodes with a call in progress.
+  /// The nodes with a call in progress, or in `queued_nodes_`.
   absl::btree_set<NodeId> asked_nodes_;
+  /// By a hash that differs between nodes, so that they do not all ask the same one at once.
+  absl::btree_set<std::pair<uint64_t, NodeId>> queued_nodes_;
+  TokenBucket request_budget_;
 };
 
 }  // namespace zephyr::storage

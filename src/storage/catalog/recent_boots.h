@@ -28,9 +28,13 @@ class RecentBoots {
     }
   }
 
-  void write_boots(catalog_pb::Response& response, TimePoint now) {
+  /// Writes the boots of `members`. Those of other nodes revoke no vote in their shards.
+  void write_boots(const HolderSet& members, catalog_pb::Response& response, TimePoint now) {
     std::erase_if(expiry_times_, [&](const auto& entry) { return entry.second <= now; });
     for (const auto& [key, expiry_time] : expiry_times_) {
+      if (!members.contains(key.first)) {
+        continue;
+      }
       catalog_pb::Boot& boot = *response.add_recent_boots();
       boot.set_node(pack_node_id(key.first));
       boot.set_id(std::to_underlying(key.second));

@@ -116,10 +116,8 @@ void ShardRecovery::start_pulls(TimePoint now) {
   is_discovering_ = now < discovery_end_time_;
   TimePoint wakeup_time = is_discovering_ ? discovery_end_time_ : never;
   std::set<NodeId> needed_members;
-  bool needs_history = false;
   for (auto& [id, shard] : shards_) {
     update_shard(id, shard);
-    needs_history |= shard.is_recovered && !shard.is_settled;
     for (const NodeId member : shard.members) {
       const Shard* peer = find_peer_shard(member, id);
       if (!shard.is_recovered && (peer == nullptr || !peer->is_recovered)) {
@@ -127,24 +125,11 @@ void ShardRecovery::start_pulls(TimePoint now) {
       }
     }
   }
-  const NodeId local_node = context_.view.get_local_node();
-  const bool has_work = needs_history || !needed_members.empty();
-  for (const NodeId node :
-       has_work ? context_.view.get_topology().list_nodes() : std::vector<NodeId>()) {
-    Source& source = sources_[node];
-    source.has_records |= node == local_node;
-    const bool needs_records = node != local_node && (needed_members.contains(node) ||
-                                                      (needs_history && !source.has_records));
-    const bool needs_inventory = needs_history && source.has_records && !source.has_inventory;
-    if (source.pull || (!needs_records && !needs_inventory) ||
-        !context_.view.find_node_status(node)) {
-      continue;
-    }
-    source.next_pull_time = std::max(source.next_pull_time, first_pull_time_);
-    if (now >= source.next_pull_time) {
-      start_pull(node, needs_inventory, now);
-    } else {
-      wakeup_time = std::min(wakeup_time, source.next_pull_time);
+  const bool lacks_history = needs_history();
+  if (lacks_history || !needed_members.empty()) {
+    for (const NodeId node : context_.view.get_topology().list_nodes()) {
+      wakeup_time = std::min(
+          wakeup_time, continue_source(node, needed_members.contains(node), lacks_history, now));
     }
   }
   if (wakeup_time != never) {
@@ -152,6 +137,26 @@ void ShardRecovery::start_pulls(TimePoint now) {
                                             std::bind_front(&ShardRecovery::start_pulls, this));
   }
   save_marker(now);
+}
+
+TimePoint ShardRecovery::continue_source(NodeId node, bool is_needed_member, bool needs_history,
+                                         TimePoint now) {
+  const bool is_local = node == context_.view.get_local_node();
+  Source& source = sources_[node];
+  source.has_records |= is_local;
+  const bool needs_records =
+      !is_local && (is_needed_member || (needs_history && !source.has_records));
+  const bool needs_inventory = needs_history && source.has_records && !source.has_inventory;
+  if (source.pull || (!needs_records && !needs_inventory) ||
+      !context_.view.find_node_status(node)) {
+    return never;
+  }
+  source.next_pull_time = std::max(source.next_pull_time, first_pull_time_);
+  if (now < source.next_pull_time) {
+    return source.next_pull_time;
+  }
+  start_pull(node, needs_inventory, now);
+  return never;
 }
 
 void ShardRecovery::start_pull(NodeId node, bool is_inventory, TimePoint now) {
@@ -199,7 +204,26 @@ void ShardRecovery::finish_pull(NodeId node, bool is_inventory,
   if (!state || (had_records && !is_inventory)) {
     source.next_pull_time = now + pull_retry_interval;
   }
-  start_pulls(now);
+  // `start_pulls` visits every node, and each of them finishes two pulls.
+  if (!state || can_change_shards(node) ||
+      continue_source(node, /*is_needed_member=*/false, needs_history(), now) != never) {
+    start_pulls(now);
+  }
+}
+
+bool ShardRecovery::can_change_shards(NodeId node) const {
+  const auto has_member = [&](const auto& shard) { return shard.second.members.contains(node); };
+  // No shard gains its history from the stores while one of them is awaited.
+  const auto is_awaited = [](const auto& source) {
+    return source.second.is_answering() && !source.second.has_inventory;
+  };
+  return std::ranges::any_of(shards_, has_member) || std::ranges::none_of(sources_, is_awaited);
+}
+
+bool ShardRecovery::needs_history() const {
+  return std::ranges::any_of(shards_, [](const auto& shard) {
+    return shard.second.is_recovered && !shard.second.is_settled;
+  });
 }
 
 void ShardRecovery::update_shard(const ShardId& id, Shard& shard) {
@@ -329,17 +353,18 @@ bool ShardRecovery::has_older_release(const ShardId& id) const {
 void ShardRecovery::describe_vote(const ShardId& id, catalog_pb::Response& response,
                                   TimePoint now) {
   response.set_is_recovered(is_recovered(id));
-  recent_boots_.write_boots(response, now);
+  recent_boots_.write_boots(shards_.at(id).members, response, now);
 }
 
 void ShardRecovery::describe_state(NodeId caller, BootId caller_boot_id, catalog_pb::Response& page,
                                    TimePoint now) {
   recent_boots_.add_boot(caller, caller_boot_id, now + RecentBoots::lifetime);
-  recent_boots_.write_boots(page, now);
   page.set_has_earlier_state(has_earlier_state_);
   page.set_has_seen_restart(context_.peers.get_restart_time(caller) != TimePoint::min());
+  HolderSet members;
   for (const auto& [id, shard] : shards_) {
     if (shard.members.contains(caller)) {
+      members.insert_all(shard.members);
       catalog_pb::Shard& encoded = *page.add_shards();
       encode_shard(id, shard.members, encoded);
       encoded.set_is_intact(shard.is_intact);
@@ -347,6 +372,7 @@ void ShardRecovery::describe_state(NodeId caller, BootId caller_boot_id, catalog
       encoded.set_is_settled(shard.is_settled);
     }
   }
+  recent_boots_.write_boots(members, page, now);
 }
 
 size_t ShardRecovery::count_unsettled_shards() const {

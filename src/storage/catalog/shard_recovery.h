@@ -72,6 +72,9 @@ class ShardRecovery {
   /// Forgets the sources, and pulls again.
   void start_round(TimePoint now);
   void start_pulls(TimePoint now);
+  /// Starts the pull that `node` needs next, if that is due. Otherwise returns its time, or
+  /// `never`.
+  TimePoint continue_source(NodeId node, bool is_needed_member, bool needs_history, TimePoint now);
   void start_pull(NodeId node, bool is_inventory, TimePoint now);
   void finish_pull(NodeId node, bool is_inventory, const std::optional<catalog_pb::Response>& state,
                    const Reply& reply, TimePoint now);
@@ -79,6 +82,9 @@ class ShardRecovery {
   void save_marker(TimePoint now);
   /// The state of `id` at `node`, if that has been pulled and has the same members.
   [[nodiscard]] const Shard* find_peer_shard(NodeId node, const ShardId& id) const;
+  /// Whether a change of the source `node` can change the state of a shard.
+  [[nodiscard]] bool can_change_shards(NodeId node) const;
+  [[nodiscard]] bool needs_history() const;
   [[nodiscard]] const Source& get_source(NodeId node) const;
 
   StorageContext& context_;
