@@ -18,16 +18,6 @@ std::string format_entry_key(std::string_view prefix, EntryKey key) {
                                   : fmt::format("{}{:016x}+{}", prefix, id, key.collision_index);
 }
 
-auto find_named_entry(auto& entries, const StreamName& name) -> decltype(&entries.begin()->second) {
-  for (auto entry = entries.lower_bound({name.get_id()});
-       entry != entries.end() && entry->first.stream == name.get_id(); ++entry) {
-    if (entry->second.name == name) {
-      return &entry->second;
-    }
-  }
-  return nullptr;
-}
-
 }  // namespace
 
 void to_proto(const RegistrarEntry& entry, session_proto::Entry* output) {
@@ -102,8 +92,7 @@ void EntryTable::load_entry(std::string_view stored_key, ByteSpan value) {
     return;
   }
   context_.highest_generation = std::max(context_.highest_generation, entry->get_generation());
-  const EntryKey key = entry->key;
-  entries_.emplace_hint(entries_.end(), key, std::move(*entry));
+  entries_.store_entry(*entry);
 }
 
 void EntryTable::mark_changed(const RegistrarEntry& entry) {
@@ -112,38 +101,25 @@ void EntryTable::mark_changed(const RegistrarEntry& entry) {
 }
 
 void EntryTable::clear_confirmations() {
-  for (auto& [key, entry] : entries_) {
-    entry.is_confirmed = false;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.is_confirmed) {
+      RegistrarEntry unconfirmed = entry;
+      unconfirmed.is_confirmed = false;
+      entries_.store_entry(unconfirmed);
+    }
   }
 }
 
 void EntryTable::delete_entry(EntryKey key) {
-  entries_.erase(key);
+  entries_.erase_entry(key);
   changed_.insert(key);
-}
-
-RegistrarEntry* EntryTable::find_entry(EntryKey key) {
-  const auto entry = entries_.find(key);
-  return entry == entries_.end() ? nullptr : &entry->second;
-}
-
-RegistrarEntry* EntryTable::find_entry(const StreamName& name) {
-  return find_named_entry(entries_, name);
-}
-
-const RegistrarEntry* EntryTable::find_entry(const StreamName& name) const {
-  return find_named_entry(entries_, name);
 }
 
 RegistrarEntry& EntryTable::find_or_add_entry(const StreamName& name) {
   if (RegistrarEntry* entry = find_entry(name)) {
     return *entry;
   }
-  EntryKey key{name.get_id()};
-  while (entries_.contains(key)) {
-    ++key.collision_index;
-  }
-  return entries_[key] = {.name = name, .key = key};
+  return entries_.add_entry(name);
 }
 
 bool EntryTable::is_id_synced(StreamId stream) const {
@@ -166,9 +142,13 @@ void EntryTable::erase_counter() {
 }
 
 void EntryTable::advance_time(TimePoint now) {
-  if (get_next_wakeup() > now) {
-    return;
+  if (get_next_wakeup() <= now) {
+    start_commit();
   }
+  entries_.pack_entries();
+}
+
+void EntryTable::start_commit() {
   std::vector<KeyValueWrite> writes;
   session_proto::Entry message;
   // The entries of one id are committed together, so that no name is stored under two keys.

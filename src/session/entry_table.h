@@ -3,55 +3,12 @@
 #include <absl/container/btree_set.h>
 
 #include <functional>
-#include <map>
 
 #include "base/key_value_store.h"
-#include "session/entry_key.h"
+#include "session/entry_map.h"
 #include "session/session_context.h"
 
 namespace zephyr {
-
-/// While `void_generation` is that of the cell, a name's tickets from `first_generation` on are
-/// valid nevertheless; see `SurvivorSurvey`.
-struct TicketExemption {
-  uint64_t void_generation = 0;
-  uint64_t first_generation = 0;
-
-  auto operator<=>(const TicketExemption&) const = default;
-};
-
-/// What a registrar remembers of one stream name. The stored values only rise.
-struct RegistrarEntry {
-  StreamName name;
-  StreamRecord record;
-  /// The highest generation promised to a ticket request.
-  uint64_t reserved_generation = 0;
-  TicketExemption exemption;
-  Ban ban;
-  /// Of the broadcast of `record`, in seconds since 1970; 0 if unknown.
-  uint64_t start_time_s = 0;
-  /// No ticket exceeds it with this registrar's answer. Not stored, so `reserved_generation` at
-  /// first.
-  uint64_t ticket_generation = reserved_generation;
-  /// The start nonce of the last ticket request; detects its retransmission. Not stored.
-  uint64_t last_start_nonce = 0;
-  /// Not stored.
-  TimePoint last_request_time = TimePoint::min();
-  /// The `last_request_time` before the last start's ticket request. Not stored.
-  TimePoint contention_time = TimePoint::min();
-  /// The last epoch other than a stop that `record` had until `epoch_change_time`. Not stored.
-  Epoch previous_epoch;
-  TimePoint epoch_change_time = TimePoint::min();
-  bool is_previous_epoch_stopped = false;
-  /// The last recovery has shown that no later entry of the name was deleted. Not stored.
-  bool is_confirmed = false;
-  /// Set by the `EntryTable`.
-  EntryKey key;
-
-  [[nodiscard]] uint64_t get_generation() const {
-    return std::max(reserved_generation, record.epoch.generation);
-  }
-};
 
 void to_proto(const RegistrarEntry& entry, session_proto::Entry* output);
 Result<RegistrarEntry> parse_entry(const session_proto::Entry& input);
@@ -65,17 +22,22 @@ std::optional<RegistrarEntry> parse_stored_entry(std::string_view stored_key, By
 /// one takes everything that changed meanwhile.
 class EntryTable {
  public:
-  using Iterator = std::map<EntryKey, RegistrarEntry>::const_iterator;
+  using Iterator = EntryMap::Iterator;
   using SyncCallback = std::function<void(EntryKey key)>;
 
   /// Loads the entries of `region`. `handle_sync` is called for each entry that becomes synced.
   EntryTable(SessionContext& context, KeyValueStore& store, const std::string& region,
              SyncCallback handle_sync);
 
-  [[nodiscard]] const std::map<EntryKey, RegistrarEntry>& get_entries() const { return entries_; }
-  [[nodiscard]] RegistrarEntry* find_entry(EntryKey key);
-  [[nodiscard]] RegistrarEntry* find_entry(const StreamName& name);
-  [[nodiscard]] const RegistrarEntry* find_entry(const StreamName& name) const;
+  [[nodiscard]] const EntryMap& get_entries() const { return entries_; }
+  /// The results of these four are valid until the next `advance_time`.
+  [[nodiscard]] RegistrarEntry* find_entry(EntryKey key) { return entries_.find_entry(key); }
+  [[nodiscard]] RegistrarEntry* find_entry(const StreamName& name) {
+    return entries_.find_entry(name);
+  }
+  [[nodiscard]] const RegistrarEntry* find_entry(const StreamName& name) const {
+    return entries_.find_entry(name);
+  }
   RegistrarEntry& find_or_add_entry(const StreamName& name);
 
   /// Takes effect on disk with the next commit.
@@ -114,6 +76,7 @@ class EntryTable {
 
  private:
   void load_entry(std::string_view stored_key, ByteSpan value);
+  void start_commit();
   void handle_commit(const Result<void>& result, std::optional<uint64_t> counter, TimePoint now);
 
   SessionContext& context_;
@@ -121,7 +84,8 @@ class EntryTable {
   std::string key_prefix_;
   std::string counter_key_;
   SyncCallback handle_sync_;
-  std::map<EntryKey, RegistrarEntry> entries_;
+  /// A lookup unpacks its entry.
+  mutable EntryMap entries_;
   absl::btree_set<EntryKey> changed_;
   absl::btree_set<EntryKey> committing_;
   uint64_t disk_counter_ = 0;

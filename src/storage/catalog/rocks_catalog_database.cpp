@@ -1,6 +1,5 @@
 #include "storage/catalog/rocks_catalog_database.h"
 
-#include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
@@ -19,9 +18,8 @@ using storage::TransactionRunner;
 constexpr size_t memtable_bytes = size_t{4} << 20;
 constexpr int max_memtable_count = 8;
 constexpr double memtable_filter_size_ratio = 0.02;
-/// Includes the indexes and filters of the files.
-constexpr size_t block_cache_bytes = size_t{64} << 20;
 constexpr size_t max_manifest_bytes = size_t{4} << 20;
+/// Each open file keeps its index and its filter in memory.
 constexpr int max_open_file_count = 64;
 constexpr double filter_bits_per_key = 10;
 /// Between attempts to open a database that is not writable.
@@ -46,6 +44,7 @@ rocksdb::Options create_database_options() {
   options.memtable_prefix_bloom_size_ratio = memtable_filter_size_ratio;
   options.max_manifest_file_size = max_manifest_bytes;
   options.max_open_files = max_open_file_count;
+  options.table_cache_numshardbits = 0;
   options.max_file_opening_threads = 1;
   options.allow_fallocate = false;
   options.level_compaction_dynamic_level_bytes = true;
@@ -54,8 +53,8 @@ rocksdb::Options create_database_options() {
   // The default silently drops the synced records after a damaged one.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
   rocksdb::BlockBasedTableOptions table;
-  table.block_cache = rocksdb::NewLRUCache(block_cache_bytes, /*num_shard_bits=*/0);
-  table.cache_index_and_filter_blocks = true;
+  // The blocks are not compressed, so it would only duplicate the kernel's page cache.
+  table.no_block_cache = true;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   return options;
@@ -85,7 +84,7 @@ class RocksStore final : public storage::SortedStore {
       return;
     }
     reopen_time_ = now + reopen_interval;
-    // On a failed disk the open database still has its buffers and its cache. A deleted one is
+    // On a failed disk the open database still has its buffers. A deleted one is
     // damaged, and must not come back empty unnoticed.
     if (std::string content; is_empty_ || check_status(rocksdb::ReadFileToString(
                                               options_.env, directory_ / "CURRENT", &content))) {
@@ -114,8 +113,6 @@ class RocksStore final : public storage::SortedStore {
     const rocksdb::Slice upper_bound(end);
     rocksdb::ReadOptions options;
     options.iterate_upper_bound = &upper_bound;
-    // Periodic scans would fill the cache with the blocks of files that compaction then deletes.
-    options.fill_cache = false;
     const std::unique_ptr<rocksdb::Iterator> entry(get_database().NewIterator(options));
     entry->Seek(first);
     while (entry->Valid() && visitor(entry->key().ToStringView(), from_slice(entry->value()))) {

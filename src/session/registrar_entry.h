@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+
+#include "session/entry_key.h"
+#include "session/moderation.h"
+
+namespace zephyr {
+
+/// While `void_generation` is that of the cell, a name's tickets from `first_generation` on are
+/// valid nevertheless; see `SurvivorSurvey`.
+struct TicketExemption {
+  uint64_t void_generation = 0;
+  uint64_t first_generation = 0;
+
+  auto operator<=>(const TicketExemption&) const = default;
+};
+
+/// What a registrar remembers of one stream name. The stored values only rise.
+struct RegistrarEntry {
+  StreamName name;
+  StreamRecord record;
+  /// The highest generation promised to a ticket request.
+  uint64_t reserved_generation = 0;
+  TicketExemption exemption;
+  Ban ban;
+  /// Of the broadcast of `record`, in seconds since 1970; 0 if unknown.
+  uint64_t start_time_s = 0;
+  /// No ticket exceeds it with this registrar's answer. Not stored, so `reserved_generation` at
+  /// first.
+  uint64_t ticket_generation = reserved_generation;
+  /// The start nonce of the last ticket request; detects its retransmission. Not stored.
+  uint64_t last_start_nonce = 0;
+  /// Not stored.
+  TimePoint last_request_time = TimePoint::min();
+  /// The `last_request_time` before the last start's ticket request. Not stored.
+  TimePoint contention_time = TimePoint::min();
+  /// The last epoch other than a stop that `record` had until `epoch_change_time`. Not stored.
+  Epoch previous_epoch;
+  TimePoint epoch_change_time = TimePoint::min();
+  bool is_previous_epoch_stopped = false;
+  /// The last recovery has shown that no later entry of the name was deleted. Not stored.
+  bool is_confirmed = false;
+  /// Set by the `EntryTable`.
+  EntryKey key;
+
+  [[nodiscard]] uint64_t get_generation() const {
+    return std::max(reserved_generation, record.epoch.generation);
+  }
+};
+
+/// Every field of a `RegistrarEntry` but its key, in about a third of the memory.
+class PackedEntry {
+ public:
+  PackedEntry() = default;
+  explicit PackedEntry(const RegistrarEntry& entry);
+
+  /// Not for a default-constructed object.
+  [[nodiscard]] RegistrarEntry unpack_entry(EntryKey key) const;
+
+ private:
+  /// Starts with its size. A `Bytes` would add 16 bytes to every name.
+  std::unique_ptr<uint8_t[]> bytes_;
+};
+
+}  // namespace zephyr
