@@ -15,6 +15,10 @@ constexpr double low_messages_per_second = 750;
 constexpr double max_inline_utilization = 0.85;
 /// Does not apply to an excess of `max_inline_utilization`.
 constexpr Duration switch_delay = 500ms;
+/// Worker threads that wait for this share of their utilization have found no free core.
+constexpr double contended_wait_share = 1.0 / 3;
+/// Only running worker threads can measure that, so an inline node repeats it at this interval.
+constexpr Duration contention_lifetime = 10s;
 
 }  // namespace
 
@@ -26,9 +30,17 @@ void InlineController::record_usage(const Usage& usage, TimePoint now) {
   }
   const double elapsed_s = to_seconds(now - std::exchange(sample_time_, now));
   const Usage previous = std::exchange(sample_usage_, usage);
-  const double utilization =
-      to_seconds(usage.control_busy_time - previous.control_busy_time) / elapsed_s +
-      (is_inline_ ? 0 : usage.worker_utilization) - usage.cpu_wait_ratio;
+  double utilization = to_seconds(usage.control_busy_time - previous.control_busy_time) / elapsed_s;
+  double wait_ratio = usage.control_wait_ratio;
+  if (!is_inline_) {
+    utilization += usage.worker_utilization;
+    wait_ratio += usage.worker_wait_ratio;
+    const bool is_contended =
+        usage.worker_wait_ratio > contended_wait_share * usage.worker_utilization;
+    contention_end_ = is_contended ? now + contention_lifetime : now;
+  }
+  // Without a free core, more threads would only add to the waits.
+  utilization -= now < contention_end_ ? wait_ratio : 0;
   const double messages_per_second =
       static_cast<double>(usage.message_count - previous.message_count) / elapsed_s;
 

@@ -18,9 +18,9 @@ class InlineController {
     uint64_t message_count = 0;
     /// The sum of the workers' recent utilizations, in cores.
     double worker_utilization = 0;
-    /// The part of those times in which the threads recently waited for a CPU, in cores. More
-    /// threads would only add to it.
-    double cpu_wait_ratio = 0;
+    /// The parts of those times in which the threads recently waited for a CPU, in cores.
+    double control_wait_ratio = 0;
+    double worker_wait_ratio = 0;
     /// The backbone alone needs more than the control thread.
     bool has_shard_threads = false;
   };
@@ -37,6 +37,8 @@ class InlineController {
   TimePoint sample_time_;
   Usage sample_usage_;
   HoldTimer switch_timer_;
+  /// Until then, the worker threads are assumed to find no free core.
+  TimePoint contention_end_ = TimePoint::min();
 };
 
 }  // namespace zephyr

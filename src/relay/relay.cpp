@@ -213,7 +213,8 @@ void Relay::select_worker_threads() {
   inline_controller_.record_usage({.control_busy_time = shards_.get_control_loop().get_busy_time(),
                                    .message_count = edge_.get_message_count(),
                                    .worker_utilization = worker_utilization_,
-                                   .cpu_wait_ratio = cpu_wait_ratio_,
+                                   .control_wait_ratio = control_wait_ratio_,
+                                   .worker_wait_ratio = worker_wait_ratio_,
                                    .has_shard_threads = shards_.has_shard_threads()},
                                   clock_.get_time());
   edge_.set_inline(inline_controller_.is_inline());
@@ -255,8 +256,8 @@ void Relay::update_status(TimePoint now) {
       core_.get_backbone().get_router().get_routes().get_max_link_load_bps());
   const bool is_draining = stop_sequence_.get_phase() != StopPhase::running;
   worker_utilization_ = edge_.get_utilization() * static_cast<double>(edge_.get_worker_count());
-  cpu_wait_ratio_ = shards_.get_control_loop().get_monitor().get_load().cpu_wait_ratio +
-                    (inline_controller_.is_inline() ? 0 : edge_.sum_cpu_wait_ratios());
+  control_wait_ratio_ = shards_.get_control_loop().get_monitor().get_load().cpu_wait_ratio;
+  worker_wait_ratio_ = edge_.sum_cpu_wait_ratios();
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
   edge_.set_core_saturated(core_.get_backbone().get_overload().is_saturated());
   const SiteSpec& site =

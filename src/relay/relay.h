@@ -116,7 +116,8 @@ class Relay final : CoreEventSink, ConfigurationHost {
   InlineController inline_controller_;
   /// See `InlineController::Usage`; renewed with the status.
   double worker_utilization_ = 0;
-  double cpu_wait_ratio_ = 0;
+  double control_wait_ratio_ = 0;
+  double worker_wait_ratio_ = 0;
   TimePoint next_status_time_;
   /// Of the control thread's last sample that the core has.
   TimePoint load_sample_time_;

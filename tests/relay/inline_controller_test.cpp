@@ -11,6 +11,8 @@ class InlineControllerTest : public testing::Test {
     uint64_t messages_per_second = 5000;
     double control_utilization = 0.2;
     double worker_utilization = 0.2;
+    double control_wait_ratio = 0;
+    double worker_wait_ratio = 0;
     bool has_shard_threads = false;
   };
 
@@ -18,6 +20,8 @@ class InlineControllerTest : public testing::Test {
   bool apply_load(const Load& load, Duration duration) {
     constexpr Duration step = 10ms;
     usage_.worker_utilization = load.worker_utilization;
+    usage_.control_wait_ratio = load.control_wait_ratio;
+    usage_.worker_wait_ratio = load.worker_wait_ratio;
     usage_.has_shard_threads = load.has_shard_threads;
     for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
       now_ += step;
@@ -49,6 +53,27 @@ TEST_F(InlineControllerTest, CountsInlineWorkersOnceAndResumesThreadsAfterOneBus
   ASSERT_TRUE(apply_load({}, 1s));
   EXPECT_TRUE(apply_load({.control_utilization = 0.6, .worker_utilization = 0.4}, 2s));
   EXPECT_FALSE(apply_load({.control_utilization = 0.9}, 50ms));
+}
+
+TEST_F(InlineControllerTest, UsesThreadsWhileOnlyTheControlThreadWaitsForACore) {
+  ASSERT_TRUE(apply_load({}, 1s));
+  EXPECT_FALSE(apply_load({.control_utilization = 1, .control_wait_ratio = 0.6}, 50ms));
+  EXPECT_FALSE(apply_load(
+      {.control_utilization = 0.7, .worker_utilization = 0.3, .control_wait_ratio = 0.5}, 2s));
+}
+
+TEST_F(InlineControllerTest, StaysInlineWhileEveryThreadWaitsAndRepeatsTheMeasurement) {
+  const Load contended_threads{.control_utilization = 0.7,
+                               .worker_utilization = 0.7,
+                               .control_wait_ratio = 0.5,
+                               .worker_wait_ratio = 0.5};
+  const Load contended_inline{.control_utilization = 1, .control_wait_ratio = 0.6};
+  ASSERT_TRUE(apply_load(contended_threads, 700ms));
+  for (int second = 0; second < 9; ++second) {
+    ASSERT_TRUE(apply_load(contended_inline, 1s));
+  }
+  EXPECT_FALSE(apply_load(contended_inline, 1s));
+  EXPECT_TRUE(apply_load(contended_threads, 600ms));
 }
 
 TEST_F(InlineControllerTest, KeepsThreadsWhileShardsHaveThreads) {
