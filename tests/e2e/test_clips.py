@@ -85,6 +85,8 @@ def test_clip_plays_as_hls_and_as_one_file(relays, wait_until, clip, browser, tm
             assert status == 400 and b"query parameter" in body, query
         status, body = fetch_url(get_replay_url(relays, "f1", f"{name}?start=41"))
         assert status == 404 and b"from 41 s on" in body
+        status, body = fetch_url(get_replay_url(relays, "f1", f"{name}?generation=999"))
+        assert status == 404 and b"no recording of generation 999" in body
 
 
 def test_clip_of_a_running_broadcast_ends_once_it_is_recorded(relays, wait_until, clip):  # noqa

@@ -46,6 +46,13 @@ def test_packaged_program_runs_testbed_commands(installed_prefix):
     assert output.startswith("1 of 1 seeds passed")
 
 
+def test_packaged_topology_initializes_a_deployment(installed_prefix, tmp_path):
+    topology = installed_prefix / "share/zephyr/topology.toml"
+    command = [installed_prefix / "bin/zephyr", "init", tmp_path, "--topology", topology]
+    assert subprocess.run(command, capture_output=True, check=True).stderr == b""
+    assert len(list(tmp_path.glob("relay-*.toml"))) == 3
+
+
 def test_installation_configures_an_existing_directory(zephyr_binary, tmp_path):
     directory = tmp_path / "etc"
     (directory / "tls").mkdir(parents=True)

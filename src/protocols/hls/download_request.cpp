@@ -67,7 +67,8 @@ class DownloadRequest final : public HlsRequest {
                        name_.get_text(),
                        download_->is_empty() ? "" : "; download the others with partial=1")}));
     } else if (download_->is_empty()) {
-      send_response(make_error_response(HttpStatus::not_found, describe_absence(selection_.clip)));
+      send_response(make_error_response(HttpStatus::not_found,
+                                        describe_absence(selection_.generation, selection_.clip)));
     } else {
       // The download may outlast the token.
       if (!find_grant_generations()) {

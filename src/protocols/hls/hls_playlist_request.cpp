@@ -148,7 +148,7 @@ class PlaylistRequest final : public HlsRequest {
       send_uncached(make_error_response(
           is_lost ? HttpStatus::gone : HttpStatus::not_found,
           is_lost ? Error{fmt::format("the recording of stream {} has been lost", name_.get_text())}
-                  : describe_absence({})));
+                  : describe_absence(selection_.generation)));
     } else if (!player_.seeks_in_mp4 && !format_ && !std::exchange(has_probed_audio_, true) &&
                select_probed_segments(listing.timeline)) {
       probe_next_segment();

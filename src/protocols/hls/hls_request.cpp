@@ -80,9 +80,11 @@ Error HlsRequest::describe_unreadable_cursor() const {
       name_.get_text())};
 }
 
-Error HlsRequest::describe_absence(const ClipRange& clip) const {
+Error HlsRequest::describe_absence(std::optional<uint64_t> generation,
+                                   const ClipRange& clip) const {
   return {
-      fmt::format("stream {} has no recording{}", name_.get_text(),
+      fmt::format("stream {} has no recording{}{}", name_.get_text(),
+                  generation ? fmt::format(" of generation {}", *generation) : "",
                   clip.start == 0s ? "" : fmt::format(" from {} s on", to_seconds(clip.start)))};
 }
 

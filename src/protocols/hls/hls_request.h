@@ -47,8 +47,9 @@ class HlsRequest {
                                                         const GenerationRange& generations,
                                                         bool is_reloaded = false) const;
   [[nodiscard]] Error describe_unreadable_cursor() const;
-  /// For a recording that has no entry in `clip`.
-  [[nodiscard]] Error describe_absence(const ClipRange& clip) const;
+  /// For a recording that has no entry of `generation` in `clip`.
+  [[nodiscard]] Error describe_absence(std::optional<uint64_t> generation,
+                                       const ClipRange& clip = {}) const;
 
   void fetch_segment(const SegmentId& id, bool accepts_incomplete,
                      std::function<void(Result<SharedBytes>)> callback);
