@@ -100,6 +100,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Choosing the frames that a downlink can deliver](frame-selection.md)
 - [One group of pictures for joins and repairs](group-of-pictures.md)
 - [The tail of the join time](join-time.md)
+- [Catching up after a gap](catch-up.md)
 - [An RTMP publisher's backlog after a pause](publisher-backlog.md)
 - [One owner for a session's timestamps](publisher-timeline.md)
 - [Starting at a recovery point](recovery-points.md)

@@ -106,9 +106,9 @@ class JoinSimulation final : SimulationListener {
          ++index) {
       sources.push_back(&sources_[publishers.first_stream + index]);
     }
-    phone.open_view(sources, {.uses_fast_start = group.uses_fast_start,
-                              .accepts_decode_only_frames = true,
-                              .prefetch = prefetch});
+    phone.open_view(
+        sources,
+        {.uses_fast_start = group.uses_fast_start, .uses_catch_up = true, .prefetch = prefetch});
   }
 
   /// Schedules the next view as the testbed's viewers do.

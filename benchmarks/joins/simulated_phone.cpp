@@ -18,7 +18,8 @@ SimulatedPhone::SimulatedPhone(Simulation& simulation, SimulatedEdge& edge,
       round_trip_(from_milliseconds(profile.conditions.round_trip_ms)),
       connection_time_(simulation.get_time() + round_trip_),
       model_(profile, seed, edge.get_time()),
-      edge_session_(round_trip_, receiver_limits, create_gap_notice),
+      edge_session_(round_trip_, receiver_limits,
+                    std::bind_front(&SimulatedPhone::handle_drop, this)),
       client_session_(round_trip_, receiver_limits, nullptr) {}
 
 void SimulatedPhone::open_view(std::span<const SimulatedSource* const> sources,
@@ -60,7 +61,8 @@ void SimulatedPhone::subscribe_view(const View& view) {
   const ChannelId channel{++channel_count_};
   views_.emplace(channel, view);
   send_request([this, channel, view] {
-    NativeViewerChannel& encoder = channels_.try_emplace(channel, carrier_, channel).first->second;
+    NativeViewerChannel& encoder =
+        channels_.try_emplace(channel, carrier_, channel, view.options.uses_catch_up).first->second;
     subscription_count = channels_.size();
     encoder.subscription =
         std::make_unique<Subscription>(edge_.get_streams().open_stream(view.source->get_name()),
@@ -87,6 +89,15 @@ void SimulatedPhone::flush_output(TimePoint now) {
   collect_output(output, SIZE_MAX, estimate_downlink(sender, now), now);
   carrier_.queue_output(output, sender, now);
   send_packets();
+}
+
+Bytes SimulatedPhone::handle_drop(const last_mile::OutgoingMessage& message) {
+  const DroppedFrame frame(message);
+  if (const auto entry = channels_.find(frame.channel);
+      entry != channels_.end() && !frame.is_disposable) {
+    entry->second.subscription->record_dropped_frame(frame.position);
+  }
+  return frame.create_gap_notice();
 }
 
 void SimulatedPhone::advance_time() {
@@ -137,37 +148,47 @@ void SimulatedPhone::handle_message(ByteSpan bytes) {
     return;
   }
   const Frame frame = get_value_or_throw(parse_delivered_frame(SharedBytes(nullptr, message.body)));
-  if (message.type == NativeMessageType::frame && view.start_time != never) {
-    handle_frame(view, frame);
-  } else if (frame.media.is_keyframe) {
-    view.is_decodable = true;
+  // A viewer without a picture can return to an earlier keyframe.
+  const bool is_decodable =
+      view.decoder.accepts_frame(frame) || (frame.media.is_keyframe && !view.has_picture);
+  if (is_decodable) {
+    view.decoder.add_frame(frame);
     view.is_prefetch_interrupted = false;
+  }
+  if (message.type == NativeMessageType::frame && view.start_time != never) {
+    handle_frame(view, frame, is_decodable);
   }
 }
 
 void SimulatedPhone::handle_gap(View& view, const proto::native::GapReport& gap) {
   view.is_prefetch_interrupted = view.start_time == never;
-  for (uint64_t sequence = gap.first(); sequence <= gap.last(); ++sequence) {
+  view.decoder.add_gap({.epoch = from_proto(gap.epoch()),
+                        .first = {gap.first()},
+                        .last = {gap.last()},
+                        .is_disposable = gap.is_disposable()});
+  // The notice of a dropped decode-only frame repeats an earlier gap.
+  const uint64_t first = std::max(gap.first(), view.gap_end);
+  view.gap_end = std::max(view.gap_end, gap.last() + 1);
+  for (uint64_t sequence = first; sequence <= gap.last(); ++sequence) {
     if (view.source->get_track({sequence}) == Track::video) {
-      view.is_decodable = false;
       figures_.expected_count += view.has_picture ? 1 : 0;
     }
   }
 }
 
-void SimulatedPhone::handle_frame(View& view, const Frame& frame) {
+void SimulatedPhone::handle_frame(View& view, const Frame& frame, bool is_decodable) {
   if (frame.media.track != Track::video) {
     return;
   }
   // A client knows the edge's clock only to half the round trip, and assumes the worst.
   const bool is_on_time =
       edge_.get_time() + round_trip_ / 2 - frame.ingest_time <= DownlinkBudget::max_arrival_age;
-  view.is_decodable = is_on_time && (view.is_decodable || frame.media.is_keyframe);
-  if (view.is_decodable && !std::exchange(view.has_picture, true)) {
+  const bool is_presented = is_on_time && is_decodable;
+  if (is_presented && !std::exchange(view.has_picture, true)) {
     record_join(view);
   }
   figures_.expected_count += view.has_picture ? 1 : 0;
-  figures_.decodable_counts.at(frame.media.rendition) += view.is_decodable ? 1 : 0;
+  figures_.decodable_counts.at(frame.media.rendition) += is_presented ? 1 : 0;
 }
 
 void SimulatedPhone::record_join(const View& view) {

@@ -47,7 +47,8 @@ class SimulatedPhone final : public WriteTarget {
     /// The broadcast began after the view, which therefore has no join time.
     bool is_early = false;
     bool has_picture = false;
-    bool is_decodable = false;
+    DecoderPosition decoder;
+    uint64_t gap_end = 0;
     bool is_prefetch_interrupted = false;
   };
 
@@ -58,7 +59,8 @@ class SimulatedPhone final : public WriteTarget {
   void send_request(std::function<void()> request);
   void handle_message(ByteSpan bytes);
   void handle_gap(View& view, const proto::native::GapReport& gap);
-  void handle_frame(View& view, const Frame& frame);
+  void handle_frame(View& view, const Frame& frame, bool is_decodable);
+  Bytes handle_drop(const last_mile::OutgoingMessage& message);
   void record_join(const View& view);
   void send_packets();
 

@@ -19,6 +19,8 @@ void FrameSequencer::add_frame(const ReceivedFrame& received, GapReason skip_rea
     // The previous edge has reported this frame as lost, but the decoder needs it.
     if (position_ == decode_only_end_ && frame.media.track == Track::video) {
       add_decode_only_frame(frame, now);
+    } else {
+      add_catch_up_frame(frame, now);
     }
     return;
   }
@@ -32,10 +34,15 @@ void FrameSequencer::add_frame(const ReceivedFrame& received, GapReason skip_rea
   if (now > received.expiry_time || media.is_placeholder()) {
     report_gap_before(frame.sequence + 1, GapReason::expired, now,
                       !media.is_keyframe && (media.is_disposable || media.track == Track::audio));
+    add_catch_up_frame(frame, now);
     return;
   }
   rendition_ = media.is_keyframe ? media.rendition : rendition_;
-  is_decodable_ = is_decodable_ || frame.media.is_keyframe || position_ == decode_only_end_;
+  is_decodable_ = is_decodable_ || position_ == decode_only_end_ || media.is_keyframe ||
+                  decoder_.accepts_frame(frame);
+  if (is_decodable_) {
+    decoder_.add_frame(frame);
+  }
   position_->sequence = frame.sequence + 1;
   if (frame.media.is_keyframe || frame.media.track == Track::video) {
     lacks_first_keyframe_ = false;
@@ -71,7 +78,32 @@ void FrameSequencer::add_decode_only_frame(const Frame& frame, TimePoint now) {
   }
   decode_only_end_ = position_.value_or(Position{frame.epoch, frame.sequence + 1});
   rendition_ = frame.media.rendition;
+  if (position_) {
+    // These frames omit the audio, so only the live frame after them has a known position.
+    decoder_ = {};
+  } else {
+    decoder_.add_frame(frame);
+  }
   listener_.handle_decode_only_frame(frame, now);
+}
+
+void FrameSequencer::add_catch_up_frame(const Frame& frame, TimePoint now) {
+  if (!needs_catch_up_frame(frame)) {
+    return;
+  }
+  enter_epoch(frame.epoch);
+  report_gap_before(frame.sequence + 1, GapReason::failover, now);
+  decode_only_end_.reset();
+  decoder_.add_frame(frame);
+  rendition_ = frame.media.is_keyframe ? frame.media.rendition : rendition_;
+  is_decodable_ = frame.sequence + 1 == position_->sequence;
+  if (frame.media.track == Track::video && !frame.media.is_placeholder()) {
+    listener_.handle_decode_only_frame(frame, now);
+  }
+}
+
+bool FrameSequencer::needs_catch_up_frame(const Frame& frame) const {
+  return uses_catch_up_ && frame.epoch >= position_->epoch && decoder_.accepts_frame(frame);
 }
 
 bool FrameSequencer::needs_decode_only_frame(const Frame& frame) const {
@@ -112,7 +144,9 @@ void FrameSequencer::report_gap_before(FrameSequence end, GapReason reason, Time
   if (position_->sequence < end) {
     const FrameSequence first = std::exchange(position_->sequence, end);
     is_decodable_ = is_decodable_ && is_disposable;
-    listener_.handle_gap({stream_, position_->epoch, first, end - 1, reason, is_disposable}, now);
+    const Gap gap{stream_, position_->epoch, first, end - 1, reason, is_disposable};
+    decoder_.add_gap(gap);
+    listener_.handle_gap(gap, now);
   }
 }
 

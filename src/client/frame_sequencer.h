@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/decoder_position.h"
 #include "client/flow_reporter.h"
 
 namespace zephyr {
@@ -25,8 +26,8 @@ class FrameSequencer {
     auto operator<=>(const Position&) const = default;
   };
 
-  FrameSequencer(StreamId stream, ViewerListener& listener, FlowReporter& flow)
-      : stream_(stream), listener_(listener), flow_(flow) {}
+  FrameSequencer(StreamId stream, ViewerListener& listener, FlowReporter& flow, bool uses_catch_up)
+      : stream_(stream), listener_(listener), flow_(flow), uses_catch_up_(uses_catch_up) {}
 
   /// Call it for each subscription at an edge.
   void record_subscription(TimePoint now);
@@ -42,11 +43,20 @@ class FrameSequencer {
   void add_unknown_gap(const Epoch& epoch, GapReason reason, TimePoint now);
   /// Ignored unless `needs_decode_only_frame(frame)`.
   void add_decode_only_frame(const Frame& frame, TimePoint now);
+  /// Ignored unless `needs_catch_up_frame(frame)`. Requires a position.
+  void add_catch_up_frame(const Frame& frame, TimePoint now);
   /// Call it on leaving an edge, whose decode-only frames may be incomplete.
   void cancel_decode_only_frames() { decode_only_end_.reset(); }
 
   /// True if `frame` starts or continues the decode-only frames before a session's video.
   [[nodiscard]] bool needs_decode_only_frame(const Frame& frame) const;
+  /// True if the viewer uses the catch-up, and `frame` is the first that its decoder lacks or a
+  /// later keyframe.
+  [[nodiscard]] bool needs_catch_up_frame(const Frame& frame) const;
+  /// The first frame of the current session that the decoder lacks; empty if it needs a keyframe.
+  [[nodiscard]] std::optional<FrameSequence> find_decoder_sequence() const {
+    return position_ ? decoder_.find_next_sequence(position_->epoch, rendition_) : std::nullopt;
+  }
   /// True if `add_frame` would report a gap before `frame`.
   [[nodiscard]] bool would_skip_frames(const Frame& frame) const;
   /// Empty before the first frame or gap.
@@ -68,7 +78,9 @@ class FrameSequencer {
   StreamId stream_;
   ViewerListener& listener_;
   FlowReporter& flow_;
+  bool uses_catch_up_;
   std::optional<Position> position_;
+  DecoderPosition decoder_;
   /// `position_` at the latest `UnknownGap`, which another edge may repeat.
   std::optional<Position> unknown_gap_position_;
   /// The frame that the decode-only frames so far make decodable.

@@ -47,6 +47,8 @@ struct Viewer::Source final : ChannelListener {
     frame->ingest_time = clock.estimate_local_time(frame->ingest_time);
     if (message.type == NativeMessageType::decode_only_frame) {
       viewer.handle_decode_only_frame(*this, *frame, now);
+    } else if (message.type == NativeMessageType::catch_up_frame) {
+      viewer.handle_catch_up_frame(*this, *frame, now);
     } else {
       viewer.handle_frame(*this, {std::move(*frame), expiry_time}, now);
     }
@@ -93,7 +95,7 @@ Viewer::Viewer(Client& client, StreamName name, EdgeList edges, ViewerListener& 
       config_(std::move(config)),
       selector_(client, std::move(edges), std::bind_front(&Viewer::subscribe_at_edge, this)),
       flow_(client, listener),
-      sequencer_(name_.get_id(), listener, flow_),
+      sequencer_(name_.get_id(), listener, flow_, config_.uses_catch_up),
       handover_timer_(client, std::bind_front(&Viewer::complete_handover, this)) {}
 
 Viewer::~Viewer() = default;
@@ -139,12 +141,17 @@ void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
   subscribe.set_grant(grant_);
   subscribe.set_prefers_low_delay(config_.prefers_low_delay);
   subscribe.set_accepts_decode_only_frames(listener_.accepts_decode_only_frames());
+  subscribe.set_uses_catch_up(config_.uses_catch_up);
   subscribe.set_is_adaptive(config_.is_adaptive);
   sequencer_.record_subscription(now);
   if (const auto& position = sequencer_.get_position()) {
     to_proto(position->epoch, subscribe.mutable_resume_epoch());
     subscribe.set_resume_sequence((position->sequence - 1).value);
     subscribe.set_resume_rendition(sequencer_.get_rendition());
+    if (const auto sequence = sequencer_.find_decoder_sequence();
+        sequence && config_.uses_catch_up) {
+      subscribe.set_resume_decoder_sequence(sequence->value);
+    }
     subscribe.set_lacks_first_keyframe(subscribe.accepts_decode_only_frames() &&
                                        sequencer_.lacks_first_keyframe());
   } else {
@@ -233,7 +240,9 @@ void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now)
   if (!draining_source_) {
     selector_.record_success();
     sequencer_.add_frame(received, is_first_frame ? GapReason::failover : GapReason::expired, now);
-    if (!sequencer_.is_decodable()) {
+    // The audio continues during a catch-up.
+    if (!sequencer_.is_decodable() &&
+        (!config_.uses_catch_up || received.frame.media.track == Track::video)) {
       request_keyframe(now);
     }
     return;
@@ -259,6 +268,26 @@ void Viewer::handle_decode_only_frame(const Source& source, const Frame& frame, 
     complete_handover(now);
     sequencer_.add_decode_only_frame(frame, now);
   }
+}
+
+void Viewer::handle_catch_up_frame(const Source& source, const Frame& frame, TimePoint now) {
+  if (!sequencer_.get_position()) {
+    handle_decode_only_frame(source, frame, now);
+    return;
+  }
+  if (!sequencer_.needs_catch_up_frame(frame)) {
+    return;
+  }
+  if (draining_source_ &&
+      FrameSequencer::Position{frame.epoch, frame.sequence} >= sequencer_.get_position()) {
+    // The other edge may still deliver this frame in time, unless it is the silent one.
+    if (&source != source_.get() ||
+        (!draining_source_->is_suspected && draining_source_->is_delivering(now))) {
+      return;
+    }
+    complete_handover(now);
+  }
+  sequencer_.add_catch_up_frame(frame, now);
 }
 
 void Viewer::advance_handover(TimePoint now) {

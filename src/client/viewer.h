@@ -18,6 +18,10 @@ struct ViewerConfig {
   /// The first picture does not wait for a keyframe. Off by default because the application must
   /// implement `handle_decode_only_frame`; turn it on if it does. See journal/group-of-pictures.md.
   bool uses_fast_start = false;
+  /// After a gap the picture resumes without a keyframe: the missed frames follow in
+  /// `handle_decode_only_frame`. Off by default because the decoder must then keep its state at a
+  /// gap, and get no undecodable frame; turn it on if so. See journal/catch-up.md.
+  bool uses_catch_up = false;
   /// On a slow downlink the edge may switch to a lower rendition, whose keyframe brings another
   /// codec configuration, and may omit disposable frames. Turn it off to record the top rendition.
   bool is_adaptive = true;
@@ -45,6 +49,7 @@ class Viewer {
   void handle_gap(const proto::native::GapReport& gap, TimePoint now);
   void handle_frame(Source& source, ReceivedFrame received, TimePoint now);
   void handle_decode_only_frame(const Source& source, const Frame& frame, TimePoint now);
+  void handle_catch_up_frame(const Source& source, const Frame& frame, TimePoint now);
   void handle_source_failure(Source& source, const Error& error, TimePoint now,
                              bool is_refusal = false);
   /// Subscribes at the next edge too, while the current one is silent.

@@ -13,7 +13,7 @@ class ViewerListener {
   /// Frames and gaps come in `(epoch, sequence)` order, each sequence of an epoch exactly once.
   /// `frame.ingest_time` is on the local clock. The payload is valid only during the call.
   /// `is_decodable` is false from a gap that is not disposable, or a new epoch, until the next
-  /// keyframe, which may be a decode-only frame.
+  /// keyframe, which may be a decode-only frame, or the end of a catch-up.
   virtual void handle_frame(const Frame& frame, bool is_decodable, TimePoint now) = 0;
   virtual void handle_gap(const Gap& gap, TimePoint now) = 0;
 
@@ -29,7 +29,8 @@ class ViewerListener {
   [[nodiscard]] virtual bool accepts_decode_only_frames() const { return false; }
   /// Only with `accepts_decode_only_frames` or fast start: the frames since the latest keyframe,
   /// before a session's first video frame. They may be past their deadline and part of a reported
-  /// gap, so decode them but never present them.
+  /// gap, so decode them but never present them. With `ViewerConfig::uses_catch_up`, also the video
+  /// from a gap up to the next decodable frame.
   virtual void handle_decode_only_frame(const Frame& /*frame*/, TimePoint /*now*/) {}
 
   virtual void handle_stream_state(const Epoch& /*epoch*/, StreamState /*state*/) {}

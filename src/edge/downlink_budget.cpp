@@ -119,12 +119,17 @@ bool DownlinkBudget::can_catch_up(size_t byte_count, const StreamRate& rate) con
          compute_spare_rate(rate) * to_seconds(available_time) + rate.keyframe_bytes;
 }
 
+bool DownlinkBudget::leaves_repair_time(const Frame& frame) const {
+  // A transport with deadlines sends parity where a second retransmission would be late.
+  const int round_trip_count = estimate_.drops_late_frames ? 1 : 2;
+  return now_ - frame.ingest_time <= max_start_age &&
+         compute_slack(frame) >= min_margin + round_trip_count * estimate_.min_round_trip;
+}
+
 bool DownlinkBudget::can_end_burst_with(const Frame& frame) const {
-  if (now_ - frame.ingest_time > max_start_age) {
-    return false;
-  }
-  return compute_slack(frame) >= min_margin + 2 * estimate_.min_round_trip ||
-         (compute_queue_delay() == Duration::zero() && compute_slack(frame) >= min_margin);
+  return leaves_repair_time(frame) ||
+         (now_ - frame.ingest_time <= max_start_age && compute_queue_delay() == Duration::zero() &&
+          compute_slack(frame) >= min_margin);
 }
 
 bool DownlinkBudget::can_deliver_keyframe(const StreamRate& rate) const {

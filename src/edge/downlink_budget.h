@@ -102,8 +102,9 @@ class DownlinkBudget {
   /// False if the downlink is known to need until the next keyframe of `rate`, or longer, for
   /// `byte_count` bytes beside that stream and the competing load.
   [[nodiscard]] bool can_catch_up(size_t byte_count, const StreamRate& rate) const;
-  /// True if `frame` arrives in time although losses among the queued bytes precede it, or if a
-  /// later frame would have no better chance.
+  /// True if `frame` arrives in time although losses among the queued bytes precede it.
+  [[nodiscard]] bool leaves_repair_time(const Frame& frame) const;
+  /// Also true if `frame` is expected in time, and a later frame would have no better chance.
   [[nodiscard]] bool can_end_burst_with(const Frame& frame) const;
   /// True if a keyframe of `rate` would be admitted on an idle path.
   [[nodiscard]] bool can_deliver_keyframe(const StreamRate& rate) const;

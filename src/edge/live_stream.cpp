@@ -50,7 +50,7 @@ void LiveStream::append_frame(FramePtr frame, TimePoint now) {
   if (newest_position_ >= FramePosition{frame->epoch, frame->sequence}) {
     return;
   }
-  if (frame->media.is_keyframe && !has_fast_start_request_) {
+  if (frame->media.is_keyframe && !keeps_groups_) {
     group_of_pictures_.reset();
   }
   if (group_of_pictures_) {
@@ -206,15 +206,28 @@ std::optional<uint64_t> LiveStream::find_start_index(TimePoint now) const {
   return std::nullopt;
 }
 
-std::span<const FramePtr> LiveStream::request_fast_start(TimePoint now) {
-  has_fast_start_request_ = true;
+void LiveStream::keep_groups() {
+  keeps_groups_ = true;
   if (!group_of_pictures_) {
     group_of_pictures_.emplace();
   }
-  if (group_of_pictures_->get_frames().empty()) {
+}
+
+std::span<const FramePtr> LiveStream::request_fast_start(TimePoint now) {
+  keep_groups();
+  if (get_group().empty()) {
     fetch_reference_frames(/*is_urgent=*/false, now);
   }
-  return group_of_pictures_->get_frames();
+  return get_group();
+}
+
+void LiveStream::request_recovery_group(TimePoint now) {
+  if (now >= next_recovery_fetch_time_) {
+    next_recovery_fetch_time_ = now + keyframe_request_interval;
+    if (table_.try_charge_recovery_request(1.0 / viewer_count_, now)) {
+      fetch_reference_frames(/*is_urgent=*/false, now);
+    }
+  }
 }
 
 std::span<const FramePtr> LiveStream::request_reference_frames(const Frame& frame, TimePoint now) {

@@ -54,7 +54,14 @@ class LiveStream {
   /// If one is missing, they return none and ask the core for them.
   std::span<const FramePtr> request_fast_start(TimePoint now);
   std::span<const FramePtr> request_reference_frames(const Frame& frame, TimePoint now);
-  /// Of the result of `request_fast_start`.
+  /// From the next keyframe on, `get_group` needs no reply of the core.
+  void keep_groups();
+  /// The frames from the latest keyframe through the newest one; none if one is missing.
+  [[nodiscard]] std::span<const FramePtr> get_group() const {
+    return group_of_pictures_ ? group_of_pictures_->get_frames() : std::span<const FramePtr>();
+  }
+  /// Asks the core for them, within the budget of `request_recovery_keyframe`.
+  void request_recovery_group(TimePoint now);
   [[nodiscard]] size_t get_group_bytes() const {
     return group_of_pictures_ ? group_of_pictures_->get_payload_bytes() : 0;
   }
@@ -121,9 +128,10 @@ class LiveStream {
   uint32_t reported_viewer_count_ = 0;
   bool has_resumed_viewer_ = false;
   bool is_report_pending_ = false;
-  bool has_fast_start_request_ = false;
+  bool keeps_groups_ = false;
   TimePoint next_keyframe_request_time_ = TimePoint::min();
   TimePoint next_fetch_time_ = TimePoint::min();
+  TimePoint next_recovery_fetch_time_ = TimePoint::min();
 
   StreamStateChanged state_;
   uint64_t state_version_ = 0;
@@ -134,7 +142,7 @@ class LiveStream {
   StreamFrameBuilder frame_builder_;
   StreamRateMeter rate_meter_;
   /// Refers to the frames of the node's `ReferenceFrameCache`, so that a join needs no reply of the
-  /// core. Kept from the first fast start on, or else from a fetch until the next keyframe.
+  /// core. Kept from `keep_groups` on, or else from a fetch until the next keyframe.
   std::optional<GroupOfPictures> group_of_pictures_;
 };
 

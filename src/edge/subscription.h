@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/prefetch_mode.h"
-#include "edge/fast_start.h"
+#include "edge/catch_up.h"
 #include "edge/flow_monitor.h"
 #include "edge/output_batch.h"
 #include "edge/stream_frame.h"
@@ -48,11 +48,17 @@ struct SubscriptionOptions {
   RenditionIndex resume_rendition = 0;
   /// Exempts the viewer from write coalescing, as for a co-host feed.
   bool prefers_low_delay = false;
-  /// See `FastStart`.
+  /// See `CatchUp::write_fast_start`.
   bool uses_fast_start = false;
   /// If the viewer loses a later session's first keyframe, that session's first video frame is
   /// preceded by the video since the keyframe, as decode-only frames.
   bool accepts_decode_only_frames = false;
+  /// After any gap, the frames that the decoder lacks follow as decode-only frames; see `CatchUp`.
+  /// Implies `accepts_decode_only_frames`.
+  bool uses_catch_up = false;
+  /// With `resume_after` and `uses_catch_up`: the first frame that the decoder lacks, unless that
+  /// needs a keyframe.
+  std::optional<FrameSequence> resume_decoder_sequence;
   /// The viewer follows a change of the rendition, and decodes on after a disposable gap.
   bool is_adaptive = true;
   /// Until `try_end_prefetch`. Implies `uses_fast_start`; ignored with `resume_after`.
@@ -64,8 +70,8 @@ struct SubscriptionOptions {
 /// One viewer of one stream: a cursor into the stream's recent frames, which all viewers share.
 /// Delivery starts at a keyframe, and so does each later publisher session's video. From its first
 /// frame on, the viewer gets every sequence number as a frame or in a gap. Video that the downlink
-/// cannot deliver in time is withheld until a keyframe that it can; audio continues. Destruction
-/// unsubscribes.
+/// cannot deliver in time is withheld until a keyframe that it can, or until a `CatchUp`; audio
+/// continues. Destruction unsubscribes.
 class Subscription : public boost::intrusive::list_base_hook<
                          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
@@ -79,6 +85,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// Asks the publisher for a keyframe; coalesced and rate-limited. Ignored while video is
   /// withheld.
   void request_keyframe(TimePoint now);
+
+  /// The transport has replaced a written frame, which later ones reference, by a gap.
+  void record_dropped_frame(const FramePosition& position);
 
   /// The viewer starts to watch. Returns false if it was not prefetching.
   bool try_end_prefetch(TimePoint now);
@@ -112,10 +121,15 @@ class Subscription : public boost::intrusive::list_base_hook<
 
   /// Returns false if `entry` is skipped. Otherwise updates `awaited_frame_`.
   bool try_resume_track(const StreamFrame& entry);
-  /// Moves the cursor along with `fast_start_`. While that is unavailable, the join is an ordinary
+  void begin_fast_start(TimePoint now);
+  /// Moves the cursor along with the fast start. While that is unavailable, the join is an ordinary
   /// one.
-  FastStart::Status advance_fast_start(OutputBatch& output, size_t max_byte_count,
-                                       DownlinkBudget& budget);
+  CatchUp::Status advance_fast_start(const CatchUp::Output& output);
+  /// Creates `switcher_` once it is needed, and lets it choose the candidate rendition.
+  void update_switcher(DownlinkBudget& budget);
+  /// If `frame` can be the viewer's first, sets `next_` and returns true.
+  bool try_start_at_frame(const Frame& frame, bool is_expired, OutputBatch& output,
+                          const DownlinkBudget& budget);
   /// Before the first picture, a lower rendition needs no keyframe, only its group of pictures.
   void try_start_in_lower_rendition(const DownlinkBudget& budget);
   void wait_for_stream();
@@ -123,13 +137,15 @@ class Subscription : public boost::intrusive::list_base_hook<
   void start_at_keyframe(TimePoint now);
   /// Updates this subscription's part of the target's load, and gives the rest to `budget`.
   void update_load(DownlinkBudget& budget);
-  /// If `frame` is the newest video of a session whose keyframe the viewer lost, and the frames
-  /// that it depends on are available, queues them as decode-only frames and returns true.
-  bool try_queue_reference_frames(const Frame& frame, TimePoint now);
-  /// Returns true if none remains.
-  bool write_decode_only_frames(OutputBatch& output, size_t max_byte_count, DownlinkBudget& budget);
-  /// Returns false if decode-only frames must be written first.
-  bool write_frame(const StreamFrame& entry, OutputBatch& output, DownlinkBudget& budget);
+  /// Writes the frames that the decoder lacks before `frame`, if that is a picture with references.
+  CatchUp::Status write_reference_frames(const Frame& frame, const CatchUp::Output& output);
+  /// The same for a viewer without `uses_catch_up`, which takes them only in place of a session's
+  /// first keyframe.
+  CatchUp::Status repair_first_keyframe(const Frame& frame, const CatchUp::Output& output);
+  /// True if the video will resume without a keyframe.
+  [[nodiscard]] bool can_catch_up(const DownlinkBudget& budget) const;
+  /// Returns false if the output is full of the decode-only frames that precede `entry`.
+  bool write_frame(const StreamFrame& entry, const CatchUp::Output& destination);
   /// True if `frame` precedes the first keyframe of a new rendition in presentation order. In an
   /// open group of pictures, it refers to pictures that the viewer got from another rendition.
   [[nodiscard]] bool is_leading_picture(const MediaFrame& frame) const;
@@ -180,9 +196,6 @@ class Subscription : public boost::intrusive::list_base_hook<
   LiveStream* stream_;
   WriteTarget& target_;
   ViewerEncoder& encoder_;
-  /// Released one write after the last of them, since an `OutputBatch` only refers to payloads.
-  std::vector<FramePtr> decode_only_frames_;
-  size_t decode_only_cursor_ = 0;
   uint64_t cursor_ = 0;
   uint64_t state_version_ = 0;
   /// The lowest generation that the viewer knows of, apart from that of `next_`.
@@ -212,6 +225,11 @@ class Subscription : public boost::intrusive::list_base_hook<
   bool is_decoding_interrupted_ = false;
   bool prefers_low_delay_;
   bool accepts_decode_only_frames_;
+  bool uses_catch_up_;
+  /// Until the viewer has started.
+  bool is_fast_start_pending_ = false;
+  /// The backbone has shed frames since the last keyframe, so it has no room for a fetch.
+  bool is_shed_ = false;
   bool is_adaptive_;
   PrefetchMode prefetch_ = PrefetchMode::none;
   /// Neither a prefetch nor a preview.
@@ -219,14 +237,13 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// The subscription is in its stream's list of idle ones.
   bool is_idle_ = false;
   bool has_picture_ = false;
-  /// Video waits for a keyframe because of the downlink.
+  /// Video waits for a keyframe or a catch-up because of the downlink.
   bool is_video_withheld_ = false;
   /// A frame that carried the codec configuration may have been withheld.
   bool lacks_configuration_ = false;
   /// Null until the stream has had several renditions.
   std::unique_ptr<RenditionSwitcher> switcher_;
-  /// Null once the viewer has started.
-  std::unique_ptr<FastStart> fast_start_;
+  CatchUp catch_up_;
   /// Null unless views are recorded.
   std::unique_ptr<ViewMeter> meter_;
   /// Included in `WriteTarget::load`.

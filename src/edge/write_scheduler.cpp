@@ -50,6 +50,11 @@ void WriteTarget::add_ready_subscription(Subscription& subscription, TimePoint t
   schedule_flush(time);
 }
 
+void WriteTarget::add_paced_subscription(Subscription& subscription, TimePoint time) {
+  paced_subscriptions_.push_back(subscription);
+  schedule_flush(time);
+}
+
 TimePoint WriteTarget::compute_write_time(const LiveStream& stream, TimePoint ingest_time,
                                           TimePoint last_delivery_time, TimePoint now) {
   if (!is_session_) {
@@ -69,6 +74,8 @@ TimePoint WriteTarget::compute_write_time(const LiveStream& stream, TimePoint in
 
 void WriteTarget::collect_output(OutputBatch& output, size_t max_byte_count,
                                  const DownlinkEstimate& downlink, TimePoint now) {
+  // A transport that writes ahead of its flush may have cancelled that.
+  resume_paced_subscriptions();
   DownlinkBudget budget(downlink, now);
   while (!ready_subscriptions_.empty() && output.get_byte_count() < max_byte_count) {
     Subscription& subscription = ready_subscriptions_.front();
@@ -166,6 +173,7 @@ bool WriteScheduler::flush_next(TimePoint now, Duration lookahead) {
     }
     WriteTarget& target = targets.front();
     targets.pop_front();
+    target.resume_paced_subscriptions();
     if (const Result<void> result = run_client_task([&] { target.flush_output(now); }); !result) {
       target.close_target(result.error().message);
     }

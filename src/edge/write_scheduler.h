@@ -48,6 +48,9 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   /// Queues `subscription` for the next flush, which occurs no later than `time`.
   void add_ready_subscription(Subscription& subscription, TimePoint time);
 
+  /// The same from within a write, for a subscription that waits for a shorter queue.
+  void add_paced_subscription(Subscription& subscription, TimePoint time);
+
   /// Returns when to write a frame of `stream` that has reached the worker, and those that follow
   /// it. A session writes at intervals, from the subscription's `last_delivery_time` on, so the
   /// first frame after a join or a stall does not wait.
@@ -84,8 +87,13 @@ class WriteTarget : public boost::intrusive::list_base_hook<
  private:
   friend class WriteScheduler;
 
+  void resume_paced_subscriptions() {
+    ready_subscriptions_.splice(ready_subscriptions_.end(), paced_subscriptions_);
+  }
+
   WriteScheduler& scheduler_;
   SubscriptionList ready_subscriptions_;
+  SubscriptionList paced_subscriptions_;
   TimePoint flush_time_;
   bool is_session_;
   bool is_pacing_ = false;

@@ -9,6 +9,15 @@ namespace {
 
 constexpr Duration budget_burst_duration = 2s;
 
+/// True if `request` names frames that `group` has yet to get.
+bool is_ahead_of_group(const proto::reference_frames::Message& request,
+                       const GroupOfPictures& group) {
+  const std::vector<FramePtr>& frames = group.get_frames();
+  return request.has_epoch() && !frames.empty() &&
+         frames.back()->epoch == from_proto(request.epoch()) &&
+         request.end() > frames.back()->sequence.value + 1;
+}
+
 }  // namespace
 
 void ReferenceFrameCache::append_frame(GroupOfPictures& group, const FramePtr& frame) {
@@ -54,6 +63,9 @@ void ReferenceFrameCache::handle_delivered_frame(const FramePtr& frame, TimePoin
     return;
   }
   append_frame(stream->group, frame);
+  if (!stream->deferred_requests.empty()) {
+    answer_deferred_requests(*stream, now);
+  }
   if (!stream->fetch) {
     return;
   }
@@ -167,7 +179,13 @@ void ReferenceFrameCache::handle_request(NodeId requester, const Message& reques
   if (stream == nullptr) {
     return;
   }
-  if (!stream->group.get_frames().empty()) {
+  if (is_ahead_of_group(request, stream->group)) {
+    if (stream->deferred_requests.size() == max_waiting_node_count) {
+      ++refused_node_count_;
+    } else {
+      stream->deferred_requests.emplace_back(requester, request);
+    }
+  } else if (!stream->group.get_frames().empty()) {
     try_send_reply(stream->group, request, requester, now);
   } else if (request.has_requester()) {
     std::vector<NodeId>& nodes = start_fetch(*stream, /*is_urgent=*/false, now).waiting_nodes;
@@ -175,6 +193,16 @@ void ReferenceFrameCache::handle_request(NodeId requester, const Message& reques
       ++refused_node_count_;
     } else if (std::ranges::count(nodes, requester) == 0) {
       nodes.push_back(requester);
+    }
+  }
+}
+
+void ReferenceFrameCache::answer_deferred_requests(ReceivedStream& stream, TimePoint now) {
+  for (auto& [requester, request] : std::exchange(stream.deferred_requests, {})) {
+    if (is_ahead_of_group(request, stream.group)) {
+      stream.deferred_requests.emplace_back(requester, std::move(request));
+    } else {
+      try_send_reply(stream.group, request, requester, now);
     }
   }
 }

@@ -36,7 +36,7 @@ class ReferenceFrameCache {
   static constexpr Duration request_interval = 500ms;
   /// A node replies with twice this at once, and then at this rate.
   static constexpr size_t reply_bytes_per_second = size_t{64} << 20;
-  /// Further nodes that wait for one fetch are left to their requests at the ingest node.
+  /// Further nodes that wait for one stream are left to their requests at the ingest node.
   static constexpr size_t max_waiting_node_count = 256;
 
   /// The references must outlive the object. Beyond `max_payload_bytes` in all groups together, a
@@ -84,6 +84,9 @@ class ReferenceFrameCache {
     StreamName name;
     GroupOfPictures group;
     std::unique_ptr<Fetch> fetch;
+    /// By requester: the requests that end beyond `group`. A requester's live frames can be ahead
+    /// of this node's, which wait for a retransmission.
+    std::vector<std::pair<NodeId, Message>> deferred_requests;
   };
 
   void append_frame(GroupOfPictures& group, const FramePtr& frame);
@@ -93,6 +96,7 @@ class ReferenceFrameCache {
   void advance_fetch(ReceivedStream& stream, TimePoint now);
   void send_request(NodeId holder, const Message& request, TimePoint now);
   void handle_request(NodeId requester, const Message& request, TimePoint now);
+  void answer_deferred_requests(ReceivedStream& stream, TimePoint now);
   /// Sends the part of `group` that `request` names. Returns false if that is empty or refused.
   bool try_send_reply(const GroupOfPictures& group, const Message& request, NodeId requester,
                       TimePoint now);

@@ -34,6 +34,8 @@ struct MessageTraits {
   Duration repair_allowance{};
   /// The source and the usual parity exceed the path's rate, so parity displaces video.
   bool is_overloaded = false;
+  /// The caller has queued every dropped frame that this message depends on again.
+  bool resumes_video = false;
 };
 
 namespace last_mile {

@@ -48,7 +48,7 @@ void SendQueue::add_message(OutgoingMessage&& message) {
   if (interrupted_channels_.empty()) {
     return;
   }
-  if (traits.kind == MessageKind::keyframe) {
+  if (traits.kind == MessageKind::keyframe || traits.resumes_video) {
     interrupted_channels_.erase(traits.channel);
   } else if (is_dependent_video(traits.kind) && interrupted_channels_.contains(traits.channel)) {
     replace_by_notice(index);

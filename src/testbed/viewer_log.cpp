@@ -17,7 +17,8 @@ enum Tag : uint8_t {
   tag_decode_only_frame,
   tag_unknown_gap,
   tag_flow_state,
-  tag_rendition
+  tag_rendition,
+  tag_decodable
 };
 
 constexpr uint8_t intact_flag = 1;
@@ -73,6 +74,13 @@ void ViewerLog::set_rendition(RenditionIndex rendition) {
   }
 }
 
+void ViewerLog::set_decodable(bool is_decodable) {
+  if (std::exchange(is_decodable_, is_decodable) != is_decodable) {
+    write_header(tag_decodable, time_);
+    ByteWriter(bytes_).write_uint<1>(is_decodable ? 1 : 0);
+  }
+}
+
 void ViewerLog::record_gap(const Gap& gap, Duration time) {
   write_epoch_change(gap.epoch);
   write_header(tag_gap, time);
@@ -105,12 +113,21 @@ void ViewerLog::decode_events(std::vector<ViewerEvent>& events) const {
   FrameSequence next_sequence;
   Duration time{};
   RenditionIndex rendition = 0;
+  std::optional<bool> is_decodable;
   while (!reader.get_remaining().empty()) {
     const uint64_t header = reader.read_varint();
     const bool is_tagged = (header & 1) != 0;
     time += is_tagged ? Duration(reader.read_signed_varint()) : Duration(header >> 1);
     const uint64_t tag = is_tagged ? header >> 1 : uint64_t{tag_frame};
-    ViewerEvent event{.time = time, .epoch = epoch, .first = next_sequence, .rendition = rendition};
+    ViewerEvent event{.time = time,
+                      .epoch = epoch,
+                      .first = next_sequence,
+                      .is_decodable = is_decodable,
+                      .rendition = rendition};
+    if (tag == tag_decodable) {
+      is_decodable = reader.read_uint<1>() != 0;
+      continue;
+    }
     if (tag == tag_rendition) {
       rendition = std::min<uint64_t>(reader.read_uint<1>(), max_rendition_count - 1);
       continue;

@@ -18,6 +18,8 @@ struct ViewerEvent {
   FrameSequence first;
   FrameSequence last;
   bool is_intact = true;
+  /// Of a presented frame, according to the library; empty in a log without that statement.
+  std::optional<bool> is_decodable;
   RenditionIndex rendition = 0;
   std::optional<Duration> ingest_time;
   GapReason gap_reason = GapReason::expired;
@@ -33,11 +35,12 @@ class ViewerLog {
   /// library's estimate; only battle viewers record it.
   void record_frame(const Epoch& epoch, FrameSequence sequence, Duration time, bool is_intact,
                     std::optional<Duration> ingest_time = std::nullopt);
-  /// A frame of a fast start, which the viewer does not present.
+  /// A frame of a fast start or a catch-up, which the viewer does not present.
   void record_decode_only_frame(const Epoch& epoch, FrameSequence sequence, Duration time,
                                 bool is_intact);
-  /// Applies to the frames that are recorded from now on.
+  /// These apply to the frames that are recorded from now on.
   void set_rendition(RenditionIndex rendition);
+  void set_decodable(bool is_decodable);
   void record_gap(const Gap& gap, Duration time);
   void record_unknown_gap(const UnknownGap& gap, Duration time);
   void record_flow_state(FlowState state, Duration time);
@@ -59,6 +62,7 @@ class ViewerLog {
   FrameSequence next_sequence_;
   Duration time_{};
   RenditionIndex rendition_ = 0;
+  std::optional<bool> is_decodable_;
 };
 
 }  // namespace zephyr

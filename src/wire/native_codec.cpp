@@ -163,6 +163,7 @@ Result<size_t> NativeMessageReader::parse_message_size(ByteSpan header) const {
       break;
     case NativeMessageType::frame:
     case NativeMessageType::decode_only_frame:
+    case NativeMessageType::catch_up_frame:
       limit = max_frame_payload_bytes + max_message_prefix_bytes;
       break;
     case NativeMessageType::segment:

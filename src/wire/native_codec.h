@@ -31,6 +31,9 @@ enum class NativeMessageType : uint8_t {
   decode_only_frame = 4,
   /// A packet of the QUIC session for which the connection is a tunnel.
   packet = 5,
+  /// In place of `decode_only_frame` for a viewer with `uses_catch_up`. Their sequence numbers are
+  /// consecutive, from a keyframe or from the first frame that the decoder lacks.
+  catch_up_frame = 6,
 };
 
 struct NativeMessage {

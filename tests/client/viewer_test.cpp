@@ -576,6 +576,83 @@ TEST_F(ViewerTest, IgnoresDecodeOnlyFramesOfSessionThatDrainingEdgeDelivers) {
   EXPECT_THAT(events, ElementsAre("1:0", "2:0", "2:1", "2:2"));
 }
 
+class CatchUpViewerTest : public ViewerTest {
+ protected:
+  void SetUp() override {
+    start_viewer({"a", "b"}, {.uses_catch_up = true});
+    send_frame("a", {0, true});
+    events.clear();
+  }
+
+  void send_catch_up_frame(const std::string& address, ScriptedFrame script) {
+    script.type = NativeMessageType::catch_up_frame;
+    script.age = 1s;
+    send_frame(address, script);
+  }
+};
+
+TEST_F(CatchUpViewerTest, LateFrameIsDecodeOnlyAndKeepsThePicture) {
+  send_frame("a", {.sequence = 1, .age = 491ms});
+  send_frame("a", {2});
+  advance_time();
+  EXPECT_THAT(events, ElementsAre("1:1-1", "decode 1", "1:2"));
+  EXPECT_EQ(edges["a"].requests.size(), 1);
+}
+
+TEST_F(CatchUpViewerTest, AudioContinuesAndIsNotRepeated) {
+  send_gap("a", 1, 1);
+  send_frame("a", {.sequence = 2, .track = Track::audio});
+  send_catch_up_frame("a", {1});
+  send_gap("a", 3, 3);
+  send_catch_up_frame("a", {.sequence = 2, .track = Track::audio});
+  send_catch_up_frame("a", {3});
+  send_frame("a", {4});
+  advance_time();
+  EXPECT_THAT(events,
+              ElementsAre("1:1-1", "1:2 undecodable", "decode 1", "1:3-3", "decode 3", "1:4"));
+  EXPECT_EQ(edges["a"].requests.size(), 1);
+}
+
+TEST_F(CatchUpViewerTest, IgnoresFramesThatDoNotContinueTheDecoder) {
+  send_frame("a", {1});
+  send_gap("a", 2, 3);
+  send_catch_up_frame("a", {0, true});
+  send_catch_up_frame("a", {1});
+  send_catch_up_frame("a", {3});
+  send_catch_up_frame("a", {.sequence = 2, .rendition = 1});
+  send_catch_up_frame("a", {2});
+  send_frame("a", {4});
+  EXPECT_THAT(events, ElementsAre("1:1", "1:2-3", "decode 2", "1:4 undecodable"));
+}
+
+TEST_F(CatchUpViewerTest, NextEdgeContinuesAnIncompleteCatchUp) {
+  send_gap("a", 1, 2);
+  send_catch_up_frame("a", {1});
+  reset_connection("a");
+  EXPECT_EQ(edges["b"].requests.at(0).subscribe().resume_sequence(), 2);
+  EXPECT_EQ(edges["b"].requests.at(0).subscribe().resume_decoder_sequence(), 2);
+  send_catch_up_frame("b", {2});
+  send_frame("b", {3});
+  EXPECT_THAT(events, ElementsAre("1:1-2", "decode 1", "decode 2", "1:3"));
+}
+
+TEST_F(CatchUpViewerTest, TakesNoFrameThatTheDrainingEdgeMayStillDeliver) {
+  start_draining("a");
+  send_gap("b", 1, 1);
+  send_catch_up_frame("b", {1});
+  send_frame("b", {2});
+  send_frame("a", {1});
+  EXPECT_THAT(events, ElementsAre("1:1", "1:2"));
+}
+
+TEST_F(CatchUpViewerTest, TakesTheVideoChainOfAnEdgeWithoutCatchUp) {
+  send_gap("a", 0, 2, 2);
+  send_frame("a", {0, true, 2, 1s, decode_only});
+  send_frame("a", {2, false, 2, 1s, decode_only});
+  send_frame("a", {3, false, 2});
+  EXPECT_THAT(events, ElementsAre("2:0-2", "decode 0", "decode 2", "2:3"));
+}
+
 TEST_F(ViewerTest, DestructionUnsubscribesAndLaterClosesConnection) {
   start_viewer({"a"});
   viewer.reset();

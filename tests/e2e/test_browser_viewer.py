@@ -6,7 +6,7 @@ import pytest
 
 # Replaces the WebSocket and the clock, feeds the messages to a viewer, and returns its events.
 RUN_VIEWER_SCRIPT = """
-const [messages, done] = arguments;
+const [messages, usesCatchUp, done] = arguments;
 const events = [];
 Date.now = performance.now = () => 1000;
 window.WebSocket = class {
@@ -23,6 +23,7 @@ window.WebSocket = class {
 import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
   edgeUrls: [location.origin],
   stream: "show",
+  usesCatchUp,
   onFrame: ({ epoch, sequence }, isDecodable) =>
     events.push(`frame ${epoch[0]}/${sequence}${isDecodable ? "" : " undecodable"}`),
   onDecodeOnlyFrame: ({ epoch, sequence }) => events.push(`decode ${epoch[0]}/${sequence}`),
@@ -103,6 +104,7 @@ CLIENT_TIME_MS = 1000
 EDGE_TIME_MS = 5000
 FRAME_MESSAGE = 2
 DECODE_ONLY_FRAME_MESSAGE = 4
+CATCH_UP_FRAME_MESSAGE = 6
 
 
 def encode_varint(value):
@@ -134,9 +136,14 @@ def encode_decode_only_frame(generation, sequence):
     return encode_frame(generation, sequence, 900, sequence == 0, DECODE_ONLY_FRAME_MESSAGE)
 
 
-def assert_viewer_events(browser, steps):
+def encode_catch_up_frame(generation, sequence):
+    return encode_frame(generation, sequence, 900, sequence == 0, CATCH_UP_FRAME_MESSAGE)
+
+
+def assert_viewer_events(browser, steps, uses_catch_up=False):
     """Each of `steps` is a message and the events that it must cause."""
-    events = browser.execute_async_script(RUN_VIEWER_SCRIPT, [message for message, _ in steps])
+    messages = [message for message, _ in steps]
+    events = browser.execute_async_script(RUN_VIEWER_SCRIPT, messages, uses_catch_up)
     assert events == [event for _, expected_events in steps for event in expected_events]
 
 
@@ -175,6 +182,27 @@ def test_decode_only_frames_replace_lost_first_keyframe(start_relay, browser):
         (encode_frame(3, 2), ["gap 3/1-1", "frame 3/2 undecodable"]),
     ]
     assert_viewer_events(browser, steps)
+
+
+def test_catch_up_restores_the_picture_only_after_every_missing_frame(start_relay, browser):
+    browser.get(start_relay().get_http_url())
+    steps = [
+        (encode_pong(), []),
+        (encode_frame(1, 0, is_keyframe=True), ["frame 1/0"]),
+        (encode_frame(1, 1, age_ms=505), ["gap 1/1-1", "decode 1/1"]),
+        (encode_frame(1, 2), ["frame 1/2"]),
+        (encode_frame(1, 5), ["gap 1/3-4", "frame 1/5 undecodable"]),
+        (encode_catch_up_frame(1, 0), []),
+        (encode_catch_up_frame(1, 4), []),
+        (encode_catch_up_frame(1, 3), ["decode 1/3"]),
+        (encode_frame(1, 6), ["frame 1/6 undecodable"]),
+        *[(encode_catch_up_frame(1, index), [f"decode 1/{index}"]) for index in (4, 5, 6)],
+        (encode_frame(1, 7), ["frame 1/7"]),
+        (encode_catch_up_frame(2, 0), ["gap 2/0-0", "decode 2/0"]),
+        (encode_catch_up_frame(1, 8), []),
+        (encode_frame(2, 1), ["frame 2/1"]),
+    ]
+    assert_viewer_events(browser, steps, uses_catch_up=True)
 
 
 def run_failover(browser, wait_ms, silent_count):

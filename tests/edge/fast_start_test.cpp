@@ -17,14 +17,14 @@ Duration measure_join(const ShapedViewer& viewer, TimePoint join_time) {
 }
 
 TEST(FastStartTest, DelaysNoOtherStreamOfItsConnection) {
-  for (const auto delay : {1800ms, 1000ms, 80ms}) {
+  for (const auto delay : {1800ms, 1000ms, 400ms, 80ms}) {
     SCOPED_TRACE(delay.count());
     SimulatedBroadcast broadcast;
     ShapedViewer& viewer = broadcast.add_viewer(8, {.uses_fast_start = true});
     broadcast.run_for(6s + delay);
     const SecondChannel second(viewer, broadcast.worker, {.uses_fast_start = true});
     broadcast.run_for(4s);
-    EXPECT_TRUE(second.decode_only_count > 0 || delay >= 1s);
+    EXPECT_TRUE(second.decode_only_count > 0 || delay != 400ms);
     EXPECT_TRUE(second.rendition);
     EXPECT_THAT(viewer.gaps, IsEmpty());
     EXPECT_EQ(viewer.count_late({}), 0);
@@ -58,6 +58,22 @@ TEST(FastStartTest, LosesNoFrameAndIsNeverMuchSlowerThanAnOrdinaryJoin) {
       EXPECT_LE(measure_join(viewer, join_time),
                 std::min<Duration>(2s - offset + 300ms, rate_mbps >= 12 ? 1s : 2s));
     }
+  }
+}
+
+TEST(FastStartTest, ContinuesWhileTheBackboneDeliversNothing) {
+  for (const bool writes_ahead : {false, true}) {
+    SimulatedBroadcast broadcast;
+    broadcast.run_for(3s);
+    ShapedViewer& viewer = broadcast.add_viewer(12, {.uses_fast_start = true});
+    broadcast.run_for(30ms);
+    const TimePoint idle_time = viewer.get_idle_time();
+    if (writes_ahead) {
+      viewer.unlink();
+      viewer.flush_output(broadcast.worker.now);
+    }
+    broadcast.worker.advance_time(200ms);
+    EXPECT_GT(viewer.get_idle_time(), idle_time + 50ms);
   }
 }
 

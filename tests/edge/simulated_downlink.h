@@ -45,18 +45,28 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
     const MediaFrame& media = entry.frame->media;
     cover_sequences(entry.frame->epoch, entry.frame->sequence, entry.frame->sequence);
     if (media.is_keyframe) {
-      rendition_ = media.rendition;
+      rendition_ = decoder_rendition_ = media.rendition;
     } else if (media.track == Track::video && !has_backbone_gap_) {
       EXPECT_EQ(rendition_, media.rendition) << "frame " << entry.frame->sequence.value;
+    }
+    if (rendition_) {
+      decoder_sequence_ = entry.frame->sequence + 1;
     }
     has_backbone_gap_ &= !media.is_keyframe;
     arrivals.push_back({entry, transmit_bytes(media.payload.size()) - entry.frame->ingest_time});
   }
 
   void write_decode_only_frame(const StreamFrame& entry, OutputBatch& /*output*/) override {
-    if (entry.frame->media.is_keyframe) {
-      rendition_ = entry.frame->media.rendition;
+    const Frame& frame = *entry.frame;
+    if (frame.media.is_keyframe) {
+      decoder_rendition_ = frame.media.rendition;
+    } else {
+      EXPECT_EQ(frame.sequence, decoder_sequence_);
+      EXPECT_EQ(frame.media.rendition, decoder_rendition_);
     }
+    decoder_sequence_ = frame.sequence + 1;
+    rendition_ = !next_ || decoder_sequence_ == next_->sequence ? std::optional(decoder_rendition_)
+                                                                : std::nullopt;
     transmit_bytes(entry.frame->media.payload.size());
   }
 
@@ -66,6 +76,8 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
     has_backbone_gap_ |= gap.reason != GapReason::slow_viewer;
     if (!gap.is_disposable) {
       rendition_.reset();
+    } else if (rendition_) {
+      decoder_sequence_ = gap.last + 1;
     }
   }
 
@@ -89,6 +101,8 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
     return arrivals.back().entry.frame->media.rendition;
   }
 
+  /// The path sends nothing that is written from now on before `end_time`.
+  void stall_path(TimePoint end_time) { idle_time_ = std::max(idle_time_, end_time); }
   /// When the path has sent what was written.
   [[nodiscard]] TimePoint get_idle_time() const { return idle_time_; }
 
@@ -128,6 +142,9 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
   std::optional<FramePosition> next_;
   /// Empty while video is undecodable.
   std::optional<RenditionIndex> rendition_;
+  /// The first frame that the decoder lacks, and the rendition of its keyframe.
+  FrameSequence decoder_sequence_;
+  RenditionIndex decoder_rendition_ = 0;
   /// The edge cannot tell whether such a gap held video, and so continues.
   bool has_backbone_gap_ = false;
 };

@@ -138,6 +138,20 @@ TEST_F(ReferenceFrameCacheTest, RequestsFramesBetweenReplyAndLiveFramesFromTheSa
   EXPECT_THAT(transfer_messages(), ElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(ReferenceFrameCacheTest, HolderThatIsBehindTheRequesterRepliesOnceItHasTheFrames) {
+  start_fetch(false);
+  parent.cache.delegate_request(name.get_id(), parent.id, egress.id, now);
+  transfer_messages();
+  const FramePtr second = publish_frame(2, {});
+  const FramePtr third = publish_frame(3, {});
+  publish_frame(4, {&egress});
+  EXPECT_THAT(transfer_messages(), IsEmpty());
+  parent.cache.handle_delivered_frame(second, now);
+  EXPECT_THAT(network, IsEmpty());
+  parent.cache.handle_delivered_frame(third, now);
+  EXPECT_THAT(transfer_messages(), ElementsAre(0, 1, 2, 3, 4));
+}
+
 TEST_F(ReferenceFrameCacheTest, HolderWithoutTheGroupFetchesItOnceForAllRequesters) {
   publish_frame(0, {}, {.is_keyframe = true});
   publish_frame(1, {&parent});

@@ -13,6 +13,7 @@ const CONTROL_MESSAGE = 1;
 const FRAME_MESSAGE = 2;
 const DECODE_ONLY_FRAME_MESSAGE = 4;
 const PACKET_MESSAGE = 5;
+const CATCH_UP_FRAME_MESSAGE = 6;
 const HEADER_SIZE = 9;
 export const CONNECTION_CHANNEL = 0;
 
@@ -102,7 +103,9 @@ export interface Subscription {
   prefersLowDelay: boolean;
   usesFastStart: boolean;
   acceptsDecodeOnlyFrames: boolean;
+  usesCatchUp: boolean;
   resumeAfter?: Position;
+  resumeDecoderSequence?: number;
   lacksFirstKeyframe: boolean;
   isAdaptive: boolean;
   prefetch?: PrefetchMode;
@@ -119,6 +122,7 @@ export type EdgeMessage = MessageBody & { channel: number };
 type MessageBody =
   | { type: "frame"; frame: Frame }
   | { type: "decode_only_frame"; frame: Frame }
+  | { type: "catch_up_frame"; frame: Frame }
   | { type: "gap"; gap: Gap }
   | { type: "unknown_gap"; gap: UnknownGap }
   | { type: "flow_state"; state: FlowState }
@@ -186,6 +190,8 @@ export function encodeSubscribe(channel: number, subscription: Subscription): Ar
     encodeTextField(15, subscription.grant),
     encodeVarintField(20, subscription.isAdaptive),
     encodeVarintField(22, [undefined, "edge", "frames"].indexOf(subscription.prefetch)),
+    encodeVarintField(23, subscription.usesCatchUp),
+    encodeVarintField(24, subscription.resumeDecoderSequence ?? 0),
   ];
   if (subscription.resumeAfter) {
     const [generation, startNonce, attempt, connectionId] = subscription.resumeAfter.epoch;
@@ -344,6 +350,9 @@ function readBody(messageType: number, reader: ByteReader): MessageBody {
   }
   if (messageType === DECODE_ONLY_FRAME_MESSAGE) {
     return { type: "decode_only_frame", frame: readFrame(reader) };
+  }
+  if (messageType === CATCH_UP_FRAME_MESSAGE) {
+    return { type: "catch_up_frame", frame: readFrame(reader) };
   }
   if (messageType === PACKET_MESSAGE) {
     return { type: "packet", packet: reader.readRemaining() };

@@ -1,4 +1,5 @@
 import { type ChannelListener, Client } from "./client";
+import { DecoderPosition } from "./decoder_position";
 import type { EdgeConnection, Transport } from "./edge_connection";
 import { FlowReporter } from "./flow_reporter";
 import {
@@ -45,7 +46,10 @@ export interface ViewerOptions {
    * brings another configuration, and may omit disposable frames.
    */
   isAdaptive?: boolean;
-  /** `isDecodable` is false from a new session or a gap that is not disposable until a keyframe. */
+  /**
+   * `isDecodable` is false from a new session or a gap that is not disposable until a keyframe, or
+   * until the end of a catch-up.
+   */
   onFrame?: (frame: Frame, isDecodable: boolean) => void;
   /**
    * If set, a session's first video frame may follow the frames since the latest keyframe: at a
@@ -55,6 +59,12 @@ export interface ViewerOptions {
   onDecodeOnlyFrame?: (frame: Frame) => void;
   /** Needs `onDecodeOnlyFrame`, and is the default with it. */
   usesFastStart?: boolean;
+  /**
+   * After a gap the picture resumes without a keyframe: the missed frames follow in
+   * `onDecodeOnlyFrame`. Off by default because the decoder must then keep its state at a gap, and
+   * get no undecodable frame; the player turns it on. See journal/catch-up.md.
+   */
+  usesCatchUp?: boolean;
   /** Needs `onDecodeOnlyFrame`. The viewer only prepares the stream until `play` is called. */
   prefetch?: PrefetchMode;
   onGap?: (gap: Gap) => void;
@@ -92,6 +102,7 @@ export class Viewer {
   private isPrefetchInterrupted = false;
   /** Before `next` is set: the frame that the decode-only frames so far make decodable. */
   private decodeOnlyEnd?: Position;
+  private decoder = new DecoderPosition();
   private startTimeMs = performance.now();
   /** The current edge cannot know how long the viewer has waited. */
   private isSubscriptionLate = false;
@@ -114,6 +125,9 @@ export class Viewer {
     this.flow = new FlowReporter(this.startTimeMs + MAX_JOIN_DELAY_MS, options.onFlowState);
     if (options.prefetch && !options.onDecodeOnlyFrame) {
       throw new TypeError(`prefetch is "${options.prefetch}", but onDecodeOnlyFrame is not set`);
+    }
+    if (options.usesCatchUp && !options.onDecodeOnlyFrame) {
+      throw new TypeError("usesCatchUp is true, but onDecodeOnlyFrame is not set");
     }
     this.prefetch = options.prefetch;
     this.channelListener = {
@@ -177,7 +191,10 @@ export class Viewer {
         prefersLowDelay,
         usesFastStart: acceptsDecodeOnlyFrames && usesFastStart && !resumeAfter,
         acceptsDecodeOnlyFrames,
+        usesCatchUp: this.options.usesCatchUp ?? false,
         resumeAfter,
+        // The next edge resumes in the top rendition.
+        resumeDecoderSequence: resumeAfter && this.decoder.findNextSequence(resumeAfter.epoch, 0),
         isAdaptive: this.options.isAdaptive ?? true,
         lacksFirstKeyframe: acceptsDecodeOnlyFrames && this.lacksFirstKeyframe,
         prefetch: this.prefetch,
@@ -202,6 +219,8 @@ export class Viewer {
       this.handleFrame(connection, message.frame, nowMs);
     } else if (message.type === "decode_only_frame") {
       this.handleDecodeOnlyFrame(message.frame);
+    } else if (message.type === "catch_up_frame") {
+      this.handleCatchUpFrame(message.frame);
     } else if (message.type === "gap") {
       const { epoch, first, last, reason, isDisposable } = message.gap;
       this.detectLateJoin({ epoch, sequence: first }, nowMs);
@@ -241,15 +260,20 @@ export class Viewer {
     if (ageMs > FRAME_DEADLINE_MS || isPlaceholder(frame)) {
       const isDisposable = !frame.isKeyframe && (frame.isDisposable || frame.track === "audio");
       this.reportGapBefore(next, frame.sequence + 1, "expired", isDisposable);
+      this.handleCatchUpFrame(frame);
       return;
     }
     this.rendition = frame.isKeyframe ? frame.rendition : this.rendition;
     next.sequence = frame.sequence + 1;
     frame.ingestTimeMs = ingestTimeMs;
     this.isInUnknownGap = false;
-    this.isDecodable ||= frame.isKeyframe || this.hasDecodeOnlyFrames;
+    this.isDecodable ||= this.hasDecodeOnlyFrames || this.decoder.acceptsFrame(frame);
+    this.isDecodable ||= frame.isKeyframe;
     this.lacksFirstKeyframe &&= !frame.isKeyframe && frame.track === "audio";
-    if (!this.isDecodable) {
+    if (this.isDecodable) {
+      this.decoder.addFrame(frame);
+    } else if (!this.options.usesCatchUp || frame.track === "video") {
+      // The audio continues during a catch-up.
       this.requestKeyframe();
     }
     if (this.connection) {
@@ -271,7 +295,29 @@ export class Viewer {
     if (next && frame.sequence <= next.sequence && this.lacksFirstKeyframe && this.connection) {
       next.sequence = Math.max(next.sequence, frame.sequence + 1);
       this.hasDecodeOnlyFrames ||= frame.isKeyframe;
+      // These frames omit the audio, so only the live frame after them has a known position.
+      this.decoder = new DecoderPosition();
       this.deliverDecodeOnlyFrame(frame);
+    }
+  }
+
+  private handleCatchUpFrame(frame: Frame): void {
+    if (!this.next) {
+      this.addFastStartFrame(frame);
+      return;
+    }
+    if (!this.options.usesCatchUp || !this.decoder.acceptsFrame(frame)) {
+      return;
+    }
+    const next = this.enterEpoch(frame.epoch, frame.sequence);
+    this.reportGapBefore(next, frame.sequence + 1, "failover");
+    if (next && this.connection) {
+      this.decoder.addFrame(frame);
+      this.hasDecodeOnlyFrames = false;
+      this.isDecodable = frame.sequence + 1 === next.sequence;
+      if (frame.track === "video") {
+        this.deliverDecodeOnlyFrame(frame);
+      }
     }
   }
 
@@ -281,6 +327,7 @@ export class Viewer {
     const end = { epoch: frame.epoch, sequence: frame.sequence + 1 };
     this.decodeOnlyEnd = isDecodable ? end : undefined;
     if (isDecodable) {
+      this.decoder.addFrame(frame);
       this.deliverDecodeOnlyFrame(frame);
     }
   }
@@ -335,6 +382,7 @@ export class Viewer {
       next.sequence = end;
       this.isDecodable &&= isDisposable;
       this.hasDecodeOnlyFrames &&= isDisposable;
+      this.decoder.addGap(gap);
       this.options.onGap?.(gap);
     }
   }

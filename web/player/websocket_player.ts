@@ -54,6 +54,7 @@ export class WebSocketPlayer {
     });
     this.audio = new AudioOutput((detail) => options.onDecodeError?.(detail, "audio"));
     this.viewer = new Viewer({
+      usesCatchUp: true,
       ...options,
       onDecodeOnlyFrame: this.queueDecodeOnlyFrame.bind(this),
       onGap: (gap) => {

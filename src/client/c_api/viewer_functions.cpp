@@ -24,9 +24,13 @@ class ViewerAdapter final : public CallbackAdapter<ZephyrViewerConfig>, private 
                 {.token = copy_optional_text(config.token),
                  .prefers_low_delay = config.prefers_low_delay,
                  .uses_fast_start = config.uses_fast_start,
+                 .uses_catch_up = config.uses_catch_up,
                  .is_adaptive = !config.disables_adaptation}) {
     if (config.uses_fast_start && !accepts_decode_only_frames_) {
       throw_error("uses_fast_start is true, but handle_decode_only_frame is NULL");
+    }
+    if (config.uses_catch_up && !accepts_decode_only_frames_) {
+      throw_error("uses_catch_up is true, but handle_decode_only_frame is NULL");
     }
     if (prefetch != PrefetchMode::none && !accepts_decode_only_frames_) {
       throw_error("a prefetch needs handle_decode_only_frame, which is NULL");

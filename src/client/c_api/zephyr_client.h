@@ -183,6 +183,9 @@ typedef struct {
   bool uses_fast_start;
   /* Keeps rendition 0 and its disposable frames on a slow downlink. */
   bool disables_adaptation;
+  /* After a gap the picture resumes without a keyframe, so keep the decoder's state at a gap, and
+   * give it no undecodable frame. Requires `handle_decode_only_frame`. */
+  bool uses_catch_up;
 
   void* user_data;
   /* Frames and gaps come in (epoch, sequence) order, each sequence once. */

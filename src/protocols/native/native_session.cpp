@@ -161,7 +161,8 @@ Result<void> NativeSession::handle_bytes(ByteSpan bytes, TimePoint arrival_time)
 }
 
 Result<void> NativeSession::handle_message(const NativeMessage& message, TimePoint arrival_time) {
-  if (message.type == NativeMessageType::decode_only_frame) {
+  if (message.type == NativeMessageType::decode_only_frame ||
+      message.type == NativeMessageType::catch_up_frame) {
     return make_error("a client must not send decode-only frames");
   }
   if (message.type == NativeMessageType::packet) {
@@ -328,6 +329,7 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
   SubscriptionOptions options{.prefers_low_delay = request.prefers_low_delay(),
                               .uses_fast_start = request.uses_fast_start(),
                               .accepts_decode_only_frames = request.accepts_decode_only_frames(),
+                              .uses_catch_up = request.uses_catch_up(),
                               .is_adaptive = request.is_adaptive()};
   if (request.prefetch() <= std::to_underlying(PrefetchMode::frames)) {
     options.prefetch = static_cast<PrefetchMode>(request.prefetch());
@@ -335,11 +337,14 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
   if (request.has_resume_epoch()) {
     options.resume_after = {from_proto(request.resume_epoch()), {request.resume_sequence()}};
     options.lacks_first_keyframe = request.lacks_first_keyframe();
+    if (request.resume_decoder_sequence() > 0) {
+      options.resume_decoder_sequence = {request.resume_decoder_sequence()};
+    }
     if (request.is_adaptive() && request.resume_rendition() < max_rendition_count) {
       options.resume_rendition = static_cast<RenditionIndex>(request.resume_rendition());
     }
   }
-  auto viewer = std::make_unique<NativeViewerChannel>(carrier_, channel);
+  auto viewer = std::make_unique<NativeViewerChannel>(carrier_, channel, options.uses_catch_up);
   auto subscription = worker_.open_subscription(
       target_, *name, *viewer, options, [this, channel](const std::string& reason) {
         send_closed(channel, CloseReason::unavailable, reason);
@@ -357,6 +362,12 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
   viewers_.emplace(channel, std::move(viewer));
   send_play_grant(channel, *name, *credential);
   return {};
+}
+
+void NativeSession::record_dropped_frame(ChannelId channel, const FramePosition& position) {
+  if (const auto viewer = viewers_.find(channel); viewer != viewers_.end()) {
+    viewer->second->subscription->record_dropped_frame(position);
+  }
 }
 
 void NativeSession::send_play_grant(ChannelId channel, const StreamName& name,

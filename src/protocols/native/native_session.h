@@ -40,6 +40,8 @@ class NativeSession {
   Result<void> handle_bytes(ByteSpan bytes, TimePoint arrival_time);
   /// Tells the client if the edge has become available or unavailable.
   void report_status_change();
+  /// See `Subscription::record_dropped_frame`.
+  void record_dropped_frame(ChannelId channel, const FramePosition& position);
 
   [[nodiscard]] bool has_completed_handshake() const { return has_completed_handshake_; }
   /// A publisher has been accepted on this connection, so media may arrive.

@@ -11,7 +11,9 @@ void NativeViewerChannel::write_frame(const StreamFrame& entry, OutputBatch& out
 }
 
 void NativeViewerChannel::write_decode_only_frame(const StreamFrame& entry, OutputBatch& output) {
-  write_media(NativeMessageType::decode_only_frame, entry, output);
+  write_media(
+      uses_catch_up_ ? NativeMessageType::catch_up_frame : NativeMessageType::decode_only_frame,
+      entry, output);
 }
 
 void NativeViewerChannel::write_gap(const Gap& gap, OutputBatch& output) {

@@ -10,8 +10,8 @@ namespace zephyr {
 /// Serializes one subscription as messages on a channel of the native protocol.
 class NativeViewerChannel final : public ViewerEncoder {
  public:
-  NativeViewerChannel(NativeCarrier& carrier, ChannelId channel)
-      : carrier_(carrier), channel_(channel) {}
+  NativeViewerChannel(NativeCarrier& carrier, ChannelId channel, bool uses_catch_up = false)
+      : carrier_(carrier), channel_(channel), uses_catch_up_(uses_catch_up) {}
 
   void write_frame(const StreamFrame& entry, OutputBatch& output) override;
   void write_decode_only_frame(const StreamFrame& entry, OutputBatch& output) override;
@@ -30,6 +30,7 @@ class NativeViewerChannel final : public ViewerEncoder {
 
   NativeCarrier& carrier_;
   ChannelId channel_;
+  bool uses_catch_up_;
 };
 
 }  // namespace zephyr

@@ -100,9 +100,13 @@ bool QuicSession::try_start_session() {
       failure_ = Error{"this edge is at its connection limit"};
       return false;
     }
-    media_.emplace(connection_->get_round_trip(), viewer_limits, [this](const auto& frame) {
+    media_.emplace(connection_->get_round_trip(), viewer_limits, [this](const auto& message) {
       endpoint_.get_statistics().dropped_frames.add();
-      return create_gap_notice(frame);
+      const DroppedFrame frame(message);
+      if (!frame.is_disposable) {
+        native_.record_dropped_frame(frame.channel, frame.position);
+      }
+      return frame.create_gap_notice();
     });
     apply_initial_capacity();
     application_ = create_quic_application(*connection_);

@@ -66,6 +66,7 @@ void SessionCarrier::queue_output(const OutputBatch& output, last_mile::MediaSen
           header.type == NativeMessageType::frame
               ? frame->ingest_time + client_frame_deadline - sender.get_round_trip() / 2
               : never};
+      message.traits.resumes_video = header.type == NativeMessageType::catch_up_frame;
     } else if (is_padding(message.head)) {
       sender.add_padding(size);
       continue;
@@ -75,19 +76,27 @@ void SessionCarrier::queue_output(const OutputBatch& output, last_mile::MediaSen
   envelopes_.clear();
 }
 
-Bytes create_gap_notice(const last_mile::OutgoingMessage& frame) {
-  const NativeMessage header = split_native_message(frame.head);
+DroppedFrame::DroppedFrame(const last_mile::OutgoingMessage& message)
+    : is_disposable(message.traits.kind == MessageKind::discardable_video ||
+                    message.traits.kind == MessageKind::audio) {
+  const NativeMessage header = split_native_message(message.head);
   ByteReader reader(header.body);
+  channel = header.channel;
+  position.epoch = read_epoch(reader);
+  position.sequence = {reader.read_varint()};
+}
+
+Bytes DroppedFrame::create_gap_notice() const {
   proto::native::EdgeMessage message;
   proto::native::GapReport& report = *message.mutable_gap();
-  to_proto(read_epoch(reader), report.mutable_epoch());
-  report.set_first(reader.read_varint());
+  to_proto(position.epoch, report.mutable_epoch());
+  report.set_first(position.sequence.value);
   report.set_last(report.first());
   report.set_is_exact(true);
-  report.set_is_disposable(frame.traits.kind == MessageKind::discardable_video);
+  report.set_is_disposable(is_disposable);
   report.set_reason(std::to_underlying(GapReason::slow_viewer));
   Bytes notice;
-  append_control_message(notice, header.channel, message);
+  append_control_message(notice, channel, message);
   return notice;
 }
 

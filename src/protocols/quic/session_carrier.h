@@ -1,8 +1,10 @@
 #pragma once
 
 #include "edge/downlink_estimate.h"
+#include "edge/flow_monitor.h"
 #include "last_mile/media_sender.h"
 #include "protocols/native/native_carrier.h"
+#include "wire/native_codec.h"
 
 namespace zephyr {
 
@@ -31,8 +33,17 @@ class SessionCarrier final : public NativeCarrier {
   std::vector<Envelope> envelopes_;
 };
 
-/// Returns the `GapReport` for a frame that `SessionCarrier` has queued.
-Bytes create_gap_notice(const last_mile::OutgoingMessage& frame);
+/// A frame that `SessionCarrier` has queued, and the sender has dropped.
+struct DroppedFrame {
+  explicit DroppedFrame(const last_mile::OutgoingMessage& message);
+
+  /// Returns the `GapReport` that replaces it.
+  [[nodiscard]] Bytes create_gap_notice() const;
+
+  ChannelId channel{};
+  FramePosition position;
+  bool is_disposable = false;
+};
 
 DownlinkEstimate estimate_downlink(const last_mile::MediaSender& sender, TimePoint now);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "testbed/checker/decoder_model.h"
 #include "testbed/checker/viewer_reports.h"
 #include "testbed/checker/wait_checker.h"
 
@@ -16,7 +17,7 @@ struct FrameOutcome {
 
   Status status = Status::absent;
   GapReason gap_reason = GapReason::expired;
-  /// Every frame from a keyframe up to this one, exclusive, arrived as a decode-only frame.
+  /// When it was presented, decode-only frames had just completed its references.
   bool follows_decode_only_frames = false;
   /// Of the frame or its report.
   Duration receive_time{};
@@ -41,15 +42,6 @@ struct DecoderState {
     is_decodable = has_picture && !has_unrepaired_loss;
   }
 };
-
-/// True if `next` follows `previous` with only audio frames between them.
-bool is_next_video_frame(const SessionHistory& session, FrameSequence previous,
-                         FrameSequence next) {
-  return previous < next &&
-         std::ranges::all_of(
-             std::span(session.frames).subspan(previous.value + 1, next - previous - 1),
-             [](const SentFrame& frame) { return frame.kind == FrameKind::audio; });
-}
 
 class ViewerChecker {
  public:
@@ -122,7 +114,7 @@ class ViewerChecker {
     }
     keyframe_rendition_.reset();
     const ViewerEvent* newest_frame = nullptr;
-    const ViewerEvent* newest_video_frame = nullptr;
+    decoder_ = {};
     const ViewerEvent* last_decode_only_frame = nullptr;
     SiteId edge_site = viewer_->site;
     for (const ViewerEvent& event : events_) {
@@ -147,11 +139,13 @@ class ViewerChecker {
         if (newest_frame != nullptr && newest_frame->epoch > event.epoch) {
           report_frame(Promise::order, event,
                        "is decode-only, and follows a presented frame of a newer session");
-        } else if (newest_video_frame != nullptr && newest_video_frame->epoch == event.epoch) {
+        } else if (decoder_.has_presented(*stream_.accepted_sessions[*session].history,
+                                          event.first)) {
           report_frame(Promise::order, event,
                        "is decode-only, and follows presented video of its session");
         }
-        mark_decode_only_frame(event, *session, std::exchange(last_decode_only_frame, &event));
+        mark_decode_only_frame(event, *session);
+        last_decode_only_frame = &event;
       } else {
         if (newest_frame == nullptr || std::tie(event.epoch, event.first) >
                                            std::tie(newest_frame->epoch, newest_frame->first)) {
@@ -161,10 +155,7 @@ class ViewerChecker {
                        fmt::format("arrived after frame {} of session {}",
                                    newest_frame->first.value, format_epoch(newest_frame->epoch)));
         }
-        const SessionHistory& history = *stream_.accepted_sessions[*session].history;
-        if (history.frames[event.first.value].get_track() == Track::video) {
-          newest_video_frame = &event;
-        }
+        decode_presented_frame(event, *session);
         mark_frame(event, *session, exceptions);
         receiving_sites_[*session][event.first.value].insert(edge_site);
       }
@@ -197,28 +188,34 @@ class ViewerChecker {
     }
   }
 
-  void mark_decode_only_frame(const ViewerEvent& event, size_t session_index,
-                              const ViewerEvent* previous) {
+  void mark_decode_only_frame(const ViewerEvent& event, size_t session_index) {
     const AcceptedSession& session = stream_.accepted_sessions[session_index];
     const SentFrame& sent = session.history->frames[event.first.value];
     if (!event.is_intact || sent.get_send_time() > session.fence_time) {
       report_frame(Promise::order, event, "is decode-only, and is corrupt or fenced");
     }
-    if (!sent.is_keyframe() &&
-        (previous == nullptr || previous->epoch != event.epoch ||
-         !is_next_video_frame(*session.history, previous->first, event.first))) {
+    if (!decoder_.can_decode(*session.history, event.first)) {
       report_frame(Promise::order, event, "is decode-only, and does not follow its predecessor");
     }
     check_rendition(event, sent);
     findings_.delivered_bytes += compute_payload_bytes(*stream_.group, sent, event.rendition);
-    std::vector<FrameOutcome>& outcomes = outcomes_[session_index];
-    const size_t sequence = event.first.value;
-    for (size_t next = sequence + 1;
-         next < outcomes.size() && is_next_video_frame(*session.history, event.first, {next});
-         ++next) {
-      outcomes[next].follows_decode_only_frames =
-          sent.is_keyframe() || outcomes[sequence].follows_decode_only_frames;
+    decoder_.add_frame(*session.history, event.first, /*is_decode_only=*/true);
+  }
+
+  /// An application gives its decoder no frame that the library marks as undecodable.
+  void decode_presented_frame(const ViewerEvent& event, size_t session_index) {
+    const SessionHistory& session = *stream_.accepted_sessions[session_index].history;
+    const SentFrame& sent = session.frames[event.first.value];
+    if (sent.get_track() != Track::video || event.is_decodable == false) {
+      return;
     }
+    const bool can_decode = decoder_.can_decode(session, event.first);
+    if (event.is_decodable == true && !can_decode) {
+      report_frame(Promise::order, event, "is marked as decodable, and lacks a reference");
+    }
+    outcomes_[session_index][event.first.value].follows_decode_only_frames =
+        can_decode && decoder_.is_catching_up() && !sent.is_keyframe();
+    decoder_.add_frame(session, event.first, /*is_decode_only=*/false);
   }
 
   void mark_frame(const ViewerEvent& event, size_t session_index,
@@ -408,6 +405,7 @@ class ViewerChecker {
   std::vector<ViewerEvent> events_;
   std::vector<std::vector<FrameOutcome>> outcomes_;
   ViewerArrivals arrivals_;
+  DecoderModel decoder_;
   std::optional<RenditionIndex> keyframe_rendition_;
   std::optional<Duration> last_picture_send_time_;
   /// The send time of the first expected frame.

@@ -27,6 +27,8 @@ struct Reception {
   std::map<FrameKey, Duration> latencies;
   /// The frames that the viewer decodes but does not present.
   std::set<FrameKey> decode_only_frames;
+  /// The presented frames that the library has marked as undecodable.
+  std::set<FrameKey> undecodable_frames;
   uint64_t media_bytes = 0;
   uint64_t session_count = 0;
   std::array<uint64_t, max_rendition_count> rendition_frame_counts{};
@@ -50,6 +52,9 @@ Reception read_reception(const ViewerHistory& viewer, const StreamSource& source
     reception.rendition_frame_counts[event.rendition] += frame.kind == FrameKind::audio ? 0 : 1;
     if (is_presented) {
       reception.latencies.emplace(get_frame_key(frame), event.time - frame.get_send_time());
+      if (event.is_decodable == false) {
+        reception.undecodable_frames.insert(get_frame_key(frame));
+      }
     } else {
       reception.decode_only_frames.insert(get_frame_key(frame));
     }
@@ -79,9 +84,13 @@ LastMileFigures count_frames(const ViewerHistory& viewer, const Reception& recep
     if (!has_started[track] || time + frame_deadline > viewer.leave_time) {
       continue;
     }
-    const TrackCounts counts{1, is_on_time,
-                             is_on_time && (has_picture || frame.kind == FrameKind::audio),
-                             is_delivered && !is_on_time};
+    // A catch-up has repeated such a frame after its time.
+    const bool is_repeated = reception.undecodable_frames.contains(get_frame_key(frame)) &&
+                             reception.decode_only_frames.contains(get_frame_key(frame));
+    const TrackCounts counts{
+        1, is_on_time,
+        is_on_time && ((has_picture && !is_repeated) || frame.kind == FrameKind::audio),
+        is_delivered && !is_on_time};
     figures.tracks[track] += counts;
     figures.tracks_by_second[track].resize(time / 1s + 1);
     figures.tracks_by_second[track].back() += counts;

@@ -35,7 +35,8 @@ ViewerHistory LoadSubscription::take_history(Duration leave_time) {
   return std::move(history_);
 }
 
-void LoadSubscription::handle_frame(const Frame& frame, bool /*is_decodable*/, TimePoint now) {
+void LoadSubscription::handle_frame(const Frame& frame, bool is_decodable, TimePoint now) {
+  history_.log.set_decodable(is_decodable);
   history_.log.set_rendition(frame.media.rendition);
   history_.log.record_frame(frame.epoch, frame.sequence, context_.to_run_time(now),
                             verify_synthetic_payload(history_.stream, frame),

@@ -38,7 +38,8 @@ LoadViewer::SubscriptionList LoadViewer::create_subscriptions(StreamIndex stream
             .is_battle_viewer = plan_.role == ViewerRole::battle_audience || group_.room_size > 1,
             .read_pauses = plan_.read_pauses},
         ViewerConfig{.prefers_low_delay = plan_.role == ViewerRole::battle_host,
-                     .uses_fast_start = group_.uses_fast_start}));
+                     .uses_fast_start = group_.uses_fast_start,
+                     .uses_catch_up = true}));
   }
   return subscriptions;
 }

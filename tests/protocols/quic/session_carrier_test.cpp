@@ -14,7 +14,7 @@ TEST(SessionCarrierTest, ReportsDroppedFrameWhoseTimestampNoParserAccepts) {
                     .media = {.decode_time = Duration(int64_t{1} << 51)}};
   Bytes head = to_bytes(encode_native_header(NativeMessageType::frame, ChannelId{1}, 100));
   append_delivered_frame_prefix(head, frame);
-  const Bytes notice = create_gap_notice({.head = {head.begin(), head.end()}});
+  const Bytes notice = DroppedFrame({.head = {head.begin(), head.end()}}).create_gap_notice();
   const auto message =
       parse_message<proto::native::EdgeMessage>(ByteSpan(notice).subspan(sizeof(NativeHeader)));
   ASSERT_TRUE(message);

@@ -103,6 +103,33 @@ TEST_F(ViewerCheckerTest, DecodeOnlyFramesDoNotHideLossFromDecodableRatio) {
   EXPECT_EQ(count_decodable_frames(3), count_decodable_frames(0));
 }
 
+TEST_F(ViewerCheckerTest, AcceptsCatchUpOnlyIfItContinuesTheDecoder) {
+  const Epoch epoch = history.sessions[0].epoch;
+  const auto check_catch_up = [&](std::initializer_list<uint64_t> sequences) {
+    get_log() = {};
+    get_log().set_decodable(true);
+    deliver_frames(0, 102);
+    get_log().record_gap({.epoch = epoch, .first = {102}, .last = {102}}, 4200ms);
+    get_log().set_decodable(false);
+    deliver_frames(103, 104);
+    for (const uint64_t sequence : sequences) {
+      get_log().record_decode_only_frame(epoch, {sequence}, 4240ms, true);
+    }
+    get_log().set_decodable(true);
+    deliver_frames(104);
+    return run_checker();
+  };
+  const Findings findings = check_catch_up({102, 103});
+  EXPECT_THAT(list_violations(findings), Not(Contains(StartsWith("order:"))));
+  EXPECT_EQ(findings.picture_freeze.length, 3 * frame_interval);
+  EXPECT_THAT(list_violations(check_catch_up({102})),
+              Contains(ContainsRegex("^order: .*frame 104 .* lacks a reference")));
+  EXPECT_THAT(list_violations(check_catch_up({103})),
+              Contains(ContainsRegex("^order: .* does not follow its predecessor")));
+  EXPECT_THAT(list_violations(check_catch_up({100, 101, 102, 103})),
+              Contains(ContainsRegex("^order: .* follows presented video of its session")));
+}
+
 TEST_F(ViewerCheckerTest, RejectsDuplicate) {
   deliver_frames(0, 100);
   deliver_frames(99);

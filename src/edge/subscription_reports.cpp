@@ -1,0 +1,212 @@
+// The gaps, session changes and states that a `Subscription` reports.
+#include "base/stop_epoch.h"
+#include "edge/live_stream.h"
+
+namespace zephyr {
+
+void Subscription::skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output) {
+  if (!next_) {
+    // The viewer's first frame was among the evicted ones, whose positions are no longer known.
+    start_after_loss(last, is_congested ? GapReason::slow_viewer : GapReason::expired, output);
+  }
+  if (!try_enter_session(last, output)) {
+    return;
+  }
+  if (is_congested) {
+    withhold_video();
+    lacks_configuration_ = true;
+    skip_reason_ = GapReason::slow_viewer;
+  }
+  skip_until(last.sequence + 1, skip_reason_, output);
+}
+
+void Subscription::skip_gap(const Gap& gap, OutputBatch& output, TimePoint now) {
+  // A node that joins a running session takes the frames from before its join for lost.
+  if (gap.reason != GapReason::overload && is_within_join(now - relay_frame_deadline)) {
+    is_decoding_interrupted_ = gap.reason == GapReason::expired;
+    return;
+  }
+  // A gap may have begun long before the join, so only its last frame is known to concern the
+  // viewer.
+  detect_late_join({gap.epoch, gap.first.value > 0 ? gap.last : gap.first}, now, output);
+  if (!next_) {
+    next_ = {gap.epoch, gap.first};
+    // Its reference frames can precede the gap.
+    if (accepts_decode_only_frames_) {
+      start_after_loss(*next_, gap.reason, output);
+    }
+  }
+  if (try_enter_session({gap.epoch, gap.last}, output)) {
+    skip_until(gap.first, skip_reason_, output);
+    skip_until(gap.last + 1, gap.reason, output);
+    is_decoding_interrupted_ = gap.reason == GapReason::expired;
+  }
+}
+
+void Subscription::skip_missing_frames(OutputBatch& output, TimePoint now) {
+  const auto skip_to = [&](const FramePosition& end) {
+    if (next_ && try_enter_session(end, output)) {
+      skip_until(end.sequence, skip_reason_, output);
+    }
+  };
+  const FlowMonitor& flow = stream_->get_flow();
+  if (const auto& session = flow.get_closed_session();
+      awaits_closed_session() && now >= session->expiry_time) {
+    skip_to(session->end);
+  }
+  if (const auto& silence = flow.get_silence()) {
+    detect_late_join(silence->end, silence->last_frame_time, output);
+    skip_to(silence->end);
+  }
+}
+
+void Subscription::skip_until(FrameSequence end, GapReason reason, OutputBatch& output,
+                              bool is_disposable) {
+  if (end <= next_->sequence) {
+    return;
+  }
+  if (pending_gap_ && pending_gap_->reason != reason) {
+    write_pending_gap(output);
+  }
+  if (!pending_gap_) {
+    pending_gap_ = Gap{stream_->get_name().get_main_id(),
+                       next_->epoch,
+                       next_->sequence,
+                       {},
+                       reason,
+                       is_disposable};
+  }
+  if (!uses_catch_up_) {
+    // Such a viewer takes decode-only frames only as an unbroken chain from a keyframe.
+    catch_up_.decoder = {};
+  }
+  is_shed_ |= reason == GapReason::overload;
+  pending_gap_->is_disposable &= is_disposable;
+  pending_gap_->last = end - 1;
+  next_->sequence = end;
+  // A keyframe costs every viewer bandwidth, so neither a slow viewer nor an overload asks for one.
+  if (!is_disposable) {
+    is_decoding_interrupted_ = reason == GapReason::expired || reason == GapReason::failover;
+  }
+}
+
+void Subscription::write_pending_gap(OutputBatch& output) {
+  if (pending_gap_) {
+    encoder_.write_gap(*pending_gap_, output);
+    catch_up_.decoder.add_gap(*pending_gap_);
+    stream_->get_statistics().gap_frames.add(
+        static_cast<int64_t>(pending_gap_->last - pending_gap_->first) + 1);
+    if (meter_) {
+      meter_->record_gap(pending_gap_->reason, pending_gap_->last - pending_gap_->first + 1);
+    }
+    pending_gap_.reset();
+  }
+}
+
+void Subscription::write_unknown_gap(const Epoch& epoch, GapReason reason, OutputBatch& output) {
+  encoder_.write_unknown_gap({stream_->get_name().get_main_id(), epoch, reason}, output);
+  if (meter_) {
+    meter_->record_gap(reason, 0);
+  }
+}
+
+bool Subscription::try_enter_session(const FramePosition& position, OutputBatch& output) {
+  if (position < *next_) {
+    return false;
+  }
+  if (position.epoch != next_->epoch) {
+    finish_session(position.epoch, output);
+    first_generation_ = std::min(first_generation_, next_->epoch.generation);
+    if (position.epoch.generation > stream_->get_state().stop_generation) {
+      write_stop_notice(output);
+    }
+    has_unknown_end_ = false;
+    next_ = {position.epoch, FrameSequence{}};
+    awaited_frame_ = AwaitedFrame::session_start;
+    is_all_video_lost_ = true;
+    is_video_withheld_ = false;
+  }
+  return true;
+}
+
+bool Subscription::awaits_closed_session() const {
+  const auto& session = stream_->get_flow().get_closed_session();
+  return session && next_ && *next_ < session->end;
+}
+
+void Subscription::finish_session(const Epoch& next_epoch, OutputBatch& output) {
+  const auto& session = stream_->get_flow().get_closed_session();
+  const bool is_end_known = session && session->end.epoch == next_->epoch;
+  if (is_end_known) {
+    skip_until(session->end.sequence, skip_reason_, output);
+  }
+  write_pending_gap(output);
+  // No edge numbers the frames that a publisher produces between two sessions of one broadcast.
+  const bool is_resumed = next_epoch != next_->epoch &&
+                          next_epoch.generation == next_->epoch.generation &&
+                          next_epoch.start_nonce == next_->epoch.start_nonce;
+  if ((!is_end_known || is_resumed) && !std::exchange(has_unknown_end_, true)) {
+    write_unknown_gap(next_->epoch, GapReason::failover, output);
+  }
+}
+
+void Subscription::write_states(OutputBatch& output) {
+  const FlowMonitor& flow = stream_->get_flow();
+  // A resumed viewer proves that the stream has had a session, of which this edge has not heard.
+  const FlowState flow_state = flow.get_state() == FlowState::idle && next_ && !flow.has_session()
+                                   ? FlowState::overdue
+                                   : flow.get_state();
+  if (flow_state != flow_state_ && flow_state != FlowState::flowing) {
+    flow_state_ = flow_state;
+    stream_->get_statistics().overdue_reports.add(flow_state == FlowState::overdue ? 1 : 0);
+    encoder_.write_flow_state(flow_state, output);
+    if (meter_ && flow_state == FlowState::overdue) {
+      meter_->record_overdue_frames();
+    }
+  }
+  // A viewer may leave at `ended`, so the state follows the last frame or its gap.
+  if (state_version_ != stream_->get_state_version() && !awaits_closed_session()) {
+    const StreamStateChanged& state = stream_->get_state();
+    write_stop_notice(output);
+    state_version_ = stream_->get_state_version();
+    if (is_stop_epoch(state.epoch) && state.epoch.generation == reported_stop_generation_) {
+      return;
+    }
+    if (state.state != StreamState::unknown) {
+      first_generation_ = std::min(first_generation_, state.epoch.generation);
+    }
+    reported_stop_generation_ =
+        is_stop_epoch(state.epoch) ? state.epoch.generation : reported_stop_generation_;
+    if (state.state == StreamState::ended && next_ && next_->epoch <= state.epoch) {
+      finish_session(state.epoch, output);
+    }
+    write_stream_state(state.epoch, state.state, output);
+  }
+}
+
+void Subscription::write_stop_notice(OutputBatch& output) {
+  if (next_) {
+    first_generation_ = std::min(first_generation_, next_->epoch.generation);
+  }
+  const Epoch stop_epoch{stream_->get_state().stop_generation, stop_start_nonce};
+  if (stop_epoch.generation <= reported_stop_generation_ ||
+      stop_epoch.generation < first_generation_) {
+    return;
+  }
+  reported_stop_generation_ = stop_epoch.generation;
+  if (next_ && next_->epoch < stop_epoch) {
+    finish_session(stop_epoch, output);
+  }
+  write_stream_state(stop_epoch, StreamState::ended, output);
+  // The current state follows again.
+  state_version_ = 0;
+}
+
+void Subscription::write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) {
+  encoder_.write_stream_state(epoch, state, output);
+  if (meter_ && state == StreamState::ended) {
+    meter_->record_broadcast_end();
+  }
+}
+
+}  // namespace zephyr
