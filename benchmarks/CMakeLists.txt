@@ -20,6 +20,10 @@ zephyr_add_benchmark(catalog_benchmark
 zephyr_add_benchmark(cell_benchmark SOURCES session/cell_benchmark.cpp DEPENDS zephyr_testbed)
 zephyr_add_benchmark(configuration_spread SOURCES configuration_spread.cpp DEPENDS zephyr_simulator)
 zephyr_add_benchmark(fill_segment_log SOURCES storage/fill_segment_log.cpp DEPENDS zephyr_storage)
+zephyr_add_benchmark(host_saturation
+                     SOURCES host_saturation.cpp ../tests/relay/simulated_workload.cpp
+                             ../src/cli/allocator.cpp
+                     DEPENDS zephyr_simulator mimalloc)
 file(GLOB join_sources CONFIGURE_DEPENDS joins/*.cpp)
 zephyr_add_benchmark(join_simulation
                      SOURCES ${join_sources} ../src/protocols/native/native_viewer_channel.cpp

@@ -134,6 +134,7 @@ class Simulation::Node final : public DatagramSink,
   Duration send_delay{};
   Duration receive_delay{};
   double loss_ratio = 0;
+  HostNetwork* host_network = nullptr;
   /// A min-heap by arrival.
   std::vector<InFlightDatagram> inbox;
   std::vector<SimulatedShard> shards;
@@ -331,6 +332,10 @@ void Simulation::set_node_loss(NodeId node, double loss_ratio) {
 void Simulation::set_node_delay(NodeId node, Duration send_delay, Duration receive_delay) {
   get_node(node).send_delay = send_delay;
   get_node(node).receive_delay = receive_delay;
+}
+
+void Simulation::set_host_network(NodeId node, HostNetwork& network) {
+  get_node(node).host_network = &network;
 }
 
 void Simulation::apply_event(const ScenarioEvent& event) {
@@ -624,6 +629,10 @@ MutableByteSpan Simulation::transmit_datagram(const Node& source, NodeId destina
     if (const std::optional<TimePoint> arrival = link.transmit_packet(size, TimePoint{time_})) {
       arrival_time = arrival->time_since_epoch();
     }
+  }
+  if (source.host_network != nullptr) {
+    const std::optional<Duration> wait = source.host_network->enqueue_datagram(size, time_);
+    arrival_time = arrival_time && wait ? std::optional(*arrival_time + *wait) : std::nullopt;
   }
   Node& target = get_node(destination);
   // Datagrams that reached a dead node are gone; those in flight may find it restarted.

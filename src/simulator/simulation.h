@@ -7,6 +7,7 @@
 #include <set>
 
 #include "relay/core/node_core.h"
+#include "simulator/host_network.h"
 #include "simulator/simulated_clock.h"
 #include "storage/memory_key_value_store.h"
 #include "storage/memory_segment_disk.h"
@@ -104,6 +105,8 @@ class Simulation {
   void set_node_delay(NodeId node, Duration delay) { set_node_delay(node, delay, delay); }
   /// Drops this share of the datagrams from and to the node.
   void set_node_loss(NodeId node, double loss_ratio);
+  /// Every later datagram from the node passes `network`, which outlives the simulation.
+  void set_host_network(NodeId node, HostNetwork& network);
   /// Applies a link, site or node event now. `skew_clock` does nothing: all cores have one wall
   /// clock.
   void apply_event(const ScenarioEvent& event);
