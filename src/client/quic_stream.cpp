@@ -144,7 +144,7 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
       const NativeMessage message = get_value_or_throw(reader.read_message(bytes)).value();
       const bool is_bulk = message.type == NativeMessageType::segment;
       queue_message({.traits = {.kind = is_bulk ? MessageKind::bulk : MessageKind::control},
-                     .payload = SharedBytes(to_bytes(start.first(start.size() - bytes.size())))},
+                     .body = create_message_body(to_bytes(start.first(start.size() - bytes.size())))},
                     now);
     }
     pending.clear();
@@ -383,7 +383,7 @@ class SessionStream final : public QuicStream {
     const TimePoint now = state_->clock.get_time();
     state_->schedule_iteration();
     state_->queue_pending_output(now);
-    state_->queue_message({.traits = traits, .payload = SharedBytes(std::move(message))}, now);
+    state_->queue_message({.traits = traits, .body = create_message_body(std::move(message))}, now);
   }
 
   [[nodiscard]] std::optional<PathEstimate> estimate_path(TimePoint now) override {

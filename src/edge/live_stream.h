@@ -14,6 +14,7 @@
 #include "edge/edge_statistics.h"
 #include "edge/rendition_switcher.h"
 #include "edge/subscription.h"
+#include "edge/write_group.h"
 
 namespace zephyr {
 
@@ -68,6 +69,12 @@ class LiveStream {
   /// See `ReferenceFramesFetched`.
   void set_group_of_pictures(std::span<const FramePtr> frames, TimePoint now);
 
+  /// See `WriteGroup`.
+  TimePoint align_write_time(TimePoint time, Duration interval, TimePoint now) {
+    return viewer_count_ > WriteGroup::max_viewer_count ? time
+                                                        : write_group_.join_group(time, interval, now);
+  }
+
   /// Entries are indexed from the creation of this object.
   [[nodiscard]] uint64_t get_begin_index() const { return begin_index_; }
   [[nodiscard]] uint64_t get_end_index() const { return begin_index_ + entries_.size(); }
@@ -120,6 +127,7 @@ class LiveStream {
   uint64_t begin_index_ = 0;
   std::optional<FramePosition> evicted_position_;
   SubscriptionList idle_;
+  WriteGroup write_group_;
   RenditionSwitcherList switchers_;
   RenditionIndex rendition_ = 0;
   RenditionIndex rendition_count_ = 1;

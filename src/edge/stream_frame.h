@@ -5,11 +5,12 @@
 #include <utility>
 
 #include "base/frame.h"
+#include "base/message_body.h"
 
 namespace zephyr {
 
-enum class WireFormat : uint8_t { native, rtmp, flv };
-inline constexpr size_t wire_format_count = 3;
+enum class WireFormat : uint8_t { rtmp, flv };
+inline constexpr size_t wire_format_count = 2;
 
 struct FlvMetadataTags;
 
@@ -20,6 +21,8 @@ struct StreamFrame {
   Duration continuous_decode_time{};
   /// The configuration in effect; null if none is known. Equal configurations share one pointer.
   std::shared_ptr<const CodecConfiguration> configuration;
+  /// Set by the first native viewer.
+  mutable MessageBodyPtr native_body;
   mutable std::array<Bytes, wire_format_count> headers;
   mutable FramePtr join_point;
   /// Set by the first FLV viewer; null if the frame has no timed metadata.

@@ -55,7 +55,7 @@ void WriteTarget::add_paced_subscription(Subscription& subscription, TimePoint t
   schedule_flush(time);
 }
 
-TimePoint WriteTarget::compute_write_time(const LiveStream& stream, TimePoint ingest_time,
+TimePoint WriteTarget::compute_write_time(LiveStream& stream, TimePoint ingest_time,
                                           TimePoint last_delivery_time, TimePoint now) {
   if (!is_session_) {
     return scheduler_.compute_flush_time(ingest_time, now, downlink_delay_);
@@ -69,7 +69,10 @@ TimePoint WriteTarget::compute_write_time(const LiveStream& stream, TimePoint in
   const TimePoint time = std::max(
       now, std::min(last_delivery_time + scheduler_.get_session_interval(), now + slack / 2));
   write_interval_ = time == now ? Duration::zero() : time - last_delivery_time;
-  return time;
+  // A session with several streams would be written with each of their groups.
+  return time > now && subscription_count == 1
+             ? stream.align_write_time(time, write_interval_, now)
+             : time;
 }
 
 void WriteTarget::collect_output(OutputBatch& output, size_t max_byte_count,

@@ -3,6 +3,7 @@
 #include <boost/intrusive/list.hpp>
 #include <map>
 
+#include "base/prefetch.h"
 #include "edge/bandwidth_prober.h"
 #include "edge/client_key.h"
 #include "edge/edge_config.h"
@@ -54,7 +55,7 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   /// Returns when to write a frame of `stream` that has reached the worker, and those that follow
   /// it. A session writes at intervals, from the subscription's `last_delivery_time` on, so the
   /// first frame after a join or a stall does not wait.
-  [[nodiscard]] TimePoint compute_write_time(const LiveStream& stream, TimePoint ingest_time,
+  [[nodiscard]] TimePoint compute_write_time(LiveStream& stream, TimePoint ingest_time,
                                              TimePoint last_delivery_time, TimePoint now);
 
   /// The last write left frames waiting for a shorter queue, so the next needs a current estimate.
@@ -77,6 +78,11 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   void collect_output(OutputBatch& output, size_t max_byte_count, const DownlinkEstimate& downlink,
                       TimePoint now);
   [[nodiscard]] bool has_ready_subscriptions() const { return !ready_subscriptions_.empty(); }
+  void prefetch_subscription() const {
+    if (has_ready_subscriptions()) {
+      prefetch_object(ready_subscriptions_.front());
+    }
+  }
 
   /// For a session: from the last delivery to the latest result of `compute_write_time`.
   [[nodiscard]] Duration get_write_interval() const { return write_interval_; }

@@ -33,6 +33,10 @@ class CapacityEstimator {
   void evaluate_loss(Duration round_trip, TimePoint now);
   void set_measured_rate(double bytes_per_second, TimePoint now);
 
+  void prefetch_checkpoints() const {
+    checkpoints_.prefetch_slots(checkpoints_.get_begin(), checkpoints_.size() + 2);
+  }
+
   [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
   [[nodiscard]] Duration get_transmission_time(size_t byte_count) const {
     return Duration(

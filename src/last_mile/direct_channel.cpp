@@ -2,6 +2,7 @@
 
 #include <gnutls/crypto.h>
 
+#include "base/prefetch.h"
 #include "last_mile/ngtcp2_adapters.h"
 
 namespace zephyr::last_mile {
@@ -86,10 +87,22 @@ bool DirectChannel::is_addressed(ByteSpan datagram) const {
          to_connection_id(&datagram[1]) == local_id_;
 }
 
+void DirectChannel::Key::prefetch_cipher() const {
+  if (!memory.empty()) {
+    prefetch_bytes(cipher.get(), 1);
+    prefetch_bytes(memory.data(), memory.size());
+  }
+}
+
+void DirectChannel::prefetch_for_receiving() const {
+  receive_keys_[(highest_sequence_ >> key_period_bits) % receive_keys_.size()].prefetch_cipher();
+}
+
 inline PacketCipher& DirectChannel::prepare_cipher(Key& key, uint64_t sequence,
                                                    bool is_from_server) {
   if (const uint64_t period = sequence >> key_period_bits; period != key.period) [[unlikely]] {
     key = {period, create_cipher_(derive_period_key(secret_, period, is_from_server))};
+    key.memory = key.cipher->get_key_memory();
   }
   return *key.cipher;
 }

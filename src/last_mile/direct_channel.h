@@ -21,6 +21,8 @@ class PacketCipher {
   /// Returns false if authentication fails.
   virtual bool open_datagram(const Nonce& nonce, ByteSpan datagram, size_t header_size,
                              MutableByteSpan plaintext) = 0;
+  /// For a caller that prefetches it; empty if it is unknown.
+  [[nodiscard]] virtual ByteSpan get_key_memory() const { return {}; }
 };
 
 /// Uses the first 16 bytes of `key`.
@@ -52,10 +54,18 @@ class DirectChannel {
   /// Returns the packet, which is in `buffer`, unless `datagram` is forged or repeated.
   std::optional<ByteSpan> open_packet(ByteSpan datagram, MutableByteSpan buffer);
 
+  /// These start loading the state outside this object.
+  void prefetch_for_sending() const { send_key_.prefetch_cipher(); }
+  void prefetch_for_receiving() const;
+
  private:
   struct Key {
     uint64_t period = ~uint64_t{0};
     std::unique_ptr<PacketCipher> cipher;
+    /// Of `cipher`, which a prefetch would otherwise have to wait for.
+    ByteSpan memory;
+
+    void prefetch_cipher() const;
   };
 
   /// Derives `key` anew unless it is for `sequence`.

@@ -2,7 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "base/arithmetic.h"
 #include "last_mile/erasure_code.h"
 #include "last_mile/feedback_writer.h"
 
@@ -37,15 +36,31 @@ constexpr double packet_efficiency = 0.93;
 /// Fits `SentPacket::predicted_delay`.
 constexpr Duration max_predicted_delay = 1000s;
 
-/// An edge's sessions do not fit its cache. This many symbols are about a burst.
-constexpr size_t prefetch_count = 40;
+/// An edge's sessions do not fit its cache. These are about a write of 100 ms.
+constexpr size_t prefetched_packet_count = 36;
+constexpr size_t prefetched_message_count = 9;
 
 }  // namespace
 
 bool MediaSender::is_useful(const Symbol& symbol, TimePoint arrival_time) const {
-  return std::ranges::any_of(get_chunks(symbol), [&](const Chunk& chunk) {
-    return !chunk.message->is_finished && chunk.message->content.traits.deadline >= arrival_time;
-  });
+  return std::ranges::any_of(
+      queue_.get_messages(symbol.content), [&](const QueuedMessage& message) {
+        return !queue_.is_finished(message, symbol.content.get_lane()) &&
+               message.content.traits.deadline >= arrival_time;
+      });
+}
+
+void MediaSender::prefetch_for_sending() const {
+  queue_.prefetch_messages(prefetched_message_count);
+  packets_.prefetch_slots(packets_.get_end(), prefetched_packet_count);
+  symbols_.prefetch_slots(symbols_.get_end(), prefetched_packet_count);
+}
+
+void MediaSender::prefetch_for_feedback() const {
+  queue_.prefetch_messages(0);
+  controller_.capacity.prefetch_checkpoints();
+  packets_.prefetch_slots(packets_.get_begin(), std::min(packets_.size(), prefetched_packet_count));
+  symbols_.prefetch_slots(symbols_.get_begin(), std::min(symbols_.size(), prefetched_packet_count));
 }
 
 void MediaSender::add_message(OutgoingMessage&& message, TimePoint now) {
@@ -84,9 +99,6 @@ bool MediaSender::handle_feedback(const Feedback& feedback, TimePoint now) {
     return true;
   }
   feedback_time_ = feedback.receiver_time;
-  packets_.prefetch_slots(packets_.get_begin(), std::min(packets_.size(), prefetch_count));
-  chunks_.prefetch_slots(chunks_.get_begin(), std::min(chunks_.size(), prefetch_count));
-  symbols_.prefetch_slots(symbols_.get_begin(), std::min(symbols_.size(), prefetch_count));
   queue_.set_delivered_count(feedback.delivered_message_count);
   record_deliveries(feedback, now);
   detect_losses(feedback);
@@ -225,19 +237,12 @@ void MediaSender::discard_resolved_state(uint64_t first_reported_number) {
     packets_.pop_front();
   }
   for (; !symbols_.empty() && symbols_.front().state == SymbolState::done; symbols_.pop_front()) {
-    for (size_t count = symbols_.front().chunk_count; count > 0; --count) {
-      chunks_.front().message.reset();
-      chunks_.pop_front();
-    }
+    queue_.release_symbol(symbols_.front().content);
   }
+  queue_.discard_finished_messages();
 }
 
 TimePoint MediaSender::send_packets(PacketSink send_packet, TimePoint now) {
-  const size_t packet_count = std::min(
-      divide_rounding_up(queue_.get_unsent_bytes(Lane::live), max_symbol_bytes), prefetch_count);
-  packets_.prefetch_slots(packets_.get_end(), packet_count);
-  symbols_.prefetch_slots(symbols_.get_end(), packet_count);
-  chunks_.prefetch_slots(chunks_.get_end(), packet_count);
   queue_.drop_expired_messages(controller_.estimate_earliest_arrival(0, now));
   TimePoint wakeup_time = never;
   TimePoint parity_time = send_due_parity(send_packet, now);
@@ -278,10 +283,10 @@ std::optional<Lane> MediaSender::select_lane(TimePoint now) {
     drop_late_messages();
   }
   if (QueuedMessage* message = queue_.find_next_message(Lane::live)) {
-    const size_t unsent_bytes = message->content.get_size() - message->sent_bytes;
+    const size_t unsent_bytes = message->size - queue_.get_next_offset(Lane::live);
     if (message->content.traits.deadline <
         controller_.estimate_earliest_arrival(unsent_bytes, now)) {
-      queue_.drop_message(*message);
+      queue_.drop_message(message->index);
     } else if (controller_.has_window(Lane::live) && controller_.has_pacing_budget(now)) {
       MessageTraits& traits = message->content.traits;
       traits.deadline += std::exchange(traits.repair_allowance, {});
@@ -310,8 +315,8 @@ void MediaSender::drop_late_messages() {
       has_late_symbols_ = true;
     } else if (symbol.state == SymbolState::late) {
       symbol.state = SymbolState::done;
-      for (const Chunk& chunk : get_chunks(symbol)) {
-        queue_.drop_message(*chunk.message);
+      for (const QueuedMessage& message : queue_.get_messages(symbol.content)) {
+        queue_.drop_message(message.index);
       }
     }
   }
@@ -338,36 +343,23 @@ void MediaSender::send_next_packets(Lane lane, PacketSink send_packet, TimePoint
 void MediaSender::send_new_symbols(Lane lane, PacketSink send_packet, TimePoint now) {
   const QueuedMessage* const message = queue_.find_next_message(lane);
   const size_t budget = controller_.compute_send_budget(lane, now);
-  const QueuedMessage* next_message = nullptr;
   size_t byte_count = 0;
   do {
     const auto id = static_cast<uint32_t>(symbols_.get_end());
-    const uint64_t first_chunk_number = chunks_.get_end();
     PacketWriter writer;
     write_source_header(writer, id);
-    queue_.cut_symbol(lane, chunks_, writer);
-    next_message = queue_.find_next_message(lane);
-    // A shorter packet would end the segmented send. The rest is less than a chunk's minimum.
-    const size_t padding_bytes =
-        next_message != nullptr ? source_header_bytes + max_symbol_bytes - writer.get_size() : 0;
-    if (padding_bytes > 0) {
-      writer.write_zeros(padding_bytes);
-    }
     Symbol& symbol = symbols_.append_slot();
-    symbol = {.first_chunk_number = static_cast<uint32_t>(first_chunk_number),
-              .chunk_count = static_cast<uint16_t>(chunks_.get_end() - first_chunk_number),
-              .padding_bytes = static_cast<uint16_t>(padding_bytes),
-              .lane = lane};
+    queue_.cut_symbol(lane, symbol.content, writer);
     mark_in_flight(symbol);
     transmit_packet(writer, PacketType::source, id, 1, send_packet, now);
     byte_count += packets_.back().size;
-  } while (next_message == message && byte_count < budget);
+  } while (queue_.find_next_message(lane) == message && byte_count < budget);
 }
 
 void MediaSender::send_retransmission(uint32_t symbol_id, PacketSink send_packet, TimePoint now) {
   PacketWriter writer;
   write_source_header(writer, symbol_id);
-  write_symbol(writer, symbols_[symbol_id]);
+  queue_.write_symbol(symbols_[symbol_id].content, writer);
   mark_in_flight(symbols_[symbol_id]);
   transmit_packet(writer, PacketType::source, symbol_id, 1, send_packet, now);
   ++counters_.retransmitted_packets;
@@ -377,20 +369,13 @@ void MediaSender::write_source_header(PacketWriter& writer, uint32_t symbol_id) 
   write_data_header(writer, PacketType::source, uses_long_interval_, packets_.get_end(), symbol_id);
 }
 
-void MediaSender::write_symbol(PacketWriter& writer, const Symbol& symbol) const {
-  for (const Chunk& chunk : get_chunks(symbol)) {
-    write_chunk(writer, chunk);
-  }
-  writer.write_zeros(symbol.padding_bytes);
-}
-
 inline void MediaSender::mark_in_flight(Symbol& symbol) {
   symbol.state = SymbolState::in_flight;
   symbol.last_packet_number = static_cast<uint32_t>(packets_.get_end());
   symbol.deadline = never;
-  for (const Chunk& chunk : get_chunks(symbol)) {
-    if (!chunk.message->is_finished) {
-      symbol.deadline = std::min(symbol.deadline, chunk.message->content.traits.deadline);
+  for (const QueuedMessage& message : queue_.get_messages(symbol.content)) {
+    if (!queue_.is_finished(message, symbol.content.get_lane())) {
+      symbol.deadline = std::min(symbol.deadline, message.content.traits.deadline);
     }
   }
   parity_budget_ = std::min(parity_budget_ + parity_per_source, max_parity_budget);
@@ -441,9 +426,9 @@ TimePoint MediaSender::send_due_parity(PacketSink send_packet, TimePoint now) {
   // The frame in transmission gets its parity after its last symbol.
   const QueuedMessage* next = queue_.find_next_message(Lane::live);
   const TimePoint excluded_deadline =
-      next != nullptr && next->sent_bytes > 0 ? next->content.traits.deadline : never;
+      next != nullptr && queue_.get_next_offset(Lane::live) > 0 ? next->content.traits.deadline : never;
   const auto is_uncovered = [&](const Symbol& symbol) {
-    return symbol.state == SymbolState::in_flight && symbol.lane == Lane::live &&
+    return symbol.state == SymbolState::in_flight && symbol.content.get_lane() == Lane::live &&
            (symbol.deadline != excluded_deadline || symbol.deadline == never);
   };
   TimePoint deadline = never;
@@ -515,7 +500,7 @@ void MediaSender::send_parity_block(std::span<const uint64_t> symbol_ids, Packet
     symbol.last_packet_number = static_cast<uint32_t>(packets_.get_end() + count - 1);
     packet.mask.set(id - ids.front());
     PacketWriter source;
-    write_symbol(source, symbol);
+    queue_.write_symbol(symbol.content, source);
     symbol_size = std::max(symbol_size, source.get_size());
     for (size_t index = 0; index < count; ++index) {
       add_parity_term(parity[index], index, source.get_span(), id - ids.front());

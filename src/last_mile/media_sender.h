@@ -2,8 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <ranges>
-
 #include "base/path_estimate.h"
 #include "last_mile/congestion_controller.h"
 #include "last_mile/ring_queue.h"
@@ -65,6 +63,11 @@ class MediaSender {
   /// Sends what is due, and returns when to call again unless a message or feedback comes first.
   TimePoint send_packets(PacketSink send_packet, TimePoint now);
 
+  /// These start loading the state that `send_packets` and `handle_feedback` use outside this
+  /// object.
+  void prefetch_for_sending() const;
+  void prefetch_for_feedback() const;
+
   [[nodiscard]] PathEstimate estimate_path(TimePoint now) const;
   [[nodiscard]] Duration get_round_trip() const { return controller_.delays.get_min_round_trip(); }
   [[nodiscard]] Duration get_standing_delay() const {
@@ -91,15 +94,10 @@ class MediaSender {
   struct Symbol {
     /// The earliest of its messages.
     TimePoint deadline = never;
-    /// Into `chunks_`.
-    uint32_t first_chunk_number = 0;
+    SymbolContent content;
     /// The last packet that can supply the symbol, as its source or as parity.
     uint32_t last_packet_number = 0;
-    uint16_t chunk_count = 0;
-    /// The zeros that follow the chunks.
-    uint16_t padding_bytes = 0;
     SymbolState state = SymbolState::in_flight;
-    Lane lane = Lane::live;
   };
 
   enum class PacketState : uint8_t { unreported, missing, lost, received };
@@ -135,7 +133,6 @@ class MediaSender {
   void send_new_symbols(Lane lane, PacketSink send_packet, TimePoint now);
   void send_retransmission(uint32_t symbol_id, PacketSink send_packet, TimePoint now);
   void write_source_header(PacketWriter& writer, uint32_t symbol_id) const;
-  void write_symbol(PacketWriter& writer, const Symbol& symbol) const;
   void mark_in_flight(Symbol& symbol);
   void send_padding(size_t byte_count, PacketSink send_packet, TimePoint now);
   /// The caller then calls `record_sends`.
@@ -150,19 +147,11 @@ class MediaSender {
   [[nodiscard]] TimePoint get_keepalive_time(TimePoint now) const;
 
   Symbol* find_symbol(uint32_t id);
-  [[nodiscard]] auto get_chunks(const Symbol& symbol) const {
-    return std::views::iota(0U, uint32_t{symbol.chunk_count}) |
-           std::views::transform(
-               [this, first = symbol.first_chunk_number](uint32_t index) -> const Chunk& {
-                 return chunks_[first + index];
-               });
-  }
   /// True if `symbol` has a part of an unfinished message whose deadline is from `arrival_time` on.
   [[nodiscard]] bool is_useful(const Symbol& symbol, TimePoint arrival_time) const;
 
   SendQueue queue_;
   CongestionController controller_;
-  RingQueue<Chunk> chunks_;
   RingQueue<Symbol> symbols_;
   RingQueue<SentPacket> packets_;
   /// In the order of their detection.

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
+#include <array>
 
-#include "base/bytes.h"
+#include "base/message_body.h"
 #include "base/time.h"
 
 namespace zephyr {
@@ -40,14 +40,21 @@ struct MessageTraits {
 
 namespace last_mile {
 
-/// One message of the native protocol: `head` followed by `payload`.
+/// The start of a message, which differs between its receivers.
+struct MessageHead {
+  [[nodiscard]] ByteSpan get_span() const { return {bytes.data(), size}; }
+
+  std::array<uint8_t, 9> bytes{};
+  uint8_t size = 0;
+};
+
+/// One message of the native protocol: `head` followed by `body`, which is not null.
 struct OutgoingMessage {
   MessageTraits traits;
-  /// A frame's head needs no allocation unless it has the codec configuration.
-  absl::InlinedVector<uint8_t, 56> head;
-  SharedBytes payload;
+  MessageHead head;
+  MessageBodyPtr body;
 
-  [[nodiscard]] size_t get_size() const { return head.size() + payload.size(); }
+  [[nodiscard]] size_t get_size() const { return head.size + body->get_size(); }
 };
 
 }  // namespace last_mile

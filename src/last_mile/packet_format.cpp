@@ -99,18 +99,20 @@ void write_feedback(PacketWriter& writer, const Feedback& feedback) {
   }
 }
 
-bool parse_feedback(ByteSpan bytes, Feedback& feedback) {
+[[gnu::flatten]] bool parse_feedback(ByteSpan bytes, Feedback& feedback) {
   ByteReader reader(bytes.subspan(1));
   feedback.receiver_time =
       TimePoint(time_unit * static_cast<int64_t>(std::min(reader.read_varint(), max_time_code)));
   feedback.delivered_message_count = reader.read_varint();
   feedback.first_packet_number = reader.read_varint();
-  feedback.arrival_times.clear();
+  feedback.arrival_times.resize(reader.get_remaining().size());
+  const TimePoint receiver_time = feedback.receiver_time;
+  auto output = feedback.arrival_times.begin();
   while (!reader.get_remaining().empty()) {
     const auto code = static_cast<int64_t>(std::min<uint64_t>(reader.read_varint(), max_age_code));
-    feedback.arrival_times.push_back(code == 0 ? never
-                                               : feedback.receiver_time - time_unit * (code - 1));
+    *output++ = code == 0 ? never : receiver_time - time_unit * (code - 1);
   }
+  feedback.arrival_times.erase(output, feedback.arrival_times.end());
   return reader.is_valid();
 }
 

@@ -26,13 +26,23 @@ class RingQueue {
   /// Does not destroy the element, so the caller first releases what it holds.
   void pop_front() { ++begin_; }
 
+  void free_slots_if_empty(size_t max_slot_count) {
+    if (mask_ >= max_slot_count && empty()) {
+      slots_ = std::vector<T>();
+      mask_ = 0;
+    }
+  }
+
   /// Starts loading the slots of `count` numbers from `first_number`, whether or not they are in
   /// use.
   void prefetch_slots(uint64_t first_number, size_t count) const {
-    constexpr size_t step = std::max<size_t>(64 / sizeof(T), 1);
-    const size_t end_offset = std::min(count == 0 ? 0 : count + step, slots_.size());
-    for (size_t offset = 0; offset < end_offset; offset += step) {
-      prefetch_bytes(&(*this)[first_number + offset], 1);
+    count = std::min(count, slots_.size());
+    const size_t first_count = std::min(count, slots_.size() - (first_number & mask_));
+    if (first_count > 0) {
+      prefetch_bytes(&(*this)[first_number], first_count * sizeof(T));
+    }
+    if (count > first_count) {
+      prefetch_bytes(slots_.data(), (count - first_count) * sizeof(T));
     }
   }
 

@@ -9,42 +9,56 @@ namespace {
 constexpr size_t min_chunk_room = 32;
 /// Channels that were closed while interrupted are forgotten beyond this count.
 constexpr size_t max_interrupted_channel_count = 8192;
+/// An empty queue frees more slots than this, which only a fast start or a stall needs.
+constexpr size_t max_idle_slot_count = 32;
 
 bool is_dependent_video(MessageKind kind) {
   return kind == MessageKind::reference_video || kind == MessageKind::discardable_video;
 }
 
-ChunkHeader make_chunk_header(const QueuedMessage& message, size_t offset, size_t length) {
-  return {message.lane, message.is_drop_notice, message.index, message.content.get_size(), offset,
-          length};
+QueuedMessage create_queued_message(OutgoingMessage&& content, uint64_t index, bool is_notice) {
+  const auto size = static_cast<uint32_t>(content.get_size());
+  return {std::move(content), index, size, is_notice};
 }
 
-}  // namespace
-
-void write_chunk(PacketWriter& writer, const Chunk& chunk) {
-  write_chunk_header(writer, make_chunk_header(*chunk.message, chunk.offset, chunk.length));
-  const OutgoingMessage& content = chunk.message->content;
-  ByteSpan head = content.head;
-  const size_t payload_offset = chunk.offset - take_front(head, chunk.offset).size();
-  head = take_front(head, chunk.length);
-  if (!head.empty()) {
-    writer.write_bytes(head);
+/// Writes as much of `message` from `offset` on as fits `room`, and subtracts that from `room`.
+/// Returns the number of the message's bytes.
+size_t write_chunk(PacketWriter& writer, const QueuedMessage& message, Lane lane, size_t offset,
+                   size_t& room) {
+  ChunkHeader header{lane, message.is_drop_notice, message.index, message.size, offset};
+  room -= get_chunk_header_size(header);
+  header.length = std::min(room, message.size - offset);
+  room -= header.length;
+  write_chunk_header(writer, header);
+  const MessageBody& body = *message.content.body;
+  size_t remaining_bytes = header.length;
+  for (ByteSpan part : {message.content.head.get_span(), ByteSpan(body.prefix)}) {
+    offset -= take_front(part, offset).size();
+    if (!part.empty()) {
+      part = take_front(part, remaining_bytes);
+      writer.write_bytes(part);
+      remaining_bytes -= part.size();
+    }
   }
-  ByteSpan payload = content.payload.get_span().subspan(payload_offset);
-  writer.write_bytes(take_front(payload, chunk.length - head.size()));
+  ByteSpan payload = body.payload.get_span().subspan(offset);
+  writer.write_bytes(take_front(payload, remaining_bytes));
   // The next chunk loads while this one is encrypted.
   if (!payload.empty()) {
     prefetch_buffer(payload.data(), payload.size());
   }
+  return header.length;
 }
+
+}  // namespace
 
 void SendQueue::add_message(OutgoingMessage&& message) {
   const MessageTraits traits = message.traits;
-  const Lane lane = traits.kind == MessageKind::bulk ? Lane::bulk : Lane::live;
-  unsent_bytes_[std::to_underlying(lane)] += message.get_size();
-  RingQueue<MessagePtr>& messages = lane == Lane::bulk ? bulk_ : live_;
+  const bool is_bulk = traits.kind == MessageKind::bulk;
+  RingQueue<QueuedMessage>& messages =
+      get_queue(is_bulk ? MessageSource::bulk : MessageSource::live).messages;
   const uint64_t index = messages.get_end();
-  messages.push_back(new QueuedMessage(std::move(message), index, /*is_notice=*/false));
+  messages.push_back(create_queued_message(std::move(message), index, /*is_notice=*/false));
+  unsent_bytes_[std::to_underlying(is_bulk ? Lane::bulk : Lane::live)] += messages.back().size;
   if (interrupted_channels_.empty()) {
     return;
   }
@@ -55,24 +69,24 @@ void SendQueue::add_message(OutgoingMessage&& message) {
   }
 }
 
-void SendQueue::drop_message(QueuedMessage& message) {
-  if (message.is_finished) {
+void SendQueue::drop_message(uint64_t index) {
+  const RingQueue<QueuedMessage>& messages = get_queue(MessageSource::live).messages;
+  if (index < delivered_count_ || messages[index].is_dropped) {
     return;
   }
-  const MessageTraits traits = message.content.traits;
-  const uint64_t first_index = message.index;
-  replace_by_notice(first_index);
+  const MessageTraits traits = messages[index].content.traits;
+  replace_by_notice(index);
   if (traits.kind != MessageKind::keyframe && traits.kind != MessageKind::reference_video) {
     return;
   }
   update_video_index();
-  for (auto later = video_index_.upper_bound({traits.channel, first_index});
+  for (auto later = video_index_.upper_bound({traits.channel, index});
        later != video_index_.end() && later->first == traits.channel;) {
-    const uint64_t index = (later++)->second;
-    if (live_[index]->content.traits.kind == MessageKind::keyframe) {
+    const uint64_t later_index = (later++)->second;
+    if (messages[later_index].content.traits.kind == MessageKind::keyframe) {
       return;
     }
-    replace_by_notice(index);
+    replace_by_notice(later_index);
   }
   if (interrupted_channels_.size() >= max_interrupted_channel_count) {
     interrupted_channels_.clear();
@@ -81,10 +95,13 @@ void SendQueue::drop_message(QueuedMessage& message) {
 }
 
 void SendQueue::update_video_index() {
-  for (video_index_end_ = std::max(video_index_end_, live_.get_begin());
-       video_index_end_ < live_.get_end(); ++video_index_end_) {
-    const MessageTraits& traits = live_[video_index_end_]->content.traits;
-    if (traits.kind == MessageKind::keyframe || is_dependent_video(traits.kind)) {
+  const RingQueue<QueuedMessage>& messages = get_queue(MessageSource::live).messages;
+  for (video_index_end_ = std::max(video_index_end_, delivered_count_);
+       video_index_end_ < messages.get_end(); ++video_index_end_) {
+    const QueuedMessage& message = messages[video_index_end_];
+    const MessageTraits& traits = message.content.traits;
+    if (!message.is_dropped &&
+        (traits.kind == MessageKind::keyframe || is_dependent_video(traits.kind))) {
       video_index_.emplace(traits.channel, video_index_end_);
     }
   }
@@ -97,82 +114,104 @@ void SendQueue::remove_from_video_index(const QueuedMessage& message) {
 }
 
 void SendQueue::drop_expired_messages(TimePoint arrival_time) {
-  for (expiry_cursor_ = std::max(expiry_cursor_, live_cursor_); expiry_cursor_ < live_.get_end();
-       ++expiry_cursor_) {
-    QueuedMessage& message = *live_[expiry_cursor_];
-    if (message.content.traits.deadline < arrival_time) {
-      drop_message(message);
-    } else if (message.content.traits.deadline != never) {
+  const Queue& live = get_queue(MessageSource::live);
+  for (expiry_cursor_ = std::max(expiry_cursor_, live.cursor);
+       expiry_cursor_ < live.messages.get_end(); ++expiry_cursor_) {
+    const TimePoint deadline = live.messages[expiry_cursor_].content.traits.deadline;
+    if (deadline < arrival_time) {
+      drop_message(expiry_cursor_);
+    } else if (deadline != never) {
       return;
     }
   }
 }
 
 void SendQueue::replace_by_notice(uint64_t index) {
-  MessagePtr& entry = live_[index];
+  Queue& live = get_queue(MessageSource::live);
+  QueuedMessage& message = live.messages[index];
+  QueuedMessage notice = create_queued_message(
+      {.body = create_message_body(handle_drop_(message.content))}, index, /*is_notice=*/true);
+  remove_from_video_index(message);
   size_t& unsent_bytes = unsent_bytes_[std::to_underlying(Lane::live)];
-  unsent_bytes -= entry->content.get_size() - entry->sent_bytes;
-  entry->is_finished = true;
-  remove_from_video_index(*entry);
-  entry = new QueuedMessage({.payload = SharedBytes(handle_drop_(entry->content))}, index,
-                            /*is_notice=*/true);
-  unsent_bytes += entry->content.get_size();
-  if (index < live_cursor_) {
-    late_notices_.push_back(entry);
+  unsent_bytes += notice.size;
+  if (index > live.cursor || (index == live.cursor && live.offset == 0)) {
+    unsent_bytes -= message.size;
+    message = std::move(notice);
+    return;
   }
+  if (index == live.cursor) {
+    unsent_bytes -= message.size - std::exchange(live.offset, 0);
+    ++live.cursor;
+  }
+  message.is_dropped = true;
+  get_queue(MessageSource::late_notices).messages.push_back(std::move(notice));
 }
 
-const MessagePtr* SendQueue::find_next_entry(Lane lane) const {
-  if (lane == Lane::bulk) {
-    return bulk_.empty() ? nullptr : &bulk_[bulk_.get_begin()];
-  }
-  if (!late_notices_.empty()) {
-    return &late_notices_.back();
-  }
-  return live_cursor_ < live_.get_end() ? &live_[live_cursor_] : nullptr;
-}
-
-QueuedMessage* SendQueue::find_next_message(Lane lane) const {
-  const MessagePtr* entry = find_next_entry(lane);
-  return entry == nullptr ? nullptr : entry->get();
-}
-
-[[gnu::flatten]] void SendQueue::cut_symbol(Lane lane, RingQueue<Chunk>& chunks,
+[[gnu::flatten]] void SendQueue::cut_symbol(Lane lane, SymbolContent& content,
                                             PacketWriter& writer) {
+  const MessageSource source = select_source(lane);
+  Queue& queue = get_queue(source);
+  content = {static_cast<uint32_t>(queue.cursor), queue.offset, 0, source};
+  ++queue.symbol_count;
+  const size_t end_size = writer.get_size() + max_symbol_bytes;
   size_t room = max_symbol_bytes;
-  for (const MessagePtr* entry = find_next_entry(lane); entry != nullptr && room >= min_chunk_room;
-       entry = find_next_entry(lane)) {
-    QueuedMessage& message = **entry;
-    room -= get_chunk_header_size(make_chunk_header(message, message.sent_bytes, 0));
-    const size_t length = std::min(room, message.content.get_size() - message.sent_bytes);
-    chunks.push_back(
-        {*entry, static_cast<uint32_t>(message.sent_bytes), static_cast<uint32_t>(length)});
-    write_chunk(writer, chunks.back());
-    room -= length;
-    message.sent_bytes += length;
+  do {
+    const QueuedMessage& message = queue.messages[queue.cursor];
+    const size_t length = write_chunk(writer, message, lane, queue.offset, room);
+    ++content.chunk_count;
     unsent_bytes_[std::to_underlying(lane)] -= length;
-    if (message.sent_bytes < message.content.get_size()) {
-      break;
+    queue.offset += length;
+    if (queue.offset == message.size) {
+      ++queue.cursor;
+      queue.offset = 0;
     }
-    if (lane == Lane::bulk) {
-      bulk_.front().reset();
-      bulk_.pop_front();
-    } else if (!late_notices_.empty()) {
-      late_notices_.pop_back();
-    } else {
-      ++live_cursor_;
-    }
+  } while (room >= min_chunk_room && queue.has_unsent_message());
+  // A shorter packet would end the segmented send. The rest is `room`, and a byte of each chunk
+  // whose header is shorter than its bound.
+  if (writer.get_size() < end_size && queue.has_unsent_message()) {
+    content.padding_bytes = static_cast<uint16_t>(end_size - writer.get_size());
+    writer.write_zeros(content.padding_bytes);
   }
+}
+
+void SendQueue::write_symbol(const SymbolContent& content, PacketWriter& writer) const {
+  size_t room = max_symbol_bytes;
+  size_t offset = content.offset;
+  for (const QueuedMessage& message : get_messages(content)) {
+    write_chunk(writer, message, content.get_lane(), std::exchange(offset, 0), room);
+  }
+  writer.write_zeros(content.padding_bytes);
 }
 
 void SendQueue::set_delivered_count(uint64_t count) {
-  for (uint64_t index = live_.get_begin(); index < std::min(count, live_cursor_); ++index) {
-    prefetch_object(*live_[index]);
+  const Queue& live = get_queue(MessageSource::live);
+  count = std::min(count, live.cursor);
+  for (uint64_t index = delivered_count_; index < std::min(count, video_index_end_); ++index) {
+    remove_from_video_index(live.messages[index]);
   }
-  for (; live_.get_begin() < std::min(count, live_cursor_); live_.pop_front()) {
-    remove_from_video_index(*live_.front());
-    std::exchange(live_.front(), nullptr)->is_finished = true;
+  delivered_count_ = std::max(delivered_count_, count);
+}
+
+void SendQueue::discard_finished_messages() {
+  for (Queue& queue : queues_) {
+    RingQueue<QueuedMessage>& messages = queue.messages;
+    const uint64_t end = &queue == &get_queue(MessageSource::live) ? delivered_count_ : queue.cursor;
+    if (queue.symbol_count == 0) {
+      queue.first_referenced_number = static_cast<uint32_t>(queue.cursor);
+    }
+    for (; messages.get_begin() < end &&
+           static_cast<uint32_t>(messages.get_begin()) != queue.first_referenced_number;
+         messages.pop_front()) {
+      messages.front().content.body.reset();
+    }
+    messages.free_slots_if_empty(max_idle_slot_count);
   }
+}
+
+void SendQueue::prefetch_messages(size_t new_message_count) const {
+  const RingQueue<QueuedMessage>& messages = get_queue(MessageSource::live).messages;
+  messages.prefetch_slots(messages.get_begin(),
+                          std::min(messages.size(), max_idle_slot_count) + new_message_count);
 }
 
 }  // namespace zephyr::last_mile

@@ -83,8 +83,7 @@ SocketAddress to_socket_address(const Address& address) {
 
 /// Faster than `operator==`, and false for equal addresses whose padding differs.
 bool has_same_bytes(const SocketAddress& first, const SocketAddress& second) {
-  return first.size() == second.size() &&
-         (first.size() == 0 || std::memcmp(first.data(), second.data(), first.size()) == 0);
+  return std::memcmp(first.data(), second.data(), sizeof(sockaddr_in6)) == 0;
 }
 
 }  // namespace

@@ -47,6 +47,10 @@ Aead::~Aead() {
   }
 }
 
+ByteSpan Aead::get_key_memory() const {
+  return {reinterpret_cast<const uint8_t*>(key_.get()), sizeof(ExpandedKey)};
+}
+
 void Aead::seal_datagram(uint64_t sequence, MutableByteSpan datagram, size_t header_size) const {
   seal_datagram(make_nonce(sequence), datagram, header_size);
 }

@@ -37,6 +37,9 @@ class Aead {
   /// the place of the ciphertext.
   void seal_plaintext(const Nonce& nonce, ByteSpan plaintext, MutableByteSpan datagram) const;
 
+  /// For a caller that prefetches it.
+  [[nodiscard]] ByteSpan get_key_memory() const;
+
  private:
   struct ExpandedKey;
   std::unique_ptr<ExpandedKey> key_;

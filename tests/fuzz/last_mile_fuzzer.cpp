@@ -48,7 +48,7 @@ void run_fuzz_input(ByteSpan input) {
     const auto kind = static_cast<MessageKind>(packet.size() % 6);
     const bool expires = kind != MessageKind::control && kind != MessageKind::bulk;
     session.get_sender().add_message({.traits = {kind, 1, expires ? now + 120ms : never},
-                                      .payload = SharedBytes(Bytes(3000, 1))},
+                                      .body = create_message_body(Bytes(3000, 1))},
                                      now);
     session.send_packets(
         [](ByteSpan output) {

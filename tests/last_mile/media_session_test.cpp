@@ -108,7 +108,7 @@ TEST(MediaSessionTest, GivesAllPacketsOfBurstButTheLastOneSize) {
   MediaSession session(1ms, {}, nullptr);
   std::mt19937 random(1);
   for (int count = 0; count < 100; ++count) {
-    session.get_sender().add_message({.payload = SharedBytes(Bytes(1 + random() % 2000))}, {});
+    session.get_sender().add_message({.body = create_message_body(Bytes(1 + random() % 2000))}, {});
   }
   std::vector<size_t> sizes;
   session.send_packets([&](ByteSpan packet) { sizes.push_back(packet.size()); }, {});
@@ -122,7 +122,7 @@ TEST(MediaSessionTest, SendsNextPacketWithinTheIntervalThatTheLastOneAnnounced) 
     session.get_sender().set_long_interval(is_long);
     TimePoint now(1s);
     session.get_sender().add_message(
-        {.traits = {MessageKind::audio, 1, now + 1s}, .payload = SharedBytes(Bytes(9))}, now);
+        {.traits = {MessageKind::audio, 1, now + 1s}, .body = create_message_body(Bytes(9))}, now);
     std::vector<bool> flags;
     const auto record_flag = [&](ByteSpan packet) {
       flags.push_back(announces_long_interval(packet));
@@ -144,7 +144,7 @@ TEST(MediaSessionTest, RejectsFeedbackForUnsentPackets) {
 TEST(MediaSessionTest, RejectsMessageOverLimit) {
   MediaSession sender(10ms, {1000, 1000}, nullptr);
   MediaSession receiver(10ms, {1000, 1000}, nullptr);
-  sender.get_sender().add_message({.payload = SharedBytes(Bytes(1001, 1))}, {});
+  sender.get_sender().add_message({.body = create_message_body(Bytes(1001, 1))}, {});
   Result<void> result;
   sender.send_packets(
       [&](ByteSpan packet) { result = receiver.handle_packet(packet, {}, [](ByteSpan) {}); }, {});
@@ -161,13 +161,13 @@ TEST(SendQueueTest, DropsDependentVideoOfOneChannelUpToKeyframe) {
   uint64_t tag = 0;
   const auto add_frame = [&](MessageKind kind, uint32_t channel) {
     queue.add_message(
-        {.traits = {kind, channel, TimePoint(1s), tag++}, .payload = SharedBytes(Bytes(10))});
+        {.traits = {kind, channel, TimePoint(1s), tag++}, .body = create_message_body(Bytes(10))});
   };
   add_frame(MessageKind::reference_video, 1);
   add_frame(MessageKind::audio, 1);
   add_frame(MessageKind::reference_video, 2);
   add_frame(MessageKind::discardable_video, 1);
-  queue.drop_message(*queue.find_next_message(Lane::live));
+  queue.drop_message(0);
   add_frame(MessageKind::reference_video, 1);
   add_frame(MessageKind::keyframe, 1);
   add_frame(MessageKind::reference_video, 1);
@@ -184,7 +184,7 @@ TEST(SendQueueTest, CostOfDropsIsIndependentOfChannelCount) {
     });
     for (uint32_t index = 0; index < message_count; ++index) {
       queue.add_message(
-          {.traits = {MessageKind::reference_video, index % channel_count, TimePoint(1s)}});
+          {.traits = {MessageKind::reference_video, index % channel_count, TimePoint(1s)}, .body = create_message_body({})});
     }
     const Duration start_time = read_thread_cpu_time(pthread_self());
     queue.drop_expired_messages(TimePoint(2s));

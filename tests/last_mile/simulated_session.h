@@ -120,7 +120,7 @@ class SimulatedSession {
                             ? never
                             : get_arrival_deadline(frame, round_trip_),
                         next_index},
-             .payload = SharedBytes(make_message(next_index, frame.size))},
+             .body = create_message_body(make_message(next_index, frame.size))},
             now_);
       }
       for (; !packets_.empty() && packets_.begin()->first <= now_;

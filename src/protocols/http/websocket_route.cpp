@@ -29,7 +29,7 @@ class WebSocketCarrier final : public NativeCarrier {
     send_frame(connection_, WebSocketOpcode::binary, message);
   }
 
-  void write_envelope(size_t size, OutputBatch& output, const Frame* /*frame*/) override {
+  void write_envelope(size_t size, OutputBatch& output) override {
     output.append_copy(encode_websocket_header(WebSocketOpcode::binary, size));
   }
 

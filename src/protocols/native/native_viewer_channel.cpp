@@ -38,7 +38,9 @@ void NativeViewerChannel::write_unknown_gap(const UnknownGap& gap, OutputBatch& 
 void NativeViewerChannel::write_padding(size_t byte_count, OutputBatch& output) {
   EdgeMessage message;
   message.mutable_padding()->resize(byte_count);
-  write_control(message, output);
+  Bytes bytes;
+  append_control_message(bytes, channel_, message);
+  carrier_.write_padding(std::move(bytes), output);
 }
 
 void NativeViewerChannel::write_flow_state(FlowState state, OutputBatch& output) {
@@ -57,23 +59,13 @@ void NativeViewerChannel::write_stream_state(const Epoch& epoch, StreamState sta
 
 void NativeViewerChannel::write_media(NativeMessageType type, const StreamFrame& entry,
                                       OutputBatch& output) {
-  const ByteSpan prefix = entry.get_header(WireFormat::native, [&](Bytes& header) {
-    append_delivered_frame_prefix(header, *entry.frame);
-  });
-  const SharedBytes& payload = entry.frame->media.payload;
-  const size_t body_size = prefix.size() + payload.size();
-  const NativeHeader header = encode_native_header(type, channel_, body_size);
-  carrier_.write_envelope(header.size() + body_size, output, entry.frame.get());
-  output.append_copy(header);
-  output.append_copy(prefix);
-  output.append_shared(payload);
+  carrier_.write_frame(type, channel_, entry, output);
 }
 
 void NativeViewerChannel::write_control(const EdgeMessage& message, OutputBatch& output) {
   Bytes bytes;
   append_control_message(bytes, channel_, message);
-  carrier_.write_envelope(bytes.size(), output, nullptr);
-  output.append_copy(bytes);
+  carrier_.write_control(std::move(bytes), output);
 }
 
 }  // namespace zephyr

@@ -80,6 +80,9 @@ void QuicSession::queue_reply(last_mile::OutgoingMessage message) {
 
 void QuicSession::receive_datagram(const QuicPath& path, ByteSpan bytes, TimePoint arrival_time) {
   if (direct_ && direct_->is_addressed(bytes)) {
+    direct_->prefetch_for_receiving();
+    prefetch_bytes(connection_.get(), sizeof(last_mile::ResumedConnection));
+    media_->get_sender().prefetch_for_feedback();
     std::array<uint8_t, last_mile::max_packet_bytes> buffer;
     if (const std::optional<ByteSpan> packet = direct_->open_packet(bytes, buffer)) {
       run_task([&] { handle_udp_packet(*packet, arrival_time); });
@@ -271,14 +274,18 @@ void QuicSession::flush_output(TimePoint now) {
     return;
   }
   if (media_) {
+    prefetch_subscription();
+    prefetch_bytes(connection_.get(), sizeof(last_mile::ResumedConnection));
+    media_->get_sender().prefetch_for_sending();
+    if (direct_) {
+      direct_->prefetch_for_sending();
+    }
     run_task([&] { write_frames(now); });
   }
   send_output(now);
 }
 
 void QuicSession::write_frames(TimePoint now) {
-  thread_local OutputBatch output;
-  output.clear();
   last_mile::MediaSender& sender = media_->get_sender();
   DownlinkEstimate downlink = estimate_downlink(sender, now);
   // Feedback that waits in the socket is no stall of the path.
@@ -286,8 +293,8 @@ void QuicSession::write_frames(TimePoint now) {
       std::min(downlink.stall_duration, now - std::min(port_.backlog_time, now));
   sender.set_long_interval(accepts_long_interval_ && !accepts_media_ &&
                            get_write_interval() > last_mile::MediaSender::keepalive_interval);
-  collect_output(output, SIZE_MAX, downlink, now);
-  carrier_.queue_output(output, sender, now);
+  SessionCarrier::queue_output(
+      [&](OutputBatch& output) { collect_output(output, SIZE_MAX, downlink, now); }, sender, now);
 }
 
 void QuicSession::schedule_output() {

@@ -18,6 +18,8 @@ class ServerCipher final : public last_mile::PacketCipher {
     return aead_.open_datagram(nonce, datagram, header_size, plaintext);
   }
 
+  [[nodiscard]] ByteSpan get_key_memory() const override { return aead_.get_key_memory(); }
+
  private:
   Aead aead_;
 };

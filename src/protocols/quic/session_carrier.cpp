@@ -1,5 +1,8 @@
 #include "protocols/quic/session_carrier.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "base/prefetch.h"
 #include "last_mile/feedback_writer.h"
 #include "wire/common_codec.h"
 #include "wire/media_codec.h"
@@ -24,64 +27,67 @@ MessageKind classify_frame(const MediaFrame& frame) {
   return frame.is_disposable ? MessageKind::discardable_video : MessageKind::reference_video;
 }
 
-bool is_padding(ByteSpan control_message) {
-  const auto message =
-      parse_message<proto::native::EdgeMessage>(split_native_message(control_message).body);
-  return message && message->has_padding();
-}
+/// What the subscriptions have written in the current `SessionCarrier::queue_output`. The sender
+/// takes it afterwards, so that its drop handler never runs inside a subscription.
+struct SessionOutput {
+  std::vector<last_mile::OutgoingMessage> messages;
+  size_t padding_bytes = 0;
+};
+
+thread_local SessionOutput session_output;
 
 }  // namespace
 
-void SessionCarrier::write_envelope(size_t size, OutputBatch& /*output*/, const Frame* frame) {
-  envelopes_.push_back({size, frame});
+void SessionCarrier::write_frame(NativeMessageType type, ChannelId channel,
+                                 const StreamFrame& entry, OutputBatch& /*output*/) {
+  const MessageBodyPtr& body = prepare_body(entry);
+  const Frame& frame = *entry.frame;
+  // The end of the previous frame shares a packet with this start.
+  prefetch_buffer(body->payload.data(), body->payload.size());
+  last_mile::OutgoingMessage& message = session_output.messages.emplace_back();
+  message.traits.kind = classify_frame(frame.media);
+  message.traits.channel = std::to_underlying(channel);
+  message.traits.resumes_video = type == NativeMessageType::catch_up_frame;
+  if (type == NativeMessageType::frame) {
+    message.traits.deadline = frame.ingest_time + client_frame_deadline;
+  }
+  message.head = {encode_native_header(type, channel, body->get_size()), sizeof(NativeHeader)};
+  message.body = body;
 }
 
-void SessionCarrier::queue_output(const OutputBatch& output, last_mile::MediaSender& sender,
-                                  TimePoint now) {
-  auto segment = output.get_segments().begin();
-  ByteSpan bytes;
-  // Consumes `count` bytes of `output`, and appends them to `copy` unless that is null.
-  const auto read_output = [&](size_t count, decltype(last_mile::OutgoingMessage::head)* copy) {
-    while (count > 0) {
-      bytes = bytes.empty() ? output.get_span(*segment++) : bytes;
-      const ByteSpan part = take_front(bytes, count);
-      count -= part.size();
-      if (copy != nullptr) {
-        copy->resize(copy->size() + part.size());
-        std::copy_n(part.data(), part.size(), copy->data() + copy->size() - part.size());
-      }
-    }
+void SessionCarrier::write_control(Bytes message, OutputBatch& /*output*/) {
+  session_output.messages.push_back({.body = create_message_body(std::move(message))});
+}
+
+void SessionCarrier::write_padding(Bytes message, OutputBatch& /*output*/) {
+  session_output.padding_bytes += message.size();
+}
+
+void SessionCarrier::queue_output(absl::FunctionRef<void(OutputBatch&)> collect_output,
+                                  last_mile::MediaSender& sender, TimePoint now) {
+  const absl::Cleanup clear_output = [] {
+    session_output.messages.clear();
+    session_output.padding_bytes = 0;
   };
-  for (const auto& [size, frame] : envelopes_) {
-    last_mile::OutgoingMessage message;
-    if (frame != nullptr) {
-      message.payload = frame->media.payload;
-    }
-    read_output(size - message.payload.size(), &message.head);
-    read_output(message.payload.size(), nullptr);
-    if (frame != nullptr) {
-      const NativeMessage header = split_native_message(message.head);
-      message.traits = {
-          classify_frame(frame->media), std::to_underlying(header.channel),
-          header.type == NativeMessageType::frame
-              ? frame->ingest_time + client_frame_deadline - sender.get_round_trip() / 2
-              : never};
-      message.traits.resumes_video = header.type == NativeMessageType::catch_up_frame;
-    } else if (is_padding(message.head)) {
-      sender.add_padding(size);
-      continue;
+  OutputBatch unused_batch;
+  collect_output(unused_batch);
+  const Duration clock_error = sender.get_round_trip() / 2;
+  for (last_mile::OutgoingMessage& message : session_output.messages) {
+    if (message.traits.deadline != never) {
+      message.traits.deadline -= clock_error;
     }
     sender.add_message(std::move(message), now);
   }
-  envelopes_.clear();
+  if (session_output.padding_bytes > 0) {
+    sender.add_padding(session_output.padding_bytes);
+  }
 }
 
 DroppedFrame::DroppedFrame(const last_mile::OutgoingMessage& message)
-    : is_disposable(message.traits.kind == MessageKind::discardable_video ||
+    : channel(ChannelId{message.traits.channel}),
+      is_disposable(message.traits.kind == MessageKind::discardable_video ||
                     message.traits.kind == MessageKind::audio) {
-  const NativeMessage header = split_native_message(message.head);
-  ByteReader reader(header.body);
-  channel = header.channel;
+  ByteReader reader(message.body->prefix);
   position.epoch = read_epoch(reader);
   position.sequence = {reader.read_varint()};
 }

@@ -16,21 +16,20 @@ class SessionCarrier final : public NativeCarrier {
       : queue_message_(std::move(queue_message)) {}
 
   void send_message(Bytes message) override {
-    queue_message_({.payload = SharedBytes(std::move(message))});
+    queue_message_({.body = create_message_body(std::move(message))});
   }
-  void write_envelope(size_t size, OutputBatch& output, const Frame* frame) override;
+  void write_frame(NativeMessageType type, ChannelId channel, const StreamFrame& entry,
+                   OutputBatch& output) override;
+  void write_control(Bytes message, OutputBatch& output) override;
+  void write_padding(Bytes message, OutputBatch& output) override;
 
-  /// Adds the messages that were encoded into `output`, which was empty before, to `sender`.
-  void queue_output(const OutputBatch& output, last_mile::MediaSender& sender, TimePoint now);
+  /// Adds the messages that subscriptions write during `collect_output` to `sender`. They bypass
+  /// the `OutputBatch`.
+  static void queue_output(absl::FunctionRef<void(OutputBatch&)> collect_output,
+                           last_mile::MediaSender& sender, TimePoint now);
 
  private:
-  struct Envelope {
-    size_t size = 0;
-    const Frame* frame = nullptr;
-  };
-
   std::function<void(last_mile::OutgoingMessage)> queue_message_;
-  std::vector<Envelope> envelopes_;
 };
 
 /// A frame that `SessionCarrier` has queued, and the sender has dropped.

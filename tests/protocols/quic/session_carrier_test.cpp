@@ -12,9 +12,9 @@ TEST(SessionCarrierTest, ReportsDroppedFrameWhoseTimestampNoParserAccepts) {
   const Frame frame{.epoch = {.generation = 7},
                     .sequence = {42},
                     .media = {.decode_time = Duration(int64_t{1} << 51)}};
-  Bytes head = to_bytes(encode_native_header(NativeMessageType::frame, ChannelId{1}, 100));
-  append_delivered_frame_prefix(head, frame);
-  const Bytes notice = DroppedFrame({.head = {head.begin(), head.end()}}).create_gap_notice();
+  Bytes prefix;
+  append_delivered_frame_prefix(prefix, frame);
+  const Bytes notice = DroppedFrame({.body = new MessageBody(prefix, {})}).create_gap_notice();
   const auto message =
       parse_message<proto::native::EdgeMessage>(ByteSpan(notice).subspan(sizeof(NativeHeader)));
   ASSERT_TRUE(message);
