@@ -16,6 +16,8 @@ struct MessageBody : boost::intrusive_ref_counter<MessageBody, boost::thread_uns
       : payload(std::move(payload_bytes)), prefix(prefix_bytes.begin(), prefix_bytes.end()) {}
 
   [[nodiscard]] size_t get_size() const { return prefix.size() + payload.size(); }
+  /// True if only the owner and one receiver refer to it. Otherwise another has just read it.
+  [[nodiscard]] bool is_likely_uncached() const { return use_count() <= 2; }
 
   SharedBytes payload;
   /// A frame's prefix needs no allocation unless it has the codec configuration.

@@ -279,6 +279,7 @@ void Worker::flush_due_targets() {
   while (now < end_time && scheduler_.flush_next(now, lookahead)) {
     now = get_time();
   }
+  scheduler_.flush_send_batches();
   // A target that is due at once has a time in the distant past.
   if (const TimePoint due_time = scheduler_.get_next_wakeup();
       due_time < now && due_time > now - 1h) {

@@ -176,6 +176,10 @@ bool WriteScheduler::flush_next(TimePoint now, Duration lookahead) {
     }
     WriteTarget& target = targets.front();
     targets.pop_front();
+    // The next call then finds the successor of its target without a cache miss.
+    if (!targets.empty()) {
+      prefetch_object(targets.front());
+    }
     target.resume_paced_subscriptions();
     if (const Result<void> result = run_client_task([&] { target.flush_output(now); }); !result) {
       target.close_target(result.error().message);

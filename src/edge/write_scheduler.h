@@ -134,6 +134,17 @@ class WriteScheduler {
   /// Flushes the earliest target if it is due within `lookahead`. Returns false if none is.
   bool flush_next(TimePoint now, Duration lookahead = {});
 
+  /// Registers a socket whose send batch collects the datagrams of several targets.
+  void add_send_batch(std::function<void()> flush_batch) {
+    batch_flushers_.push_back(std::move(flush_batch));
+  }
+  /// Call it after a series of `flush_next`.
+  void flush_send_batches() const {
+    for (const std::function<void()>& flush_batch : batch_flushers_) {
+      flush_batch();
+    }
+  }
+
   [[nodiscard]] TimePoint get_next_wakeup() const;
   [[nodiscard]] Duration get_delay() const { return delay_; }
   [[nodiscard]] Duration get_session_interval() const {
@@ -164,6 +175,7 @@ class WriteScheduler {
   Duration session_interval_{};
   Duration read_interval_{};
   std::map<TimePoint, Slot> slots_;
+  std::vector<std::function<void()>> batch_flushers_;
 };
 
 }  // namespace zephyr

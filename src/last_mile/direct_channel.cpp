@@ -62,11 +62,12 @@ QuicConnectionId derive_id(const Digest& secret, QuicConnectionId server_id, boo
   return derive_key(secret, fmt::format("{} key {}", is_from_server ? "server" : "client", period));
 }
 
-PacketCipher::Nonce make_nonce(uint64_t sequence) {
-  PacketCipher::Nonce nonce{};
-  boost::endian::store_big_u64(&nonce[4], sequence);
-  return nonce;
-}
+/// A function that returned it would stall, on reading its own stores at other offsets.
+struct SequenceNonce : PacketCipher::Nonce {
+  explicit SequenceNonce(uint64_t sequence) : PacketCipher::Nonce{} {
+    boost::endian::store_big_u64(data() + 4, sequence);
+  }
+};
 
 }  // namespace
 
@@ -113,7 +114,7 @@ void DirectChannel::seal_packet(ByteSpan packet, MutableByteSpan datagram) {
   boost::endian::store_big_u64(&datagram[1], std::to_underlying(peer_id_));
   boost::endian::store_big_u32(&datagram[sequence_offset], sequence);
   prepare_cipher(send_key_, sequence, is_server_)
-      .seal_datagram(make_nonce(sequence), packet, datagram);
+      .seal_datagram(SequenceNonce(sequence), packet, datagram);
 }
 
 std::optional<ByteSpan> DirectChannel::open_packet(ByteSpan datagram, MutableByteSpan buffer) {
@@ -132,7 +133,7 @@ std::optional<ByteSpan> DirectChannel::open_packet(ByteSpan datagram, MutableByt
   const MutableByteSpan packet = buffer.first(datagram.size() - overhead_bytes);
   Key& key = receive_keys_[(sequence >> key_period_bits) % receive_keys_.size()];
   if (!prepare_cipher(key, sequence, !is_server_)
-           .open_datagram(make_nonce(sequence), datagram, header_bytes, packet) ||
+           .open_datagram(SequenceNonce(sequence), datagram, header_bytes, packet) ||
       !received_.insert_sequence(sequence)) {
     return std::nullopt;
   }

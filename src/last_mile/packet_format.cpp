@@ -99,21 +99,34 @@ void write_feedback(PacketWriter& writer, const Feedback& feedback) {
   }
 }
 
-[[gnu::flatten]] bool parse_feedback(ByteSpan bytes, Feedback& feedback) {
+bool parse_feedback(ByteSpan bytes, Feedback& feedback) {
   ByteReader reader(bytes.subspan(1));
   feedback.receiver_time =
       TimePoint(time_unit * static_cast<int64_t>(std::min(reader.read_varint(), max_time_code)));
   feedback.delivered_message_count = reader.read_varint();
   feedback.first_packet_number = reader.read_varint();
+  feedback.arrival_times.clear();
+  if (!reader.is_valid()) {
+    return false;
+  }
+  // Each packet is reported several times, so this loop is kept in registers.
+  const TimePoint zero_age_time = feedback.receiver_time + time_unit;
   feedback.arrival_times.resize(reader.get_remaining().size());
-  const TimePoint receiver_time = feedback.receiver_time;
   auto output = feedback.arrival_times.begin();
-  while (!reader.get_remaining().empty()) {
-    const auto code = static_cast<int64_t>(std::min<uint64_t>(reader.read_varint(), max_age_code));
-    *output++ = code == 0 ? never : receiver_time - time_unit * (code - 1);
+  int64_t code = 0;
+  int shift = 0;
+  for (const uint8_t byte : reader.get_remaining()) {
+    code |= int64_t{byte & 0x7f} << shift;
+    if (byte >= 0x80) {
+      // A longer varint exceeds `max_age_code` too.
+      shift = std::min(shift + 7, 28);
+    } else {
+      *output++ = code == 0 ? never : zero_age_time - time_unit * std::min(code, max_age_code);
+      code = shift = 0;
+    }
   }
   feedback.arrival_times.erase(output, feedback.arrival_times.end());
-  return reader.is_valid();
+  return shift == 0;
 }
 
 }  // namespace zephyr::last_mile

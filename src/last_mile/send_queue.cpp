@@ -32,9 +32,11 @@ size_t write_chunk(PacketWriter& writer, const QueuedMessage& message, Lane lane
   write_chunk_header(writer, header);
   const MessageBody& body = *message.content.body;
   size_t remaining_bytes = header.length;
-  for (ByteSpan part : {message.content.head.get_span(), ByteSpan(body.prefix)}) {
-    offset -= take_front(part, offset).size();
-    if (!part.empty()) {
+  if (const size_t payload_start = message.size - body.payload.size(); offset >= payload_start) {
+    offset -= payload_start;
+  } else {
+    for (ByteSpan part : {message.content.head.get_span(), ByteSpan(body.prefix)}) {
+      offset -= take_front(part, offset).size();
       part = take_front(part, remaining_bytes);
       writer.write_bytes(part);
       remaining_bytes -= part.size();
@@ -43,7 +45,7 @@ size_t write_chunk(PacketWriter& writer, const QueuedMessage& message, Lane lane
   ByteSpan payload = body.payload.get_span().subspan(offset);
   writer.write_bytes(take_front(payload, remaining_bytes));
   // The next chunk loads while this one is encrypted.
-  if (!payload.empty()) {
+  if (!payload.empty() && body.is_likely_uncached()) {
     prefetch_buffer(payload.data(), payload.size());
   }
   return header.length;

@@ -235,6 +235,9 @@ void UdpSocket::queue_datagram(const SocketAddress& destination, ByteSpan datagr
 }
 
 void UdpSocket::flush_datagrams() {
+  if (trains_.empty()) {
+    return;
+  }
   std::array<mmsghdr, max_queued_trains> messages;
   std::array<iovec, max_queued_trains> vectors;
   std::array<ControlBuffer, max_queued_trains> controls;

@@ -43,7 +43,9 @@ QuicPort::QuicPort(boost::asio::io_context& context, FileDescriptor descriptor,
       is_tls(has_tls_clients) {}
 
 QuicEndpoint::QuicEndpoint(Worker& worker, QuicService& service)
-    : worker_(worker), service_(service), timer_(worker.get_io_context()) {}
+    : worker_(worker), service_(service), timer_(worker.get_io_context()) {
+  worker_.get_write_scheduler().add_send_batch([this] { flush_sockets(); });
+}
 
 QuicEndpoint::~QuicEndpoint() {
   while (!sessions_.empty()) {
@@ -71,6 +73,12 @@ void QuicEndpoint::read_sockets() {
   }
 }
 
+void QuicEndpoint::flush_sockets() {
+  for (QuicPort& port : ports_) {
+    port.socket.flush_datagrams();
+  }
+}
+
 void QuicEndpoint::receive_datagrams(QuicPort& port) {
   absl::InlinedVector<QuicSession*, 16> sessions;
   TimePoint time;
@@ -92,6 +100,7 @@ void QuicEndpoint::receive_datagrams(QuicPort& port) {
       session->send_output(now);
     }
     sessions.clear();
+    port.socket.flush_datagrams();
     if (now >= start_time + max_handler_time) {
       port.backlog_time = time;
       worker_.record_datagram_backlog(now - time);
@@ -313,6 +322,7 @@ void QuicEndpoint::handle_timers() {
     prefetch_object(*timer->key);
     timer->key->handle_timer(now);
   }
+  flush_sockets();
   armed_time_ = never;
   arm_timer();
 }

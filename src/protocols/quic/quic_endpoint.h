@@ -112,6 +112,7 @@ class QuicEndpoint {
   [[nodiscard]] last_mile::QuicConnectionId generate_connection_id() const;
   [[nodiscard]] bool has_room_for_session();
   [[nodiscard]] bool is_at_connection_limit() const;
+  void flush_sockets();
   void handle_timers();
   void arm_timer();
 

@@ -328,9 +328,6 @@ void QuicSession::send_output(TimePoint now) {
     close_target(failure->message);
     return;
   }
-  if (std::exchange(has_queued_datagrams_, false)) {
-    port_.socket.flush_datagrams();
-  }
   endpoint_.move_timer(*this, timer_time_, std::max(wakeup_time, now + 1us));
 }
 
@@ -390,7 +387,6 @@ void QuicSession::send_packet(ByteSpan packet, TimePoint now) {
     return;
   }
   const size_t size = packet.size() + last_mile::DirectChannel::overhead_bytes;
-  has_queued_datagrams_ = true;
   worker_.get_statistics().sent_bytes.add(static_cast<int64_t>(size));
   direct_->seal_packet(packet, port_.allocate_datagram(connection_->get_path(), size));
 }
@@ -431,7 +427,6 @@ void QuicSession::close_target(const std::string& reason) {
 }
 
 void QuicSession::send_udp_datagram(const QuicPath& path, ByteSpan bytes) {
-  has_queued_datagrams_ = true;
   worker_.get_statistics().sent_bytes.add(std::ssize(bytes));
   port_.queue_datagram(path, bytes);
 }

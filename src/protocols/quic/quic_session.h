@@ -29,7 +29,8 @@ class QuicSession final : public WriteTarget,
 
   /// The caller then calls `send_output`.
   void receive_datagram(const last_mile::QuicPath& path, ByteSpan bytes, TimePoint arrival_time);
-  /// Sends what is due, sets the timer, and closes the session if it has failed.
+  /// Queues what is due in the send batch of the port, which the caller flushes. Sets the timer,
+  /// and closes the session if it has failed.
   void send_output(TimePoint now);
   void handle_timer(TimePoint now);
 
@@ -128,7 +129,6 @@ class QuicSession final : public WriteTarget,
   TimePoint tunnel_use_time_;
   bool accepts_media_ = false;
   bool accepts_long_interval_ = false;
-  bool has_queued_datagrams_ = false;
   bool is_tunneled_ = false;
   bool is_migrating_ = false;
   bool is_closed_ = false;

@@ -42,8 +42,6 @@ void SessionCarrier::write_frame(NativeMessageType type, ChannelId channel,
                                  const StreamFrame& entry, OutputBatch& /*output*/) {
   const MessageBodyPtr& body = prepare_body(entry);
   const Frame& frame = *entry.frame;
-  // The end of the previous frame shares a packet with this start.
-  prefetch_buffer(body->payload.data(), body->payload.size());
   last_mile::OutgoingMessage& message = session_output.messages.emplace_back();
   message.traits.kind = classify_frame(frame.media);
   message.traits.channel = std::to_underlying(channel);
@@ -53,6 +51,9 @@ void SessionCarrier::write_frame(NativeMessageType type, ChannelId channel,
   }
   message.head = {encode_native_header(type, channel, body->get_size()), sizeof(NativeHeader)};
   message.body = body;
+  if (body->is_likely_uncached()) {
+    prefetch_buffer(body->payload.data(), body->payload.size());
+  }
 }
 
 void SessionCarrier::write_control(Bytes message, OutputBatch& /*output*/) {
