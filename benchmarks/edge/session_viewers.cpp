@@ -154,7 +154,8 @@ class SessionViewer final : private last_mile::QuicListener {
   void send_control(ChannelId channel, const proto::native::ClientMessage& message) {
     Bytes bytes;
     append_control_message(bytes, channel, message);
-    media_->get_sender().add_message({.body = create_message_body(std::move(bytes))}, arrival_time_);
+    media_->get_sender().add_message({.body = create_message_body(std::move(bytes))},
+                                     arrival_time_);
   }
 
   void send_due_requests(TimePoint now) {

@@ -143,9 +143,10 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
       const ByteSpan start = bytes;
       const NativeMessage message = get_value_or_throw(reader.read_message(bytes)).value();
       const bool is_bulk = message.type == NativeMessageType::segment;
-      queue_message({.traits = {.kind = is_bulk ? MessageKind::bulk : MessageKind::control},
-                     .body = create_message_body(to_bytes(start.first(start.size() - bytes.size())))},
-                    now);
+      queue_message(
+          {.traits = {.kind = is_bulk ? MessageKind::bulk : MessageKind::control},
+           .body = create_message_body(to_bytes(start.first(start.size() - bytes.size())))},
+          now);
     }
     pending.clear();
   }

@@ -71,8 +71,9 @@ class LiveStream {
 
   /// See `WriteGroup`.
   TimePoint align_write_time(TimePoint time, Duration interval, TimePoint now) {
-    return viewer_count_ > WriteGroup::max_viewer_count ? time
-                                                        : write_group_.join_group(time, interval, now);
+    return viewer_count_ > WriteGroup::max_viewer_count
+               ? time
+               : write_group_.join_group(time, interval, now);
   }
 
   /// Entries are indexed from the creation of this object.

@@ -70,9 +70,8 @@ TimePoint WriteTarget::compute_write_time(LiveStream& stream, TimePoint ingest_t
       now, std::min(last_delivery_time + scheduler_.get_session_interval(), now + slack / 2));
   write_interval_ = time == now ? Duration::zero() : time - last_delivery_time;
   // A session with several streams would be written with each of their groups.
-  return time > now && subscription_count == 1
-             ? stream.align_write_time(time, write_interval_, now)
-             : time;
+  return time > now && subscription_count == 1 ? stream.align_write_time(time, write_interval_, now)
+                                               : time;
 }
 
 void WriteTarget::collect_output(OutputBatch& output, size_t max_byte_count,

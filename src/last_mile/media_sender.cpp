@@ -43,11 +43,11 @@ constexpr size_t prefetched_message_count = 9;
 }  // namespace
 
 bool MediaSender::is_useful(const Symbol& symbol, TimePoint arrival_time) const {
-  return std::ranges::any_of(
-      queue_.get_messages(symbol.content), [&](const QueuedMessage& message) {
-        return !queue_.is_finished(message, symbol.content.get_lane()) &&
-               message.content.traits.deadline >= arrival_time;
-      });
+  return std::ranges::any_of(queue_.get_messages(symbol.content),
+                             [&](const QueuedMessage& message) {
+                               return !queue_.is_finished(message, symbol.content.get_lane()) &&
+                                      message.content.traits.deadline >= arrival_time;
+                             });
 }
 
 void MediaSender::prefetch_for_sending() const {
@@ -425,8 +425,9 @@ TimePoint MediaSender::send_due_parity(PacketSink send_packet, TimePoint now) {
   }
   // The frame in transmission gets its parity after its last symbol.
   const QueuedMessage* next = queue_.find_next_message(Lane::live);
-  const TimePoint excluded_deadline =
-      next != nullptr && queue_.get_next_offset(Lane::live) > 0 ? next->content.traits.deadline : never;
+  const TimePoint excluded_deadline = next != nullptr && queue_.get_next_offset(Lane::live) > 0
+                                          ? next->content.traits.deadline
+                                          : never;
   const auto is_uncovered = [&](const Symbol& symbol) {
     return symbol.state == SymbolState::in_flight && symbol.content.get_lane() == Lane::live &&
            (symbol.deadline != excluded_deadline || symbol.deadline == never);

@@ -197,7 +197,8 @@ void SendQueue::set_delivered_count(uint64_t count) {
 void SendQueue::discard_finished_messages() {
   for (Queue& queue : queues_) {
     RingQueue<QueuedMessage>& messages = queue.messages;
-    const uint64_t end = &queue == &get_queue(MessageSource::live) ? delivered_count_ : queue.cursor;
+    const uint64_t end =
+        &queue == &get_queue(MessageSource::live) ? delivered_count_ : queue.cursor;
     if (queue.symbol_count == 0) {
       queue.first_referenced_number = static_cast<uint32_t>(queue.cursor);
     }

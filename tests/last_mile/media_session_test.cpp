@@ -174,6 +174,48 @@ TEST(SendQueueTest, DropsDependentVideoOfOneChannelUpToKeyframe) {
   EXPECT_EQ(dropped_tags, (std::vector<uint64_t>{0, 3, 4}));
 }
 
+TEST(SendQueueTest, RewritesEachSymbolAfterDropsAndReleasesBodiesOnlyAfterTheirSymbols) {
+  SendQueue queue([](const OutgoingMessage& /*message*/) { return Bytes(20, 9); });
+  const MessageBodyPtr body(new MessageBody(Bytes(1500, 2), SharedBytes(Bytes(1000, 3))));
+  for (int count = 0; count < 4; ++count) {
+    queue.add_message({{MessageKind::audio, 1, TimePoint(1s)}, {{1, 1, 1}, 3}, body});
+  }
+  std::vector<std::pair<SymbolContent, Bytes>> symbols;
+  while (queue.find_next_message(Lane::live) != nullptr) {
+    PacketWriter writer;
+    queue.cut_symbol(Lane::live, symbols.emplace_back().first, writer);
+    symbols.back().second = to_bytes(writer.get_span());
+    if (symbols.size() == 3) {
+      // A sent, a partly sent and an unsent message.
+      for (const uint64_t index : {0, 1, 3}) {
+        queue.drop_message(index);
+      }
+    }
+  }
+  EXPECT_EQ(queue.get_unsent_bytes(Lane::live), 0);
+  queue.set_delivered_count(4);
+  for (const auto& [content, bytes] : symbols) {
+    PacketWriter writer;
+    queue.write_symbol(content, writer);
+    EXPECT_EQ(to_bytes(writer.get_span()), bytes);
+    EXPECT_GT(body->use_count(), 1);
+    queue.release_symbol(content);
+    queue.discard_finished_messages();
+  }
+  EXPECT_EQ(body->use_count(), 1);
+}
+
+TEST(FeedbackTest, ParsesAgesOfEachLengthAndRejectsTruncatedOne) {
+  const TimePoint time(100s);
+  const Feedback sent{time, 7, 300, {time - 9s, never, time - 40ms, time, time - 9s}};
+  PacketWriter writer;
+  write_feedback(writer, sent);
+  Feedback parsed;
+  ASSERT_TRUE(parse_feedback(writer.get_span(), parsed));
+  EXPECT_EQ(parsed.arrival_times, sent.arrival_times);
+  EXPECT_FALSE(parse_feedback(writer.get_span().first(writer.get_size() - 1), parsed));
+}
+
 TEST(SendQueueTest, CostOfDropsIsIndependentOfChannelCount) {
   const auto measure_drop_time = [](uint32_t channel_count) {
     constexpr uint32_t message_count = 65'536;
@@ -184,7 +226,8 @@ TEST(SendQueueTest, CostOfDropsIsIndependentOfChannelCount) {
     });
     for (uint32_t index = 0; index < message_count; ++index) {
       queue.add_message(
-          {.traits = {MessageKind::reference_video, index % channel_count, TimePoint(1s)}, .body = create_message_body({})});
+          {.traits = {MessageKind::reference_video, index % channel_count, TimePoint(1s)},
+           .body = create_message_body({})});
     }
     const Duration start_time = read_thread_cpu_time(pthread_self());
     queue.drop_expired_messages(TimePoint(2s));

@@ -23,7 +23,9 @@ const MessageBodyPtr& NativeCarrier::prepare_body(const StreamFrame& entry) {
     thread_local Bytes prefix;
     prefix.clear();
     append_delivered_frame_prefix(prefix, *entry.frame);
-    entry.native_body = new MessageBody(prefix, entry.frame->media.payload);
+    // The worker has the frame's reference count in its cache, unlike the payload's.
+    entry.native_body =
+        new MessageBody(prefix, SharedBytes(entry.frame, entry.frame->media.payload.get_span()));
   }
   return entry.native_body;
 }
