@@ -58,7 +58,7 @@ void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudg
     return;
   }
   // The group of pictures, which shows the rate, can arrive just after the first frame.
-  if (now < next_selection_time_ && (has_picture || !limits_catch_up)) {
+  if (now < next_selection_time_ && has_picture) {
     return;
   }
   next_selection_time_ = now + selection_interval;

@@ -27,7 +27,7 @@ class RenditionSwitcher : public boost::intrusive::list_base_hook<
   /// Chooses the candidate. Call it before each write. `has_picture` is false until the viewer's
   /// first keyframe, live or decode-only.
   void update_candidate(LiveStream& current, const DownlinkBudget& budget, bool has_picture,
-                        bool uses_fast_start);
+                        bool limits_catch_up);
   [[nodiscard]] LiveStream* get_candidate() const { return candidate_; }
   /// The rate of the rendition whose keyframe is expected to be the viewer's next one.
   [[nodiscard]] StreamRate estimate_next_rate(const LiveStream& current) const;

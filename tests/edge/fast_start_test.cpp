@@ -98,6 +98,19 @@ TEST(FastStartTest, StartsInTheMiddleOfALowerRenditionsGroup) {
   EXPECT_THAT(viewer.gaps, IsEmpty());
 }
 
+TEST(FastStartTest, SelectsTheRenditionAgainWhenTheGroupFollowsTheFirstFrame) {
+  SimulatedBroadcast broadcast;
+  broadcast.rendition_count = 3;
+  broadcast.run_for(2510ms);
+  broadcast.answers_fetches = false;
+  const ShapedViewer& viewer = broadcast.add_viewer(2.5, {.uses_fast_start = true});
+  broadcast.run_for(20ms);
+  broadcast.answers_fetches = true;
+  broadcast.run_for(600ms);
+  ASSERT_FALSE(viewer.arrivals.empty());
+  EXPECT_EQ(viewer.decode_only_counts[0], 0);
+}
+
 TEST(PrefetchTest, EdgeModeSendsNothingUntilItsEnd) {
   VirtualWorker worker;
   const RecordingViewer& viewer = worker.add_viewer({.prefetch = PrefetchMode::edge});

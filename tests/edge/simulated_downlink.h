@@ -58,6 +58,7 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
 
   void write_decode_only_frame(const StreamFrame& entry, OutputBatch& /*output*/) override {
     const Frame& frame = *entry.frame;
+    ++decode_only_counts[frame.media.rendition];
     if (frame.media.is_keyframe) {
       decoder_rendition_ = frame.media.rendition;
     } else {
@@ -112,6 +113,8 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
   size_t sample_count = 0;
   std::vector<Arrival> arrivals;
   std::vector<Gap> gaps;
+  /// By rendition.
+  std::array<size_t, max_rendition_count> decode_only_counts{};
   std::unique_ptr<Subscription> subscription;
 
  private:
@@ -214,7 +217,9 @@ class SimulatedBroadcast {
           stream->append_frame(frame, worker.now);
         }
       }
-      answer_fetches();
+      if (answers_fetches) {
+        answer_fetches();
+      }
       worker.advance_time(step);
       time_ += step;
     }
@@ -248,6 +253,8 @@ class SimulatedBroadcast {
   VirtualWorker worker;
   RenditionIndex rendition_count = 1;
   bool has_disposable_frames = false;
+  /// While it is false, the fetches wait.
+  bool answers_fetches = true;
   /// The pictures after each keyframe that are presented before it.
   uint64_t leading_picture_count = 0;
   /// By rendition: the time in the backbone; empty if the rendition does not arrive.
