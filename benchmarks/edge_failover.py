@@ -4,6 +4,7 @@
 import argparse
 import os
 import pathlib
+import sys
 import tomllib
 
 from testbed_run import Table, TestbedRun, create_run_directory
@@ -25,30 +26,46 @@ def create_scenario(case: str, seed: int) -> Table:
     return scenario
 
 
+def format_row(report: Table) -> str:
+    phases = [phase for phase in report["phases"] if phase["name"].endswith("changed edges")]
+    waits = [phases[0]["wait_ms"][key] for key in ("p50", "p90", "max")]
+    broken = [name for name, is_kept in report["promises"].items() if not is_kept]
+    cells = [
+        f"{report['edge_failover_stall_ms']:.0f}",
+        ", ".join(f"{wait:.0f}" for wait in waits),
+        f"{report['on_time_ratio']:.3%}",
+        f"{report['decodable_ratio']:.3%}",
+        f"{report['frames']['late']}, {report['frames']['unreported']}",
+        ", ".join(broken) or "none",
+        str(report["harness_saturated"]),
+    ]
+    return " | ".join(cells)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--case", action="append", choices=CASES)
     parser.add_argument("--seed", action="append", type=int)
+    parser.add_argument("--output-directory", type=pathlib.Path, help="keeps the runs' files")
     arguments = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
     options = ["--set=edge.workers=4"]
     options.append(f"--load-threads={max(len(cores) // 2, 1)}")
-    print("| Case | Seed | Longest stall, ms | On time | Decodable | Broken | Harness late |")
-    print("| --- " * 7 + "|")
+    print(
+        "| Case | Seed | Longest stall, ms | Wait for a picture: p50, p90, longest | On time"
+        " | Decodable | Late, unreported frames | Broken | Harness late |"
+    )
+    print("| --- " * 9 + "|")
     for seed in arguments.seed or [1, 2, 3]:
         for case in arguments.case or CASES:
             with (
-                create_run_directory(None) as directory,
+                create_run_directory(arguments.output_directory) as directory,
                 TestbedRun(create_scenario(case, seed), directory, cores, None, options) as run,
             ):
                 report = run.wait_for_report()
-            broken = [name for name, is_kept in report["promises"].items() if not is_kept]
-            print(
-                f"| {case} | {seed} | {report['edge_failover_stall_ms']:.0f}"
-                f" | {report['on_time_ratio']:.3%} | {report['decodable_ratio']:.3%}"
-                f" | {', '.join(broken) or 'none'} | {report['harness_saturated']} |",
-                flush=True,
-            )
+            print(f"| {case} | {seed} | {format_row(report)} |", flush=True)
+            for violation in report["violations"][:3]:
+                print(f"{violation['promise']}: {violation['detail']}", file=sys.stderr)
 
 
 if __name__ == "__main__":
