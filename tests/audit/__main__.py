@@ -8,14 +8,16 @@ import sys
 from pathlib import Path
 
 from .check_targets import TARGET
-from .deployment import create_deployment, load_deployment
+from .deployment import SPARE_NODES, create_deployment, load_deployment
 from .injector import inject_faults
 from .last_mile_probe import probe_machines
 from .local_audit import run_local_audit
 from .local_cluster import SITES, run_local_cluster
 from .relay_process import RelayProcess
 from .report import check_directory
-from .schedule import ENVIRONMENTS, Fault, generate_schedule, start_schedule
+from .schedule import (
+    ENVIRONMENTS, Fault, generate_rotation_schedule, generate_schedule, start_schedule,
+)
 from .workload import run_final_replay, run_workload
 
 COMMANDS = {
@@ -71,6 +73,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--udp", action="store_true",
         help="`local` and `load` replace most clients by the library on QUIC, WHIP and WHEP",
+    )
+    parser.add_argument(
+        "--browsers", action="store_true", help="`local` also watches each stream in Chromium"
+    )
+    parser.add_argument(
+        "--topology-changes", action="store_true",
+        help="`local` adds two spare sites, and keeps changing the topology during the faults",
+    )
+    parser.add_argument(
+        "--secret-rotation", action="store_true",
+        help="`local` changes the cluster secret between the faults; that sets the duration",
     )
     parser.add_argument(
         "--faults", type=Path, metavar="FILE",
@@ -134,14 +147,19 @@ def run_deployment_command(arguments: argparse.Namespace) -> None:
 def run_local_command(arguments: argparse.Namespace) -> None:
     output, seed, environment = arguments.output, arguments.seed, arguments.environment
     fault_lines = arguments.faults.read_text().splitlines() if arguments.faults else []
+    faults, duration_s = [Fault(**json.loads(line)) for line in fault_lines], arguments.duration_s
+    sites = [*(arguments.nodes or SITES), *SPARE_NODES * arguments.topology_changes]
     with run_local_cluster(
-        arguments.binary, output, seed, arguments.nodes or SITES, tuple(arguments.set),
+        arguments.binary, output, seed, sites, tuple(arguments.set),
         uses_proxies=environment == "link-proxies", first_binary=arguments.upgrade_from,
     ) as relays:
+        if arguments.secret_rotation:
+            faults = generate_rotation_schedule(relays[0].deployment, seed, environment)
+            duration_s = faults[-1].get_end_time() + 10
         run_local_audit(
-            relays, output, seed, arguments.streams, arguments.duration_s, arguments.failed,
+            relays, output, seed, arguments.streams, duration_s, arguments.failed,
             environment, arguments.directed, arguments.moderated, arguments.udp,
-            [Fault(**json.loads(line)) for line in fault_lines], arguments.deletions,
+            faults, arguments.deletions, arguments.browsers,
         )
 
 

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from .deployment import Node
+from .history import REFUSED_TICKET_REASON
 from .library_publisher import LibrarySession
 from .native_publisher import Broadcast, NativeSession
 from .publisher_session import PublisherSession
@@ -26,6 +27,7 @@ OBSOLETE_CLAIM_DELAY_S = 3.0
 END_TIMEOUT_S = 3.0
 # The time from those acknowledgements to the next broadcast.
 IDLE_DURATIONS_S = (0.0, 3.0)
+FINAL_REASONS = ("superseded", "stopped", REFUSED_TICKET_REASON)
 SESSION_TYPES: dict[str, Callable[[StreamContext, Node], PublisherSession]] = {
     "rtmp": RtmpSession, "srt": SrtSession, "library": LibrarySession, "whip": WhipSession,
 }
@@ -70,7 +72,7 @@ class Broadcaster:
                 asyncio.get_running_loop().call_later(OLD_SESSION_LIFETIME_S, task.cancel)
                 self.edges.record_failure(session.edge)
                 cause = "failure"
-                if session.failure.result().startswith(("superseded", "stopped")):
+                if session.failure.result().startswith(FINAL_REASONS):
                     self.start_broadcast()
                     cause = "superseded"
                 await asyncio.sleep(RETRY_DELAY_S)

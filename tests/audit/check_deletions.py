@@ -25,6 +25,11 @@ def check_deletions(history: History) -> Iterator[Violation]:
     for fetch in history.fetches:
         if fetch["digest"] and is_deleted(history, fetch["key"][0], fetch["start_time"]):
             yield Violation(PROMISE, "deleted_segment_fetched", fetch["time"], str(fetch["key"]))
+    for fetch in history.hls_fetches:
+        session_ids = {s for s, index, _ in fetch["frames"] if history.was_sent(s, index)}
+        epochs = [history.sessions[session_id].epoch for session_id in session_ids]
+        if any(epoch and is_deleted(history, epoch[0], fetch["start_time"]) for epoch in epochs):
+            yield Violation(PROMISE, "deleted_hls_frame", fetch["time"], fetch["url"])
     for content in history.disk_contents:
         for generation in content["generations"]:
             if is_deleted(history, generation, content["time"]):

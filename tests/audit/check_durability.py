@@ -29,7 +29,11 @@ def is_within_fault_limit(history: History, request: Event) -> bool:
         fault for fault in history.list_faults(start_time - REPAIR_S, end_time)
         if fault.kind in ("lost_disk", "stale_disk") and fault not in faults
     ]
-    return bool(request["is_final"]) or is_single_failure(faults)
+    has_removal = any(
+        change["removes_nodes"] and start_time - REPAIR_S < change["start_time"] < end_time
+        for change in history.topology_changes
+    )
+    return bool(request["is_final"]) or is_single_failure(faults) and not (has_removal and faults)
 
 
 def check_listing(history: History, listing: Event) -> Iterator[Violation]:

@@ -1,9 +1,10 @@
 """The promises of docs/guides/events.md."""
 
 import collections
+import dataclasses
 from collections.abc import Iterator
 
-from .history import History, Violation
+from .history import NAME_MOVE, History, Violation
 from .record import Event
 
 PROMISE = "events"
@@ -15,10 +16,15 @@ MIN_SESSION_S = 1.0
 MAX_SPREAD_S = 5.0
 # `recording.completed` follows an end within 32 s, and after the recovery from a fault.
 MAX_COMPLETION_DELAY_S = 45.0
+INCARNATION_SHIFT = 42
 
 
 def get_broadcast(event: Event) -> tuple[int, int]:
     return event["epoch"]["generation"], int(event["epoch"]["start_nonce"], 16)
+
+
+def get_incarnation(event: Event) -> int:
+    return get_broadcast(event)[0] >> INCARNATION_SHIFT
 
 
 def list_first_occurrences(history: History, reader: str) -> dict[str, Event]:
@@ -78,8 +84,17 @@ def check_ends(history: History, events: dict[str, Event], end_time: float) -> I
 def check_events(history: History) -> Iterator[Violation]:
     """The reader "live" has followed the run. The reader "final" has started after its end."""
     live, final = (list_first_occurrences(history, reader) for reader in ("live", "final"))
-    yield from check_sequence(live)
-    yield from check_sequence(final)
+    has_moved = any(fault.kind == NAME_MOVE for fault in history.faults)
+    for events in (live, final):
+        if not has_moved:
+            yield from check_sequence(events)
+            continue
+        for violation in check_sequence(events):
+            yield dataclasses.replace(violation, rule="order_at_name_move")
+        # Each cell's events are in order among themselves.
+        for incarnation in {get_incarnation(event) for event in events.values()}:
+            cell_events = {k: e for k, e in events.items() if get_incarnation(e) == incarnation}
+            yield from check_sequence(cell_events)
     last_pages = {page["reader"]: page for page in history.event_pages}
     if "final" not in last_pages:
         return

@@ -1,14 +1,16 @@
 """The two rules of docs/internals/sessions.md, which hold under every fault."""
 
+import math
 from collections.abc import Iterator
 
-from .history import History, Violation
+from .history import REFUSED_TICKET_REASON, History, Violation
 
 PROMISE = "single_publisher"
 
 
 def check_exclusivity(history: History) -> Iterator[Violation]:
     yield from check_epochs(history)
+    yield from check_tickets(history)
     for use, time, session_id, index in list_frame_uses(history):
         session = history.sessions[session_id]
         excess_s = session.send_times[index] - session.supersession_time
@@ -29,6 +31,15 @@ def list_frame_uses(history: History) -> Iterator[tuple[str, float, int, int]]:
         for session, index, _ in fetch["frames"]:
             if history.was_sent(session, index):
                 yield "replayed", fetch["time"], session, index
+
+
+def check_tickets(history: History) -> Iterator[Violation]:
+    """Only the last third of a secret rotation's restarts invalidates tickets."""
+    times = sorted(fault.start_time for fault in history.faults if fault.kind == "secret_change")
+    removal_time = times[len(times) * 2 // 3] if times else math.inf
+    for session in history.sessions.values():
+        if session.end_reason.startswith(REFUSED_TICKET_REASON) and session.end_time < removal_time:
+            yield Violation(PROMISE, "refused_ticket", session.end_time, f"session {session.id}")
 
 
 def check_epochs(history: History) -> Iterator[Violation]:

@@ -14,10 +14,10 @@ def check_order(history: History) -> Iterator[Violation]:
     for viewer in history.viewers.values():
         yield from check_published_order(history, viewer)
         yield from check_keyframes(history, viewer)
-        if viewer.protocol in NATIVE_VIEWER_PROTOCOLS:
+        if viewer.protocol in (*NATIVE_VIEWER_PROTOCOLS, "browser"):
             yield from check_sequence_numbers(viewer)
             yield from check_gap_numbers(history, viewer)
-        if viewer.protocol == "library":
+        if viewer.protocol in ("library", "browser"):
             for event in viewer.disconnections:
                 yield Violation("stall", "library_viewer_exit", event["time"], str(event))
     for session in history.sessions.values():
@@ -70,7 +70,9 @@ def check_keyframes(history: History, viewer: Viewer) -> Iterator[Violation]:
     session_id, has_gap = None, False
     for event in viewer.events:
         # A native client detects by itself what it missed between two connections.
-        has_gap |= event["kind"] != "frame" and event is not viewer.events[0]
+        has_gap |= event["kind"] == "gap" or (
+            event["kind"] == "viewer_connect" and event is not viewer.events[0]
+        )
         if event["kind"] != "frame" or not history.was_sent(event["session"], event["index"]):
             continue
         frame_type = history.sessions[event["session"]].frame_types[event["index"]]

@@ -48,12 +48,15 @@ def find_reload_violation(previous: Event, playlist: Event) -> str | None:
         or previous["first_number"] != playlist["first_number"]
     ):
         return "changed_entry"
+    if previous["is_ended"] and (not playlist["is_ended"] or new_entries != old_entries):
+        return "reopened"
     return None
 
 
 def is_recording_deleted(history: History) -> bool:
-    """A deletion was confirmed, and the last native listing succeeded without any segment."""
-    return bool(history.deletions and history.listings) and history.listings[-1]["keys"] == []
+    """A deletion was confirmed, and the final native listing succeeded without any segment."""
+    final_keys = [listing["keys"] for listing in history.listings if listing["is_final"]]
+    return bool(history.deletions) and final_keys == [[]]
 
 
 def check_final_playlist(history: History) -> Iterator[Violation]:

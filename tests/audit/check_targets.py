@@ -7,7 +7,7 @@ from .history import HARMLESS_FAULTS, History, Viewer, Violation, has_edge_faile
 TARGET = "target"
 # A gap is reported at most this long after the send of its frames.
 MAX_GAP_DELAY_S = 1.0
-LOSSLESS_FAULTS = (*HARMLESS_FAULTS, "graceful_restart")
+LOSSLESS_FAULTS = (*HARMLESS_FAULTS, "graceful_restart", "secret_change")
 
 
 def check_targets(history: History) -> Iterator[Violation]:

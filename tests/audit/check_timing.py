@@ -32,6 +32,7 @@ DECODABLE_ONLY_PROTOCOLS = ("library", "whep")
 # Violations that the README lists as known issues. One beyond an issue's extent has another rule.
 KNOWN_ISSUE_RULES = (
     "deadline/late_frame_after_outage", "stall/missed_keyframe", "single_publisher/missed_keyframe",
+    "events/order_at_name_move",
 )
 
 

@@ -11,7 +11,7 @@ import ssl
 import subprocess
 import time
 import tomllib
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 LINK_CAPACITY_MBPS = 100
@@ -22,6 +22,12 @@ TLS_PORTS = {NATIVE_PORT: 5, RTMP_PORT: 6, HTTP_PORT: 7}
 CLOSED_PORT, PORTS_PER_NODE = 8, 9
 CERTIFICATE_NAME, CERTIFICATE_FILE = "audit", "tls.pem"
 ADMIN_TOKEN_FILE = "audit-admin.token"
+SECRET_FILE, NEW_SECRET_FILE = "cluster.secret", "audit-new.secret"
+# Topology changes remove and add these sites, so no client starts there.
+SPARE_NODES = ("east:waw", "east:waw", "north:osl")
+SPARE_SITES = {node.split(":")[1] for node in SPARE_NODES}
+# A spare site that is alone in its region returns in each of these in turn.
+ADDED_REGIONS = ("north1", "north2")
 
 
 @dataclass(frozen=True)
@@ -46,6 +52,12 @@ class Deployment:
     links: list[tuple[str, str]]
     # Every token gets these too.
     claims: dict[str, str] = field(default_factory=dict)
+    # No client starts at these, but an edge can refer it to one.
+    spare_nodes: list[Node] = field(default_factory=list)
+
+    def exclude_spare_sites(self) -> "Deployment":
+        nodes = [node for node in self.nodes if node.site not in SPARE_SITES]
+        return replace(self, nodes=nodes, spare_nodes=[n for n in self.nodes if n not in nodes])
 
     def list_site_nodes(self, *sites: str) -> list[str]:
         return [node.name for node in self.nodes if node.site in sites]
@@ -80,12 +92,16 @@ def encode_base64(content: bytes) -> bytes:
 
 def choose_links(sites: list[str], generator: random.Random) -> list[tuple[str, str]]:
     """Return a ring, which survives the loss of any one site or link, and random chords."""
+    spare_sites = sorted(SPARE_SITES & set(sites))
+    sites = [site for site in sites if site not in SPARE_SITES]
     links = {(min(pair), max(pair)) for pair in zip(sites, sites[1:] + sites[:1])}
     chords = list(itertools.combinations(sorted(sites), 2))
     generator.shuffle(chords)
     for chord in chords:
         if min(sum(site in link for link in links) for site in chord) < MIN_LINKS_PER_SITE:
             links.add(chord)
+    for spare_site in spare_sites:
+        links |= {(site, spare_site) for site in generator.sample(sites, MIN_LINKS_PER_SITE)}
     return sorted(links)
 
 
@@ -125,7 +141,8 @@ def create_deployment(binary: Path, directory: Path, addresses: list[str], seed:
     source = directory / "source.toml"
     source.write_text("\n".join(lines) + "\n")
     subprocess.run([binary, "init", directory, "--topology", source], check=True)
-    (directory / ADMIN_TOKEN_FILE).write_text(secrets.token_hex())
+    for name in (ADMIN_TOKEN_FILE, NEW_SECRET_FILE):
+        (directory / name).write_text(secrets.token_hex())
     create_certificate(directory / CERTIFICATE_FILE, {row[2] for row in rows})
 
 

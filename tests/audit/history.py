@@ -18,6 +18,9 @@ HARMLESS_FAULTS = (
     "clock_step", "full_disk", "slow_disk", "link_cut", "one_way_link_cut", "link_loss_burst",
     "link_removal",
 )
+# The addition of a stream's region, at which its broadcast must reconnect.
+NAME_MOVE = "name_move"
+REFUSED_TICKET_REASON = "rejected: the ticket was not issued"
 # These publishers get no acceptance, send no ingest time and cannot fail over.
 ENCODER_PROTOCOLS = ("rtmp", "srt", "whip")
 # A "native_live_only" viewer does not set Subscribe.accepts_decode_only_frames.
@@ -120,6 +123,7 @@ class History:
         self.deletable_ranges: list[list[int]] = []
         self.disk_contents: list[Event] = []
         self.idle_intervals: list[Event] = []
+        self.topology_changes: list[Event] = []
         self.end_time = 0.0
         for event in events:
             self.add_event(event)
@@ -157,6 +161,8 @@ class History:
             self.deletable_ranges[-1] = event["generations"]
         elif kind == "disk_content":
             self.disk_contents.append(event)
+        elif kind == "topology_change":
+            self.topology_changes.append(event)
         elif kind == "lag":
             self.lags.append(event)
         elif kind == "durable_segments":
@@ -180,6 +186,8 @@ class History:
             self.viewers[event["viewer"]].disconnections.append(event)
         elif kind == "unknown_gap":
             self.viewers[event["viewer"]].unknown_gaps.append(event)
+        elif kind == "viewer_move":  # Unlike viewer_connect, it excuses no missing frame.
+            self.viewers[event["viewer"]].connections.append(event)
         elif kind == "stop_notice":
             self.viewers[event["viewer"]].stop_notices.append(event)
         elif kind == "flow_state":
@@ -285,4 +293,5 @@ def has_edge_failed(faults: list[Fault], edge: str) -> bool:
 
 def is_single_failure(faults: list[Fault]) -> bool:
     """Return whether `faults` affect at most one link or site."""
-    return len(faults) <= 1 and not any(fault.kind in MULTIPLE_LINK_FAULTS for fault in faults)
+    kinds = {fault.kind for fault in faults}
+    return len(faults) <= 1 and kinds.isdisjoint((*MULTIPLE_LINK_FAULTS, NAME_MOVE))

@@ -67,7 +67,10 @@ def apply_fault(relay: RelayProcess, fault: Fault) -> Iterator[None]:
         yield
         filler.unlink()
     else:
-        relay.stop_relay(signal.SIGTERM if kind == "graceful_restart" else signal.SIGKILL)
+        is_planned = kind in ("graceful_restart", "secret_change")
+        relay.stop_relay(signal.SIGTERM if is_planned else signal.SIGKILL)
+        if kind == "secret_change":
+            relay.advance_secret_rotation()
         if kind == "disk_snapshot":
             shutil.copytree(data_directory, snapshot, copy_function=copy_data_file)
         if kind in ("lost_disk", "stale_disk"):

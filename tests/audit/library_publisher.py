@@ -44,7 +44,8 @@ class LibrarySession(PublisherSession):
 
     async def read_log(self, log: asyncio.StreamReader) -> str:
         """Follow each acceptance with a keyframe, as the library requires. Return the last line."""
-        nodes = {get_edge_address(n, self.carrier): n for n in self.stream.deployment.nodes}
+        edges = self.stream.deployment.nodes + self.stream.deployment.spare_nodes
+        nodes = {get_edge_address(edge, self.carrier): edge for edge in edges}
         line = b""
         async for line in log:
             if match := ACCEPTANCE_PATTERN.search(line.decode()):

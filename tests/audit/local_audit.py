@@ -10,6 +10,7 @@ from .local_cluster import wait_until_healthy
 from .moderation import run_moderated_workload
 from .relay_process import RelayProcess
 from .schedule import Fault, generate_schedule, start_schedule
+from .topology_operator import TopologyOperator
 from .workload import run_final_replay, run_workload
 
 
@@ -17,23 +18,30 @@ def run_local_audit(
     relays: list[RelayProcess], directory: Path, seed: int, stream_numbers: list[int],
     duration_s: float, failed_site: str, environment: str = "loopback", is_directed: bool = False,
     is_moderated: bool = False, uses_udp: bool = False, faults: list[Fault] | None = None,
-    deletes_recordings: bool = False,
+    deletes_recordings: bool = False, uses_browsers: bool = False,
 ) -> None:
     """Write the records to `directory`. The final replay runs while `failed_site` is down.
 
     `faults` replaces the schedule of `seed`. `deletes_recordings` implies `is_moderated`.
+    If `relays` include those of the spare sites, an operator keeps changing the topology.
     """
-    deployment = relays[0].deployment
-    faults = faults or generate_schedule(deployment, seed, duration_s, environment)
+    deployment = relays[0].deployment.exclude_spare_sites()
+    changes_topology = bool(deployment.spare_nodes)
+    faults = faults or generate_schedule(relays[0].deployment, seed, duration_s, environment)
+    # A link removal edits the relays' own files, which are stale after another change.
+    faults = [fault for fault in faults if not (changes_topology and fault.kind == "link_removal")]
     faults = start_schedule(directory, seed, faults)
     fault_times = [fault.start_time for fault in faults] if is_directed else []
-    with concurrent.futures.ThreadPoolExecutor(len(relays)) as pool:
+    with concurrent.futures.ThreadPoolExecutor(len(relays) + 1) as pool:
         injections = [pool.submit(inject_faults, relay, faults) for relay in relays]
+        if changes_topology:
+            operator = TopologyOperator(relays[0].deployment, directory, seed)
+            injections.append(pool.submit(operator.run_changes, duration_s))
         workload = (deployment, directory, stream_numbers, duration_s)
         asyncio.run(
             run_moderated_workload(*workload, delete_recordings) if deletes_recordings
             else run_moderated_workload(*workload) if is_moderated
-            else run_workload(*workload, fault_times, uses_udp)
+            else run_workload(*workload, fault_times, uses_udp, uses_browsers)
         )
         for injection in injections:
             injection.result()

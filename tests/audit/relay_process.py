@@ -19,6 +19,11 @@ from .link_proxy import ProxyAddresses
 EXIT_TIMEOUT_S = 30.0
 HEALTH_TIMEOUT_S = 5.0
 WORKER_COUNT = 2
+# The secret and the secondary one after each step of a rotation.
+ROTATION_FILES = (
+    (ports.SECRET_FILE, ports.NEW_SECRET_FILE), (ports.NEW_SECRET_FILE, ports.SECRET_FILE),
+    (ports.NEW_SECRET_FILE,),
+)
 LISTENERS = {
     "native": ports.NATIVE_PORT, "rtmp": ports.RTMP_PORT, "http": ports.HTTP_PORT,
 }
@@ -66,6 +71,14 @@ class RelayProcess:
         except OSError:
             return False
 
+    def get_rotation_step(self) -> int:
+        path = self.get_output_path(".rotation")
+        return int(path.read_text()) if path.exists() else 0
+
+    def advance_secret_rotation(self) -> None:
+        """The next start uses the secrets of the next step in docs/guides/deployment.md."""
+        self.get_output_path(".rotation").write_text(str(self.get_rotation_step() + 1))
+
     def start_relay(self, older_binary: Path | None = None) -> None:
         host = "127.0.0.1" if self.node.host == "127.0.0.1" else "0.0.0.0"
         port = self.node.base_port
@@ -82,6 +95,10 @@ class RelayProcess:
             f"node.topology_file={self.get_output_path('.topology').resolve()}",
             *self.settings,
         ]
+        if step := self.get_rotation_step():
+            files = zip(("secret_file", "secondary_secret_file"), ROTATION_FILES[step - 1])
+            settings += [f"node.{key}={self.deployment.directory / name}" for key, name in files]
+            settings.append(f'auth.token_key_files=["{self.deployment.directory}/token.key"]')
         if not older_binary:  # Release 0.3.1 always uses the addresses of its own file.
             settings.append("node.local_backbone_addresses=true")
         configuration = self.deployment.directory / f"relay-{self.node.name}.toml"

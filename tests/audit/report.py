@@ -25,13 +25,15 @@ from .check_order import check_order
 from .check_playlists import check_final_playlist, check_playlists
 from .check_targets import check_targets
 from .check_timing import DEADLINE_S, MAX_STALL_S, Measurements, TimingChecker
+from .check_topology import check_topology
 from .evidence import EVIDENCE_DIRECTORY, write_evidence
-from .history import History, Violation
+from .history import NAME_MOVE, History, Violation
 from .injector import HOST_SUFFIX
 from .last_mile_probe import describe_delays, load_probe_events, load_unscheduled_outages
 from .media import FrameType
-from .record import read_events
+from .record import Event, read_events
 from .schedule import Fault, load_faults
+from .topology_operator import CHANGES_FILE
 from .workload import FINAL_REPLAY_SUFFIX, RECORD_SUFFIX
 
 MAX_CHECK_PROCESS_COUNT = 8
@@ -92,6 +94,8 @@ def count_events(history: History) -> collections.Counter[str]:
         for event, next_event in itertools.pairwise(viewer.events):
             if event["kind"] == "viewer_connect" != next_event["kind"]:
                 counts[f"served/{viewer.protocol}/{event['carrier']}"] += 1
+        moves = (event for event in viewer.connections if event["kind"] == "viewer_move")
+        counts.update(f"browser_subscriptions/{event['carrier']}" for event in moves)
         counts["received_audio_frames"] += sum(
             history.sessions[frame["session"]].frame_types[frame["index"]] == FrameType.AUDIO
             for frame in history.list_valid_frames(viewer)
@@ -114,11 +118,34 @@ def count_events(history: History) -> collections.Counter[str]:
     return counts
 
 
+def read_changes(directory: Path, kind_prefix: str = "") -> list[Event]:
+    return [e for path in directory.glob(CHANGES_FILE) for e in read_events(path, kind_prefix)]
+
+
+def list_name_moves(stream: str, changes: list[Event]) -> list[Fault]:
+    return [
+        Fault(NAME_MOVE, change["time"], 0, [], []) for change in changes
+        if change["differences"] and stream.partition(".")[0] in change["added_regions"]
+    ]
+
+
+def check_changes(directory: Path) -> Report:
+    report, events = Report(), read_changes(directory)
+    for event in (event for event in events if event["kind"] == "topology_change"):
+        outcome = "failed" if event["error"] else "committed"
+        report.measurements.counts[f"{outcome}_changes/{event['action']}"] += 1
+    for violation in check_topology(events):
+        rule = f"{violation.promise}/{violation.rule}"
+        report.violations.setdefault(rule, []).append(violation.detail)
+    return report
+
+
 def check_stream(path: Path, faults: list[Fault], checks_timing: bool, is_complete: bool) -> Report:
     paths = [path, path.with_suffix(FINAL_REPLAY_SUFFIX)] if is_complete else [path]
     records = [list(read_events(path)) for path in paths]
     events = list(itertools.chain(*records))
-    history = History(events, faults)
+    changes = read_changes(path.parent, "topology_change")
+    history = History(events + changes, faults + list_name_moves(path.stem, changes))
     report = Report(Measurements(count_events(history)))
     violations = list(check_history(history, report.measurements, checks_timing, is_complete))
     violations += [
@@ -178,6 +205,7 @@ def check_directory(directory: Path, checks_timing: bool, is_complete: bool) -> 
             report.add_report(stream_report)
     for path in directory.glob("*" + HOST_SUFFIX):
         report.add_report(check_host(path))
+    report.add_report(check_changes(directory))
     summary = vars(report.measurements) | {
         "violations": report.violations, "faults": list(map(dataclasses.asdict, faults + outages)),
     }

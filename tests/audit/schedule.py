@@ -37,6 +37,8 @@ MIN_DURATION_FOR_LONG_FAULTS_S = 400.0
 # After this time a restarted registrar has recovered: 2 s of silence, then the merge.
 RECOVERY_S = 5.0
 OVERLAP_PROBABILITY = 0.25
+# Precedes the removal of the old secret. No broadcast of the client library lasts longer.
+ROTATION_PAUSE_S = 55.0
 
 
 @dataclass(frozen=True)
@@ -134,6 +136,26 @@ def generate_schedule(
                 group.append(second)
         faults += group
         start_time = max(member.get_end_time() for member in group) + RECOVERY_S + 2
+    return [mark_part_of_site(deployment, fault) for fault in faults]
+
+
+def generate_rotation_schedule(deployment: Deployment, seed: int, environment: str) -> list[Fault]:
+    """Return the three rolling restarts of a secret rotation, with a fault at or after each one."""
+    generator = random.Random(seed)
+    kinds = shuffle_repeatedly(ENVIRONMENTS[environment], generator)
+    faults: list[Fault] = []
+    start_time = 1.0
+    for pause_s in (0, 0, ROTATION_PAUSE_S):
+        start_time += pause_s
+        for node in generator.sample(deployment.nodes, len(deployment.nodes)):
+            restart = Fault("secret_change", start_time, 1, [node.name], [])
+            fault = draw_fault(deployment, generator, next(kinds), start_time)
+            is_same_process = node.name in fault.nodes and fault.kind in PROCESS_FAULTS
+            may_overlap = not is_same_process and fault.kind != "link_removal"
+            if not may_overlap or generator.random() > OVERLAP_PROBABILITY:
+                fault = dataclasses.replace(fault, start_time=start_time + RECOVERY_S + 3)
+            faults += [restart, fault]
+            start_time = max(restart.get_end_time(), fault.get_end_time()) + RECOVERY_S + 2
     return [mark_part_of_site(deployment, fault) for fault in faults]
 
 

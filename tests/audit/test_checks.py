@@ -10,7 +10,8 @@ import pytest
 
 from .check_events import check_ends, check_events
 from .check_timing import Measurements
-from .history import History, Session, has_edge_failed
+from .check_topology import check_topology
+from .history import REFUSED_TICKET_REASON, History, Session, has_edge_failed
 from .last_mile_probe import load_unscheduled_outages
 from .media import FrameType, create_payload, identify_payload
 from .record import Event, Recorder
@@ -202,6 +203,10 @@ VIOLATIONS: dict[str, list[Mutation]] = {
     ],
     "playlists/removed_entry": [update_events(RELOAD, entries=[])],
     "playlists/changed_entry": [update_events(RELOAD, entries=[{"url": "b", "tags": []}])],
+    "single_publisher/refused_ticket": [
+        insert_event("session_end", 7, session=FIRST_SESSION, reason=REFUSED_TICKET_REASON),
+    ],
+    "playlists/reopened": [update_events({"kind": "playlist", "time": 4}, is_ended=True)],
     "playlists/no_end": [update_events({"kind": "playlist"}, is_ended=False)],
     "stall/stall": [STALL],
     "stall/library_viewer_exit": [
@@ -540,10 +545,13 @@ def test_event_rules(live_types: str, final_types: str, expected_rules: set[str]
     "generations, reply_time, expected_rules",
     [
         ([2, 2], 19.0, set()),
-        ([0, 1], 20.5, {"erased_segment_on_disk"}),
+        ([0, 1], 20.5, {"deleted_hls_frame", "erased_segment_on_disk"}),
         (
             [1, 1], 19.0,
-            {"deleted_segment_listed", "deleted_segment_fetched", "erased_segment_on_disk"},
+            {
+                "deleted_segment_listed", "deleted_segment_fetched", "deleted_hls_frame",
+                "erased_segment_on_disk",
+            },
         ),
     ],
 )
@@ -555,3 +563,50 @@ def test_deletion_rules(
         insert_event("deletion", reply_time, generations=generations, is_erased=True),
         insert_event("disk_content", 22, node="ingest", generations=[1]),
     ) == {f"deletion/{rule}" for rule in expected_rules}
+
+
+@pytest.mark.parametrize(
+    "is_deleted, final_keys, status, is_violation",
+    [(True, [], 404, False), (False, [], 404, True), (True, [SEGMENT_KEY], 404, True),
+     (True, None, 404, True), (True, [], 503, True)],
+)
+def test_final_playlist_may_be_absent_only_after_a_deletion_of_every_segment(
+    is_deleted: bool, final_keys: list[list[int]] | None, status: int, is_violation: bool
+) -> None:
+    deletion = (
+        insert_event("deletion_request", 18, generations=[0, 2]),
+        insert_event("deletion", 19, generations=[0, 2], is_erased=True),
+    )
+    rules = find_rules(
+        *deletion * is_deleted, update_events({"kind": "listing"}, keys=final_keys),
+        update_events({"kind": "playlist", "time": 21}, is_ended=False, error=f"HTTP {status} "),
+    )
+    assert ("playlists/no_end" in rules) == is_violation
+
+
+def test_move_of_a_browser_excuses_no_missing_frame() -> None:
+    browser = update_events({"kind": "viewer_start", "viewer": NATIVE_VIEWER}, protocol="browser")
+    move = insert_event("viewer_move", 0.3, viewer=NATIVE_VIEWER, edge="other", carrier="websocket")
+    assert find_rules(browser, move) == set()
+    assert find_rules(browser, move, remove_frame(NATIVE_VIEWER, 5)) == {
+        "deadline/unreported_gap", "deadline/omitted_sequence",
+    }
+
+
+@pytest.mark.parametrize(
+    "last_event, expected_rules",
+    [
+        ({"kind": "final_topology", "versions": {"a": 2, "b": 2}}, []),
+        ({"kind": "final_topology", "versions": {"a": 2, "b": 1}}, ["lagging_node"]),
+        ({"kind": "topology", "version": 1, "digest": "b"}, ["two_contents"]),
+        ({"kind": "topology_change", "base_version": 1, "version": 3}, ["stale_file_accepted"]),
+        ({"kind": "incomplete_topology_change"}, ["incomplete_change"]),
+    ],
+)
+def test_topology_rules(last_event: Event, expected_rules: list[str]) -> None:
+    events: list[Event] = [
+        {"kind": "topology", "version": 1, "digest": "a"},
+        {"kind": "topology_change", "base_version": 1, "version": 2}, last_event,
+    ]
+    events = [event | {"time": 0, "differences": ["add site"]} for event in events]
+    assert [violation.rule for violation in check_topology(events)] == expected_rules

@@ -10,7 +10,8 @@ from pathlib import Path
 
 from .admin_client import poll_durable_segments
 from .broadcaster import Broadcaster
-from .deployment import Deployment
+from .browser_viewer import BrowserViewer
+from .deployment import ADDED_REGIONS, Deployment
 from .edge_list_client import poll_edge_lists
 from .event_client import EventClient
 from .flv_viewers import watch_tags
@@ -31,6 +32,7 @@ DIRECTED_VIEWER_PROTOCOLS = (*VIEWER_PROTOCOLS, "library", "native_live_only")
 UDP_VIEWER_PROTOCOLS = ("native", "native", "flv", "library", "library", "whep")
 UDP_PUBLISHER_PROTOCOLS = (("library", "whip", "native"), ("whip", "library"))
 WATCH_DURATION_RANGE_S = (15.0, 120.0)
+BROWSER_DURATION_RANGE_S = (5.0, 60.0)
 CLOSING_RATIO = 0.5
 REJOIN_DELAY_S = 0.3
 LAG_POLL_INTERVAL_S = 0.01
@@ -43,7 +45,10 @@ def create_stream(
     deployment: Deployment, directory: Path, number: int, suffix: str
 ) -> StreamContext:
     generator = random.Random(number)
-    name = f"{generator.choice(deployment.nodes).region}.audit-{number}"
+    region = generator.choice(deployment.nodes).region
+    if deployment.spare_nodes and number % 3 == 0:  # The name moves when its region is added.
+        region = generator.choice(ADDED_REGIONS)
+    name = f"{region}.audit-{number}"
     bitrate_kbps = BITRATES_KBPS[number % len(BITRATES_KBPS)]
     directory.mkdir(parents=True, exist_ok=True)
     is_recorded = bitrate_kbps <= MAX_RECORDED_BITRATE_KBPS
@@ -91,12 +96,13 @@ async def record_lag(streams: list[StreamContext]) -> None:
 
 async def run_workload(
     deployment: Deployment, directory: Path, stream_numbers: list[int], duration_s: float,
-    fault_times: Sequence[float] = (), uses_udp: bool = False,
+    fault_times: Sequence[float] = (), uses_udp: bool = False, uses_browsers: bool = False,
 ) -> None:
     """The records are complete after `duration_s`, and also after a cancellation.
 
     `fault_times` selects the directed workload, whose publishers switch at those times.
     `uses_udp` replaces most clients by the library on QUIC, WHIP and WHEP.
+    `uses_browsers` adds a Chromium to each stream.
     """
     asyncio.get_running_loop().set_exception_handler(handle_task_exception)
     streams = [create_stream(deployment, directory, n, RECORD_SUFFIX) for n in stream_numbers]
@@ -118,6 +124,8 @@ async def run_workload(
                 tasks.create_task(EventClient(stream, "live").poll_events())
                 for protocol in viewer_protocols:
                     tasks.create_task(run_viewers(stream, protocol))
+                if uses_browsers:
+                    tasks.create_task(BrowserViewer(stream, BROWSER_DURATION_RANGE_S).run_viewers())
                 if stream.is_recorded:
                     tasks.create_task(ReplayClient(stream, is_final=False).sample_segments())
                     tasks.create_task(poll_durable_segments(stream))
