@@ -40,10 +40,16 @@ def is_forbidden(history: History, request: Event, session: Session, send_time: 
 
 
 def is_revocation_due(history: History, request: Event, edge: str, time: float) -> bool:
-    """An edge that has failed since the request has until the end of its recovery."""
+    """An edge that has failed since the request has until the end of its recovery.
+
+    So has one that the reply calls pending, if a partition separates its site from other sites.
+    """
     start_time = time - MAX_REVOCATION_DELAY_S - history.measure_lag(request["time"], time)
     faults = history.list_faults(start_time, time)
-    return bool(start_time > request["time"]) and not has_edge_failed(faults, edge)
+    is_cut_off = edge.rpartition("-")[0] in request.get("pending_sites", []) and any(
+        "partition" in fault.kind for fault in faults
+    )
+    return bool(start_time > request["time"]) and not (is_cut_off or has_edge_failed(faults, edge))
 
 
 def check_revoked_viewers(history: History, request: Event) -> Iterator[Violation]:

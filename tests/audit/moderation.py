@@ -61,6 +61,7 @@ async def moderate_stream(stream: StreamContext) -> None:
             stream.recorder.write_event(
                 "moderation", action=action, start_time=start_time, time=reply_time,
                 end_time=time.monotonic(), generation=reply.get("generation"),
+                pending_sites=reply.get("pending_sites", []),
             )
             if action == "ban":
                 await send_until_confirmed(stream, "DELETE", f"{path}/ban")
