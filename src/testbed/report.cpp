@@ -24,6 +24,7 @@ Report describe_counts(const FrameCounts& counts) {
   return {{"expected", counts.expected},
           {"on_time", counts.on_time},
           {"decodable", counts.decodable},
+          {"presentable", counts.presentable},
           {"shed", counts.shed}};
 }
 
@@ -66,6 +67,7 @@ void add_promises(const Scenario& scenario, const Findings& findings, const Hist
 void add_client_figures(const Findings& findings, const History& history, Report& report) {
   report["on_time_ratio"] = findings.frames.get_on_time_ratio();
   report["decodable_ratio"] = findings.frames.get_decodable_ratio();
+  report["presentable_ratio"] = findings.frames.get_presentable_ratio();
   report["worst_second_on_time_ratio"] = findings.compute_worst_second_ratio();
   report["latency_ms"] = describe_distribution(findings.latency);
   const std::array waits{std::pair("max_stall_ms", findings.stall),

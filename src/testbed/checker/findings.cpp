@@ -63,6 +63,7 @@ FrameCounts& FrameCounts::operator+=(const FrameCounts& other) {
   expected += other.expected;
   on_time += other.on_time;
   decodable += other.decodable;
+  presentable += other.presentable;
   shed += other.shed;
   return *this;
 }
@@ -73,6 +74,10 @@ double FrameCounts::get_on_time_ratio() const {
 
 double FrameCounts::get_decodable_ratio() const {
   return compute_frame_ratio(decodable, expected);
+}
+
+double FrameCounts::get_presentable_ratio() const {
+  return compute_frame_ratio(presentable, expected);
 }
 
 void Findings::merge_findings(const Findings& other) {

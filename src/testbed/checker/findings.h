@@ -70,11 +70,14 @@ struct FrameCounts {
   uint64_t decodable = 0;
   /// Reported as an `overload` gap.
   uint64_t shed = 0;
+  /// Like `decodable`, but a requested keyframe or a catch-up ends the effect of a loss.
+  uint64_t presentable = 0;
 
   FrameCounts& operator+=(const FrameCounts& other);
-  /// Both are 1 if no frame is expected.
+  /// These are 1 if no frame is expected.
   [[nodiscard]] double get_on_time_ratio() const;
   [[nodiscard]] double get_decodable_ratio() const;
+  [[nodiscard]] double get_presentable_ratio() const;
 };
 
 /// The longest wait of one kind, and who waited.

@@ -326,7 +326,8 @@ class ViewerChecker {
       const bool is_shed = outcome.status == FrameOutcome::Status::reported &&
                            outcome.gap_reason == GapReason::overload;
       const FrameCounts frame_counts{1, is_on_time,
-                                     is_on_time && (!is_video || decoder.is_decodable), is_shed};
+                                     is_on_time && (!is_video || decoder.is_decodable), is_shed,
+                                     is_on_time && (!is_video || decoder.has_picture)};
       counts += frame_counts;
       if (send_time >= join_end) {
         pair_latency.add_frames(

@@ -122,6 +122,8 @@ TEST_F(ViewerCheckerTest, AcceptsCatchUpOnlyIfItContinuesTheDecoder) {
   const Findings findings = check_catch_up({102, 103});
   EXPECT_THAT(list_violations(findings), Not(Contains(StartsWith("order:"))));
   EXPECT_EQ(findings.picture_freeze.length, 3 * frame_interval);
+  EXPECT_EQ(findings.frames.presentable, frame_count - 2);
+  EXPECT_LT(findings.frames.decodable, frame_count - 2);
   EXPECT_THAT(list_violations(check_catch_up({102})),
               Contains(ContainsRegex("^order: .*frame 104 .* lacks a reference")));
   EXPECT_THAT(list_violations(check_catch_up({103})),
