@@ -84,10 +84,10 @@ void SimulatedPhone::send_request(std::function<void()> request) {
 }
 
 void SimulatedPhone::flush_output(TimePoint now) {
-  OutputBatch output;
   last_mile::MediaSender& sender = edge_session_.get_sender();
-  collect_output(output, SIZE_MAX, estimate_downlink(sender, now), now);
-  carrier_.queue_output(output, sender, now);
+  const DownlinkEstimate downlink = estimate_downlink(sender, now);
+  SessionCarrier::queue_output(
+      [&](OutputBatch& output) { collect_output(output, SIZE_MAX, downlink, now); }, sender, now);
   send_packets();
 }
 
