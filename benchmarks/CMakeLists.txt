@@ -27,6 +27,7 @@ zephyr_add_benchmark(host_saturation
 file(GLOB join_sources CONFIGURE_DEPENDS joins/*.cpp)
 zephyr_add_benchmark(join_simulation
                      SOURCES ${join_sources} ../src/protocols/native/native_viewer_channel.cpp
+                             ../src/protocols/native/native_carrier.cpp
                              ../src/protocols/quic/session_carrier.cpp
                      DEPENDS zephyr_simulator zephyr_edge)
 zephyr_add_benchmark(last_mile_simulation SOURCES last_mile_simulation.cpp
