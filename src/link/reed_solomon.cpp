@@ -7,28 +7,14 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "link/galois_matrix.h"
 
 namespace zephyr {
 namespace {
 
-/// ISA-L expands each coefficient to a lookup table of this size.
-constexpr size_t table_bytes_per_coefficient = 32;
-
 uint8_t get_coefficient(size_t parity_index, size_t source_index) {
   assert(parity_index + source_index + 2 <= max_block_symbols);
   return gf_inv(static_cast<uint8_t>((max_block_symbols - 1 - parity_index) ^ source_index));
-}
-
-/// `matrix` has one row per output and one column per input.
-void multiply_symbols(Bytes& matrix, std::span<uint8_t*> inputs, std::span<uint8_t*> outputs,
-                      size_t symbol_size) {
-  const auto tables =
-      std::make_unique_for_overwrite<uint8_t[]>(matrix.size() * table_bytes_per_coefficient);
-  const auto input_count = static_cast<int>(inputs.size());
-  const auto output_count = static_cast<int>(outputs.size());
-  ec_init_tables(input_count, output_count, matrix.data(), tables.get());
-  ec_encode_data(static_cast<int>(symbol_size), input_count, output_count, tables.get(),
-                 inputs.data(), outputs.data());
 }
 
 }  // namespace
