@@ -19,20 +19,32 @@ constexpr double min_measured_utilization = 0.1;
 
 }  // namespace
 
-ViewerLimit::Reservation ViewerLimit::reserve_connection(double cost) {
-  *reserved_cost_ += cost;
-  return {reserved_cost_.get(), [sum = reserved_cost_, cost](void* /*pointer*/) { *sum -= cost; }};
+ViewerLimit::Reservation::Reservation(std::shared_ptr<CostSums> sums, double cost)
+    : sums_(std::move(sums)), cost_(cost) {
+  sums_->reserved += cost_;
+}
+
+ViewerLimit::Reservation::~Reservation() {
+  if (sums_) {
+    sums_->reserved -= cost_;
+    sums_->active -= is_active_ ? cost_ : 0;
+  }
 }
 
 void ViewerLimit::record_sample(double utilization, Duration datagram_delay) {
   is_exceeded_ =
       !is_filling() && datagram_delay_ > max_datagram_delay && datagram_delay >= datagram_delay_;
   datagram_delay_ = datagram_delay;
-  recent_costs_.push_back(*reserved_cost_);
+  active_costs_.push_back(
+      std::max(sums_->active, std::min(std::ranges::min(reserved_costs_), sums_->reserved)));
+  reserved_costs_.push_back(sums_->reserved);
   recent_utilizations_.push_back(utilization);
   mean_utilization_ = std::reduce(recent_utilizations_.begin(), recent_utilizations_.end()) /
                       static_cast<double>(recent_utilizations_.size());
-  const double measured_cost = std::ranges::min(recent_costs_);
+  const auto sample_count = std::ssize(recent_utilizations_);
+  const double measured_cost =
+      std::reduce(active_costs_.begin(), active_costs_.begin() + sample_count) /
+      static_cast<double>(sample_count);
   measurements_.push_back({mean_utilization_, measured_cost});
   // The utilization includes all other work, so its ratio to the cost is an upper bound.
   const double total = std::max(mean_utilization_, min_measured_utilization);
@@ -46,12 +58,12 @@ void ViewerLimit::record_sample(double utilization, Duration datagram_delay) {
 }
 
 bool ViewerLimit::is_filling() const {
-  return *reserved_cost_ >
-         min_filling_growth * *(recent_costs_.end() - filling_time / LoopMonitor::sample_interval);
+  return sums_->reserved > min_filling_growth * *(reserved_costs_.end() -
+                                                  filling_time / LoopMonitor::sample_interval);
 }
 
 bool ViewerLimit::is_reached(bool is_resuming) const {
-  return std::max(mean_utilization_, other_utilization_ + cost_scale_ * *reserved_cost_) >=
+  return std::max(mean_utilization_, other_utilization_ + cost_scale_ * sums_->reserved) >=
          (is_resuming ? max_utilization_for_resumed_viewers : max_utilization_for_new_viewers);
 }
 

@@ -7,8 +7,8 @@
 
 namespace zephyr {
 
-/// The share of a core that a connection with one viewer of 3 Mbit/s is assumed to take, until it
-/// is measured; see docs/performance.md.
+/// The share of a core that a connection with one viewer of 3 Mbit/s is assumed to take on a
+/// network interface, until the worker has measured less.
 namespace viewer_cost {
 inline constexpr double tcp = 1.0 / 5900;
 inline constexpr double webrtc = 1.0 / 1800;
@@ -18,14 +18,39 @@ inline constexpr double web_transport = 1.0 / 550;
 
 /// Predicts a worker's utilization from the connections that it has admitted. A viewer costs
 /// nothing until its first keyframe, so a flash crowd would be admitted whole before it shows in
-/// the measured utilization. Sans-I/O.
+/// the measured utilization. The connections that get frames show what each will cost. Sans-I/O.
 class ViewerLimit {
+  /// Over the reservations.
+  struct CostSums {
+    double reserved = 0;
+    double active = 0;
+  };
+
  public:
   /// Counts one connection until its destruction, which may follow that of the limit.
-  using Reservation = std::shared_ptr<void>;
+  class Reservation {
+   public:
+    Reservation(std::shared_ptr<CostSums> sums, double cost);
+    Reservation(Reservation&&) = default;
+    ~Reservation();
+
+    /// The connection has had a frame, so the worker's utilization includes it.
+    void mark_active() {
+      if (!is_active_) {
+        is_active_ = true;
+        sums_->active += cost_;
+      }
+    }
+
+   private:
+    /// Null after a move.
+    std::shared_ptr<CostSums> sums_;
+    double cost_;
+    bool is_active_ = false;
+  };
 
   /// `cost` is one of `viewer_cost`.
-  [[nodiscard]] Reservation reserve_connection(double cost);
+  [[nodiscard]] Reservation reserve_connection(double cost) { return {sums_, cost}; }
 
   /// Call it for each sample of the worker's `LoopMonitor`. `datagram_delay` is the longest wait of
   /// unread datagrams in that sample.
@@ -44,22 +69,26 @@ class ViewerLimit {
  private:
   /// Covers a keyframe interval, in which the utilization varies widely.
   static constexpr Duration averaging_time = 2s;
-  /// Adds the wait for a first keyframe, and the smoothing of the `LoopMonitor`.
-  static constexpr Duration measurement_delay = averaging_time + 2250ms;
+  /// The smoothing of the `LoopMonitor`.
+  static constexpr Duration utilization_lag = 250ms;
+  /// An older connection counts as active without a frame, so that idle ones cannot fill a worker.
+  static constexpr Duration max_start_delay = 2s;
 
   struct Measurement {
     double utilization = 0;
-    /// Of the connections that are older than `measurement_delay`.
+    /// The mean of the active connections in the same time.
     double cost = 0;
   };
 
-  /// The sum over the reservations.
-  std::shared_ptr<double> reserved_cost_ = std::make_shared<double>();
-  boost::circular_buffer<double> recent_costs_ =
-      boost::circular_buffer<double>(measurement_delay / LoopMonitor::sample_interval, 0.0);
-  boost::circular_buffer<double> recent_utilizations_ =
-      boost::circular_buffer<double>(averaging_time / LoopMonitor::sample_interval, 0.0);
-  boost::circular_buffer<Measurement> measurements_{recent_costs_.capacity()};
+  static boost::circular_buffer<double> create_history(Duration duration) {
+    return boost::circular_buffer<double>(duration / LoopMonitor::sample_interval, 0.0);
+  }
+
+  std::shared_ptr<CostSums> sums_ = std::make_shared<CostSums>();
+  boost::circular_buffer<double> reserved_costs_ = create_history(max_start_delay);
+  boost::circular_buffer<double> active_costs_ = create_history(averaging_time + utilization_lag);
+  boost::circular_buffer<double> recent_utilizations_ = create_history(averaging_time);
+  boost::circular_buffer<Measurement> measurements_{reserved_costs_.size() + active_costs_.size()};
   double mean_utilization_ = 0;
   /// The utilization for each unit of assumed cost, and that which no reservation explains.
   double cost_scale_ = 1;

@@ -407,7 +407,7 @@ Result<void> Worker::check_limit(const Statistic& count, size_t edge_limit) cons
 
 Result<void> Worker::admit_viewer(WriteTarget& target, const StreamName& name, bool is_resuming) {
   // A player keeps its admission when it changes streams.
-  const bool is_admitted = target.reservation != nullptr &&
+  const bool is_admitted = target.reservation.has_value() &&
                            target.subscription_count < ViewerQuota::max_player_subscription_count;
   if (!is_admitted && !status_.is_draining && viewer_limit_.is_reached(is_resuming)) {
     return make_cpu_limit_error();

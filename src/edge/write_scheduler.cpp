@@ -57,6 +57,9 @@ void WriteTarget::add_paced_subscription(Subscription& subscription, TimePoint t
 
 TimePoint WriteTarget::compute_write_time(LiveStream& stream, TimePoint ingest_time,
                                           TimePoint last_delivery_time, TimePoint now) {
+  if (reservation && last_delivery_time != TimePoint::min()) {
+    reservation->mark_active();
+  }
   if (!is_session_) {
     return scheduler_.compute_flush_time(ingest_time, now, downlink_delay_);
   }

@@ -42,7 +42,7 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   /// Sets `reservation`, once.
   void reserve_viewer_cost(ViewerLimit& limit) {
     if (!reservation && get_viewer_cost() > 0) {
-      reservation = limit.reserve_connection(get_viewer_cost());
+      reservation.emplace(limit.reserve_connection(get_viewer_cost()));
     }
   }
 
@@ -62,7 +62,7 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   [[nodiscard]] bool is_pacing() const { return is_pacing_; }
 
   /// Set from the first viewer's admission on.
-  ViewerLimit::Reservation reservation;
+  std::optional<ViewerLimit::Reservation> reservation;
   /// Maintained by `ViewerQuota`.
   size_t subscription_count = 0;
   /// The sum over the subscriptions, which maintain it.

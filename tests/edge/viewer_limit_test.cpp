@@ -48,6 +48,36 @@ TEST(ViewerLimitTest, AdmitsNoMoreViewersBetweenKeyframeBursts) {
   EXPECT_LE(count_admitted_viewers(12'000, 50'000, 0.15), 12'000 * 90 / 100);
 }
 
+/// Offers 140 native viewers per second to a worker that can serve `capacity`. They get frames from
+/// the next keyframe on. Returns how many were admitted before the first refusal.
+size_t count_viewers_until_refusal(size_t capacity) {
+  ViewerLimit limit;
+  std::vector<ViewerLimit::Reservation> reservations;
+  LoopMonitor monitor(TimePoint{});
+  SchedulerTimes times;
+  size_t active_count = 0;
+  for (int index = 0; !limit.is_reached(); ++index) {
+    for (int count = 0; count < 7; ++count) {
+      reservations.push_back(limit.reserve_connection(viewer_cost::native_udp));
+    }
+    for (; index % 40 == 0 && active_count < reservations.size(); ++active_count) {
+      reservations[active_count].mark_active();
+    }
+    times.running += LoopMonitor::sample_interval * active_count / capacity;
+    monitor.take_sample(times, monitor.get_sample_time() + LoopMonitor::sample_interval);
+    limit.record_sample(monitor.get_load().utilization);
+  }
+  return reservations.size();
+}
+
+TEST(ViewerLimitTest, MeasuresCostOfViewersWhileTheyJoin) {
+  for (const size_t capacity : {1400, 2200, 4000}) {
+    const size_t count = count_viewers_until_refusal(capacity);
+    EXPECT_GE(count, capacity * 80 / 100);
+    EXPECT_LE(count, capacity * 90 / 100);
+  }
+}
+
 TEST(ViewerLimitTest, CountsViewersThatCostAtOnceOnlyOnce) {
   ViewerLimit limit;
   std::vector<ViewerLimit::Reservation> reservations;
@@ -95,7 +125,9 @@ TEST(ViewerLimitTest, KeepsReserveForResumedViewersAndReleasesClosedConnections)
     }
     EXPECT_NEAR(reservations.size(), is_resuming ? 1288 : 1190, 1);
   }
-  reservations.resize(1000);
+  while (reservations.size() > 1000) {
+    reservations.pop_back();
+  }
   EXPECT_FALSE(limit.is_reached());
 }
 

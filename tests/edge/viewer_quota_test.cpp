@@ -76,7 +76,7 @@ TEST_F(ViewerQuotaTest, OverloadEvictsOnlyTheNewestViewersOnUdpAndEndsTheirAdmis
   for (size_t index = 0; index < 400; ++index) {
     Client& client = add_client(index);
     client.cost = index % 2 == 0 ? viewer_cost::native_udp : viewer_cost::tcp;
-    client.reservation = limit.reserve_connection(client.cost);
+    client.reservation.emplace(limit.reserve_connection(client.cost));
     ASSERT_TRUE(try_subscribe(client, "show"));
   }
   quota_.evict_newest_udp_viewers("overload");
@@ -87,7 +87,7 @@ TEST_F(ViewerQuotaTest, OverloadEvictsOnlyTheNewestViewersOnUdpAndEndsTheirAdmis
   for (size_t index = 0; index < clients_.size(); ++index) {
     const bool is_kept = index % 2 == 1 || index / 2 < ViewerQuota::min_udp_viewer_count;
     EXPECT_EQ(clients_[index].subscriptions.size(), is_kept ? 1 : 0) << "client " << index;
-    EXPECT_EQ(clients_[index].reservation != nullptr, is_kept) << "client " << index;
+    EXPECT_EQ(clients_[index].reservation.has_value(), is_kept) << "client " << index;
   }
 }
 
