@@ -4,6 +4,8 @@
 #include <ngtcp2/ngtcp2_crypto.h>
 #include <ngtcp2/ngtcp2_crypto_gnutls.h>
 
+#include <cassert>
+
 #include "last_mile/ngtcp2_adapters.h"
 
 namespace zephyr::last_mile {
@@ -28,6 +30,7 @@ constexpr size_t stream_window_bytes = size_t{32} << 10;
 constexpr size_t max_reason_bytes = 512;
 constexpr int amplification_factor = 3;
 constexpr uint8_t long_header_flag = 0x80;
+constexpr uint8_t key_phase_flag = 0x04;
 
 constexpr const char* tls_priorities =
     "NORMAL:-VERS-ALL:+VERS-TLS1.3:-CIPHER-ALL:+AES-128-GCM:+CHACHA20-POLY1305:+AES-256-GCM:"
@@ -115,6 +118,62 @@ struct QuicConnection::Callbacks {
                : GNUTLS_E_MISSING_EXTENSION;
   }
 
+  /// As ngtcp2's own function, which does not reveal the keys.
+  static int install_server_secrets(gnutls_session_t session,
+                                    gnutls_record_encryption_level_t tls_level,
+                                    const void* read_secret, const void* write_secret,
+                                    size_t size) {
+    QuicConnection& owner =
+        get_owner(static_cast<ngtcp2_crypto_conn_ref*>(gnutls_session_get_ptr(session))->user_data);
+    const ngtcp2_encryption_level level =
+        ngtcp2_crypto_gnutls_from_gnutls_record_encryption_level(tls_level);
+    // The longest key of the cipher suites has the size of a digest.
+    Digest key{};
+    if ((read_secret != nullptr && ngtcp2_crypto_derive_and_install_rx_key(
+                                       owner.connection_, nullptr, nullptr, nullptr, level,
+                                       static_cast<const uint8_t*>(read_secret), size) != 0) ||
+        (write_secret != nullptr && ngtcp2_crypto_derive_and_install_tx_key(
+                                        owner.connection_, key.data(), nullptr, nullptr, level,
+                                        static_cast<const uint8_t*>(write_secret), size) != 0)) {
+      return -1;
+    }
+    if (write_secret != nullptr && level == NGTCP2_ENCRYPTION_LEVEL_1RTT &&
+        gnutls_cipher_get(session) == GNUTLS_CIPHER_AES_128_GCM) {
+      owner.send_cipher_ = owner.create_cipher_(key);
+    }
+    return 0;
+  }
+
+  /// ngtcp2 passes no user data to `encrypt_packet`, so `send_packet` sets this during its call.
+  static inline thread_local QuicConnection* writing_connection = nullptr;
+
+  /// ngtcp2 encrypts in place, directly behind `header`.
+  static int encrypt_packet(uint8_t* output, const ngtcp2_crypto_aead* algorithm,
+                            const ngtcp2_crypto_aead_ctx* context, const uint8_t* plaintext,
+                            size_t size, const uint8_t* nonce, size_t nonce_size,
+                            const uint8_t* header, size_t header_size) {
+    // A client also calls this to verify a Retry.
+    if (writing_connection == nullptr) {
+      return ngtcp2_crypto_encrypt_cb(output, algorithm, context, plaintext, size, nonce,
+                                      nonce_size, header, header_size);
+    }
+    std::unique_ptr<PacketCipher>& cipher = writing_connection->send_cipher_;
+    const bool has_short_header = (*header & long_header_flag) == 0;
+    if (has_short_header && (*header & key_phase_flag) != 0) {
+      cipher.reset();
+    }
+    if (!has_short_header || !cipher) {
+      return ngtcp2_crypto_encrypt_cb(output, algorithm, context, plaintext, size, nonce,
+                                      nonce_size, header, header_size);
+    }
+    assert(header + header_size == output);
+    PacketCipher::Nonce nonce_bytes;
+    std::copy_n(nonce, nonce_bytes.size(), nonce_bytes.data());
+    cipher->seal_datagram(nonce_bytes, {plaintext, size},
+                          {output - header_size, header_size + size + PacketCipher::tag_bytes});
+    return 0;
+  }
+
   /// Without session tickets, no TLS message follows the handshake. GnuTLS would act on a
   /// KeyUpdate, which QUIC forbids (RFC 9001, section 6).
   static int receive_crypto_data(ngtcp2_conn* connection, ngtcp2_encryption_level level,
@@ -199,7 +258,7 @@ struct QuicConnection::Callbacks {
             .recv_client_initial = ngtcp2_crypto_recv_client_initial_cb,
             .recv_crypto_data = receive_crypto_data,
             .handshake_completed = complete_handshake,
-            .encrypt = ngtcp2_crypto_encrypt_cb,
+            .encrypt = encrypt_packet,
             .decrypt = ngtcp2_crypto_decrypt_cb,
             .hp_mask = ngtcp2_crypto_hp_mask_cb,
             .recv_stream_data = receive_stream_data,
@@ -243,12 +302,14 @@ QuicConnection::QuicConnection(QuicListener& listener, const QuicPath& path,
 
 QuicConnection::QuicConnection(QuicListener& listener, const QuicPath& path,
                                const QuicInitial& initial, const QuicCertificate& certificate,
-                               std::span<const std::string_view> protocols, TimePoint now)
+                               std::span<const std::string_view> protocols, TimePoint now,
+                               CipherFactory create_cipher)
     : listener_(listener),
       path_(path),
       validated_address_(path.remote),
       now_(now),
-      credentials_(certificate.credentials) {
+      credentials_(certificate.credentials),
+      create_cipher_(create_cipher) {
   const ngtcp2_cid destination_id = to_cid(initial.source_id);
   const ngtcp2_cid source_id = to_cid(listener_.allocate_connection_id());
   const ngtcp2_path library_path = to_library_path(path);
@@ -301,6 +362,7 @@ void QuicConnection::create_tls_session(bool is_server,
   check_status(gnutls_credentials_set(tls_, GNUTLS_CRD_CERTIFICATE, credentials_.get()));
   check_status(gnutls_alpn_set_protocols(tls_, names.data(), names.size(), GNUTLS_ALPN_MANDATORY));
   if (is_server) {
+    gnutls_handshake_set_secret_function(tls_, Callbacks::install_server_secrets);
     gnutls_handshake_set_hook_function(tls_, GNUTLS_HANDSHAKE_CLIENT_HELLO, GNUTLS_HOOK_POST,
                                        Callbacks::require_transport_parameters);
   }
@@ -315,8 +377,8 @@ void QuicConnection::receive_udp_datagram(const QuicPath& path, ByteSpan bytes, 
   // ngtcp2 aborts the process if a migration interrupts the validation of a path with another
   // connection id while the peer withholds the acknowledgements of 16 retired ids.
   const ngtcp2_path library_path = to_library_path(path);
-  if (is_changing_peer_id() &&
-      ngtcp2_path_eq(ngtcp2_conn_get_path(connection_), &library_path) == 0) {
+  if (ngtcp2_path_eq(ngtcp2_conn_get_path(connection_), &library_path) == 0 &&
+      is_changing_peer_id()) {
     return;
   }
   handshake_budget_bytes_ += amplification_factor * std::ssize(bytes);
@@ -352,7 +414,9 @@ int64_t QuicConnection::send_packet(const auto& write) {
   std::array<uint8_t, max_udp_payload_bytes> buffer;
   ngtcp2_path_storage storage;
   ngtcp2_path_storage_zero(&storage);
+  Callbacks::writing_connection = this;
   const int64_t size = write(&storage.path, buffer.data(), buffer.size(), to_timestamp(now_));
+  Callbacks::writing_connection = nullptr;
   if (size <= 0) {
     return size;
   }

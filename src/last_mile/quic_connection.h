@@ -4,8 +4,8 @@
 #include <map>
 #include <optional>
 
+#include "last_mile/direct_channel.h"
 #include "last_mile/quic_certificate.h"
-#include "last_mile/secure_connection.h"
 
 struct gnutls_session_int;
 struct ngtcp2_conn;
@@ -31,10 +31,11 @@ class QuicConnection final : public SecureConnection {
   /// Creates a client, which accepts any certificate; see `get_peer_certificate_hash`.
   QuicConnection(QuicListener& listener, const QuicPath& path,
                  std::span<const std::string_view> protocols, TimePoint now);
-  /// Creates a server that accepts the ALPN names `protocols`.
+  /// Creates a server that accepts the ALPN names `protocols`. If AES-128-GCM is negotiated,
+  /// `create_cipher` replaces GnuTLS for the packets that it sends with its first application key.
   QuicConnection(QuicListener& listener, const QuicPath& path, const QuicInitial& initial,
                  const QuicCertificate& certificate, std::span<const std::string_view> protocols,
-                 TimePoint now);
+                 TimePoint now, CipherFactory create_cipher = create_gnutls_cipher);
   ~QuicConnection() override;
 
   void receive_udp_datagram(const QuicPath& path, ByteSpan bytes, TimePoint now) override;
@@ -100,6 +101,9 @@ class QuicConnection final : public SecureConnection {
   std::shared_ptr<gnutls_certificate_credentials_st> credentials_;
   std::unique_ptr<ngtcp2_crypto_conn_ref> tls_reference_;
   gnutls_session_int* tls_ = nullptr;
+  CipherFactory create_cipher_ = nullptr;
+  /// Null at a client, and from the first key update on.
+  std::unique_ptr<PacketCipher> send_cipher_;
 };
 
 }  // namespace zephyr::last_mile

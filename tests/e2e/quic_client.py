@@ -21,6 +21,7 @@ PING, ACK, ACK_ECN, CRYPTO, NEW_CONNECTION_ID, PATH_CHALLENGE = 1, 2, 3, 6, 0x18
 TRANSPORT_CLOSE, HANDSHAKE_DONE, DATAGRAM = 0x1C, 0x1E, 0x31
 TRANSPORT_PARAMETERS_EXTENSION = 57
 CONNECTION_ID_BYTES = 8
+KEY_PHASE_FLAG = 4
 
 
 def expand_label(secret, label, size, context=b""):
@@ -61,10 +62,19 @@ def apply_mask(data, mask):
 
 class PacketKeys:
     def __init__(self, secret):
-        self.cipher = AESGCM(expand_label(secret, b"quic key", 16))
-        self.iv = int.from_bytes(expand_label(secret, b"quic iv", 12), "big")
+        self.set_secret(secret)
+        self.phase_flag = 0
         header_key = expand_label(secret, b"quic hp", 16)
         self.masker = Cipher(algorithms.AES(header_key), modes.ECB()).encryptor()
+
+    def set_secret(self, secret):
+        self.secret = secret
+        self.cipher = AESGCM(expand_label(secret, b"quic key", 16))
+        self.iv = int.from_bytes(expand_label(secret, b"quic iv", 12), "big")
+
+    def update_key(self):
+        self.set_secret(expand_label(self.secret, b"quic ku", 32))
+        self.phase_flag ^= KEY_PHASE_FLAG
 
     def get_nonce(self, number):
         return (self.iv ^ number).to_bytes(12, "big")
@@ -130,7 +140,7 @@ class QuicClient:
     def send_frames(self, frames, level=APPLICATION):
         frames = frames.ljust(1200, b"\0")
         number, self.next_number = self.next_number, self.next_number + 1
-        header = b"\x43" + self.destination_id
+        header = bytes([0x43 | self.send_keys[level].phase_flag]) + self.destination_id
         if level != APPLICATION:
             header = bytes([0xC3 | level << 5]) + b"\0\0\0\1" + prefix_size(1, self.destination_id)
             header += prefix_size(1, self.source_id) + (b"\0" if level == INITIAL else b"")
@@ -162,6 +172,8 @@ class QuicClient:
         if keys := self.receive_keys.get(level):
             mask = keys.masker.update(data[offset + 4:offset + 20])
             first_byte = data[0] ^ mask[0] & (31 if level == APPLICATION else 15)
+            if level == APPLICATION and first_byte & KEY_PHASE_FLAG != keys.phase_flag:
+                keys.update_key()
             body_offset = offset + (first_byte & 3) + 1
             number_bytes = apply_mask(data[offset:body_offset], mask[1:])
             nonce = keys.get_nonce(int.from_bytes(number_bytes, "big"))

@@ -89,6 +89,19 @@ def test_tls_key_update_closes_the_connection(address):
     connect_client(address)
 
 
+def test_relay_follows_a_quic_key_update(address, wait_until):
+    client = connect_client(address)
+    client.send_keys[quic.APPLICATION].update_key()
+
+    def has_relay_updated_key():
+        if is_answered_at_address(client):
+            # It raises an exception unless the packet has the key of its phase.
+            client.open_packet(client.socket.recv(65536))
+        return client.receive_keys[quic.APPLICATION].phase_flag != 0
+
+    wait_until(has_relay_updated_key)
+
+
 @pytest.mark.parametrize("first_changes_id", [False, True])
 def test_migrations_without_acknowledged_retirements(address, wait_until, first_changes_id):
     client = connect_client(address)

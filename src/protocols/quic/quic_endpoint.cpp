@@ -8,6 +8,7 @@
 #include "net/address_scope.h"
 #include "protocols/quic/quic_service.h"
 #include "protocols/quic/quic_session.h"
+#include "protocols/quic/server_cipher.h"
 
 namespace zephyr {
 namespace {
@@ -170,7 +171,7 @@ QuicSession* QuicEndpoint::accept_connection(QuicPort& port, const QuicPath& pat
   const auto create_connection = [&](last_mile::QuicListener& listener) {
     return std::make_unique<last_mile::QuicConnection>(
         listener, path, *initial, service_.get_certificate(worker_.get_clock().get_wall_time()),
-        get_quic_protocols(), now);
+        get_quic_protocols(), now, create_server_cipher);
   };
   return add_session(std::make_unique<QuicSession>(*this, port, id, create_connection), id);
 }
