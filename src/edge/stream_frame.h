@@ -13,6 +13,7 @@ enum class WireFormat : uint8_t { rtmp, flv };
 inline constexpr size_t wire_format_count = 2;
 
 struct FlvMetadataTags;
+struct RtpPacketization;
 
 /// A frame as one worker holds it for all its viewers of the stream.
 struct StreamFrame {
@@ -23,6 +24,8 @@ struct StreamFrame {
   std::shared_ptr<const CodecConfiguration> configuration;
   /// Set by the first native viewer.
   mutable MessageBodyPtr native_body;
+  /// Set by the first WHEP viewer.
+  mutable std::shared_ptr<const RtpPacketization> rtp_packetization;
   mutable std::array<Bytes, wire_format_count> headers;
   mutable FramePtr join_point;
   /// Set by the first FLV viewer; null if the frame has no timed metadata.

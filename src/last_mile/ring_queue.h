@@ -25,6 +25,8 @@ class RingQueue {
 
   /// Does not destroy the element, so the caller first releases what it holds.
   void pop_front() { ++begin_; }
+  /// The same for the elements before `number`, which is from `get_begin` to `get_end`.
+  void pop_until(uint64_t number) { begin_ = number; }
 
   void free_slots_if_empty(size_t max_slot_count) {
     if (mask_ >= max_slot_count && empty()) {

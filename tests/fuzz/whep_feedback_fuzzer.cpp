@@ -7,9 +7,10 @@ namespace {
 
 RtpFrame make_frame(Track track, bool is_keyframe, TimePoint ingest_time) {
   static const Bytes payload(1000);
-  return {.frame = std::make_shared<Frame>(Frame{
-              .ingest_time = ingest_time, .media = {.track = track, .is_keyframe = is_keyframe}}),
-          .payloads = std::vector<RtpPayload>(track == Track::video ? 8 : 1, {payload})};
+  return RtpFrame(std::make_shared<RtpPacketization>(RtpPacketization{
+      .frame = std::make_shared<Frame>(
+          Frame{.ingest_time = ingest_time, .media = {.track = track, .is_keyframe = is_keyframe}}),
+      .payloads = std::vector<RtpPayload>(track == Track::video ? 8 : 1, {payload})}));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "base/sequence_window.h"
 #include "protocols/counter_unwrapping.h"
 #include "protocols/webrtc/rtp_packet.h"
@@ -51,6 +52,11 @@ class PacketCipher {
       : aead_(derive_session_value(master_key, key_label)),
         salt_(derive_session_value(master_key, salt_label)) {}
 
+  void prefetch_key() const {
+    const ByteSpan key = aead_.get_key_memory();
+    prefetch_bytes(key.data(), key.size());
+  }
+
   void seal_packet(uint32_t ssrc, uint64_t index, MutableByteSpan packet,
                    size_t header_size) const {
     aead_.seal_datagram(make_nonce(ssrc, index), packet, header_size);
@@ -94,6 +100,8 @@ class GcmSrtpSession final : public SrtpSession {
 
   [[nodiscard]] size_t get_rtp_tag_size() const override { return aead_tag_bytes; }
 
+  void prefetch_rtp_key() const override { outbound_rtp_.prefetch_key(); }
+
   void protect_rtp(MutableByteSpan packet) override {
     const uint32_t ssrc = read_packet_ssrc(packet);
     const uint16_t sequence = load_big_u16(&packet[2]);
@@ -122,6 +130,7 @@ class GcmSrtpSession final : public SrtpSession {
   }
 
   std::optional<ByteSpan> unprotect_packet(MutableByteSpan packet) override {
+    (is_rtcp_packet(packet) ? inbound_rtcp_ : inbound_rtp_).prefetch_key();
     const uint32_t ssrc = read_packet_ssrc(packet);
     if (packet.size() < rtp_header_size + aead_tag_bytes ||
         (!remote_sources_.contains(ssrc) && remote_sources_.size() == max_remote_source_count)) {

@@ -23,13 +23,12 @@ uint16_t RtpPathEstimator::record_transmission(Transmission transmission) {
   }
   transmission.predicted_delay = controller_.record_send(transmission.ip_bytes, transmission.time);
   unreported_.push_back(transmission);
-  return static_cast<uint16_t>(first_sequence_ + std::ssize(unreported_) - 1);
+  return static_cast<uint16_t>(unreported_.get_end() - 1);
 }
 
 RtpPathEstimator::Transmission RtpPathEstimator::take_transmission() {
   const Transmission transmission = unreported_.front();
   unreported_.pop_front();
-  ++first_sequence_;
   controller_.remove_from_flight(transmission.ip_bytes);
   return transmission;
 }
@@ -42,16 +41,17 @@ void RtpPathEstimator::expire_transmissions(TimePoint now) {
 
 void RtpPathEstimator::handle_report(const TransportReport& report, TimePoint now,
                                      const OutcomeHandler& handle_outcome) {
-  const int64_t base_sequence = unwrap_counter<16>(report.base_sequence, first_sequence_);
+  const int64_t base_sequence = unwrap_counter<16>(report.base_sequence, get_first_sequence());
   const int64_t end_sequence = base_sequence + std::ssize(report.arrival_offsets);
-  if (end_sequence <= first_sequence_ || end_sequence > first_sequence_ + std::ssize(unreported_)) {
+  if (end_sequence <= get_first_sequence() ||
+      std::cmp_greater(end_sequence, unreported_.get_end())) {
     return;
   }
   report_time_ = now;
   reference_time_ = unwrap_counter<24>(report.reference_time, reference_time_) % max_reference_time;
   last_mile::DelayModel& delays = controller_.delays;
-  while (first_sequence_ < end_sequence) {
-    const int64_t sequence = first_sequence_;
+  while (get_first_sequence() < end_sequence) {
+    const int64_t sequence = get_first_sequence();
     const Transmission sent = take_transmission();
     if (sequence < base_sequence) {
       handle_outcome(sent, Outcome::unreported);
@@ -70,10 +70,11 @@ void RtpPathEstimator::handle_report(const TransportReport& report, TimePoint no
     controller_.capacity.record_delivery({sent.time, arrival_time, delay, sent.ip_bytes}, delays,
                                          now);
     controller_.losses.record_delivery();
-    if (first_sequence_ == end_sequence) {
+    if (get_first_sequence() == end_sequence) {
       delays.record_round_trip(now - sent.time, now);
       delays.set_drain_time(std::min(sent.time + delay, now));
-      for (const Transmission& later : unreported_) {
+      for (uint64_t number = end_sequence; number < unreported_.get_end(); ++number) {
+        const Transmission& later = unreported_[number];
         delays.add_packet(later.time, controller_.capacity.get_transmission_time(later.ip_bytes));
       }
     }
@@ -87,7 +88,8 @@ Duration RtpPathEstimator::get_stall_duration(TimePoint now) const {
     return Duration::zero();
   }
   const TimePoint expected_time = std::max(
-      unreported_.front().time + controller_.delays.get_smoothed_round_trip(), *report_time_);
+      unreported_[unreported_.get_begin()].time + controller_.delays.get_smoothed_round_trip(),
+      *report_time_);
   return std::max(now - expected_time - max_report_interval, Duration::zero());
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 
 #include "base/frame.h"
@@ -34,6 +33,14 @@ class RtpPathEstimator {
   /// Opens the window again if the last packets, or the reports about them, were all lost.
   void expire_transmissions(TimePoint now);
 
+  void prefetch_for_sending(size_t count) const {
+    unreported_.prefetch_slots(unreported_.get_end(), count);
+  }
+  void prefetch_for_report(size_t count) const {
+    unreported_.prefetch_slots(unreported_.get_begin(), std::min(count, unreported_.size()));
+    controller_.capacity.prefetch_checkpoints();
+  }
+
   [[nodiscard]] const last_mile::CongestionController& get_controller() const {
     return controller_;
   }
@@ -46,11 +53,13 @@ class RtpPathEstimator {
   static constexpr Duration initial_round_trip = 25ms;
 
   Transmission take_transmission();
+  [[nodiscard]] int64_t get_first_sequence() const {
+    return static_cast<int64_t>(unreported_.get_begin());
+  }
 
   last_mile::CongestionController controller_{initial_round_trip};
-  /// From `first_sequence_` on.
-  std::deque<Transmission> unreported_;
-  int64_t first_sequence_ = 0;
+  /// By sequence number.
+  last_mile::RingQueue<Transmission> unreported_;
   std::optional<TimePoint> report_time_;
   int64_t reference_time_ = 0;
 };

@@ -33,27 +33,39 @@ constexpr Duration transport_feedback_interval = 50ms;
 constexpr double min_parity_loss_ratio = 0.002;
 constexpr double max_parity_loss_ratio = 0.15;
 
+/// An edge's sessions do not fit its cache. These are about a write of 100 ms.
+constexpr size_t prefetched_video_frame_count = 3;
+constexpr size_t prefetched_video_packet_count = 32;
+constexpr size_t prefetched_audio_frame_count = 5;
+
 RtpHeader make_header(int64_t sequence, const RtpHistory::Packet& packet) {
   RtpHeader header = packet.frame->header;
-  header.has_marker = packet.frame->frame->media.track == Track::video && packet.ends_frame();
+  header.has_marker = packet.frame->track == Track::video && packet.ends_frame();
   header.sequence = static_cast<uint16_t>(sequence);
   return header;
 }
 
 }  // namespace
 
+void RtpTransmitter::prefetch_for_sending() const {
+  get_history(Track::video)
+      .prefetch_for_sending(prefetched_video_frame_count, prefetched_video_packet_count);
+  get_history(Track::audio)
+      .prefetch_for_sending(prefetched_audio_frame_count, prefetched_audio_frame_count);
+  path_.prefetch_for_sending(prefetched_video_packet_count + prefetched_audio_frame_count);
+}
+
 void RtpTransmitter::add_frame(RtpFrame frame, TimePoint now) {
   evict_expired_frames(now);
-  const MediaFrame& media = frame.frame->media;
-  RtpHistory& history = get_history(media.track);
-  frame.header.payload_type = get_format(media.track)->payload_type;
-  frame.header.ssrc = get_local_ssrc(media.track);
-  frame.header.transport_sequence_id = get_format(media.track)->transport_sequence.id;
-  if (media.track == Track::audio) {
+  RtpHistory& history = get_history(frame.track);
+  frame.header.payload_type = get_format(frame.track)->payload_type;
+  frame.header.ssrc = get_local_ssrc(frame.track);
+  frame.header.transport_sequence_id = get_format(frame.track)->transport_sequence.id;
+  if (frame.track == Track::audio) {
     add_audio_frame(std::move(frame), now);
     return;
   }
-  needs_keyframe_ = needs_keyframe_ && !media.is_keyframe;
+  needs_keyframe_ = needs_keyframe_ && !frame.is_keyframe;
   if (!needs_keyframe_) {
     for (const RtpPayload& payload : frame.payloads) {
       unsent_bytes_ += payload.get_size();
@@ -109,7 +121,7 @@ void RtpTransmitter::discard_unsent_video() {
        ++sequence) {
     const RtpHistory::Packet* packet = history.find_packet(sequence);
     if (packet != nullptr && unsent_bytes_ == 0 && packet->index_in_frame == 0 &&
-        packet->frame->frame->media.is_keyframe) {
+        packet->frame->is_keyframe) {
       unsent_sequence_ = sequence;
     }
     if (sequence >= unsent_sequence_) {
@@ -136,6 +148,9 @@ void RtpTransmitter::handle_nack(uint16_t sequence, TimePoint now) {
 }
 
 void RtpTransmitter::handle_report(const TransportReport& report, TimePoint now) {
+  path_.prefetch_for_report(report.arrival_offsets.size());
+  get_history(Track::video).prefetch_newest_packets(prefetched_video_packet_count);
+  get_history(Track::audio).prefetch_newest_packets(prefetched_audio_frame_count);
   evict_expired_frames(now);
   path_.handle_report(report, now, [&](const auto& transmission, Outcome outcome) {
     handle_outcome(transmission, outcome, now);

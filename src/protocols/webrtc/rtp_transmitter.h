@@ -43,6 +43,9 @@ class RtpTransmitter {
     return formats_[std::to_underlying(track)];
   }
 
+  /// Starts loading the state that a write uses outside this object.
+  void prefetch_for_sending() const;
+
   /// Drops video that depends on a lost frame. `frame` has a payload, and its track has a format.
   void add_frame(RtpFrame frame, TimePoint now);
   /// Skips one video sequence number, so that the viewer counts a loss, and video up to the next

@@ -28,6 +28,9 @@ class SrtpSession {
 
   [[nodiscard]] virtual size_t get_rtp_tag_size() const = 0;
 
+  /// Starts loading the key of `protect_rtp`.
+  virtual void prefetch_rtp_key() const {}
+
   /// `packet` ends with room for the tag. Its sequence number is within 2^15 of its source's
   /// highest, and repeats only with the same bytes.
   virtual void protect_rtp(MutableByteSpan packet) = 0;

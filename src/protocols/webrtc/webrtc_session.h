@@ -74,6 +74,7 @@ class WebrtcSession : public std::enable_shared_from_this<WebrtcSession> {
     request_.offer.formats[std::to_underlying(Track::video)] = std::move(format);
   }
   /// These require `is_connected`.
+  void prefetch_rtp_key() const { srtp_->prefetch_rtp_key(); }
   void send_rtp(const RtpHeader& header, const RtpPayload& payload);
   void send_rtcp(Bytes packet);
 

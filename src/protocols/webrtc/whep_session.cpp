@@ -59,7 +59,11 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
   [[nodiscard]] ClientKey get_client_key() override { return get_request().client_key; }
 
   void flush_output(TimePoint now) override {
+    prefetch_object(*this);
     if (is_connected() && !is_closed()) {
+      prefetch_subscription();
+      transmitter_.prefetch_for_sending();
+      prefetch_rtp_key();
       OutputBatch unused_output;
       sender_.set_write_time(now);
       collect_output(unused_output, SIZE_MAX, transmitter_.estimate_downlink(now), now);
@@ -96,6 +100,7 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
   }
 
   void handle_rtcp(const RtcpContent& content, TimePoint /*arrival_time*/) override {
+    prefetch_object(transmitter_);
     const TimePoint now = get_worker().get_time();
     for (const TransportReport& report : content.transport_reports) {
       transmitter_.handle_report(report, now);
