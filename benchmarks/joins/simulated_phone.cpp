@@ -171,7 +171,7 @@ void SimulatedPhone::handle_gap(View& view, const proto::native::GapReport& gap)
   view.gap_end = std::max(view.gap_end, gap.last() + 1);
   for (uint64_t sequence = first; sequence <= gap.last(); ++sequence) {
     if (view.source->get_track({sequence}) == Track::video) {
-      figures_.expected_count += view.has_picture ? 1 : 0;
+      figures_.expected_count += view.start_time != never ? 1 : 0;
     }
   }
 }
@@ -187,7 +187,7 @@ void SimulatedPhone::handle_frame(View& view, const Frame& frame, bool is_decoda
   if (is_presented && !std::exchange(view.has_picture, true)) {
     record_join(view);
   }
-  figures_.expected_count += view.has_picture ? 1 : 0;
+  ++figures_.expected_count;
   figures_.decodable_counts.at(frame.media.rendition) += is_presented ? 1 : 0;
 }
 

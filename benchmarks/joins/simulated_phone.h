@@ -17,7 +17,7 @@ struct ViewFigures {
   DurationHistogram join;
   /// The views that are not a phone's first.
   DurationHistogram swipe_join;
-  /// Pictures from each view's first on.
+  /// Pictures from each view's first live frame or gap on.
   uint64_t expected_count = 0;
   std::array<uint64_t, max_rendition_count> decodable_counts{};
   uint64_t downlink_bytes = 0;

@@ -19,6 +19,8 @@ struct FrameOutcome {
   GapReason gap_reason = GapReason::expired;
   /// When it was presented, decode-only frames had just completed its references.
   bool follows_decode_only_frames = false;
+  /// The library has marked this picture as undecodable, so no application shows it.
+  bool is_marked_undecodable = false;
   /// Of the frame or its report.
   Duration receive_time{};
 };
@@ -206,14 +208,19 @@ class ViewerChecker {
   void decode_presented_frame(const ViewerEvent& event, size_t session_index) {
     const SessionHistory& session = *stream_.accepted_sessions[session_index].history;
     const SentFrame& sent = session.frames[event.first.value];
-    if (sent.get_track() != Track::video || event.is_decodable == false) {
+    if (sent.get_track() != Track::video) {
+      return;
+    }
+    FrameOutcome& outcome = outcomes_[session_index][event.first.value];
+    if (event.is_decodable == false) {
+      outcome.is_marked_undecodable = true;
       return;
     }
     const bool can_decode = decoder_.can_decode(session, event.first);
     if (event.is_decodable == true && !can_decode) {
       report_frame(Promise::order, event, "is marked as decodable, and lacks a reference");
     }
-    outcomes_[session_index][event.first.value].follows_decode_only_frames =
+    outcome.follows_decode_only_frames =
         can_decode && decoder_.is_catching_up() && !sent.is_keyframe();
     decoder_.add_frame(session, event.first, /*is_decode_only=*/false);
   }
@@ -308,10 +315,11 @@ class ViewerChecker {
       }
       decoder.add_frame(frames[sequence], is_on_time, is_expected);
       const bool is_video = frames[sequence].get_track() == Track::video;
-      if (is_video && is_on_time && decoder.is_decodable) {
+      const bool is_usable = is_on_time && !outcome.is_marked_undecodable;
+      if (is_video && is_usable && decoder.is_decodable) {
         arrivals_.decodable_times.push_back(outcome.receive_time);
       }
-      if (is_video && is_on_time && decoder.has_picture) {
+      if (is_video && is_usable && decoder.has_picture) {
         record_picture(outcome.receive_time, std::exchange(cause, std::nullopt), exceptions);
         last_picture_send_time_ = send_time;
       } else if (is_video) {
@@ -326,8 +334,8 @@ class ViewerChecker {
       const bool is_shed = outcome.status == FrameOutcome::Status::reported &&
                            outcome.gap_reason == GapReason::overload;
       const FrameCounts frame_counts{1, is_on_time,
-                                     is_on_time && (!is_video || decoder.is_decodable), is_shed,
-                                     is_on_time && (!is_video || decoder.has_picture)};
+                                     is_usable && (!is_video || decoder.is_decodable), is_shed,
+                                     is_usable && (!is_video || decoder.has_picture)};
       counts += frame_counts;
       if (send_time >= join_end) {
         pair_latency.add_frames(

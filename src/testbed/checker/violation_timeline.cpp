@@ -23,7 +23,10 @@ bool is_inner_frame(const std::vector<ViewerEvent>& events, size_t index) {
 
 std::string describe_frame(const std::vector<const SessionHistory*>& sessions,
                            const ViewerEvent& event) {
-  std::string text = fmt::format("frame {} of attempt {}", event.first.value, event.epoch.attempt);
+  std::string text =
+      fmt::format("{}frame {} of attempt {}",
+                  event.type == ViewerEvent::Type::decode_only_frame ? "decode-only " : "",
+                  event.first.value, event.epoch.attempt);
   for (const SessionHistory* session : sessions) {
     if (session->epoch == event.epoch && event.first.value < session->frames.size()) {
       const Duration age = event.time - session->frames[event.first.value].get_send_time();

@@ -132,6 +132,18 @@ TEST_F(ViewerCheckerTest, AcceptsCatchUpOnlyIfItContinuesTheDecoder) {
               Contains(ContainsRegex("^order: .* follows presented video of its session")));
 }
 
+TEST_F(ViewerCheckerTest, FrameThatTheLibraryMarksUndecodableIsNotDecodable) {
+  deliver_frames(0, 102);
+  get_log().set_decodable(false);
+  deliver_frames(102, 125);
+  get_log().set_decodable(true);
+  deliver_frames(125);
+  const FrameCounts frames = run_checker().frames;
+  EXPECT_EQ(frames.on_time, frame_count);
+  EXPECT_EQ(frames.decodable, frame_count - 23);
+  EXPECT_EQ(frames.presentable, frame_count - 23);
+}
+
 TEST_F(ViewerCheckerTest, RejectsDuplicate) {
   deliver_frames(0, 100);
   deliver_frames(99);
