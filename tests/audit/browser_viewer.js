@@ -15,13 +15,14 @@ async function postEvents() {
   }
 }
 
-async function runViewer(Viewer, { viewer, durationMs, ...options }) {
+async function runViewer(Viewer, { viewer, durationMs, acceptsDecodeOnly, ...options }) {
   const addEvent = (kind, fields) =>
     events.push({ kind, timeMs: performance.now(), viewer, ...fields });
-  const addFrame = (kind) => (frame) =>
+  const addFrame = (kind) => (frame, is_decodable) =>
     addEvent(kind, {
       epoch: frame.epoch.map(String),
       sequence: frame.sequence,
+      is_decodable,
       type: frame.track === "audio" ? "AUDIO" : frame.isKeyframe ? "KEYFRAME" : "DELTA",
       payload: frame.payload.toBase64(),
     });
@@ -29,6 +30,8 @@ async function runViewer(Viewer, { viewer, durationMs, ...options }) {
   const client = new Viewer({
     ...options,
     onFrame: addFrame("frame"),
+    onDecodeOnlyFrame: acceptsDecodeOnly ? addFrame("reference_frame") : undefined,
+    usesCatchUp: acceptsDecodeOnly,
     onGap: ({ epoch, first, last, reason }) =>
       addEvent("gap", { epoch: epoch.map(String), first, last, reason }),
     onUnknownGap: ({ epoch, reason }) =>

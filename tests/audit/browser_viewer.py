@@ -23,7 +23,7 @@ CHROMIUM_COMMAND = (
     "chromium --headless --no-sandbox --disable-gpu --disable-dev-shm-usage"
     " --disable-background-networking --disable-component-update --remote-debugging-port=0"
 ).split()
-WEBTRANSPORT_PROBABILITY = 0.8
+WEBTRANSPORT_PROBABILITY = DECODE_ONLY_PROBABILITY = 0.8
 CONFIGURED_EDGE_COUNT = 3
 
 
@@ -89,6 +89,7 @@ class BrowserViewer:
                 "viewer": self.stream.allocate_id(), "stream": self.stream.name,
                 "edgeUrls": list(map(get_http_url, edges)),
                 "usesWebTransport": generator.random() < WEBTRANSPORT_PROBABILITY,
+                "acceptsDecodeOnly": generator.random() < DECODE_ONLY_PROBABILITY,
                 "durationMs": 1000 * generator.uniform(*self.duration_range_s),
             }
         return {}
@@ -97,7 +98,7 @@ class BrowserViewer:
         event["time"] = event.pop("timeMs") / 1000 + self.clock_offset_s
         if "epoch" in event:
             event["epoch"] = list(map(int, event["epoch"]))
-        if event["kind"] == "frame":
+        if "payload" in event:
             payload = base64.b64decode(event.pop("payload"))
             frame_type = FrameType[event.pop("type")]
             session, index, is_intact = identify_payload(self.stream.name, payload, frame_type)

@@ -1,30 +1,24 @@
 """The promises of docs/guides/events.md."""
 
 import collections
-import dataclasses
 from collections.abc import Iterator
 
-from .history import NAME_MOVE, History, Violation
+from .history import History, Violation, is_single_failure
 from .record import Event
 
 PROMISE = "events"
 OPENING_TYPES = ("broadcast.started", "broadcast.resumed")
 END_TYPES = ("broadcast.ended", "broadcast.resumption_ended")
-# A session that is lost within a round trip of its acceptance may have no events.
+# A session may have no events if its edge and its voters fail within a round trip.
 MIN_SESSION_S = 1.0
 # Two members need not agree on an event that is this recent.
 MAX_SPREAD_S = 5.0
 # `recording.completed` follows an end within 32 s, and after the recovery from a fault.
 MAX_COMPLETION_DELAY_S = 45.0
-INCARNATION_SHIFT = 42
 
 
 def get_broadcast(event: Event) -> tuple[int, int]:
     return event["epoch"]["generation"], int(event["epoch"]["start_nonce"], 16)
-
-
-def get_incarnation(event: Event) -> int:
-    return get_broadcast(event)[0] >> INCARNATION_SHIFT
 
 
 def list_first_occurrences(history: History, reader: str) -> dict[str, Event]:
@@ -84,17 +78,8 @@ def check_ends(history: History, events: dict[str, Event], end_time: float) -> I
 def check_events(history: History) -> Iterator[Violation]:
     """The reader "live" has followed the run. The reader "final" has started after its end."""
     live, final = (list_first_occurrences(history, reader) for reader in ("live", "final"))
-    has_moved = any(fault.kind == NAME_MOVE for fault in history.faults)
-    for events in (live, final):
-        if not has_moved:
-            yield from check_sequence(events)
-            continue
-        for violation in check_sequence(events):
-            yield dataclasses.replace(violation, rule="order_at_name_move")
-        # Each cell's events are in order among themselves.
-        for incarnation in {get_incarnation(event) for event in events.values()}:
-            cell_events = {k: e for k, e in events.items() if get_incarnation(e) == incarnation}
-            yield from check_sequence(cell_events)
+    yield from check_sequence(live)
+    yield from check_sequence(final)
     last_pages = {page["reader"]: page for page in history.event_pages}
     if "final" not in last_pages:
         return
@@ -111,8 +96,8 @@ def check_events(history: History) -> Iterator[Violation]:
     for session in history.accepted_sessions:
         last_send_time = max(session.send_times, default=0.0)
         served_s = min(last_send_time, session.supersession_time) - session.accept_time
-        is_undisturbed = not history.list_faults(session.accept_time, session.accept_time)
-        if session.epoch and (served_s >= MIN_SESSION_S or is_undisturbed and served_s > 0):
+        faults = history.list_faults(session.accept_time, session.accept_time + MIN_SESSION_S)
+        if session.epoch and (served_s >= MIN_SESSION_S or is_single_failure(faults)):
             if (session.epoch[0], session.epoch[1]) not in started:
                 detail = f"session {session.id} with epoch {session.epoch}"
                 yield Violation(PROMISE, "missing_start", session.accept_time, detail)

@@ -76,7 +76,9 @@ def check_keyframes(history: History, viewer: Viewer) -> Iterator[Violation]:
         if event["kind"] != "frame" or not history.was_sent(event["session"], event["index"]):
             continue
         frame_type = history.sessions[event["session"]].frame_types[event["index"]]
-        if frame_type == FrameType.DELTA and event["session"] != session_id and not has_gap:
+        # check_decoder_input finds the keyframe of a frame that is marked as decodable.
+        is_excused = has_gap or event.get("is_decodable")
+        if frame_type == FrameType.DELTA and event["session"] != session_id and not is_excused:
             yield Violation("order", "missing_keyframe", event["time"], str(event))
         if frame_type != FrameType.AUDIO:
             session_id, has_gap = event["session"], False

@@ -32,7 +32,6 @@ DECODABLE_ONLY_PROTOCOLS = ("library", "whep")
 # Violations that the README lists as known issues. One beyond an issue's extent has another rule.
 KNOWN_ISSUE_RULES = (
     "deadline/late_frame_after_outage", "stall/missed_keyframe", "single_publisher/missed_keyframe",
-    "events/order_at_name_move",
 )
 
 
@@ -125,7 +124,8 @@ class TimingChecker:
                 continue
             is_keyframe = session.frame_types[index] == FrameType.KEYFRAME
             reference_position = session.id, session.get_previous_video_index(index)
-            if is_keyframe or decodable_position == reference_position:
+            is_restored = frame.get("is_decodable")  # check_decoder_input verifies this mark.
+            if is_keyframe or decodable_position == reference_position or is_restored:
                 decodable_position = session.id, index
                 yield frame["time"]
             elif session.protocol != "native":

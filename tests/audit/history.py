@@ -82,6 +82,8 @@ class Viewer:
     disconnections: list[Event] = field(default_factory=list)
     # By the index in `events` of the event that follows them.
     decode_only_frames: dict[int, list[Event]] = field(default_factory=dict)
+    # Of a browser: the frames marked as decodable and, as reference_frame, the decode-only ones.
+    decoder_inputs: list[Event] = field(default_factory=list)
 
     def get_edge(self, time: float) -> str:
         """Return the edge at `time`. For the client library, only the first edge is known."""
@@ -195,8 +197,10 @@ class History:
         elif kind == "decode_only_frame":
             viewer = self.viewers[event["viewer"]]
             viewer.decode_only_frames.setdefault(len(viewer.events), []).append(event)
-        else:
+        elif kind != "reference_frame":
             self.viewers[event["viewer"]].events.append(event)
+        if kind == "reference_frame" or event.get("is_decodable"):
+            self.viewers[event["viewer"]].decoder_inputs.append(event)
         if kind == "viewer_connect":
             self.viewers[event["viewer"]].connections.append(event)
         session = self.sessions.get(event["session"]) if kind == "frame" else None
@@ -243,7 +247,10 @@ class History:
 
     def list_received_frames(self, viewer: Viewer) -> list[Event]:
         """Return the valid frames, followed by the valid decode-only frames."""
-        frames = itertools.chain(viewer.list_frames(), *viewer.decode_only_frames.values())
+        frames = itertools.chain(
+            viewer.list_frames(), *viewer.decode_only_frames.values(),
+            (frame for frame in viewer.decoder_inputs if frame["kind"] == "reference_frame"),
+        )
         return [frame for frame in frames if self.was_sent(frame["session"], frame["index"])]
 
     def list_sessions(self, start_time: float, end_time: float) -> list[Session]:

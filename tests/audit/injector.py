@@ -67,7 +67,7 @@ def apply_fault(relay: RelayProcess, fault: Fault) -> Iterator[None]:
         yield
         filler.unlink()
     else:
-        is_planned = kind in ("graceful_restart", "secret_change")
+        is_planned = kind in ("graceful_restart", "secret_change", "rollback")
         relay.stop_relay(signal.SIGTERM if is_planned else signal.SIGKILL)
         if kind == "secret_change":
             relay.advance_secret_rotation()
@@ -78,7 +78,7 @@ def apply_fault(relay: RelayProcess, fault: Fault) -> Iterator[None]:
         if kind == "stale_disk":
             snapshot.rename(data_directory)
         yield
-        relay.start_relay()
+        relay.start_relay(relay.older_binary if kind == "rollback" else None)
 
 
 def monitor_relay(relay: RelayProcess, recorder: Recorder, end_time: float) -> None:

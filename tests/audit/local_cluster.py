@@ -56,7 +56,8 @@ def run_local_cluster(
             proxy_addresses = cleanup.enter_context(run_link_proxies(deployment, directory, seed))
         relays = [
             RelayProcess(
-                deployment, node, directory / node.name, directory, settings, proxy_addresses
+                deployment, node, directory / node.name, directory, settings, proxy_addresses,
+                first_binary,
             )
             for node in deployment.nodes
         ]

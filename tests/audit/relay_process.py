@@ -38,6 +38,8 @@ class RelayProcess:
     # Further configuration, as KEY=VALUE.
     settings: tuple[str, ...] = ()
     proxy_addresses: ProxyAddresses = field(default_factory=dict)
+    # The executable of the first start, and of the one after a rollback.
+    older_binary: Path | None = None
 
     def get_output_path(self, suffix: str) -> Path:
         return self.output_directory / (self.node.name + suffix)

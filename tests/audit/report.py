@@ -15,6 +15,7 @@ from pathlib import Path
 
 from .check_broadcast_ends import check_broadcast_ends
 from .check_decode_only import check_decode_only_frames
+from .check_decoder_input import check_decoder_inputs
 from .check_deletions import check_deletions
 from .check_durability import check_durability, check_final_replay
 from .check_edge_lists import check_edge_lists
@@ -58,6 +59,7 @@ def check_history(
 ) -> Iterator[Violation]:
     yield from check_order(history)
     yield from check_decode_only_frames(history)
+    yield from check_decoder_inputs(history)
     yield from check_exclusivity(history)
     yield from check_durability(history)
     yield from check_events(history)
@@ -94,6 +96,7 @@ def count_events(history: History) -> collections.Counter[str]:
         for event, next_event in itertools.pairwise(viewer.events):
             if event["kind"] == "viewer_connect" != next_event["kind"]:
                 counts[f"served/{viewer.protocol}/{event['carrier']}"] += 1
+        counts["reference_frames"] += sum(f["kind"] != "frame" for f in viewer.decoder_inputs)
         moves = (event for event in viewer.connections if event["kind"] == "viewer_move")
         counts.update(f"browser_subscriptions/{event['carrier']}" for event in moves)
         counts["received_audio_frames"] += sum(

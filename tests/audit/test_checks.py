@@ -143,6 +143,7 @@ WHEP_VIEWER = [
     update_events({"kind": "viewer_start", "viewer": FLV_VIEWER}, protocol="whep"),
     *(remove_frame(FLV_VIEWER, index) for index in range(1, FRAMES_PER_SESSION, 2)),
 ]
+MARK_DECODABLE = update_events({"kind": "frame", "viewer": NATIVE_VIEWER}, is_decodable=True)
 RELOAD, HLS_FETCH = {"kind": "playlist", "time": 5}, {"kind": "hls_fetch"}
 VIOLATIONS: dict[str, list[Mutation]] = {
     "order/corrupt_frame": [update_events(select_frame(FLV_VIEWER, 5), is_intact=False)],
@@ -162,6 +163,14 @@ VIOLATIONS: dict[str, list[Mutation]] = {
     "order/decode_only_unrequested": [
         replace_with_decode_only_frames,
         update_events({"viewer": NATIVE_VIEWER}, protocol="native_live_only"),
+    ],
+    "order/missing_reference": [MARK_DECODABLE, remove_frame(NATIVE_VIEWER, 4)],
+    "order/repeated_picture": [
+        MARK_DECODABLE,
+        duplicate_event(select_frame(NATIVE_VIEWER, 0), kind="reference_frame", time=1),
+    ],
+    "order/corrupt_decoder_input": [
+        duplicate_event(select_frame(NATIVE_VIEWER, 0), kind="reference_frame", is_intact=False),
     ],
     "order/unsent_frame_in_gap": [
         update_events(select_frame(NATIVE_VIEWER, 199), kind="gap", first=199, last=200),
@@ -587,7 +596,7 @@ def test_final_playlist_may_be_absent_only_after_a_deletion_of_every_segment(
 def test_move_of_a_browser_excuses_no_missing_frame() -> None:
     browser = update_events({"kind": "viewer_start", "viewer": NATIVE_VIEWER}, protocol="browser")
     move = insert_event("viewer_move", 0.3, viewer=NATIVE_VIEWER, edge="other", carrier="websocket")
-    assert find_rules(browser, move) == set()
+    assert find_rules(browser, move, MARK_DECODABLE) == set()
     assert find_rules(browser, move, remove_frame(NATIVE_VIEWER, 5)) == {
         "deadline/unreported_gap", "deadline/omitted_sequence",
     }
