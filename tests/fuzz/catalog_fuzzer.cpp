@@ -1,3 +1,7 @@
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
 #include "fuzz_input.h"
 #include "storage/catalog/memory_catalog_database.h"
 #include "storage/catalog/record_store.h"
@@ -15,7 +19,11 @@ void run_fuzz_input(ByteSpan input) {
   for (const Bytes& chunk : split_into_chunks(input)) {
     if (auto encoded = parse_message<catalog_pb::Record>(chunk)) {
       encoded->set_stream(std::to_underlying(stream));
-      const CatalogRecord& delta = deltas.emplace_back(decode_record(*encoded));
+      CatalogRecord& delta = deltas.emplace_back(decode_record(*encoded));
+      // The store subtracts its uptime, and the decoder would clamp the lowest ages.
+      for (CatalogEntry& entry : delta.entries | std::views::values) {
+        entry.age = std::max(entry.age, Duration(-24h));
+      }
       record.merge_record(delta);
       const CatalogRecord merged = record;
       record.merge_record(delta);
@@ -34,6 +42,13 @@ void run_fuzz_input(ByteSpan input) {
       const RecordPage page = records.read_page({stream}, record, *first, {});
       paged_entries.insert(page.record.entries.begin(), page.record.entries.end());
       first = page.next;
+    }
+    // No input fills a page, so each entry also starts a page that ends at the next one.
+    std::optional<SegmentId> end;
+    for (const SegmentId& id : record.entries | std::views::keys | std::views::reverse) {
+      const RecordPage page = records.read_page({stream}, record, id, std::exchange(end, id));
+      require_property(record.is_trimmed(id) || page.record.entries.contains(id),
+                       "a page has the entry at which it starts");
     }
   });
   for (CatalogEntries* entries : {&paged_entries, &record.entries}) {
