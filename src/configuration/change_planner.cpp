@@ -75,11 +75,23 @@ void keep_leaving_nodes(const Topology& previous, Configuration& next) {
   }
 }
 
-/// Sets the sites and links of `next.topology` to those of the target. While a cell or a catalog
-/// shard has a member that the target lacks, every leaving node stays, because it may be on the
-/// only path to that member. Of the sites with a replica, only `resized_site` changes its catalog
-/// width.
-void apply_target_network(Configuration& next, std::optional<SiteId> resized_site = {}) {
+/// A running node that the target lacks. It moves its clients and its transit to other nodes.
+std::optional<NodeId> find_draining_node(const Configuration& configuration,
+                                         const NetworkView& view) {
+  for (const NodeId node : configuration.topology.list_nodes()) {
+    if (!configuration.target.find_node(node) && view.find_node_status(node)) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
+/// Sets the sites and links of `next.topology` to those of the target. With `awaits_drain`, and
+/// while a cell or a catalog shard has a member that the target lacks, every leaving node stays,
+/// because it may be on the only path to another. Of the sites with a replica, only `resized_site`
+/// changes its catalog width.
+void apply_target_network(Configuration& next, bool awaits_drain,
+                          std::optional<SiteId> resized_site = {}) {
   Topology& topology = next.topology;
   const Topology previous = topology;
   const CatalogWidths widths = list_retained_widths(next, resized_site);
@@ -91,7 +103,7 @@ void apply_target_network(Configuration& next, std::optional<SiteId> resized_sit
   const auto has_leaving_replica = [&](const SiteSpec& site) {
     return widths.contains(site.id) && widths.at(site.id) > site.nodes.size();
   };
-  if (std::ranges::any_of(topology.cells, has_leaving_member) ||
+  if (awaits_drain || std::ranges::any_of(topology.cells, has_leaving_member) ||
       std::ranges::any_of(topology.sites, has_leaving_replica)) {
     keep_leaving_nodes(previous, next);
   }
@@ -365,7 +377,7 @@ Result<Configuration> begin_change(Configuration next, bool is_forced, const Net
     cell.phase = CellPhase::rebuilding;
     set_recovering_members(next, cell.region, cell.members);
   }
-  apply_target_network(next);
+  apply_target_network(next, !is_forced && find_draining_node(next, view));
   add_site_ids(next.topology, next.site_ids);
   next.voters = select_voters(next, &view);
   return next;
@@ -527,16 +539,20 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
     set_recovering_members(next, cell.region, recovering_members);
   }
   next.voters = select_voters(current, &view);
+  const bool has_member_step = next.topology != current.topology ||
+                               next.recovering_members != current.recovering_members ||
+                               next.voters.size() > current.voters.size();
   std::optional<SiteId> resized_site;
-  if (next.topology == current.topology && next.recovering_members == current.recovering_members &&
-      next.voters.size() <= current.voters.size()) {
-    const std::optional<CatalogStep> step = plan_catalog_step(current, view);
-    if (!step || step->awaited_node) {
-      return std::nullopt;
-    }
+  if (const auto step = has_member_step ? std::nullopt : plan_catalog_step(current, view);
+      step && !step->awaited_node) {
     resized_site = step->site;
   }
-  apply_target_network(next, resized_site);
+  apply_target_network(next, !have_leases_expired && find_draining_node(current, view),
+                       resized_site);
+  if (!has_member_step && !resized_site &&
+      next.topology.list_nodes().size() == current.topology.list_nodes().size()) {
+    return std::nullopt;
+  }
   ++next.topology.version;
   return next;
 }
@@ -573,6 +589,9 @@ std::vector<std::string> describe_pending_steps(const Configuration& current,
         node ? fmt::format("until {} {}", topology.format_node(*node),
                            view.find_node_status(*node) ? "has caught up" : "is running")
              : "for the next commit"));
+  }
+  if (lines.empty() && topology.list_nodes().size() > current.target.list_nodes().size()) {
+    lines.emplace_back("the removed nodes are moving their clients");
   }
   return lines;
 }

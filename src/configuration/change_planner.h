@@ -13,15 +13,16 @@ namespace zephyr {
 Result<Topology> resolve_target(const Configuration& current, Topology file);
 
 /// The version that adopts `target`. Cells keep their members, and these stay in the topology,
-/// until `plan_next_step` replaces them. With `is_forced`, a cell that `target` deprives of its
-/// quorum is rebuilt at once, and a stopped node may leave with the last copy of a segment. Fails
-/// if `view` shows that the change is unsafe or cannot finish.
+/// until `plan_next_step` replaces them. So does a running node, while it drains. With `is_forced`,
+/// a cell that `target` deprives of its quorum is rebuilt at once, and a stopped node may leave
+/// with the last copy of a segment. Fails if `view` shows that the change is unsafe or cannot
+/// finish.
 Result<Configuration> start_change(const Configuration& current, const Topology& target,
                                    bool is_forced, const NetworkView& view);
 
 /// The version that takes each cell one member closer to the target. Returns nothing if the change
 /// is complete, or if every step has to wait. `have_leases_expired` says that `current` is older
-/// than the longest lease.
+/// than the longest lease, which is also the time that a removed node has to drain.
 std::optional<Configuration> plan_next_step(const Configuration& current, const NetworkView& view,
                                             bool have_leases_expired);
 

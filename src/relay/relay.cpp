@@ -260,9 +260,7 @@ void Relay::update_status(TimePoint now) {
   worker_wait_ratio_ = edge_.sum_cpu_wait_ratios();
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
   edge_.set_core_saturated(core_.get_backbone().get_overload().is_saturated());
-  const SiteSpec& site =
-      *core_.get_backbone().get_network_view().get_topology().find_site(config_.node.site);
-  edge_.set_site_drained(site.is_drained && edge_selection_.find_alternate_edge());
+  edge_.set_site_drained(core_.is_drained() && edge_selection_.find_alternate_edge());
   edge_.set_core_shedding(core_.get_backbone().get_overload().get_shed_level() > 0);
   core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent,
                         edge_.is_at_publisher_limit(), edge_.is_at_connection_limit());

@@ -23,10 +23,6 @@ links = [{sites = ["fra", "lon"], delay_ms = 5, capacity_mbps = 100},
 """
 
 
-class LostFramesError(Exception):
-    pass
-
-
 def count_video_frames(path):
     command = "ffprobe -v error -select_streams v -show_entries packet=size -of csv".split()
     return subprocess.check_output([*command, path]).count(b"packet,")
@@ -57,16 +53,7 @@ def test_native_clients_leave_a_drained_site_without_losing_a_frame(
     assert count_video_frames(output) == count_video_frames(clip)
 
 
-@pytest.mark.parametrize(
-    "is_drained",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(raises=LostFramesError, reason="a removal does not drain"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_drained", [True, False])
 def test_removal_of_a_site_costs_its_publisher_no_frame(
     dedicated_cores, start_cluster, start_process, wait_until, zephyr_binary, tmp_path, is_drained
 ):
@@ -96,5 +83,4 @@ def test_removal_of_a_site_costs_its_publisher_no_frame(
     assert "remove site lon" in run_admin_command("topology", "apply", topology_path)
     assert publisher.poll() is None
     assert (publisher.wait(30), viewer.wait(30)) == (0, 0)
-    if lost_count := count_video_frames(clip) - count_video_frames(output):
-        raise LostFramesError(f"the viewer lacks {lost_count} video frames")
+    assert count_video_frames(output) == count_video_frames(clip)

@@ -72,7 +72,8 @@ void NodeCore::advance_time(TimePoint now) {
   status_.configuration_version = version;
   status_.founding_digest = configuration_.get_founding_digest();
   NodeStatus status = status_;
-  status.is_accepting_clients &= !is_site_drained_ && !revocations_.is_catching_up();
+  status.is_draining |= is_leaving_;
+  status.is_accepting_clients &= !is_drained() && !revocations_.is_catching_up();
   if (status != advertised_status_) {
     advertised_status_ = status;
     backbone_.set_local_status(status, now);
@@ -94,7 +95,14 @@ void NodeCore::set_topology(Topology topology, TimePoint now) {
   sessions_.take_cell_change();
   apply_topology(std::move(topology), now);
   is_site_drained_ = is_local_site_drained(backbone_.get_network_view());
+  is_leaving_ = is_local_node_leaving();
   events_.handle_topology_change(backbone_.get_network_view().get_topology());
+}
+
+bool NodeCore::is_local_node_leaving() const {
+  const Configuration* configuration = configuration_.get_local().find_configuration();
+  return configuration != nullptr &&
+         configuration->target.find_node(backbone_.get_network_view().get_local_node()) == nullptr;
 }
 
 void NodeCore::apply_topology(Topology topology, TimePoint now) {

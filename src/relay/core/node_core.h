@@ -101,6 +101,8 @@ class NodeCore final : BackboneListener,
                        bool is_at_publisher_limit = false, bool is_at_connection_limit = false);
   /// Hands the node's streams and transit to the other nodes of its site.
   void start_drain() { status_.is_draining = true; }
+  /// The node's site is drained, or a topology change is removing the node.
+  [[nodiscard]] bool is_drained() const { return is_site_drained_ || is_leaving_; }
   /// Tells each publisher to use another edge, and closes its session as a lost connection would.
   void close_all_publishers(TimePoint now);
   [[nodiscard]] bool has_publishers() const { return !publishers_.is_empty(); }
@@ -241,6 +243,7 @@ class NodeCore final : BackboneListener,
   [[nodiscard]] static bool is_local_site_drained(const NetworkView& view) {
     return view.get_topology().find_site(view.get_local_node().site)->is_drained;
   }
+  [[nodiscard]] bool is_local_node_leaving() const;
 
   CoreEventSink& events_;
   WorkerFanOut fan_out_;
@@ -266,6 +269,7 @@ class NodeCore final : BackboneListener,
   RevocationService revocations_;
   IngestReporter ingest_reporter_{publishers_, backbone_};
   bool is_site_drained_ = is_local_site_drained(backbone_.get_network_view());
+  bool is_leaving_ = is_local_node_leaving();
 };
 
 }  // namespace zephyr
