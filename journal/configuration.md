@@ -128,6 +128,12 @@ Two consecutive changes could each remove one holder of a segment before repair 
 A node advertises a version only once its storage thread has applied it, so the flag is never older than the version. The flag misses a copy that is lost to a failure
 after the last change, and the count of unreachable segments follows a stop only after the failure has been detected and advertised.
 
+## Removing a node that has clients
+
+A removed node without a registrar left the topology in the first version, so its clients failed over as at a crash, and a publisher lost 17 to 51 frames.
+Telling operators to drain the site first was no fix, and did not cover one node of a site. A node that the target lacks now drains by itself, and the planner keeps it until
+a version has lasted for the lease timeout. Waiting until it has no clients would never end, since an FLV viewer cannot be told to move. The cost is one more version and 2 s.
+
 ## Figures
 
 `configuration_spread scenarios/scale-1000.toml SEED`, simulated time, no streams, a document of 15.5 kB:

@@ -82,15 +82,15 @@ class CatalogResizeTest : public testing::Test {
     });
   }
 
-  void expect_complete_change() {
+  void expect_complete_change(bool removes_nodes = false) {
     const Configuration& document = *get_simulation()
                                          .find_core(ingest_node)
                                          ->get_configuration()
                                          .get_local()
                                          .find_configuration();
     EXPECT_TRUE(has_same_content(document.topology, document.target));
-    // The change itself, and one step for each site.
-    EXPECT_EQ(document.topology.version, 5);
+    // The change itself, and one step for each site, and the end of the drain.
+    EXPECT_EQ(document.topology.version, removes_nodes ? 6 : 5);
   }
 
   Simulation& get_simulation() { return workload_->get_simulation(); }
@@ -137,7 +137,7 @@ TEST_F(CatalogResizeTest, ThreeSitesShrinkAtOnce) {
   list_streams_for(2s);
   get_simulation().apply_topology(ingest_node, create_topology(1));
   list_streams_for(8s);
-  expect_complete_change();
+  expect_complete_change(/*removes_nodes=*/true);
   const auto count_entries = [&](uint8_t site) {
     return workload_->get_metric({SiteId{site}, 0}, "storage_catalog_entries");
   };

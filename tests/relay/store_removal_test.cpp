@@ -78,7 +78,13 @@ class StoreRemovalTest : public testing::Test {
 
 TEST_F(StoreRemovalTest, AcceptsTheRemovalOfTheSecondHolderOnlyAfterRepair) {
   ASSERT_EQ(shrink_topology(4), "");
-  EXPECT_THAT(shrink_topology(3), HasSubstr("remote/0 has not yet applied version 2"));
+  EXPECT_THAT(shrink_topology(3), HasSubstr("can have both copies of a segment"));
+  const NetworkView& view = simulation_.find_core(operator_node)->get_backbone().get_network_view();
+  while (view.get_topology().find_node(ingest_node) != nullptr) {
+    ASSERT_LT(simulation_.get_time(), 30s);
+    simulation_.run_for(2ms);
+  }
+  EXPECT_THAT(shrink_topology(3), HasSubstr("remote/0 has not yet applied version 3"));
   simulation_.kill_node(ingest_node);
   const Duration deadline = simulation_.get_time() + 60s;
   std::set<std::string> messages;

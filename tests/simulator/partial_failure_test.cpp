@@ -888,7 +888,8 @@ TEST_F(PartialFailureTest, StreamReachesASiteThatTheTopologyFileOfItsIngestNodeL
   previous.links.resize(3);
   simulation_.run_until(3s);
   simulation_.apply_topology(make_node('a'), previous);
-  simulation_.run_for(2s);
+  // The removed site drains for 2 s.
+  simulation_.run_for(4s);
   ASSERT_TRUE(simulation_.reload_topology(make_node('c', 1), previous));
   ASSERT_EQ(get_view(make_node('c', 1)).get_topology().sites.size(), 3);
   // The ingest node misses the change, and nobody reloads it.
