@@ -80,8 +80,9 @@ TEST_F(StoreRemovalTest, AcceptsTheRemovalOfTheSecondHolderOnlyAfterRepair) {
   ASSERT_EQ(shrink_topology(4), "");
   EXPECT_THAT(shrink_topology(3), HasSubstr("can have both copies of a segment"));
   const NetworkView& view = simulation_.find_core(operator_node)->get_backbone().get_network_view();
+  const Duration drain_deadline = simulation_.get_time() + 3s;
   while (view.get_topology().find_node(ingest_node) != nullptr) {
-    ASSERT_LT(simulation_.get_time(), 30s);
+    ASSERT_LT(simulation_.get_time(), drain_deadline);
     simulation_.run_for(2ms);
   }
   EXPECT_THAT(shrink_topology(3), HasSubstr("remote/0 has not yet applied version 3"));
