@@ -35,16 +35,16 @@ def read_cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def ensure_clip() -> pathlib.Path:
+def ensure_clip(has_audio: bool = True) -> pathlib.Path:
     """Return a file with 10 s of 2.9 Mbit/s H.264 and AAC with a keyframe every 2 s."""
-    path = BUILD_DIRECTORY / "benchmark-clip.flv"
+    path = BUILD_DIRECTORY / ("benchmark-clip.flv" if has_audio else "benchmark-video.flv")
     command = (
         "ffmpeg -nostdin -loglevel error -f lavfi -i testsrc2=size=1280x720:rate=30 -f lavfi"
         " -i anoisesrc=sample_rate=44100:seed=1 -t 10 -c:v libx264 -preset veryfast -g 60 -bf 0"
         " -sc_threshold 0 -b:v 2770k -maxrate 2770k -bufsize 2770k -c:a aac -ac 2 -b:a 128k"
     )
     if not path.exists():
-        subprocess.run([*command.split(), str(path)], check=True)
+        subprocess.run([*command.split(), *([] if has_audio else ["-an"]), str(path)], check=True)
     return path
 
 

@@ -6,17 +6,13 @@ import contextlib
 import dataclasses
 import functools
 import json
-import os
 import pathlib
 import resource
-import shlex
-import shutil
 import socket
 import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
 
 from bar_chart import render_bar_chart
 from benchmark_tools import (
@@ -27,53 +23,11 @@ from benchmark_tools import (
     parse_variant,
     read_cpu_seconds,
 )
+from peer_servers import CommandBuilder, Instance, add_peer_options, list_peers
 from transit_network import Network, create_veth_network, enter_private_network
 
-NGINX_MODULE = pathlib.Path("/usr/lib/nginx/modules/ngx_rtmp_module.so")
 CERTIFICATE_FILE_NAME = "tls.pem"
 
-NGINX_CONFIG = """
-load_module {module};
-daemon off;
-master_process off;
-pid {directory}/nginx.pid;
-error_log stderr warn;
-events {{ worker_connections 15000; }}
-rtmp {{
-  access_log off;
-  server {{ listen {rtmp_host}:{rtmp_port}; chunk_size 60000; application live {{ live on; }} }}
-}}
-"""
-
-# The settings of SRS's conf/realtime.conf: a merged write every 100 ms.
-SRS_CONFIG = """
-rtmp {{ listen {rtmp_host}:{rtmp_port}; }}
-max_connections 15000;
-daemon off;
-pid {directory}/srs.pid;
-srs_log_tank console;
-srs_log_level warn;
-vhost __defaultVhost__ {{
-  tcp_nodelay on;
-  min_latency on;
-  play {{ gop_cache off; queue_length 10; mw_latency 100; }}
-  publish {{ mr off; }}
-}}
-"""
-
-
-@dataclasses.dataclass
-class Instance:
-    """The directory and addresses of one server process."""
-
-    directory: pathlib.Path
-    host: str
-    rtmp_port: int
-    http_port: int
-    native_port: int
-
-
-CommandBuilder = Callable[[Instance], list[str]]
 Figures = dict[str, float]
 
 
@@ -89,6 +43,14 @@ class Workload:
     loss_percent: float = 0
     mean_watch_s: float = 0  # If positive, the viewers change streams.
     has_phone_publishers: bool = False  # They use the client library, and are recorded.
+    has_audio: bool = True
+
+    @property
+    def peer_protocol(self) -> str | None:
+        """The protocol of the built-in peers that can serve this workload."""
+        if self.protocol == "whep" and not self.has_audio and self.stream_count == 1:
+            return "whep"
+        return "rtmp" if self.protocol == "rtmp" and self.worker_count == 1 else None
 
 
 WORKLOADS = {
@@ -115,6 +77,8 @@ WORKLOADS = {
     "web-transport": Workload(1, 400, 98, protocol="web-transport", ramp_s=3),
     "hot-110ms-websocket": Workload(1, 2000, 98, protocol="websocket"),
     "hot-110ms-whep": Workload(1, 1000, 100, protocol="whep", ramp_s=15),
+    # Without audio, which the peers would transcode or drop.
+    "whep-video": Workload(1, 200, 100, protocol="whep", ramp_s=4, has_audio=False),
     "hot-110ms-8-workers": Workload(1, 16000, 98, worker_count=8),
     "overload": Workload(1, 15000, None, ramp_s=2),
     "overload-phones": Workload(1, 4500, None, protocol="phones", ramp_s=2),
@@ -165,35 +129,12 @@ def build_zephyr_command(variant: list[str], workload: Workload, instance: Insta
     return [binary, "relay", f"--data-dir={instance.directory}", *options]
 
 
-def build_configured_command(binary: str, template: str, instance: Instance) -> list[str]:
-    path = instance.directory / "server.conf"
-    text = template.format(module=NGINX_MODULE, rtmp_host=instance.host, **vars(instance))
-    path.write_text(text)
-    return [binary, "-c", str(path)]
-
-
-def build_peer_command(template: str, instance: Instance) -> list[str]:
-    return shlex.split(template.format(**vars(instance)))
-
-
 def list_servers(arguments: argparse.Namespace, workload: Workload) -> dict[str, CommandBuilder]:
     servers: dict[str, CommandBuilder] = {}
     for variant in arguments.zephyr or ["zephyr"]:
         label, *words = variant.split()
         servers[label] = functools.partial(build_zephyr_command, words, workload)
-    for peer in arguments.peer:
-        label, command = peer.split("=", 1)
-        servers[label] = functools.partial(build_peer_command, command)
-    if workload.protocol != "rtmp" or workload.worker_count > 1:
-        if arguments.srs:
-            raise SystemExit("--srs serves only RTMP workloads with one worker; use --peer")
-        return servers
-    nginx = shutil.which("nginx", path=os.environ["PATH"] + ":/usr/sbin")
-    if nginx and NGINX_MODULE.exists() and not arguments.no_nginx:
-        servers["nginx-rtmp"] = functools.partial(build_configured_command, nginx, NGINX_CONFIG)
-    if arguments.srs:
-        servers["srs"] = functools.partial(build_configured_command, arguments.srs, SRS_CONFIG)
-    return servers
+    return servers | list_peers(arguments, workload.peer_protocol)
 
 
 def wait_for_listener(
@@ -217,6 +158,7 @@ def build_load_command(workload: Workload, instance: Instance, duration_s: float
     thread_count = 64 if workload.measures_joins else max(6, workload.viewer_count // 800)
     http_option = f"--http={instance.host}:{instance.http_port}"
     native_address = f"{instance.host}:{instance.native_port}"
+    whep_url = f"http://{instance.host}:{instance.http_port}{instance.whep_path}"
     session_options = [
         f"--session={native_address}",
         f"--loss-percent={workload.loss_percent}",
@@ -226,7 +168,8 @@ def build_load_command(workload: Workload, instance: Instance, duration_s: float
         "rtmp": [],
         "flv": [http_option],
         "flv-tls": [http_option, f"--ca-file={instance.directory / CERTIFICATE_FILE_NAME}"],
-        "whep": [f"--whep={instance.host}:{instance.http_port}"],
+        # MediaMTX refuses viewers until it has analyzed the stream.
+        "whep": [f"--whep={whep_url}", "--join-delay-s=4"],
         "native": [f"--native={native_address}"],
         "quic": [f"--native={native_address}", "--quic"],
         "phones": [f"--native={native_address}", "--phones"],
@@ -237,7 +180,7 @@ def build_load_command(workload: Workload, instance: Instance, duration_s: float
     return [
         str(BUILD_DIRECTORY / "bin/rtmp_load"),
         f"--rtmp={instance.host}:{instance.rtmp_port}",
-        f"--clip={ensure_clip()}",
+        f"--clip={ensure_clip(workload.has_audio)}",
         f"--streams={workload.stream_count}",
         f"--viewers={workload.viewer_count}",
         f"--threads={thread_count}",
@@ -265,7 +208,7 @@ def measure_server(
 ) -> Figures:
     with contextlib.ExitStack() as stack:
         directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        instance = Instance(directory, network.transit_host, *find_free_ports(3))
+        instance = Instance(stack, directory, network.transit_host, *find_free_ports(3))
         log_path = directory / "server.log"
         log = stack.enter_context(log_path.open("w"))
         command = network.transit_prefix + build_command(instance)
@@ -286,11 +229,14 @@ def measure_server(
         cpu_s = read_cpu_seconds(server.pid) - start_cpu_s
         added_kb = read_resident_kb(server.pid) - idle_kb
         output = load.communicate()[0]
-        if load.returncode != 0:
-            raise SystemExit(f"rtmp_load failed; the server's log:\n{log_path.read_text()}")
+        server_log = log_path.read_text()
+    if load.returncode != 0:
+        raise SystemExit(f"rtmp_load failed; the server's log:\n{server_log}")
     result: Figures = json.loads(output)
     # Viewers that retry after a refusal count only once they have had a frame.
     result["viewers"] = result["served_viewers"] or result["viewers"]
+    if result["viewers"] == 0:
+        raise SystemExit(f"the server admitted no viewer; its log:\n{server_log}")
     count = result["joins"] if workload.measures_joins else result["viewers"] * duration_s
     return result | {
         "per_core": count / max(cpu_s, 0.01),
@@ -357,16 +303,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--no-roofline", action="store_true")
     add_variant_option(parser)
     parser.add_argument("--plot", type=pathlib.Path, metavar="SVG_FILE")
-    parser.add_argument("--no-nginx", action="store_true")
-    parser.add_argument("--srs", type=lambda path: os.path.abspath(str(path)), metavar="BINARY")
-    parser.add_argument(
-        "--peer",
-        action="append",
-        default=[],
-        metavar="LABEL=COMMAND",
-        help="a single-process server that takes RTMP and serves the workload at Zephyr's URLs;"
-        " COMMAND may use {host}, {rtmp_port}, {http_port}, {native_port} and {directory}",
-    )
+    add_peer_options(parser)
     return enter_private_network(parser)
 
 

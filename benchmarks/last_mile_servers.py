@@ -14,7 +14,6 @@ from collections.abc import Callable, Iterator
 from typing import IO
 
 from benchmark_tools import parse_variant
-from compare_servers import NGINX_CONFIG, NGINX_MODULE
 from last_mile_media import (
     CLIP_DURATION_MS,
     DEADLINE_S,
@@ -25,6 +24,7 @@ from last_mile_media import (
     load_low_rendition,
 )
 from last_mile_viewers import Run, Viewer
+from peer_servers import MEDIAMTX_CONFIG, NGINX_CONFIG, NGINX_MODULE
 
 # Browsers send no media to a loopback address.
 WEBRTC_HOST = "192.0.2.1"
@@ -53,19 +53,6 @@ vhost __defaultVhost__ {{
   publish {{ mr off; }}
   rtc {{ enabled on; rtmp_to_rtc on; nack on; twcc on; }}
 }}
-"""
-
-MEDIAMTX_CONFIG = """
-logLevel: warn
-rtsp: no
-hls: no
-srt: no
-rtmpAddress: :{rtmp_port}
-webrtcAddress: :{http_port}
-webrtcLocalUDPAddress: {host}:{http_port}
-webrtcIPsFromInterfaces: no
-webrtcAdditionalHosts: [{host}]
-paths: {{all_others: }}
 """
 
 # A message starts with its frame's fingerprint, its index and count in the frame, and its size.

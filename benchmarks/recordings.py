@@ -1,9 +1,10 @@
 #!/usr/bin/python3
-"""Time the broadcast list, clips, downloads and deletions of recordings of several lengths."""
+"""Time the listing, HLS replay, download and deletion of recordings of several lengths."""
 
 import argparse
 import contextlib
 import json
+import os
 import pathlib
 import subprocess
 import tempfile
@@ -39,27 +40,47 @@ def record_broadcast(ingest: Node, name: str, source: pathlib.Path, duration_s: 
             return int(broadcasts[-1]["generation"])
 
 
-def measure_recording(ingest: Node, edge: Node, source: pathlib.Path, duration_s: int) -> None:
+def print_requests(label: str, urls: list[str], method: str = "GET") -> bytes:
+    """Return the end of the first response."""
+    results = [send_request(url, method) for url in urls]
+    durations = ", ".join(f"{result[0]:.3f}" for result in results)
+    print(f"  {label}: {durations} s; {results[0][1]} bytes", flush=True)
+    return results[0][2]
+
+
+def print_native_replay(binary: str, edge: Node, name: str) -> None:
+    command = [binary, "replay", name, f"--edge={edge['native_address']}", "-o", os.devnull]
+    start_time = time.monotonic()
+    subprocess.run(command, check=True, stderr=subprocess.DEVNULL)
+    print(f"  `zephyr replay` of both: {time.monotonic() - start_time:.3f} s", flush=True)
+
+
+def measure_recording(
+    binary: str, ingest: Node, edge: Node, source: pathlib.Path, duration_s: int
+) -> None:
+    """The edge caches segments, so no two requests share any, unless they cover a broadcast."""
     name = f"{ingest['region']}.recording-{duration_s}"
     generations = [record_broadcast(ingest, name, source, duration_s) for _ in range(2)]
-    replay_url = f"{edge['http_url']}/replay/{name}"
+    first, second = (f"generation={generation}" for generation in generations)
+    replay_url = f"{edge['http_url']}/replay/{name}/"
     admin_url = f"{edge['admin_url']}/v1/streams/{name}"
-    query = f"generation={generations[1]}"
-    clip_query = f"{query}&start={duration_s // 2}&end={duration_s // 2 + 30}"
     print(f"two broadcasts of {duration_s} s from {ingest['site']}, requested at {edge['site']}")
-    for label, method, url, count in (
-        ("broadcast list", "GET", f"{admin_url}/broadcasts", 3),
-        ("playlist of a 30 s clip", "GET", f"{replay_url}/index.m3u8?{clip_query}", 3),
-        ("MP4 of that clip", "GET", f"{replay_url}/recording.mp4?{clip_query}", 3),
-        ("MP4 of one broadcast", "GET", f"{replay_url}/recording.mp4?{query}", 1),
-        ("deletion of one, and repetitions", "DELETE", f"{admin_url}/recordings?{query}", 3),
-        ("deletion of all, and repetitions", "DELETE", f"{admin_url}/recordings", 3),
-    ):
-        results = [send_request(url, method) for _ in range(count)]
-        if method == "DELETE" and not json.loads(results[0][2])["is_erased"]:
-            raise RuntimeError(f"{url} answered {results[0][2].decode()}")
-        durations = ", ".join(f"{result[0]:.3f}" for result in results)
-        print(f"  {label}: {durations} s; {results[0][1]} bytes", flush=True)
+    print_requests("broadcast list", [f"{admin_url}/broadcasts"] * 3)
+    playlist = print_requests("playlist of both", [f"{replay_url}index.m3u8"] * 3).decode()
+    paths = [line for line in playlist.splitlines()[1:] if line and not line.startswith("#")]
+    print_requests("HLS segment", [replay_url + path for path in paths[2:12:4]])
+    starts_s = [duration_s * index // 4 for index in (1, 2, 3)]
+    clips = [f"{first}&start={start_s + 6}&end={start_s + 16}" for start_s in starts_s]
+    print_requests("playlist of a 10 s clip", [f"{replay_url}index.m3u8?{clip}" for clip in clips])
+    print_requests("MP4 of that clip", [f"{replay_url}recording.mp4?{clip}" for clip in clips])
+    print_requests("MP4 of one", [f"{replay_url}recording.mp4?{second}"])
+    local_url = f"{ingest['http_url']}/replay/{name}/recording.mp4?{second}"
+    print_requests("the same at its store", [local_url])
+    print_native_replay(binary, edge, name)
+    for label, query in (("deletion of one", f"?{second}"), ("deletion of all", "")):
+        body = print_requests(label, [f"{admin_url}/recordings{query}"], "DELETE")
+        if not json.loads(body)["is_erased"]:
+            raise RuntimeError(f"the {label} answered {body.decode()}")
 
 
 def main() -> None:
@@ -87,7 +108,7 @@ def main() -> None:
             time.sleep(0.2)
         nodes = json.loads((directory / "state/cluster.json").read_text())["nodes"]
         for duration_s in arguments.durations_s:
-            measure_recording(nodes[-1], nodes[0], source, duration_s)
+            measure_recording(arguments.binary, nodes[-1], nodes[0], source, duration_s)
 
 
 if __name__ == "__main__":

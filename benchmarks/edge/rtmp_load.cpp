@@ -35,7 +35,7 @@ struct Options {
   std::string session_address;
   SessionViewerOptions session;
   std::string native_publish_address;
-  std::string whep_address;
+  std::string whep_url_pattern;
   std::string websocket_address;
   std::string clip_path;
   size_t stream_count = 1;
@@ -43,6 +43,7 @@ struct Options {
   size_t thread_count = 8;
   double ramp_s = 0;
   double publish_delay_s = 0;
+  double join_delay_s = 0;
   double warmup_s = 5;
   double duration_s = 10;
   bool measures_joins = false;
@@ -125,7 +126,7 @@ void run_publishers(Load& load, size_t first_index, size_t index_step) {
     const TimePoint now = load.clock.get_time();
     FrameStamp{tag_index, publisher->track_sequences[tag.type == FlvTagType::video ? 1 : 0]++, now}
         .append_to(body);
-    if (!load.options.whep_address.empty()) {
+    if (!load.options.whep_url_pattern.empty()) {
       adapt_tag_to_whep(tag.type, body);
     }
     load.measured_frame_counts[publisher->stream_index] += load.interval.contains(now) ? 1 : 0;
@@ -154,9 +155,8 @@ std::unique_ptr<ViewerGroup> create_viewer_group(const Load& load, FrameChecker&
     return create_websocket_viewers(
         get_value_or_throw(SocketAddress::resolve(options.websocket_address)), checker);
   }
-  if (!options.whep_address.empty()) {
-    return create_whep_viewers(get_value_or_throw(SocketAddress::resolve(options.whep_address)),
-                               checker);
+  if (!options.whep_url_pattern.empty()) {
+    return create_whep_viewers(options.whep_url_pattern, checker);
   }
   if (!options.http_address.empty()) {
     return create_flv_viewers(get_value_or_throw(SocketAddress::resolve(options.http_address)),
@@ -173,7 +173,7 @@ Totals run_viewers(Load& load, size_t thread_index) {
   Totals totals{{load.clip, load.interval}};
   const std::unique_ptr<ViewerGroup> group = create_viewer_group(load, totals.frames);
   std::vector<size_t> stream_indexes;
-  const TimePoint start_time = load.clock.get_time();
+  const TimePoint start_time = load.clock.get_time() + from_seconds(options.join_delay_s);
   for (size_t index = thread_index; index < options.viewer_count; index += options.thread_count) {
     const TimePoint join_time =
         start_time + from_seconds(options.ramp_s) * index / options.viewer_count;
@@ -318,13 +318,14 @@ int main(int argc, char** argv) {
   app.add_option("--publish-native", options.native_publish_address,
                  "Publish to this host:port with the client library, instead of over RTMP");
   app.add_option("--websocket", options.websocket_address, "Play WebSocket from this host:port");
-  app.add_option("--whep", options.whep_address, "Play over WHEP from this host:port");
+  app.add_option("--whep", options.whep_url_pattern, "Play from this URL; STREAM is the name");
   app.add_option("--clip", options.clip_path, "An FLV file with H.264 and AAC")->required();
   app.add_option("--streams", options.stream_count)->check(CLI::PositiveNumber);
   app.add_option("--viewers", options.viewer_count, "Over all streams");
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--ramp-s", options.ramp_s, "The least time in which the viewers join");
   app.add_option("--publish-delay-s", options.publish_delay_s, "The viewers wait for this long");
+  app.add_option("--join-delay-s", options.join_delay_s, "From the start until the first join");
   app.add_option("--warmup-s", options.warmup_s);
   app.add_option("--duration-s", options.duration_s);
   app.add_flag("--joins", options.measures_joins, "Also join and leave as fast as possible");

@@ -72,7 +72,8 @@ std::unique_ptr<ViewerGroup> create_session_viewers(const SocketAddress& server,
                                                     SessionViewerOptions options,
                                                     FrameChecker& checker);
 
-std::unique_ptr<ViewerGroup> create_whep_viewers(const SocketAddress& server,
+/// A stream's name replaces `STREAM` in `url_pattern`.
+std::unique_ptr<ViewerGroup> create_whep_viewers(const std::string& url_pattern,
                                                  FrameChecker& checker);
 
 /// Changes a stamped tag into what a WebRTC publisher sends; WHEP viewers undo the change.

@@ -10,13 +10,23 @@
 namespace zephyr {
 namespace {
 
-/// With transport-wide feedback, which the edge must then receive 20 times a second.
+/// With transport-wide feedback, which the server must then receive 20 times a second, and with the
+/// lines that only other servers require.
 std::string create_browser_offer(const Digest& fingerprint) {
   const std::string extension =
       "a=extmap:4 http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01\r\n";
-  return absl::StrReplaceAll(create_test_offer(fingerprint),
-                             {{"a=mid:0", extension + "a=rtcp-fb:102 transport-cc\r\na=mid:0"},
-                              {"a=mid:1", extension + "a=rtcp-fb:111 transport-cc\r\na=mid:1"}});
+  const std::string section = fmt::format(
+      "c=IN IP4 0.0.0.0\r\na=ice-ufrag:client\r\na=ice-pwd:{}\r\na=recvonly\r\na=rtcp-mux\r\n{}",
+      WhepClient::ice_password, extension);
+  return absl::StrReplaceAll(
+      create_test_offer(fingerprint),
+      {{"v=0\r\n", "v=0\r\no=- 1 1 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\n"},
+       {"packetization-mode=1", "packetization-mode=1;profile-level-id=42e01f"},
+       // MediaMTX adds a PCMU track to a stream without audio.
+       {"SAVPF 111", "SAVPF 111 0"},
+       {"opus/48000/2\r\n", "opus/48000/2\r\na=rtpmap:0 PCMU/8000\r\n"},
+       {"a=mid:0", section + "a=rtcp-fb:102 nack\r\na=rtcp-fb:102 transport-cc\r\na=mid:0"},
+       {"a=mid:1", section + "a=rtcp-fb:111 transport-cc\r\na=mid:1"}});
 }
 
 constexpr size_t unit_length_size = 4;
@@ -41,15 +51,17 @@ Bytes restore_video_payload(const MediaFrame& frame) {
 
 class WhepViewerGroup final : public ViewerGroup {
  public:
-  WhepViewerGroup(const SocketAddress& server, FrameChecker& checker)
-      : server_(server), checker_(checker) {}
+  WhepViewerGroup(std::string url_pattern, FrameChecker& checker)
+      : url_pattern_(std::move(url_pattern)), checker_(checker) {}
 
   bool add_viewer(const std::string& stream) override {
-    const Result<std::string> answer =
-        post_offer(fmt::format("http://{}/live/{}/whep", server_.to_string(), stream),
-                   create_browser_offer(dtls_context_.get_fingerprint()));
+    Result<std::string> answer = post_offer(absl::StrReplaceAll(url_pattern_, {{"STREAM", stream}}),
+                                            create_browser_offer(dtls_context_.get_fingerprint()));
     if (!answer) {
       return false;
+    }
+    if (!answer->contains("opus/48000")) {
+      *answer = answer->substr(0, answer->find("m=audio"));
     }
     auto check_frame = [this,
                         position = FrameChecker::Position{}](const MediaFrame& frame) mutable {
@@ -84,7 +96,7 @@ class WhepViewerGroup final : public ViewerGroup {
   }
 
  private:
-  SocketAddress server_;
+  std::string url_pattern_;
   FrameChecker& checker_;
   DtlsContext dtls_context_;
   FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
@@ -110,9 +122,9 @@ void adapt_tag_to_whep(FlvTagType type, Bytes& body) {
   body = std::move(relabeled);
 }
 
-std::unique_ptr<ViewerGroup> create_whep_viewers(const SocketAddress& server,
+std::unique_ptr<ViewerGroup> create_whep_viewers(const std::string& url_pattern,
                                                  FrameChecker& checker) {
-  return std::make_unique<WhepViewerGroup>(server, checker);
+  return std::make_unique<WhepViewerGroup>(url_pattern, checker);
 }
 
 }  // namespace zephyr

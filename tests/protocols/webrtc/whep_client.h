@@ -33,6 +33,9 @@ class WhepClient {
  public:
   using FrameHandler = std::function<void(MediaFrame)>;
 
+  /// Signs the answers to the checks of a server that is not ICE-lite.
+  static constexpr std::string_view ice_password = "0123456789abcdefghijkl";
+
   /// `answer` replies to `create_test_offer`, and has an IPv4 candidate first.
   WhepClient(const DtlsContext& context, const std::string& answer, FrameHandler handle_frame)
       : server_(parse_candidate(answer)),
@@ -110,6 +113,10 @@ class WhepClient {
       return;
     }
     const DatagramKind kind = classify_datagram(datagram);
+    if (const auto request = parse_binding_request(datagram)) {
+      socket_.queue_datagram(server_, create_binding_response(*request, server_, ice_password));
+      return;
+    }
     if (kind != DatagramKind::srtp) {
       get_value_or_throw(dtls_.handle_datagram(kind == DatagramKind::dtls ? datagram : ByteSpan()));
       if (dtls_.is_connected() && !srtp_) {
