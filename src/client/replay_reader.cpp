@@ -3,6 +3,12 @@
 namespace zephyr {
 namespace {
 
+constexpr Duration read_ahead_duration = 1s;
+/// An edge starts no more than this for one connection.
+constexpr size_t max_read_ahead_bytes = size_t{16} << 20;
+/// Half of an edge's limit of requests, since all readers of a client share the connection.
+constexpr size_t max_read_ahead_channel_count = 32;
+
 std::unexpected<Error> make_missing_error() {
   return make_error("no reachable store has a copy of the segment");
 }
@@ -23,27 +29,54 @@ void ReplayReader::start_replay(TimePoint now) {
 }
 
 void ReplayReader::send_request(const std::string& address, TimePoint now) {
-  channel_.emplace(client_, address, static_cast<ChannelListener&>(*this), now,
-                   ConnectionUse::replay);
   request_timer_.set_expiry(now + config_.request_timeout);
   tried_addresses_.insert(address);
-  proto::native::ClientMessage message;
   if (segments_ && relisting_ != Relisting::requested) {
-    message.mutable_fetch_segment()->set_stream(name_.get_text());
-    message.mutable_fetch_segment()->set_token(config_.token);
-    message.mutable_fetch_segment()->set_allows_partial(config_.allows_partial);
-    to_proto((*segments_)[next_index_].id, message.mutable_fetch_segment()->mutable_key());
-  } else {
-    message.mutable_list_segments()->set_stream(name_.get_text());
-    message.mutable_list_segments()->set_token(config_.token);
-    message.mutable_list_segments()->set_allows_partial(config_.allows_partial);
+    segment_requests_.erase(next_index_);
+    request_segment(next_index_, address, now).set_listener(*this);
+    return;
   }
-  channel_->send_control(message);
+  listing_channel_.emplace(client_, address, static_cast<ChannelListener&>(*this), now,
+                           ConnectionUse::replay);
+  proto::native::ClientMessage message;
+  message.mutable_list_segments()->set_stream(name_.get_text());
+  message.mutable_list_segments()->set_token(config_.token);
+  message.mutable_list_segments()->set_allows_partial(config_.allows_partial);
+  listing_channel_->send_control(message);
+}
+
+SegmentRequest& ReplayReader::request_segment(size_t index, const std::string& address,
+                                              TimePoint now) {
+  const SegmentInfo& info = (*segments_)[index];
+  proto::native::ClientMessage message;
+  message.mutable_fetch_segment()->set_stream(name_.get_text());
+  message.mutable_fetch_segment()->set_token(config_.token);
+  message.mutable_fetch_segment()->set_allows_partial(config_.allows_partial);
+  to_proto(info.id, message.mutable_fetch_segment()->mutable_key());
+  return segment_requests_.try_emplace(index, client_, address, info, message, now).first->second;
+}
+
+void ReplayReader::request_segments_ahead(SegmentRequest& current, TimePoint now) {
+  while (!delivery_times_.empty() && delivery_times_.front() + read_ahead_duration < now) {
+    delivery_times_.pop_front();
+  }
+  const size_t end_index = std::min(next_index_ + 1 + delivery_times_.size(), segments_->size());
+  size_t size_bytes = 0;
+  for (size_t index = next_index_ + 1; index < end_index; ++index) {
+    size_bytes += (*segments_)[index].size_bytes;
+    if (size_bytes > max_read_ahead_bytes ||
+        current.get_connection().get_channel_count() >= max_read_ahead_channel_count) {
+      return;
+    }
+    if (!is_missing_[index] && !segment_requests_.contains(index)) {
+      request_segment(index, current.get_address(), now);
+    }
+  }
 }
 
 void ReplayReader::handle_control(const proto::native::EdgeMessage& message, TimePoint now) {
   if (is_rejection(message) && !partial_list_) {
-    close_request();
+    close_requests();
     listener_.handle_finish(
         make_error("replay of {} was rejected: {}", name_.get_text(), message.closed().detail()));
   } else if (message.has_closed()) {
@@ -115,41 +148,21 @@ void ReplayReader::handle_relisting(const proto::native::SegmentList& list, Time
   }
 }
 
-Result<void> ReplayReader::handle_data(const NativeMessage& message, TimePoint now) {
-  if (message.type != NativeMessageType::segment || !segments_) {
-    return ChannelListener::handle_data(message, now);
-  }
-  const Result<std::optional<uint32_t>> index = assemble_segment(received_, message.body);
-  if (!index) {
-    return std::unexpected(index.error());
-  }
-  if (!index->has_value()) {
-    return {};
-  }
-  const SegmentInfo& info = (*segments_)[next_index_];
-  const Result<SegmentHeader> header = verify_segment(received_);
-  if (!header) {
-    handle_edge_failure(header.error(), now);
-  } else if (header->id != info.id) {
-    handle_edge_failure({fmt::format("received segment {} instead of {}",
-                                     format_segment_id(header->id), format_segment_id(info.id))},
-                        now);
-  } else if (received_.size() < info.size_bytes) {
-    // The store of the listed segment is down, and another one has its incomplete version.
-    handle_edge_failure({fmt::format("received {} of the {} bytes of segment {}", received_.size(),
-                                     info.size_bytes, format_segment_id(info.id))},
-                        now);
-  } else {
-    listener_.handle_segment(info, SharedBytes(std::move(received_)));
-    ++next_index_;
-    start_next_request(now);
-  }
-  return {};
+void ReplayReader::handle_verified_segment(const SharedBytes& bytes, TimePoint now) {
+  deliver_segment(bytes, now);
+  start_next_request(now);
+}
+
+void ReplayReader::deliver_segment(const SharedBytes& bytes, TimePoint now) {
+  delivery_times_.push_back(now);
+  listener_.handle_segment((*segments_)[next_index_++], bytes);
 }
 
 void ReplayReader::check_progress(TimePoint now) {
-  const TimePoint deadline =
-      channel_->get_connection().get_last_transfer_time() + config_.request_timeout;
+  const EdgeConnection& connection = listing_channel_
+                                         ? listing_channel_->get_connection()
+                                         : segment_requests_.at(next_index_).get_connection();
+  const TimePoint deadline = connection.get_last_transfer_time() + config_.request_timeout;
   if (now < deadline) {
     request_timer_.set_expiry(deadline);
   } else {
@@ -172,7 +185,7 @@ bool ReplayReader::has_untried_edge(TimePoint now) const {
 }
 
 void ReplayReader::handle_edge_failure(const Error& error, TimePoint now) {
-  close_request();
+  close_requests();
   if (partial_list_ && !has_untried_edge(now)) {
     start_fetching(*partial_list_, now);
     return;
@@ -198,26 +211,42 @@ void ReplayReader::handle_edge_failure(const Error& error, TimePoint now) {
 }
 
 void ReplayReader::start_next_request(TimePoint now) {
-  close_request();
+  listing_channel_.reset();
   first_failure_time_.reset();
   relisting_ = Relisting::unneeded;
   tried_addresses_.clear();
   selector_.record_success();
-  for (; next_index_ < segments_->size() && is_missing_[next_index_]; ++next_index_) {
-    listener_.handle_segment((*segments_)[next_index_], make_missing_error());
+  while (next_index_ < segments_->size()) {
+    segment_requests_.erase(segment_requests_.begin(), segment_requests_.lower_bound(next_index_));
+    const auto request = segment_requests_.find(next_index_);
+    const bool is_requested = request != segment_requests_.end();
+    if (is_missing_[next_index_]) {
+      listener_.handle_segment((*segments_)[next_index_++], make_missing_error());
+    } else if (is_requested && request->second.get_bytes()) {
+      deliver_segment(*request->second.get_bytes(), now);
+    } else {
+      if (is_requested && request->second.is_pending()) {
+        request->second.set_listener(*this);
+        request_timer_.set_expiry(now + config_.request_timeout);
+        tried_addresses_.insert(request->second.get_address());
+        selector_.return_to_edge(request->second.get_address());
+      } else {
+        selector_.connect_best_edge(now);
+      }
+      request_segments_ahead(segment_requests_.at(next_index_), now);
+      return;
+    }
   }
-  if (next_index_ < segments_->size()) {
-    selector_.connect_best_edge(now);
-  } else {
-    listener_.handle_finish({});
-  }
+  close_requests();
+  listener_.handle_finish({});
 }
 
-void ReplayReader::close_request() {
-  channel_.reset();
+void ReplayReader::close_requests() {
+  listing_channel_.reset();
+  segment_requests_.clear();
+  delivery_times_.clear();
   selector_.cancel_retry();
   request_timer_.cancel_expiry();
-  received_.clear();
 }
 
 }  // namespace zephyr

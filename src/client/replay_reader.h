@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
+#include <map>
 #include <set>
 
 #include "client/edge_selector.h"
-#include "wire/segment_format.h"
+#include "client/segment_request.h"
 
 namespace zephyr {
 
@@ -33,8 +35,10 @@ class ReplayListener {
   virtual void handle_finish(const Result<void>& result) = 0;
 };
 
-/// Lists the recorded segments of a stream and fetches them one after another.
-class ReplayReader final : private ChannelListener {
+/// Lists the recorded segments of a stream and delivers them in order. It requests as many segments
+/// ahead as it has delivered in the last second, which hides the latency of a distant store, while
+/// a slow client holds little of the edge's memory. Only the current segment is retried.
+class ReplayReader final : private SegmentRequest::Listener {
  public:
   ReplayReader(Client& client, StreamName name, EdgeList edges, ReplayListener& listener,
                ReplayConfig config = {});
@@ -47,7 +51,7 @@ class ReplayReader final : private ChannelListener {
   enum class Relisting : uint8_t { unneeded, due, requested, finished };
 
   void handle_control(const proto::native::EdgeMessage& message, TimePoint now) override;
-  Result<void> handle_data(const NativeMessage& message, TimePoint now) override;
+  void handle_verified_segment(const SharedBytes& bytes, TimePoint now) override;
   void handle_edge_failure(const Error& error, TimePoint now) override;
   void handle_edge_unavailable(const std::string& alternate_address, TimePoint now) override;
 
@@ -58,8 +62,11 @@ class ReplayReader final : private ChannelListener {
   void check_progress(TimePoint now);
   [[nodiscard]] bool has_untried_edge(TimePoint now) const;
   void send_request(const std::string& address, TimePoint now);
+  SegmentRequest& request_segment(size_t index, const std::string& address, TimePoint now);
+  void request_segments_ahead(SegmentRequest& current, TimePoint now);
+  void deliver_segment(const SharedBytes& bytes, TimePoint now);
   void start_next_request(TimePoint now);
-  void close_request();
+  void close_requests();
 
   Client& client_;
   StreamName name_;
@@ -67,7 +74,11 @@ class ReplayReader final : private ChannelListener {
   ReplayConfig config_;
   EdgeSelector selector_;
   ClientTimer request_timer_;
-  std::optional<EdgeChannel> channel_;
+  std::optional<EdgeChannel> listing_channel_;
+  /// By the index into `segments_`, from `next_index_` on.
+  std::map<size_t, SegmentRequest> segment_requests_;
+  /// Those within `read_ahead_duration`, since the last failure.
+  std::deque<TimePoint> delivery_times_;
   /// The longest partial listing, while other edges are asked for a complete one.
   std::optional<proto::native::SegmentList> partial_list_;
   /// Empty until listed.
@@ -75,7 +86,6 @@ class ReplayReader final : private ChannelListener {
   /// Parallel to `segments_`.
   std::vector<bool> is_missing_;
   size_t next_index_ = 0;
-  Bytes received_;
   std::optional<TimePoint> first_failure_time_;
   Relisting relisting_ = Relisting::unneeded;
   /// The last failure of a request other than the relisting.

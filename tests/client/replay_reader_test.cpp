@@ -75,6 +75,75 @@ TEST_F(ReplayReaderTest, FetchesCorruptOrWrongSegmentFromAnotherEdge) {
   EXPECT_THAT(events, ElementsAre("0", "1", "finished"));
 }
 
+class ReadAheadTest : public ReplayReaderTest {
+ protected:
+  /// Delivers segment 0, so that segments 1 and 2 are requested.
+  ReadAheadTest() {
+    send_list(5);
+    send_segment("a", 0);
+    last_channel = edges["a"].channel;
+  }
+
+  void send_segment_on_channel(ChannelId channel, uint32_t index, bool is_corrupt = false) {
+    edges["a"].channel = channel;
+    send_segment("a", index, is_corrupt);
+  }
+
+  std::vector<uint32_t> list_requested_indexes(const std::string& address) {
+    std::vector<uint32_t> indexes;
+    for (const proto::native::ClientMessage& request : edges[address].requests) {
+      if (request.has_fetch_segment()) {
+        indexes.push_back(request.fetch_segment().key().index());
+      }
+    }
+    return indexes;
+  }
+
+  [[nodiscard]] ChannelId get_previous_channel() const {
+    return ChannelId(std::to_underlying(last_channel) - 1);
+  }
+
+  ChannelId last_channel{};
+};
+
+TEST_F(ReadAheadTest, DeliversInOrderAndWidensTheWindow) {
+  EXPECT_THAT(list_requested_indexes("a"), ElementsAre(0, 1, 2));
+  send_segment_on_channel(last_channel, 2);
+  EXPECT_THAT(events, ElementsAre("0"));
+  send_segment_on_channel(get_previous_channel(), 1);
+  EXPECT_THAT(events, ElementsAre("0", "1", "2"));
+  EXPECT_THAT(list_requested_indexes("a"), ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST_F(ReadAheadTest, RequestsCorruptSegmentAgainInItsTurn) {
+  send_segment_on_channel(last_channel, 2, /*is_corrupt=*/true);
+  EXPECT_THAT(list_requested_indexes("a"), ElementsAre(0, 1, 2));
+  send_segment_on_channel(get_previous_channel(), 1);
+  EXPECT_THAT(events, ElementsAre("0", "1"));
+  EXPECT_THAT(list_requested_indexes("a"), ElementsAre(0, 1, 2, 2, 3, 4));
+}
+
+TEST_F(ReadAheadTest, RetriesEarlyRequestThatFailsInItsTurnAtAnotherEdge) {
+  send_segment_on_channel(get_previous_channel(), 1);
+  send_segment_on_channel(last_channel, 2, /*is_corrupt=*/true);
+  EXPECT_THAT(list_requested_indexes("b"), ElementsAre(2));
+  send_segment("b", 2);
+  EXPECT_THAT(events, ElementsAre("0", "1", "2"));
+}
+
+TEST_F(ReadAheadTest, RequestsOneSegmentAheadAfterSlowDownload) {
+  edges["a"].channel = get_previous_channel();
+  advance_time(300ms);
+  edges["a"].is_paused = true;
+  for (const uint8_t byte : encode_reply("a", 1)) {
+    send_bytes("a", {byte});
+    advance_time(30ms);
+  }
+  edges["a"].is_paused = false;
+  advance_time();
+  EXPECT_THAT(list_requested_indexes("a"), ElementsAre(0, 1, 2, 3));
+}
+
 TEST_F(ReplayReaderTest, ReportsSegmentThatNoEdgeDelivers) {
   send_list(1);
   advance_time(3s);
