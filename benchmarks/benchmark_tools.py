@@ -12,10 +12,11 @@ BUILD_DIRECTORY = pathlib.Path(__file__).resolve().parents[1] / "build/release"
 
 
 def start_process(
-    stack: contextlib.ExitStack, command: Sequence[object]
+    stack: contextlib.ExitStack, command: Sequence[object], stderr: int | None = None
 ) -> subprocess.Popen[str]:
     """Start `command`, whose output is piped, and kill it when `stack` closes."""
-    process = subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE, text=True)
+    words = [str(word) for word in command]
+    process = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=stderr, text=True)
     stack.enter_context(process)
     stack.callback(process.kill)
     return process

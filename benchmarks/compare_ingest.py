@@ -39,13 +39,15 @@ def measure_cores(
     binary, settings = parse_variant(words)
     settings += ["auth.anonymous_publish=true", "record.enabled=false", "edge.workers=1"]
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
-        command = [binary, "relay", f"--data-dir={directory}", "--set=log.level=error"]
-        relay = start_process(stack, [*command, *(f"--set={setting}" for setting in settings)])
+        command = [binary, "relay", f"--data-dir={directory}"]
+        command += [f"--set={setting}" for setting in settings]
+        relay = start_process(stack, command, stderr=subprocess.DEVNULL)
         time.sleep(START_TIME_S)
         publishers = []
+        ffmpeg = arguments.whip_ffmpeg if protocol == "whip" else "ffmpeg"
         for index in range(count):
             output = OUTPUT_OPTIONS[protocol].format(stream=f"show{index}").split()
-            command = [arguments.ffmpeg, "-nostdin", "-loglevel", "error", "-re", "-i", str(source)]
+            command = [ffmpeg, "-nostdin", "-loglevel", "error", "-re", "-i", str(source)]
             publishers.append(start_process(stack, [*command, "-c", "copy", *output]))
             time.sleep(START_INTERVAL_S)
         time.sleep(START_TIME_S)
@@ -69,7 +71,7 @@ def main() -> None:
     parser.add_argument("--publishers", type=int, nargs="+", default=[1, 100], help="2.9 Mbit/s")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration-s", type=float, default=5)
-    parser.add_argument("--ffmpeg", default=str(BUILD_DIRECTORY.parent / "ffmpeg/bin/ffmpeg"))
+    parser.add_argument("--whip-ffmpeg", default=BUILD_DIRECTORY.parent / "ffmpeg/bin/ffmpeg")
     add_variant_option(parser)
     arguments = enter_private_network(parser)
     variants = {label: words for label, *words in map(str.split, arguments.zephyr or ["zephyr"])}
@@ -77,7 +79,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         for protocol in arguments.protocol or OUTPUT_OPTIONS:
             audio_codec = "libopus" if protocol == "whip" else "copy"
-            source = write_source(pathlib.Path(directory, f"{protocol}.mkv"), audio_codec)
+            source = write_source(pathlib.Path(directory, f"{protocol}.mp4"), audio_codec)
             for count in arguments.publishers:
                 samples: dict[str, list[float]] = {label: [] for label in variants}
                 for _ in range(arguments.repeats):
