@@ -84,6 +84,7 @@ Each entry records a design decision: the problem, the options with their number
 - [A playlist as a function of the catalog](playlist-from-catalog.md)
 - [The order in which a full store deletes recordings](recording-order.md)
 - [Replay after repaired losses, and segments with one copy](repaired-losses.md)
+- [The speed of a replay from another region](replay-throughput.md)
 - [Two copies and an extent index](segment-durability.md)
 - [Writing segments at the disk's rate](segment-log.md)
 - [The spool](spool.md)
