@@ -75,7 +75,7 @@ class Instance:
     rtmp_port: int
     http_port: int
     native_port: int
-    whep_path: str = "/live/STREAM/whep"
+    whep_path = "/live/STREAM/whep"
 
     def write_config(self, name: str, template: str) -> str:
         path = self.directory / name

@@ -14,7 +14,7 @@ does so. The nearest store is a round trip of 90 ms away, behind a link of 2 Gbi
 | `zephyr replay` of 470 MB | **195.6 s** | 1.9 s; 10.1 s | As for MP4 |
 | Deletion of one broadcast | 0.74 s | 0.32 s | A commit, and then the confirmation of the farthest store |
 
-The native replay was the worst by a factor of seven. Its processes were idle: the reader had one request in flight, and each took three round trips. One learns the size
+The native replay was the worst by a factor of seven. The reader had one request in flight, and each took three round trips. One learns the size
 from the first chunk, one fetches the other chunks, and one repairs a loss, which 94% of the segments have among their 560 packets.
 
 ## Options
