@@ -15,6 +15,11 @@ constexpr int max_attempt_count = 6;
 /// Added to two round trips: one for the acknowledgement, one for a hop-by-hop repair.
 constexpr Duration retry_margin = 100ms;
 constexpr Duration retry_scan_interval = 25ms;
+/// The budget of repetitions refills at this interval, and by the second value for each batch that
+/// is acknowledged without one. Its burst covers the batches that a failed hub takes with it.
+constexpr Duration retry_interval = 50ms;
+constexpr Duration acknowledgement_refund = retry_interval / 4;
+constexpr int retry_burst_count = 256;
 
 }  // namespace
 
@@ -40,7 +45,10 @@ void DirectoryOutbox::expedite_batch(NodeId destination) {
 void DirectoryOutbox::handle_batch(NodeId source, const proto::directory::Batch& batch,
                                    TimePoint now) {
   for (const uint64_t batch_id : batch.acknowledged_batch_ids()) {
-    sent_batches_.erase(batch_id);
+    if (const auto sent = sent_batches_.extract(batch_id);
+        sent && sent.mapped().attempt_count == 1) {
+      retry_budget_.limit_debt(retry_budget_.get_debt(now) - acknowledgement_refund, now);
+    }
   }
   if (batch.batch_id() != 0) {
     get_open_batch(source, now).add_acknowledged_batch_ids(batch.batch_id());
@@ -77,13 +85,29 @@ void DirectoryOutbox::send_batch(NodeId destination, OpenBatch& open_batch, Time
 }
 
 void DirectoryOutbox::transmit_batch(SentBatch& batch, TimePoint now) {
+  sender_.send_message(batch.destination, Service::directory, batch.payload,
+                       {.use_two_paths = batch.is_expedited || batch.attempt_count > 0}, now);
+  schedule_retry(batch, now);
+}
+
+void DirectoryOutbox::schedule_retry(SentBatch& batch, TimePoint now) {
   const Duration path_delay = view_.find_path_delay(batch.destination.site).value_or(100ms);
   const Duration acknowledgement_delay = batch.is_expedited ? Duration{} : 4 * path_delay;
   batch.retry_time = now + acknowledgement_delay + retry_margin * (1 << batch.attempt_count);
   retry_time_ = std::min(retry_time_, batch.retry_time);
-  sender_.send_message(batch.destination, Service::directory, batch.payload,
-                       {.use_two_paths = batch.is_expedited || batch.attempt_count > 0}, now);
   ++batch.attempt_count;
+}
+
+bool DirectoryOutbox::try_charge_retry(const SentBatch& batch, TimePoint now) {
+  // Stalled viewers wait for it, and it is due before its acknowledgement can arrive.
+  if (batch.is_expedited && batch.attempt_count <= 2) {
+    return true;
+  }
+  if (retry_budget_.get_debt(now) >= retry_burst_count * retry_interval) {
+    return false;
+  }
+  retry_budget_.consume_tokens(retry_interval, now);
+  return true;
 }
 
 void DirectoryOutbox::advance_time(TimePoint now) {
@@ -105,8 +129,13 @@ void DirectoryOutbox::advance_time(TimePoint now) {
         ++abandoned_count_;
         continue;
       }
-      transmit_batch(batch, now);
-      ++retry_count_;
+      if (try_charge_retry(batch, now)) {
+        transmit_batch(batch, now);
+        ++retry_count_;
+      } else {
+        schedule_retry(batch, now);
+        ++omitted_retry_count_;
+      }
     }
     retry_time_ = std::min(retry_time_, std::max(batch.retry_time, now + retry_scan_interval));
     ++position;
@@ -119,6 +148,8 @@ TimePoint DirectoryOutbox::get_next_wakeup() const {
 
 void DirectoryOutbox::collect_metrics(MetricsSink& sink) const {
   sink.add_counter("directory_batch_retries_total", "Directory batches sent again.", retry_count_);
+  sink.add_counter("directory_omitted_retries_total", "Repetitions of batches beyond the budget.",
+                   omitted_retry_count_);
   sink.add_counter("directory_batches_abandoned_total", "Directory batches never acknowledged.",
                    abandoned_count_);
 }

@@ -4,6 +4,7 @@
 
 #include "base/message_sender.h"
 #include "base/metrics.h"
+#include "base/token_bucket.h"
 #include "topology/network_view.h"
 #include "wire/directory.pb.h"
 
@@ -11,6 +12,8 @@ namespace zephyr {
 
 /// Batches directory entries per destination, and repeats a batch until it is acknowledged.
 /// Entries are idempotent, and periodic watch refreshes repair a batch that is given up.
+///
+/// Repetitions are paid for by acknowledgements, so that a saturated network gets few of them.
 class DirectoryOutbox {
  public:
   DirectoryOutbox(BootId boot_id, const NetworkView& view, MessageSender& sender);
@@ -40,12 +43,15 @@ class DirectoryOutbox {
     Bytes payload;
     bool is_expedited = false;
     TimePoint retry_time;
+    /// Includes the repetitions that were omitted.
     int attempt_count = 0;
   };
 
   proto::directory::Batch& get_open_batch(NodeId destination, TimePoint now);
   void send_batch(NodeId destination, OpenBatch& open_batch, TimePoint now);
   void transmit_batch(SentBatch& batch, TimePoint now);
+  void schedule_retry(SentBatch& batch, TimePoint now);
+  bool try_charge_retry(const SentBatch& batch, TimePoint now);
 
   BootId boot_id_;
   const NetworkView& view_;
@@ -55,7 +61,9 @@ class DirectoryOutbox {
   uint64_t next_batch_id_;
   TimePoint flush_time_ = never;
   TimePoint retry_time_ = never;
+  TokenBucket retry_budget_;
   uint64_t retry_count_ = 0;
+  uint64_t omitted_retry_count_ = 0;
   uint64_t abandoned_count_ = 0;
 };
 

@@ -15,6 +15,11 @@ constexpr Duration flood_batch_delay = 10ms;
 /// An advertisement of 128 nodes and 254 links takes under 16 KB, so this many fit one message.
 constexpr int max_advertisements_per_message = 16;
 
+/// Each channel that returns causes a digest, and under overload most advertisements in the answer
+/// are already on their way. Beyond this rate and burst, answers have only those of the two sites.
+constexpr Duration answered_advertisement_interval = 20ms;
+constexpr int answered_advertisement_burst_count = 512;
+
 /// The version of the boot of `status` in `advertisement`, if that lists the boot.
 std::optional<ProtocolVersion> find_protocol_version(const Advertisement& advertisement,
                                                      NodeIndex index, const NodeStatus& status) {
@@ -213,6 +218,7 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
     const bool is_immediate = source == local_node_ || is_urgent_change(stored, advertisement);
     flood_time_ = std::min(flood_time_, is_immediate ? now : now + flood_batch_delay);
   }
+  ++installed_count_;
   return store_advertisement(std::move(advertisement));
 }
 
@@ -303,12 +309,16 @@ void LinkStateDatabase::answer_digest(NodeId source, const proto::link_state::Di
     peer_stamps[site] = from_proto(encoded);
     is_peer_ahead |= stored == nullptr || stored->stamp < peer_stamps[site];
   }
+  const bool has_budget = answer_budget_.get_debt(now) <
+                          answered_advertisement_burst_count * answered_advertisement_interval;
   proto::link_state::Update update;
   for (const auto& [site, advertisement] : advertisements_) {
     const Advertisement* flooded = find_flooded_advertisement(site);
     // The stored stamp is compared, so that two provisional advertisements cause no exchange.
-    if (flooded != nullptr && peer_stamps[site] < advertisement.stamp) {
+    if (flooded != nullptr && peer_stamps[site] < advertisement.stamp &&
+        (has_budget || site == local_node_.site || site == source.site)) {
       to_proto(*flooded, update.add_advertisements());
+      answer_budget_.consume_tokens(has_budget ? answered_advertisement_interval : 0ms, now);
     }
     if (update.advertisements_size() == max_advertisements_per_message) {
       send_update(source, update, now);

@@ -6,6 +6,7 @@
 #include "base/message_sender.h"
 #include "base/metrics.h"
 #include "base/site_set.h"
+#include "base/token_bucket.h"
 #include "routing/advertisement.h"
 #include "routing/router_config.h"
 
@@ -55,6 +56,8 @@ class LinkStateDatabase {
   [[nodiscard]] const Advertisement* find_flooded_advertisement(SiteId site) const;
   /// The advertisement of the site of `node` names it as live, or there is none yet.
   [[nodiscard]] bool is_listed(NodeId node) const;
+  /// The advertisements that have been newer than the stored one of their site.
+  [[nodiscard]] uint64_t get_installed_count() const { return installed_count_; }
   /// The sum over all advertisements. Changes in place.
   [[nodiscard]] const PriorityHistogram& get_priority_histogram() const {
     return priority_histogram_;
@@ -96,6 +99,8 @@ class LinkStateDatabase {
   TimePoint flood_time_ = never;
   TimePoint digest_time_;
   NodeId last_digest_peer_;
+  TokenBucket answer_budget_;
+  uint64_t installed_count_ = 0;
   uint64_t originated_count_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t invalid_message_count_ = 0;

@@ -6,7 +6,8 @@
 
 namespace zephyr {
 
-/// Limits the rate at which a node floods its site's advertisement, by the kind of change.
+/// Limits the rate at which a site floods its advertisement, by the kind of change. Every node
+/// keeps the budgets, so that a change of the advertiser renews none.
 class OriginationSchedule {
  public:
   /// Bounds the rate of urgent advertisements, also when two nodes both claim to advertise the
@@ -21,7 +22,11 @@ class OriginationSchedule {
   /// When `next` may replace the site's advertisement `previous`, which is null before the first.
   [[nodiscard]] TimePoint get_origination_time(const Advertisement* previous,
                                                const Advertisement& next) const;
-  void record_origination(const Advertisement* previous, const Advertisement& next, TimePoint now);
+  void record_origination(TimePoint now) { last_origination_ = now; }
+  /// `flooded` is the site's newest advertisement, by any node. A repeated one has no effect.
+  void record_advertisement(const Advertisement& flooded, TimePoint now);
+  /// `total_count` advertisements of all sites have been stored so far.
+  void record_network_count(uint64_t total_count, TimePoint now);
 
  private:
   [[nodiscard]] Duration get_load_interval() const {
@@ -30,15 +35,25 @@ class OriginationSchedule {
   [[nodiscard]] Duration get_cost_interval() const {
     return site_count_ * config_.cost_interval_per_site;
   }
+  [[nodiscard]] Duration get_liveness_interval() const {
+    return site_count_ * config_.liveness_interval_per_site;
+  }
 
   const RouterConfig& config_;
   int site_count_ = 1;
-  std::optional<TimePoint> last_origination_;
+  /// By this node.
+  TimePoint last_origination_ = TimePoint::min();
+  std::optional<Advertisement> last_advertisement_;
+  uint64_t network_count_ = 0;
+  /// Its debt grows while the whole network floods too fast, and raises the cost in `load_budget_`.
+  TokenBucket network_budget_;
   TokenBucket load_budget_;
   /// For the costs and states of links. Queues change those, and flooding them adds to the queues.
   TokenBucket cost_budget_;
   /// For the status of live nodes, which overload changes repeatedly.
   TokenBucket status_budget_;
+  /// For the live nodes and the advertiser, which change while a site's own network is saturated.
+  TokenBucket liveness_budget_;
 };
 
 }  // namespace zephyr

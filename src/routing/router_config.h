@@ -27,9 +27,10 @@ struct RouterConfig {
   Duration advertisement_interval = 100ms;
   /// Every advertisement crosses every link, so a site's sustained intervals are these times the
   /// number of sites: for significant changes of loads, for those of the costs and states of links
-  /// or of the status of nodes, and for all others.
+  /// or of the status of nodes, for those of the live nodes or the advertiser, and for all others.
   Duration load_interval_per_site = 6ms;
   Duration cost_interval_per_site = 30ms;
+  Duration liveness_interval_per_site = 10ms;
   Duration routine_interval_per_site = 100ms;
   Duration advertisement_refresh_interval = 30s;
   /// A node computes its routes at a sustained interval of this times the number of nodes, and of

@@ -121,6 +121,10 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     return DatabaseChange::none;
   }
   update_time_ = get_next_multiple(now, update_interval);
+  schedule_.record_network_count(database_.get_installed_count(), now);
+  if (const Advertisement* flooded = database_.find_flooded_advertisement(local_node_.site)) {
+    schedule_.record_advertisement(*flooded, now);
+  }
   if (now - std::exchange(last_update_, now) > pause_threshold) {
     grace_end_ = now + grace_period;
     is_joined_ = false;
@@ -183,8 +187,10 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     update_time_ = std::min(update_time_, due_time);
     return DatabaseChange::none;
   }
-  schedule_.record_origination(previous, next, now);
-  return database_.originate_advertisement(std::move(next), now);
+  const DatabaseChange change = database_.originate_advertisement(std::move(next), now);
+  schedule_.record_origination(now);
+  schedule_.record_advertisement(*database_.find_advertisement(local_node_.site), now);
+  return change;
 }
 
 std::optional<NodeIndex> SiteAdvertiser::find_advertiser() const {

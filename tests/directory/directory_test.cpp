@@ -4,6 +4,7 @@
 
 #include "directory/directory_cluster.h"
 #include "known_issue.h"
+#include "metric_sum.h"
 
 namespace zephyr {
 namespace {
@@ -254,6 +255,25 @@ TEST(DirectoryCelebrityTest, BoundsTheHomeLoadOfAStarOf90Sites) {
   EXPECT_LE(cluster.get_owner(0).directory.get_home_load().get_peaks().begin()->second, 32);
   EXPECT_THAT(cluster.get_node(0).keyframe_request_count,
               testing::AllOf(testing::Ge(4), testing::Le(8)));
+}
+
+TEST(DirectoryRetryTest, RepeatsFewBatchesWhileNoneIsAcknowledged) {
+  DirectoryCluster cluster(2, 1, {{0, 1, 10ms}});
+  Directory& directory = cluster.get_node(1).directory;
+  cluster.set_message_faults(1, 0ms);
+  std::vector<StreamName> names;
+  for (int index = 0; index < 2000; ++index) {
+    names.push_back(*StreamName::parse(fmt::format("home.{}", index)));
+    directory.set_viewer_count(names.back(), 1, TimePoint(100s) + index * 5ms);
+    cluster.run_for(5ms);
+  }
+  EXPECT_LE(sum_metric(directory, "directory_batch_retries_total"), 500);
+
+  cluster.set_message_faults(0, 0ms);
+  cluster.run_for(6500ms);
+  EXPECT_TRUE(std::ranges::all_of(names, [&](const StreamName& name) {
+    return cluster.get_node(0).directory.find_entry(name, WatchLevel::root) != nullptr;
+  }));
 }
 
 TEST(DirectoryScanTest, ChecksEveryParentAlthoughTheNetworkChangesBeforeEachStep) {
