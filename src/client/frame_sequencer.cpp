@@ -84,7 +84,9 @@ void FrameSequencer::add_decode_only_frame(const Frame& frame, TimePoint now) {
   } else {
     decoder_.add_frame(frame);
   }
-  listener_.handle_decode_only_frame(frame, now);
+  if (!frame.media.is_placeholder()) {
+    listener_.handle_decode_only_frame(frame, now);
+  }
 }
 
 void FrameSequencer::add_catch_up_frame(const Frame& frame, TimePoint now) {

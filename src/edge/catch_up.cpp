@@ -36,12 +36,9 @@ Duration compute_queue_limit(const StreamRate& rate, TimePoint now) {
              : CatchUp::max_queue_delay;
 }
 
-size_t count_payload_bytes(std::span<const FramePtr> frames) {
-  size_t byte_count = 0;
-  for (const FramePtr& frame : frames) {
-    byte_count += frame->media.payload.size();
-  }
-  return byte_count;
+FramePtr create_placeholder(Frame frame) {
+  frame.media.payload = {};
+  return std::make_shared<const Frame>(std::move(frame));
 }
 
 }  // namespace
@@ -157,11 +154,25 @@ CatchUp::Status CatchUp::write_frames(std::span<const FramePtr> frames, Duration
     if (output.batch.get_byte_count() >= output.max_byte_count) {
       return Status::blocked;
     }
-    output.budget.add_bytes(frame->media.payload.size());
-    output.encoder.write_decode_only_frame({frame}, output.batch);
+    const StreamFrame entry{is_omitted(frame->media) ? create_placeholder(*frame) : frame};
+    output.budget.add_bytes(entry.frame->media.payload.size());
+    output.encoder.write_decode_only_frame(entry, output.batch);
     decoder.add_frame(*frame);
   }
   return Status::complete;
+}
+
+bool CatchUp::is_omitted(const MediaFrame& frame) const {
+  return omits_disposable_frames_ && frame.is_disposable && frame.track == Track::video &&
+         !frame.is_keyframe && !frame.configuration;
+}
+
+size_t CatchUp::count_payload_bytes(std::span<const FramePtr> frames) const {
+  size_t byte_count = 0;
+  for (const FramePtr& frame : frames) {
+    byte_count += is_omitted(frame->media) ? 0 : frame->media.payload.size();
+  }
+  return byte_count;
 }
 
 }  // namespace zephyr

@@ -46,6 +46,10 @@ class CatchUp {
   /// A paced fast start continues after this time, also if the backbone delays the next frame.
   static constexpr Duration pacing_interval = 20ms;
 
+  /// With `omits_disposable_frames`, a placeholder replaces each picture that nothing references.
+  explicit CatchUp(bool omits_disposable_frames)
+      : omits_disposable_frames_(omits_disposable_frames) {}
+
   /// A fast start: writes up to a picture that can arrive in time, and sets `start_index`
   /// to its entry. It is `unavailable` once a keyframe from after `join_time` has arrived. `stream`
   /// may be another rendition than in the last call.
@@ -67,6 +71,10 @@ class CatchUp {
   [[nodiscard]] std::optional<std::span<const FramePtr>> find_missing_frames(
       std::span<const FramePtr> group) const;
   Status write_frames(std::span<const FramePtr> frames, Duration queue_limit, const Output& output);
+  [[nodiscard]] bool is_omitted(const MediaFrame& frame) const;
+  [[nodiscard]] size_t count_payload_bytes(std::span<const FramePtr> frames) const;
+
+  bool omits_disposable_frames_;
 };
 
 }  // namespace zephyr

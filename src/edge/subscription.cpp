@@ -22,7 +22,8 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
       prefers_low_delay_(options.prefers_low_delay),
       accepts_decode_only_frames_(options.accepts_decode_only_frames || options.uses_catch_up),
       uses_catch_up_(options.uses_catch_up),
-      is_adaptive_(options.is_adaptive) {
+      is_adaptive_(options.is_adaptive),
+      catch_up_(options.uses_catch_up) {
   if (options.resume_rendition > 0) {
     stream_ = &stream.open_rendition(options.resume_rendition);
     switcher_ = std::make_unique<RenditionSwitcher>(*this);

@@ -31,6 +31,27 @@ import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
   onError: (detail) => events.push(detail.split(": ")[1]),
 }));
 """
+# Feeds the messages to a player, and returns the names of the metadata items that it reports.
+RUN_PLAYER_SCRIPT = """
+const [messages, done] = arguments;
+const names = [];
+Date.now = performance.now = () => 1000;
+window.WebSocket = class {
+  constructor() {
+    queueMicrotask(() => {
+      this.onopen();
+      messages.forEach((bytes) => this.onmessage?.({ data: new Uint8Array(bytes).buffer }));
+      setTimeout(() => done(names), 1000);
+    });
+  }
+  send() {}
+  close() {}
+};
+import("/web/zephyr.js").then(({ WebSocketPlayer }) => new WebSocketPlayer(
+  document.createElement("canvas"),
+  { edgeUrls: [location.origin], stream: "show", onMetadata: ({ name }) => names.push(name) },
+));
+"""
 # The first edge closes the connection after `waitMs` on the replaced clock, the next
 # `silentCount` edges never answer, and the last one sends the messages.
 RUN_FAILOVER_SCRIPT = """
@@ -140,6 +161,17 @@ def encode_catch_up_frame(generation, sequence):
     return encode_frame(generation, sequence, 900, sequence == 0, CATCH_UP_FRAME_MESSAGE)
 
 
+def encode_metadata_frame(sequence, age_ms, message_type):
+    """Return an H.264 frame with the item `itemSEQUENCE`; frame 0 is a keyframe."""
+    line = f"zephyr.metadata17 {sequence + 1} 0 item{sequence} ".encode()
+    unit = bytes([6, 5, len(line)]) + line + b"\x80"
+    # The flags, the times and, in a keyframe, the codec and the empty record of each track.
+    header = bytes([6, 0, 0, 2, 0, 0, 0] if sequence == 0 else [0, 0, 0])
+    position = encode_varint(1) + bytes(17) + encode_varint(sequence)
+    body = position + encode_time(EDGE_TIME_MS - age_ms) + header
+    return encode_message(message_type, body + struct.pack(">I", len(unit)) + unit)
+
+
 def assert_viewer_events(browser, steps, uses_catch_up=False):
     """Each of `steps` is a message and the events that it must cause."""
     messages = [message for message, _ in steps]
@@ -203,6 +235,21 @@ def test_catch_up_restores_the_picture_only_after_every_missing_frame(start_rela
         (encode_frame(2, 1), ["frame 2/1"]),
     ]
     assert_viewer_events(browser, steps, uses_catch_up=True)
+
+
+def test_player_reports_the_metadata_in_the_frames_of_a_catch_up(start_relay, browser):
+    browser.get(start_relay().get_http_url())
+    messages = [
+        encode_pong(),
+        encode_metadata_frame(0, 100, FRAME_MESSAGE),
+        encode_metadata_frame(1, 505, FRAME_MESSAGE),
+        encode_metadata_frame(3, 100, FRAME_MESSAGE),
+        encode_metadata_frame(2, 900, CATCH_UP_FRAME_MESSAGE),
+        encode_metadata_frame(3, 900, CATCH_UP_FRAME_MESSAGE),
+        encode_metadata_frame(4, 100, FRAME_MESSAGE),
+    ]
+    names = browser.execute_async_script(RUN_PLAYER_SCRIPT, messages)
+    assert names == [f"item{sequence}" for sequence in range(5)]
 
 
 def run_failover(browser, wait_ms, silent_count):

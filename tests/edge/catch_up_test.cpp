@@ -120,6 +120,20 @@ TEST(CatchUpDownlinkTest, PictureResumesSoonAfterAStallOfThePath) {
   }
 }
 
+TEST(CatchUpDownlinkTest, FastStartOmitsDisposablePictures) {
+  const auto measure_join = [](bool uses_catch_up) {
+    SimulatedBroadcast broadcast;
+    broadcast.has_disposable_frames = true;
+    broadcast.run_for(3s);
+    const TimePoint join_time = broadcast.worker.now;
+    const ShapedViewer& viewer =
+        broadcast.add_viewer(12, {.uses_fast_start = true, .uses_catch_up = uses_catch_up});
+    broadcast.run_for(1s);
+    return viewer.arrivals.at(0).entry.frame->ingest_time + viewer.arrivals.at(0).age - join_time;
+  };
+  EXPECT_LT(measure_join(true), measure_join(false) * 3 / 4);
+}
+
 TEST(CatchUpDownlinkTest, DownlinkBelowTheBitrateKeepsItsAudio) {
   for (const double rate_mbps : {1.0, 2.0, 2.7}) {
     SCOPED_TRACE(rate_mbps);

@@ -38,6 +38,8 @@ export class WebSocketPlayer {
   private readonly viewer: Viewer;
   private configuration?: CodecConfiguration;
   private animationRequest = 0;
+  /** Of the latest live frame. */
+  private lastDueTimeMs?: number;
   private readonly metadataReader = new MetadataReader();
   private readonly onMetadata: PlayerOptions["onMetadata"];
   private readonly queuedMetadata: MetadataItem[] = [];
@@ -99,6 +101,7 @@ export class WebSocketPlayer {
     const timeMs = this.clock.mapFrame(frame);
     this.delayLimiter.addFrame(frame, timeMs, performance.now());
     const dueTimeMs = timeMs + this.delayLimiter.limitDelay(this.playoutDelayMs);
+    this.lastDueTimeMs = dueTimeMs;
     this.queueMetadata(frame, dueTimeMs);
     if (track && frame.track === "audio") {
       this.audio.queueFrame(frame, track, dueTimeMs);
@@ -124,7 +127,12 @@ export class WebSocketPlayer {
   }
 
   private queueDecodeOnlyFrame(frame: Frame): void {
-    this.metadataReader.readFrame(frame);
+    if (this.lastDueTimeMs === undefined) {
+      // The items precede the viewer's first frame.
+      this.metadataReader.readFrame(frame);
+    } else {
+      this.queueMetadata(frame, this.lastDueTimeMs);
+    }
     this.configuration = frame.configuration ?? this.configuration;
     if (this.configuration && frame.track === "video") {
       this.video.queueFrame(frame, this.configuration.video, NEVER_PRESENTED);
