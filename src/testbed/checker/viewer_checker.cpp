@@ -312,6 +312,7 @@ class ViewerChecker {
         decoder.has_picture = true;
         decoder.has_unrepaired_loss |=
             outcomes_[session_index][sequence - 1].status == FrameOutcome::Status::reported;
+        decoder.is_decodable = !decoder.has_unrepaired_loss;
       }
       decoder.add_frame(frames[sequence], is_on_time, is_expected);
       const bool is_video = frames[sequence].get_track() == Track::video;

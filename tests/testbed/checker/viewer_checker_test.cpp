@@ -38,6 +38,13 @@ TEST_F(ViewerCheckerTest, JoinsAtDeltaFrameOnlyAfterCompleteFastStart) {
   EXPECT_EQ(measure_join({1, 2}), 1s + normal_latency);
 }
 
+TEST_F(ViewerCheckerTest, FastStartCanEndAtDisposablePicture) {
+  history.sessions[0].frames[1].is_disposable = true;
+  get_log().record_decode_only_frame(history.sessions[0].epoch, {0}, 100ms, true);
+  deliver_frames(1);
+  EXPECT_EQ(run_checker().frames.decodable, frame_count - 1);
+}
+
 TEST_F(ViewerCheckerTest, AcceptsDecodeOnlyFramesOnlyBeforeFirstFrameOfTheirSession) {
   add_session(dxb, SessionCause::network_switch, 4800ms, 5s);
   const Epoch epoch = history.sessions[1].epoch;
