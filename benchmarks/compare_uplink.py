@@ -126,6 +126,7 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, default=56)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--is-isolated", action="store_true", help=argparse.SUPPRESS)
+    parser.set_defaults(route=None)
     arguments = parser.parse_args()
     enter_network_namespace(arguments.is_isolated)
     load_clip(uses_opus=False)
