@@ -105,6 +105,15 @@ void WriteTarget::schedule_flush(TimePoint time) {
   scheduler_.add_target(*this);
 }
 
+bool WriteTarget::try_flush_by(TimePoint time, TimePoint now) {
+  // A flush may be early by the batch interval, so a shorter timer would fire repeatedly.
+  if (const Duration interval = scheduler_.get_session_interval();
+      interval >= min_session_interval && time >= now + interval && subscription_count > 0) {
+    schedule_flush(time);
+  }
+  return is_linked() && flush_time_ <= time;
+}
+
 WriteScheduler::WriteScheduler(const EdgeConfig& config)
     : is_adaptive_(!config.write_delay),
       max_delay_(config.max_write_delay),

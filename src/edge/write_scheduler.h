@@ -89,6 +89,9 @@ class WriteTarget : public boost::intrusive::list_base_hook<
 
   /// Schedules `flush_output` for `time`, unless it is already scheduled earlier.
   void schedule_flush(TimePoint time);
+  /// For a session's timer, which its next write usually precedes. Returns true if `flush_output`
+  /// runs by `time`, and schedules that if it shortens no interval.
+  bool try_flush_by(TimePoint time, TimePoint now);
 
  private:
   friend class WriteScheduler;

@@ -281,9 +281,12 @@ void QuicEndpoint::remove_session(QuicSession& session) {
 }
 
 void QuicEndpoint::move_timer(QuicSession& session, TimePoint& time, TimePoint new_time) {
+  if (new_time == time) {
+    return;
+  }
   if (new_time == never) {
     timers_.cancel_timer(std::exchange(time, never), &session);
-  } else if (new_time != time) {
+  } else {
     timers_.move_timer(time, new_time, &session);
     arm_timer();
   }

@@ -328,7 +328,9 @@ void QuicSession::send_output(TimePoint now) {
     close_target(failure->message);
     return;
   }
-  endpoint_.move_timer(*this, timer_time_, std::max(wakeup_time, now + 1us));
+  // A flush calls this function again.
+  endpoint_.move_timer(*this, timer_time_,
+                       try_flush_by(wakeup_time, now) ? never : std::max(wakeup_time, now + 1us));
 }
 
 TimePoint QuicSession::send_media_packets(TimePoint now) {
