@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/frame.h"
+#include "base/prefetch.h"
 
 namespace zephyr {
 
@@ -23,6 +24,10 @@ class GroupOfPictures {
   void append_frame(const FramePtr& frame) {
     const bool is_successor = is_next_frame(frames_, *frame);
     if (frame->media.is_keyframe) {
+      // Each release is an atomic operation, so their cache misses would not overlap.
+      for (const FramePtr& old_frame : frames_) {
+        prefetch_shared_object(*old_frame);
+      }
       frames_.clear();
       payload_bytes_ = 0;
     }

@@ -9,8 +9,10 @@ namespace {
 constexpr Duration inline_sample_interval = 50ms;
 /// Inline operation starts above the first rate and ends below the second. With fewer messages an
 /// iteration has too little to batch to justify its delay.
-constexpr double high_messages_per_second = 1500;
-constexpr double low_messages_per_second = 750;
+constexpr double high_messages_per_second = 800;
+constexpr double low_messages_per_second = 400;
+/// Frames arrive in bursts, and one low sample would restart `switch_delay`.
+constexpr double message_rate_weight = 0.25;
 /// Of all threads together. The same work takes less time inline, which provides the hysteresis.
 constexpr double max_inline_utilization = 0.85;
 /// Does not apply to an excess of `max_inline_utilization`.
@@ -41,8 +43,10 @@ void InlineController::record_usage(const Usage& usage, TimePoint now) {
   }
   // Without a free core, more threads would only add to the waits.
   utilization -= now < contention_end_ ? wait_ratio : 0;
-  const double messages_per_second =
-      static_cast<double>(usage.message_count - previous.message_count) / elapsed_s;
+  messages_per_second_.add_sample(
+      static_cast<double>(usage.message_count - previous.message_count) / elapsed_s,
+      message_rate_weight);
+  const double messages_per_second = messages_per_second_.get_mean();
 
   const bool needs_threads = usage.has_shard_threads || utilization > max_inline_utilization;
   const bool should_inline =
@@ -52,6 +56,8 @@ void InlineController::record_usage(const Usage& usage, TimePoint now) {
       needs_threads) {
     is_inline_ = should_inline;
   }
+  uses_fixed_interval_ =
+      is_inline_ || (!usage.has_shard_threads && messages_per_second > high_messages_per_second);
 }
 
 }  // namespace zephyr

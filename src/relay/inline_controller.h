@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/ewma.h"
 #include "base/hold_timer.h"
 
 namespace zephyr {
@@ -31,9 +32,13 @@ class InlineController {
   void record_usage(const Usage& usage, TimePoint now);
 
   [[nodiscard]] bool is_inline() const { return is_inline_; }
+  /// The control thread runs at the inline interval, also while the workers need their threads.
+  [[nodiscard]] bool uses_fixed_interval() const { return uses_fixed_interval_; }
 
  private:
   bool is_inline_ = false;
+  bool uses_fixed_interval_ = false;
+  Ewma messages_per_second_;
   TimePoint sample_time_;
   Usage sample_usage_;
   HoldTimer switch_timer_;

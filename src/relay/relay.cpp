@@ -195,11 +195,13 @@ void Relay::run_iteration() {
     advance_control(now);
   });
   const bool is_edge_done = edge_.write_inline_output();
-  if (inline_controller_.is_inline()) {
-    // The workers get their threads back before the shards get any.
+  // The workers get their threads back before the shards get any.
+  if (!inline_controller_.is_inline()) {
+    shards_.supervise_threads(clock_.get_time());
+  }
+  if (inline_controller_.uses_fixed_interval()) {
     loop.wait_for_tick(is_edge_done ? config_.inline_interval : Duration::zero());
   } else {
-    shards_.supervise_threads(clock_.get_time());
     loop.wait_for_work(std::min(core_.get_next_wakeup(), next_status_time_));
   }
 }

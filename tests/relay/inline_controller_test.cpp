@@ -8,7 +8,7 @@ namespace {
 class InlineControllerTest : public testing::Test {
  protected:
   struct Load {
-    uint64_t messages_per_second = 5000;
+    uint64_t messages_per_second = 2000;
     double control_utilization = 0.2;
     double worker_utilization = 0.2;
     double control_wait_ratio = 0;
@@ -38,15 +38,29 @@ class InlineControllerTest : public testing::Test {
 };
 
 TEST_F(InlineControllerTest, FollowsMessageRateWithHysteresis) {
-  EXPECT_FALSE(apply_load({.messages_per_second = 1000}, 2s));
+  EXPECT_FALSE(apply_load({.messages_per_second = 600}, 2s));
   EXPECT_FALSE(apply_load({}, 300ms));
   EXPECT_TRUE(apply_load({}, 400ms));
-  EXPECT_TRUE(apply_load({.messages_per_second = 1000}, 2s));
-  EXPECT_FALSE(apply_load({.messages_per_second = 500}, 1s));
+  EXPECT_TRUE(apply_load({.messages_per_second = 600}, 2s));
+  EXPECT_FALSE(apply_load({.messages_per_second = 200}, 1s));
 }
 
 TEST_F(InlineControllerTest, KeepsThreadsThatWouldNotFitOneCore) {
   EXPECT_FALSE(apply_load({.control_utilization = 0.4, .worker_utilization = 0.5}, 2s));
+  EXPECT_TRUE(controller_.uses_fixed_interval());
+}
+
+TEST_F(InlineControllerTest, RunsInlineAlthoughSingleSamplesHaveFewMessages) {
+  for (int count = 0; count < 20; ++count) {
+    apply_load({.messages_per_second = 1400}, 50ms);
+    apply_load({.messages_per_second = 600}, 50ms);
+  }
+  EXPECT_TRUE(controller_.is_inline());
+}
+
+TEST_F(InlineControllerTest, LightLoadWaitsForNoInterval) {
+  apply_load({.messages_per_second = 600}, 2s);
+  EXPECT_FALSE(controller_.uses_fixed_interval());
 }
 
 TEST_F(InlineControllerTest, CountsInlineWorkersOnceAndResumesThreadsAfterOneBusySample) {
@@ -78,6 +92,7 @@ TEST_F(InlineControllerTest, StaysInlineWhileEveryThreadWaitsAndRepeatsTheMeasur
 
 TEST_F(InlineControllerTest, KeepsThreadsWhileShardsHaveThreads) {
   EXPECT_FALSE(apply_load({.has_shard_threads = true}, 2s));
+  EXPECT_FALSE(controller_.uses_fixed_interval());
 }
 
 }  // namespace
