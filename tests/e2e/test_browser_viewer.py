@@ -268,6 +268,13 @@ def test_viewer_passes_silent_edges_without_waiting_for_their_timeouts(start_rel
     assert run_failover(browser, wait_ms=300, silent_count=5) == ["error", "frame 5000"]
 
 
+def test_viewer_starts_at_the_next_edge_while_its_first_one_hangs(start_relay, browser):
+    browser.get(start_relay().get_http_url())
+    script = RUN_FAILOVER_SCRIPT.replace('["first", ...silentNames', "[...silentNames")
+    messages = [encode_pong(), encode_frame(1, 5000, is_keyframe=True)]
+    assert browser.execute_async_script(script, messages, 0, 1) == ["frame 5000"]
+
+
 def test_viewer_connects_to_next_edge_before_it_leaves_a_silent_one(
     dedicated_cores, start_relay, browser
 ):

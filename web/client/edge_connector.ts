@@ -5,6 +5,8 @@ import { TransportSelector } from "./transport_selector";
 
 /** After a lost connection, other edges are tried too if the next one is silent for this long. */
 const PROBE_DELAY_MS = 80;
+/** The same for any other connection. It exceeds the handshakes on a mobile link. */
+const HANDSHAKE_PROBE_DELAY_MS = 500;
 /** An edge whose connection was lost sooner is not preferred, since it may fail each one. */
 const MIN_STABLE_DURATION_MS = 1000;
 const DISCOVERY_RETRY_DELAY_MS = 1000;
@@ -48,7 +50,7 @@ export class EdgeConnector {
       edgeUrls.map((url) => url.replace(/\/$/, "")),
       stream,
     );
-    this.connectNextEdge(false);
+    this.connectNextEdge(HANDSHAKE_PROBE_DELAY_MS);
   }
 
   /** No call of the listener follows. */
@@ -72,27 +74,25 @@ export class EdgeConnector {
     this.standby = this.standby?.selector === connection ? undefined : this.standby;
   }
 
-  private connectNextEdge(probesOtherEdges: boolean): void {
+  private connectNextEdge(probeDelayMs: number): void {
     const { edgeUrl, delayMs } = this.edges.selectEdge(performance.now());
     this.timer = setTimeout(() => {
-      this.openConnections([this.lostEdgeUrl ?? edgeUrl, edgeUrl], probesOtherEdges);
+      this.openConnections([this.lostEdgeUrl ?? edgeUrl, edgeUrl], probeDelayMs);
     }, delayMs);
   }
 
-  /** Opens the previous and the next edge, which may be the same. */
-  private openConnections(urls: [string, string], probesOtherEdges: boolean): void {
+  /** Opens the previous and the next edge, which may be equal, and others after `probeDelayMs`. */
+  private openConnections(urls: [string, string], probeDelayMs: number): void {
     for (const url of new Set(urls)) {
       this.openConnection(url);
     }
-    if (probesOtherEdges) {
-      this.timer = setTimeout(() => {
-        for (const url of this.edges.selectProbeUrls(urls[1], performance.now())) {
-          if (url !== urls[0]) {
-            this.openConnection(url);
-          }
+    this.timer = setTimeout(() => {
+      for (const url of this.edges.selectProbeUrls(urls[1], performance.now())) {
+        if (url !== urls[0]) {
+          this.openConnection(url);
         }
-      }, PROBE_DELAY_MS);
-    }
+      }
+    }, probeDelayMs);
   }
 
   private openConnection(edgeUrl: string): void {
@@ -143,7 +143,7 @@ export class EdgeConnector {
       const { edgeUrl } = selector;
       const [nextUrl = edgeUrl] = this.edges.selectOtherUrls(edgeUrl, performance.now());
       clearTimeout(this.timer);
-      this.openConnections([edgeUrl, nextUrl], true);
+      this.openConnections([edgeUrl, nextUrl], PROBE_DELAY_MS);
     }
     this.activateStandbyIfDue();
   }
@@ -210,7 +210,7 @@ export class EdgeConnector {
     this.edges.recordFailure(connection.edgeUrl, nowMs);
     if (this.connections.size === 0) {
       clearTimeout(this.timer);
-      this.connectNextEdge(isConnectionLost);
+      this.connectNextEdge(isConnectionLost ? PROBE_DELAY_MS : HANDSHAKE_PROBE_DELAY_MS);
     }
     if (!this.active) {
       this.listener.handleError(`edge ${connection.edgeUrl}: ${detail}`);
