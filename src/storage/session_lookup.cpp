@@ -13,7 +13,7 @@ struct SessionRound {
   std::vector<uint64_t> votes;
 
   void handle_reply(const Reply& reply, TimePoint now) {
-    if (reply.is_ok() && reply.response.is_recovered()) {
+    if (reply.is_ok() && (reply.response.is_recovered() || reply.response.is_rebuilding())) {
       const uint64_t generation = reply.response.live_generation();
       votes.insert(std::ranges::upper_bound(votes, generation), generation);
     }
