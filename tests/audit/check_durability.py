@@ -43,7 +43,7 @@ def check_listing(history: History, listing: Event) -> Iterator[Violation]:
         yield Violation(PROMISE, "failed_listing", listing["time"], str(listing["errors"]))
         return
     listed_keys = set(map(get_key, listing["keys"]))
-    for key, time in history.confirmation_times.items():
+    for key, time in history.list_retained_segments(listing["time"]).items():
         if time < listing["start_time"] and key not in listed_keys:
             detail = f"{key}, acknowledged {listing['start_time'] - time:.1f} s earlier"
             yield Violation(PROMISE, "unlisted_segment", listing["time"], detail)
@@ -53,7 +53,8 @@ def check_fetch(history: History, fetch: Event) -> Iterator[Violation]:
     key, time = get_key(fetch["key"]), fetch["time"]
     if fetch["digest"] is None:
         is_acknowledged = history.confirmation_times.get(key, time) < fetch["start_time"]
-        if is_acknowledged and is_within_fault_limit(history, fetch):
+        is_retained = not history.may_be_deleted(key[0], time)
+        if is_acknowledged and is_retained and is_within_fault_limit(history, fetch):
             yield Violation(PROMISE, "failed_fetch", time, f"{key} {fetch['errors']}")
         return
     frames = fetch["frames"]
@@ -68,7 +69,7 @@ def check_fetch(history: History, fetch: Event) -> Iterator[Violation]:
 def check_final_replay(history: History) -> Iterator[Violation]:
     """Apply to a complete record only."""
     replayed = {get_key(f["key"]) for f in history.fetches if f["is_final"] and f["digest"]}
-    for key, time in history.confirmation_times.items():
+    for key, time in history.list_retained_segments().items():
         if key not in replayed:
             yield Violation(PROMISE, "lost_segment", time, str(key))
     final_fetches = (fetch for fetch in history.fetches if fetch["is_final"])

@@ -61,7 +61,7 @@ def check_ends(history: History, events: dict[str, Event], end_time: float) -> I
             session = history.sessions[frame["session"]]
             key = tuple((session.epoch or [])[:2])
             last_send_times[key] = max(last_send_times[key], session.send_times[frame["index"]])
-    recorded_broadcasts = {key[:2] for key in history.confirmation_times}
+    recorded_broadcasts = {key[:2] for key in history.list_retained_segments()}
     for event in (event for event in events.values() if event["type"] == "broadcast.ended"):
         broadcast = get_broadcast(event)
         if "broadcast.resumed" in types[broadcast]:

@@ -73,8 +73,9 @@ def check_final_playlist(history: History) -> Iterator[Violation]:
         (session, index) for fetch in history.hls_fetches if fetch["is_final"]
         for session, index, _ in fetch["frames"]
     )
+    retained_segments = history.list_retained_segments()
     for fetch in history.fetches:
-        if fetch["is_final"] and get_key(fetch["key"]) in history.confirmation_times:
+        if fetch["is_final"] and get_key(fetch["key"]) in retained_segments:
             frames = [(s, index) for s, index, _ in fetch["frames"] if history.was_sent(s, index)]
             for session, index in frames:
                 frame_type = history.sessions[session].frame_types[index]

@@ -121,18 +121,14 @@ class History:
         # The confirmed stops, bans and revocations.
         self.moderations: list[Event] = []
         self.deletions: list[Event] = []
-        # The ranges of generations that a deletion, confirmed or not, can have covered.
-        self.deletable_ranges: list[list[int]] = []
+        # Each has the `generations` that it can have covered, whether it was confirmed or not.
+        self.deletion_requests: list[Event] = []
         self.disk_contents: list[Event] = []
         self.idle_intervals: list[Event] = []
         self.topology_changes: list[Event] = []
         self.end_time = 0.0
         for event in events:
             self.add_event(event)
-        self.confirmation_times = {
-            key: time for key, time in self.confirmation_times.items()
-            if not self.may_be_deleted(key[0])
-        }
         self.accepted_sessions = [s for s in self.sessions.values() if s.accept_time < math.inf]
         for session in self.sessions.values():
             higher = (s for s in self.accepted_sessions if s.is_higher_than(session))
@@ -157,10 +153,10 @@ class History:
         elif kind == "event_page":
             self.event_pages.append(event)
         elif kind == "deletion_request":
-            self.deletable_ranges.append(event["generations"])
+            self.deletion_requests.append(dict(event))
         elif kind == "deletion":
             self.deletions.append(event)
-            self.deletable_ranges[-1] = event["generations"]
+            self.deletion_requests[-1]["generations"] = event["generations"]
         elif kind == "disk_content":
             self.disk_contents.append(event)
         elif kind == "topology_change":
@@ -235,8 +231,18 @@ class History:
             self.acknowledgement_times.setdefault(get_key(event["key"]), time)
             self.confirmation_times.setdefault(get_key(event["key"]), time)
 
-    def may_be_deleted(self, generation: int) -> bool:
-        return any(first <= generation <= last for first, last in self.deletable_ranges)
+    def may_be_deleted(self, generation: int, time: float = math.inf) -> bool:
+        return any(
+            request["time"] < time and first <= generation <= last
+            for request in self.deletion_requests for first, last in [request["generations"]]
+        )
+
+    def list_retained_segments(self, time: float = math.inf) -> dict[SegmentKey, float]:
+        """Return the confirmation times of the segments that no deletion before `time` covers."""
+        return {
+            key: confirmation_time for key, confirmation_time in self.confirmation_times.items()
+            if not self.may_be_deleted(key[0], time)
+        }
 
     def was_sent(self, session: int, index: int) -> bool:
         return session in self.sessions and 0 <= index < len(self.sessions[session].send_times)

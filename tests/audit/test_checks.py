@@ -619,3 +619,14 @@ def test_topology_rules(last_event: Event, expected_rules: list[str]) -> None:
     ]
     events = [event | {"time": 0, "differences": ["add site"]} for event in events]
     assert [violation.rule for violation in check_topology(events)] == expected_rules
+
+
+@pytest.mark.parametrize("listing_time, is_violation", [(17, True), (18.5, False)])
+def test_segment_must_be_listed_until_its_deletion_is_requested(
+    listing_time: float, is_violation: bool
+) -> None:
+    rules = find_rules(
+        insert_event("deletion_request", 18, generations=[1, 1]),
+        insert_event("listing", listing_time, start_time=16, is_final=False, keys=[], errors=[]),
+    )
+    assert rules == ({"durability/unlisted_segment"} if is_violation else set())
