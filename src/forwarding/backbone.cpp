@@ -5,6 +5,7 @@
 #include "forwarding/media_ingest.h"
 #include "forwarding/message_transport.h"
 #include "forwarding/storage_port.h"
+#include "wire/common_codec.h"
 
 namespace zephyr {
 
@@ -139,7 +140,10 @@ class Backbone::Implementation {
     if (message.service == Service::link_state || message.service == Service::site) {
       router.handle_message(message.source, message.service, payload, now);
     } else if (message.service == Service::media_repair) {
-      ingest.handle_repair_request(message.source, payload, now);
+      if (const auto request = parse_message<proto::media_repair::RepairRequest>(payload)) {
+        egress.store_replicas(*request);
+        ingest.handle_repair_request(message.source, *request, now);
+      }
     } else {
       // The listener must know the current view before it acts on a message.
       notify_network_change(now);

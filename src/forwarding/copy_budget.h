@@ -12,7 +12,7 @@ namespace zephyr {
 class CopyBudget {
  public:
   void record_originals(size_t bytes, TimePoint now);
-  /// Returns false if a copy of `traffic_class` may not add `bytes`. Control always may.
+  /// Returns false if a copy of `traffic_class` may not add `bytes`.
   bool try_charge_copy(size_t bytes, TrafficClass traffic_class, TimePoint now);
 
  private:

@@ -20,6 +20,16 @@ void EgressClient::set_site_receivers(StreamId stream, std::span<const NodeIndex
   });
 }
 
+void EgressClient::store_replicas(const proto::media_repair::RepairRequest& request) {
+  for (const proto::media_repair::SiteReceivers& replica : request.replicas()) {
+    const auto stream = static_cast<StreamId>(replica.stream());
+    post_command(stream, [stream, list = NodeList(replica.nodes().begin(), replica.nodes().end())](
+                             MediaEgress& egress, TimePoint now) {
+      egress.store_replica(stream, list, now);
+    });
+  }
+}
+
 bool EgressClient::start_receiving(StreamId stream, const StreamName& name) {
   std::vector<StreamName>& names = streams_[stream].names;
   if (std::ranges::find(names, name) != names.end()) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "forwarding/forwarding_context.h"
+#include "wire/media_repair.pb.h"
 
 namespace zephyr {
 
@@ -14,6 +15,8 @@ class EgressClient {
   explicit EgressClient(ForwardingContext& context) : context_(context) {}
 
   void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes);
+  /// Passes `request.replicas()` to the `ReceiverReplicas` of their streams' shards.
+  void store_replicas(const proto::media_repair::RepairRequest& request);
   /// Returns false if the node was already receiving the stream.
   bool start_receiving(StreamId stream, const StreamName& name);
   void stop_receiving(StreamId stream, const StreamName& name);

@@ -1,6 +1,7 @@
 #include "forwarding/lane_coordinator.h"
 
 #include <bit>
+#include <bitset>
 #include <cmath>
 
 #include "link/asymmetry_estimator.h"
@@ -12,8 +13,8 @@ namespace {
 /// A channel asks for the pacing rate that sends its backlog in this time.
 constexpr Duration backlog_drain_time = 100ms;
 
-/// Overdue acknowledgements from several sites at once point to an overloaded host or network, to
-/// which probes at the full rate would add.
+/// Overdue acknowledgements from several sites or local nodes at once point to an overloaded host
+/// or network, to which probes at the full rate would add.
 constexpr int max_probe_backoff = 6;
 /// A common stall needs this many overdue channels beside those of one site, and this fraction of
 /// all channels to other sites. Random loss of reports rarely causes as many.
@@ -256,9 +257,12 @@ void LaneCoordinator::advance_time(TimePoint now) {
   }
   NodeConditions conditions{.is_dormant = is_dormant, .has_common_stall = has_common_stall()};
   SiteSet probed_sites;
+  std::bitset<max_nodes_per_site> probed_local_nodes;
   for (const auto& [node, neighbor] : neighbors_) {
     for (const auto& [index, lane] : neighbor.lanes) {
-      if (lane.report.is_probing) {
+      if (lane.report.is_probing && node.site == context_.local_node.site) {
+        probed_local_nodes.set(node.index);
+      } else if (lane.report.is_probing) {
         probed_sites.insert(node.site);
       }
       // Channels that open on demand would pass an outdated value on to each other indefinitely.
@@ -273,8 +277,8 @@ void LaneCoordinator::advance_time(TimePoint now) {
       }
     }
   }
-  conditions.probe_backoff =
-      std::clamp(2 * static_cast<int>(probed_sites.size()) - 1, 1, max_probe_backoff);
+  const auto probed_count = static_cast<int>(probed_sites.size() + probed_local_nodes.count());
+  conditions.probe_backoff = std::clamp(2 * probed_count - 1, 1, max_probe_backoff);
   if (conditions != conditions_) {
     conditions_ = std::move(conditions);
     context_.outbox.post_to_all_shards(conditions_);

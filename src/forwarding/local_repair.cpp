@@ -176,6 +176,10 @@ bool PacketForwarder::relay_around_failed_lane(NodeId node, const std::optional<
       !std::ranges::binary_search(routes_->get_site_members(), node.index)) {
     return false;
   }
+  // The delay of a slow node is in its host, so a relay would only add traffic.
+  if (hop && hop->status.state != ChannelState::down && routes_->is_node_bypassed(node)) {
+    return false;
+  }
   // The advertiser has a channel to every live node, unless this lane is one of its own.
   std::optional<Hop> relay = select_advertiser_hop(packet);
   if (!relay) {
@@ -241,15 +245,24 @@ bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& exclude
 
 void PacketForwarder::replay_packet(const Hop& failed_hop, const OutgoingPacket& pending,
                                     TimePoint now) {
-  const auto [header, packet] = parse_pending_packet(pending);
+  auto [header, packet] = parse_pending_packet(pending);
   if (!config_.enable_local_repair || pending.is_duplicate || !try_charge_replay(packet, now)) {
     return;
   }
-  if (header.mode == ForwardingMode::nodes) {
+  // Such a replay makes several copies, which further suspicions would multiply.
+  packet.is_duplicate = header.mode != ForwardingMode::route;
+  if (header.is_relayed) {
+    for (const NodeIndex index : header.nodes) {
+      send_to_node(select_hop({local_node_.site, index}, packet), {}, packet);
+    }
+  } else if (header.mode == ForwardingMode::nodes) {
     send_to_site_nodes(header.nodes, packet);
     relay_around_failed_lane(failed_hop.lane.neighbor, failed_hop, packet);
   } else if (header.mode == ForwardingMode::site_owner) {
-    broadcast_in_site(packet);
+    if (send_around_owner(failed_hop.lane.neighbor, failed_hop, packet)) {
+      deliver_locally(packet,
+                      {.is_for_site = true, .previous_hop = local_node_, .replaces_owner = true});
+    }
   } else if (failed_hop.lane.neighbor.site == local_node_.site) {
     forward_route(header.route, header.excluded_links, packet, local_node_, now);
   } else {
@@ -271,17 +284,17 @@ bool PacketForwarder::try_charge_replay(const Packet& packet, TimePoint now) {
   return true;
 }
 
-void PacketForwarder::broadcast_in_site(const Packet& packet) {
-  NodeList nodes;
-  for (const NodeIndex index : routes_->get_site_members()) {
-    // A node behind a failed lane gets its copy through a relay.
-    const std::optional<Hop> hop = select_hop({local_node_.site, index}, packet);
-    if (index != local_node_.index &&
-        (!hop || hop->status.is_working() || hop->status.state != ChannelState::up)) {
-      nodes.push_back(index);
-    }
+bool PacketForwarder::send_around_owner(NodeId owner, const std::optional<Hop>& hop,
+                                        Packet packet) {
+  packet.is_duplicate = true;
+  if (!hop || hop->status.state != ChannelState::up) {
+    relay_around_failed_lane(owner, hop, packet);
   }
-  send_to_site_nodes(nodes, packet);
+  const std::optional<NodeId> successor = routes_->find_successor(owner.index, packet.get_stream());
+  if (successor && *successor != local_node_) {
+    send_to_owner(select_hop(*successor, packet), packet);
+  }
+  return successor == local_node_;
 }
 
 Duration PacketForwarder::compute_retention(SiteId next_site, SiteId later_site) const {

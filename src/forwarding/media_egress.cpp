@@ -20,7 +20,10 @@ constexpr int max_ranges_per_request = 2048;
 
 void MediaEgress::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes,
                                      TimePoint now) {
-  if (std::ranges::all_of(nodes, [&](NodeIndex index) { return index == local_node_.index; })) {
+  NodeList other_nodes;
+  std::ranges::remove_copy(nodes, std::back_inserter(other_nodes), local_node_.index);
+  replicas_.set_receivers(stream, other_nodes);
+  if (other_nodes.empty()) {
     if (Stream* const state = find_stream(stream)) {
       state->site_receivers.clear();
       update_stream_state(stream, *state);
@@ -29,11 +32,11 @@ void MediaEgress::set_site_receivers(StreamId stream, std::span<const NodeIndex>
   }
   Stream& state = open_stream(stream, now);
   const auto previous_receivers = std::exchange(state.site_receivers, {});
-  for (const NodeIndex index : nodes) {
+  for (const NodeIndex index : other_nodes) {
     if (const auto previous = previous_receivers.find(index);
         previous != previous_receivers.end()) {
       state.site_receivers.insert(*previous);
-    } else if (index != local_node_.index) {
+    } else {
       state.site_receivers.emplace(index, create_join_filter(state));
     }
   }
@@ -97,6 +100,9 @@ void MediaEgress::handle_packet(const Packet& packet, const Arrival& arrival, Ti
     overflow_egress_->handle_packet(packet, arrival, now);
   }
   Stream* const stream = find_stream(packet.get_stream());
+  if (arrival.is_for_site) {
+    feed_site_receivers(stream, packet, arrival);
+  }
   if (stream == nullptr || stream->is_draining) {
     unsubscribed_count_ += is_in_overflow ? 0 : 1;
     unsubscribed_bytes_ += is_in_overflow ? 0 : packet.body.size();
@@ -106,21 +112,36 @@ void MediaEgress::handle_packet(const Packet& packet, const Arrival& arrival, Ti
     return;
   }
   stream->is_site_owner = arrival.is_for_site;
-  if (arrival.is_for_site && !stream->site_receivers.empty()) {
-    NodeList receivers;
-    for (auto& [index, filter] : stream->site_receivers) {
-      const NodeId node{local_node_.site, index};
-      if (node != arrival.previous_hop && node != packet.prefix.source &&
-          filter.try_admit_packet(packet.deadline)) {
-        receivers.push_back(index);
-      }
-    }
-    forwarder_.send_to_site_nodes(receivers, packet);
-  }
   if (stream->orderer && stream->orderer_filter.try_admit_packet(packet.deadline)) {
     order_packet(*stream, packet, arrival, now);
   } else if (packet.prefix.type == BodyType::frame_fragment) {
     record_fragment(*stream, packet, now);
+  }
+}
+
+void MediaEgress::feed_site_receivers(Stream* stream, const Packet& packet,
+                                      const Arrival& arrival) {
+  const auto lacks_packet = [&](NodeIndex index) {
+    const NodeId node{local_node_.site, index};
+    return node != local_node_ && node != arrival.previous_hop && node != packet.prefix.source;
+  };
+  NodeList receivers;
+  if (stream != nullptr) {
+    for (auto& [index, filter] : stream->site_receivers) {
+      if (lacks_packet(index) && filter.try_admit_packet(packet.deadline)) {
+        receivers.push_back(index);
+      }
+    }
+  }
+  if (arrival.replaces_owner) {
+    for (const NodeIndex index : replicas_.get_replica(packet.get_stream())) {
+      if (lacks_packet(index) && (stream == nullptr || !stream->site_receivers.contains(index))) {
+        receivers.push_back(index);
+      }
+    }
+  }
+  if (!receivers.empty()) {
+    forwarder_.send_to_site_nodes(receivers, packet);
   }
 }
 
@@ -193,6 +214,7 @@ void MediaEgress::update_view(TimePoint now) {
   if (std::exchange(view_version_, context_.routes->get_version()) !=
       context_.routes->get_version()) {
     view_change_time_ = now;
+    replicas_.update_successors();
   } else if (view_change_time_ < now - owner_handover_time) {
     view_change_time_.reset();
   }
@@ -226,12 +248,13 @@ void MediaEgress::advance_time(TimePoint now) {
                         serialize_message(request),
                         {.lifetime = relay_frame_deadline / 2, .use_two_paths = true}});
   }
+  replicas_.advance_time(now);
   post_events();
 }
 
 TimePoint MediaEgress::get_next_wakeup() const {
-  return std::min(timers_.get_next_wakeup(),
-                  overflow_egress_ ? overflow_egress_->get_next_wakeup() : never);
+  return std::min({timers_.get_next_wakeup(), replicas_.get_next_wakeup(),
+                   overflow_egress_ ? overflow_egress_->get_next_wakeup() : never});
 }
 
 void MediaEgress::collect_metrics(MetricsSink& sink) const {

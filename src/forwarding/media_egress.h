@@ -12,6 +12,7 @@
 #include "forwarding/frame_orderer.h"
 #include "forwarding/join_filter.h"
 #include "forwarding/packet_forwarder.h"
+#include "forwarding/receiver_replicas.h"
 #include "wire/media_repair.pb.h"
 
 namespace zephyr {
@@ -32,6 +33,9 @@ class MediaEgress {
   void update_view(TimePoint now);
 
   void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes, TimePoint now);
+  void store_replica(StreamId stream, NodeList receivers, TimePoint now) {
+    replicas_.store_replica(stream, std::move(receivers), now);
+  }
   void start_receiving(StreamId stream, const StreamName& name, TimePoint now);
   void stop_receiving(StreamId stream, const StreamName& name);
   void end_join(StreamId stream);
@@ -79,6 +83,8 @@ class MediaEgress {
     }
   };
 
+  /// `stream` is null if this node has no entry for the packet's stream.
+  void feed_site_receivers(Stream* stream, const Packet& packet, const Arrival& arrival);
   void record_source(StreamId id, Stream& stream, const StreamSource& source);
   void record_fragment(Stream& stream, const Packet& packet, TimePoint now);
   void post_events();
@@ -107,6 +113,7 @@ class MediaEgress {
   std::vector<MediaEvent> events_;
   absl::flat_hash_map<StreamId, Stream> streams_;
   TimerQueue<StreamId> timers_;
+  ReceiverReplicas replicas_{context_};
   /// Orders the names whose id is in use for another name in `streams_`. Null until there is one.
   std::unique_ptr<MediaEgress> overflow_egress_;
   /// Batched by ingest node until the next `advance_time`.

@@ -5,7 +5,6 @@
 #include "base/prefetch.h"
 #include "forwarding/link_shedding.h"
 #include "wire/common_codec.h"
-#include "wire/media_repair.pb.h"
 
 namespace zephyr {
 namespace {
@@ -270,12 +269,9 @@ void MediaIngest::send_history_locally(StreamId stream, TimePoint now) {
   }
 }
 
-void MediaIngest::handle_repair_request(NodeId requester, ByteSpan payload, TimePoint now) {
-  const auto request = parse_message<proto::media_repair::RepairRequest>(payload);
-  if (!request) {
-    ++refused_repair_count_;
-    return;
-  }
+void MediaIngest::handle_repair_request(NodeId requester,
+                                        const proto::media_repair::RepairRequest& request,
+                                        TimePoint now) {
   const RouteSpan cached_path = router_.get_planner().find_path(requester.site, 0);
   const RouteTree path = requester.site == local_node_.site
                              ? RouteTree{{.site = local_node_.site, .is_destination = true}}
@@ -288,7 +284,7 @@ void MediaIngest::handle_repair_request(NodeId requester, ByteSpan payload, Time
     is_path_full |= graph.find_edge(parent, path[index].site)->get_utilization() > 1;
     return true;
   });
-  for (const proto::media_repair::MissingFrames& missing : request->ranges()) {
+  for (const proto::media_repair::MissingFrames& missing : request.ranges()) {
     const auto position = streams_.find(static_cast<StreamId>(missing.stream()));
     if (position == streams_.end() || !position->second.session) {
       continue;

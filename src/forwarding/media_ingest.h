@@ -10,6 +10,7 @@
 #include "forwarding/packet_forwarder.h"
 #include "forwarding/session_end.h"
 #include "routing/router.h"
+#include "wire/media_repair.pb.h"
 
 namespace zephyr {
 
@@ -36,7 +37,8 @@ class MediaIngest {
   void send_history_locally(StreamId stream, TimePoint now);
 
   /// Source repair: sends the requested frames again, as far as deadline and budget allow.
-  void handle_repair_request(NodeId requester, ByteSpan payload, TimePoint now);
+  void handle_repair_request(NodeId requester, const proto::media_repair::RepairRequest& request,
+                             TimePoint now);
 
   /// Sends the watermarks of the sessions that send no frames.
   void advance_time(TimePoint now);

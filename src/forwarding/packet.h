@@ -65,6 +65,9 @@ struct Arrival {
   NodeId previous_hop;
   /// The sites that this node forwards the packet to; empty after an in-site hop.
   RouteTree route;
+  /// The stream's owner may not get the packet, so this node also serves the receivers of its
+  /// `ReceiverReplicas`.
+  bool replaces_owner = false;
 };
 
 /// A media packet for the local node.

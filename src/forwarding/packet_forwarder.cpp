@@ -9,6 +9,8 @@ namespace {
 
 /// Well below the time after which a node without traffic is dormant.
 constexpr Duration traffic_notice_interval = 500ms;
+/// The reports and small datagrams of a thinner channel cost more than a hop inside a site.
+constexpr double min_opened_channel_bps = 1e6;
 
 /// Empties `header` and returns a writer for it.
 ByteWriter start_header(Bytes& header) {
@@ -61,8 +63,10 @@ void PacketForwarder::handle_packet(NodeId previous_hop, const ReceivedPacket& r
     return;
   }
   send_to_site_nodes(header.nodes, *packet);
-  deliver_locally(*packet, {.is_for_site = header.mode == ForwardingMode::site_owner,
-                            .previous_hop = previous_hop});
+  const bool is_for_site = header.mode == ForwardingMode::site_owner;
+  deliver_locally(
+      *packet,
+      {.is_for_site = is_for_site, .previous_hop = previous_hop, .replaces_owner = is_for_site});
 }
 
 bool PacketForwarder::is_repeated_control_packet(const OverlayHeader& header,
@@ -223,17 +227,21 @@ void PacketForwarder::deliver_to_site(const Packet& packet, Arrival arrival, Tim
       send_to_neighbor(node, packet);
       return;
     }
-    ByteWriter writer = start_header(header_);
-    write_site_owner_header(writer);
-    send_with_header(select_hop(node, packet), packet, {});
-  }
-  if (config_.enable_local_repair && !packet.is_message() &&
-      ((node != local_node_ && !neighbors_.is_working(node)) ||
-       routes_->is_owner_failing_over(packet.get_stream(), now))) {
-    broadcast_in_site(packet);
+    const std::optional<Hop> hop = select_hop(node, packet);
+    send_to_owner(hop, packet);
+    arrival.replaces_owner = config_.enable_local_repair && !neighbors_.is_working(node) &&
+                             send_around_owner(node, hop, packet);
+  } else if (!packet.is_message()) {
+    arrival.replaces_owner = routes_->is_owner_failing_over(packet.get_stream(), now);
   }
   // A former owner keeps serving its receivers until they have moved to the new one.
   deliver_locally(packet, std::move(arrival));
+}
+
+void PacketForwarder::send_to_owner(const std::optional<Hop>& hop, const Packet& packet) {
+  ByteWriter writer = start_header(header_);
+  write_site_owner_header(writer);
+  send_with_header(hop, packet, {});
 }
 
 void PacketForwarder::deliver_locally(const Packet& packet, Arrival arrival) {
@@ -313,16 +321,26 @@ void PacketForwarder::send_with_header(const std::optional<Hop>& hop, const Pack
 
 std::optional<NodeId> PacketForwarder::select_next_node(SiteId site, const Packet& packet) const {
   const std::optional<NodeId> node = find_preferred_node(site, packet);
-  // In a large site only a stream's owner opens a channel for it. Otherwise repairs, which take
-  // packets to other nodes, would connect every node to every node of each linked site.
   if (node && !packet.is_message() && !neighbors_.has_channel(*node) &&
-      routes_->get_live_nodes(local_node_.site).size() > config_.max_direct_ingest_site_size &&
-      find_preferred_node(local_node_.site, packet) != local_node_) {
+      !should_open_channel(site, packet)) {
     if (const std::optional<Hop> hop = neighbors_.select_working_hop(site, packet.prefix.flow_id)) {
       return hop->lane.neighbor;
     }
   }
   return node;
+}
+
+bool PacketForwarder::should_open_channel(SiteId site, const Packet& packet) const {
+  const size_t local_count = routes_->get_live_nodes(local_node_.site).size();
+  if (local_count <= config_.max_direct_ingest_site_size) {
+    return true;
+  }
+  // Repairs take packets to other nodes than their owner, which would connect every node to every
+  // node of each linked site. So would the streams of a few slow nodes, which all nodes share.
+  const GraphEdge* const edge = routes_->get_graph().find_edge(local_node_.site, site);
+  const auto pair_count = static_cast<double>(local_count * routes_->get_live_nodes(site).size());
+  return edge != nullptr && edge->state.load_bps >= pair_count * min_opened_channel_bps &&
+         find_preferred_node(local_node_.site, packet) == local_node_;
 }
 
 std::optional<NodeId> PacketForwarder::find_preferred_node(SiteId site,

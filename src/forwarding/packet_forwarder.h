@@ -94,8 +94,7 @@ class PacketForwarder {
                              const ExcludedLinks& excluded_links, const Packet& packet,
                              TimePoint now);
   /// Records `packet`. True for a control packet that has arrived before with the same next site
-  /// and number of detours. Their replays have no budget, so each suspicion along the route would
-  /// otherwise double the copies.
+  /// and number of detours. Each suspicion along the route would otherwise double the copies.
   bool is_repeated_control_packet(const OverlayHeader& header, const Packet& packet);
   /// A working lane to a node of the local site that has a channel to `site`.
   [[nodiscard]] std::optional<Hop> select_gateway(SiteId site, const Packet& packet) const;
@@ -117,8 +116,10 @@ class PacketForwarder {
   bool try_charge_replay(const Packet& packet, TimePoint now);
   void deliver_to_site(const Packet& packet, Arrival arrival, TimePoint now);
   void deliver_locally(const Packet& packet, Arrival arrival);
-  /// Stands in for an owner that does not respond: only the owner knows the receivers.
-  void broadcast_in_site(const Packet& packet);
+  /// Sends a copy to the successor of `owner`, whose `hop` does not work, and to `owner` through a
+  /// relay. Returns true if the local node is that successor.
+  bool send_around_owner(NodeId owner, const std::optional<Hop>& hop, Packet packet);
+  void send_to_owner(const std::optional<Hop>& hop, const Packet& packet);
 
   void send_subtree(const Hop& hop, RouteSpan subtree, const ExcludedLinks& excluded_links,
                     const Packet& packet, TimePoint now, const CodeTag* tag = nullptr);
@@ -136,6 +137,8 @@ class PacketForwarder {
   [[nodiscard]] std::optional<NodeId> find_preferred_node(SiteId site, const Packet& packet) const;
   /// The preferred node of a linked site, or one to which a channel is already open.
   [[nodiscard]] std::optional<NodeId> select_next_node(SiteId site, const Packet& packet) const;
+  /// Whether `packet` justifies a new channel to its owner in the linked `site`.
+  [[nodiscard]] bool should_open_channel(SiteId site, const Packet& packet) const;
   /// How long after this node has sent a packet a failure of `next_site` can be the reason that
   /// `later_site` has not got it.
   [[nodiscard]] Duration compute_retention(SiteId next_site, SiteId later_site) const;

@@ -209,7 +209,8 @@ TimePoint LinkSession::get_report_time() const {
            shift;
   } else if (is_up && mode != ProbeMode::active) {
     time = get_next_multiple(last_report_time_, get_report_interval(config_, mode));
-  } else if (is_up && get_loss().loss_ratio > elevated_loss_ratio) {
+  } else if (is_up && get_loss().loss_ratio > elevated_loss_ratio &&
+             last_report_time_ >= overload_end_) {
     time = last_report_time_ + elevated_loss_report_interval;
   }
   return std::min({time, report_writer_.get_due_time(), get_mtu_probe_time()});
@@ -282,9 +283,11 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
     overload_end_ = now + overload_hold_time;
   }
   const bool is_overloaded = now < overload_end_ || measurements.queue_delay > max_queue_delay;
-  const bool allows_delayed_feedback = now >= urgency_end_ && probed_capacity_bps_ == 0 &&
-                                       measurements.sent_bps < thin_channel_bps &&
-                                       measurements.loss_ratio <= elevated_loss_ratio;
+  // An overloaded host causes loss and lateness itself, and more reports would add to both.
+  const bool needs_prompt_repair =
+      now >= overload_end_ && (now < urgency_end_ || measurements.loss_ratio > elevated_loss_ratio);
+  const bool allows_delayed_feedback =
+      !needs_prompt_repair && probed_capacity_bps_ == 0 && measurements.sent_bps < thin_channel_bps;
   const bool is_report_due = now >= get_report_time() || has_new_usage ||
                              (sent_flags_.allows_delayed_feedback && !allows_delayed_feedback);
   const bool is_mtu_probe_due = now >= get_mtu_probe_time();
@@ -306,6 +309,7 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   // The loss of the last datagrams of a frame shows only at the timeout.
   const Duration retransmission_delay =
       std::max(timeout, delay_.get_round_trip_time() + config_.retransmission_margin);
+  sender_.set_retransmitting(get_state() == ChannelState::up);
   sender_.send_symbols(measurements, {retransmission_delay, is_overloaded, has_overflow_loss}, now);
   capacity_probe_.update_conditions(
       {.is_needed = probed_capacity_bps_ > 0 && get_state() == ChannelState::up && !is_host_late,

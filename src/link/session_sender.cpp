@@ -180,7 +180,7 @@ bool SessionSender::send_next_parity(TimePoint now) {
 
 bool SessionSender::retransmit_next_symbol(TrafficClass traffic_class, TimePoint now) {
   std::deque<Symbol>& symbols = history_.get_lost_symbols(traffic_class);
-  if (symbols.empty() ||
+  if (symbols.empty() || !is_retransmitting_ ||
       (traffic_class == TrafficClass::media &&
        symbols.front().shed_priority < dependencies_.queue.get_next_shed_priority())) {
     return false;
@@ -255,7 +255,8 @@ void SessionSender::send_data(Symbol symbol, TimePoint now) {
 }
 
 TimePoint SessionSender::get_next_wakeup() const {
-  const bool has_backlog = !dependencies_.queue.is_empty() || history_.has_lost_symbols();
+  const bool has_backlog =
+      !dependencies_.queue.is_empty() || (is_retransmitting_ && history_.has_lost_symbols());
   return std::max(pacer_.get_next_send_time(),
                   has_backlog ? TimePoint::min() : encoder_.get_next_wakeup());
 }

@@ -28,6 +28,9 @@ class SessionSender {
   /// Sends retransmissions, parity and new symbols as pacing allows.
   void send_symbols(const ChannelMeasurements& measurements, LinkConditionSample condition,
                     TimePoint now);
+  /// Lost symbols wait while this is false. Without any acknowledgement every datagram times out,
+  /// although a stalled host still has it in its queue.
+  void set_retransmitting(bool is_retransmitting) { is_retransmitting_ = is_retransmitting; }
 
   /// A report is not delayed by pacing.
   void send_report(ByteSpan report, bool requests_report, TimePoint now);
@@ -69,6 +72,7 @@ class SessionSender {
   ParityEncoder encoder_{policy_};
   SendHistory history_;
   TimePoint next_shedding_time_ = TimePoint::min();
+  bool is_retransmitting_ = true;
 };
 
 }  // namespace zephyr

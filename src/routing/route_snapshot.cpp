@@ -1,5 +1,7 @@
 #include "routing/route_snapshot.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "site/ownership.h"
@@ -77,6 +79,14 @@ std::optional<NodeId> RouteSnapshot::find_stream_owner(SiteId site, StreamId str
   const std::optional<NodeIndex> owner =
       select_owner(nodes.owner_nodes, nodes.configured_node_count, stream);
   return owner ? std::optional(NodeId{site, *owner}) : std::nullopt;
+}
+
+std::optional<NodeId> RouteSnapshot::find_successor(NodeIndex index, StreamId stream) const {
+  const SiteNodes& nodes = get_site(local_node_.site);
+  absl::InlinedVector<NodeIndex, max_nodes_per_site> others;
+  std::ranges::remove_copy(nodes.owner_nodes, std::back_inserter(others), index);
+  const std::optional<NodeIndex> owner = select_owner(others, nodes.configured_node_count, stream);
+  return owner ? std::optional(NodeId{local_node_.site, *owner}) : std::nullopt;
 }
 
 std::optional<Duration> RouteSnapshot::find_path_delay(SiteId site) const {

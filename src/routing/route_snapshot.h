@@ -66,8 +66,14 @@ class RouteSnapshot {
   [[nodiscard]] std::optional<NodeIndex> find_advertiser() const { return advertiser_; }
   /// Copies of the snapshot share the map until `set_gateways`.
   [[nodiscard]] const GatewayMap& get_gateways() const { return *gateways_; }
-  /// The stream's owner in the local site has just failed or been bypassed, so its successor may
-  /// not yet know the receivers.
+  /// The members of the local site that are not bypassed.
+  [[nodiscard]] std::span<const NodeIndex> get_site_owners() const {
+    return get_site(local_node_.site).owner_nodes;
+  }
+  /// The owner of `stream` in the local site if the node `index` were gone.
+  [[nodiscard]] std::optional<NodeId> find_successor(NodeIndex index, StreamId stream) const;
+  /// The stream's owner in the local site has just failed or been bypassed, so the receivers may
+  /// not yet have moved to its successor.
   [[nodiscard]] bool is_owner_failing_over(StreamId stream, TimePoint now) const;
   /// `NodeStatus::is_bypassed`, in constant time.
   [[nodiscard]] bool is_node_bypassed(NodeId node) const {

@@ -18,6 +18,7 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
   LinkSample result;
   double total_weight = 0;
   double queued_weight = 0;
+  double bursty_weight = 0;
   double delay_s = 0;
   double jitter_s = 0;
   for (const LinkSample& sample : samples) {
@@ -37,6 +38,7 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
     result.sent_bps += sample.sent_bps;
     result.delivered_bps += sample.delivered_bps;
     result.demand_ratio += sample.demand_ratio;
+    bursty_weight += sample.burst_duration > 0us ? weight : 0;
     queued_weight += sample.is_queued ? weight : 0;
     result.is_up = true;
   }
@@ -44,8 +46,12 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
     result.delay = from_seconds(delay_s / total_weight);
     result.jitter = from_seconds(jitter_s / total_weight);
     result.loss_ratio /= total_weight;
-    // All channels share the link, so a queue that only a few of them see is a slow node.
+    // All channels share the link, so a queue or bursts that only a few of them see are a node's.
     result.is_queued = queued_weight > total_weight / 2;
+    if (bursty_weight <= total_weight / 2) {
+      result.burst_duration = {};
+      result.burst_loss_ratio = 0;
+    }
   }
   return result;
 }

@@ -13,5 +13,13 @@ TEST(NodeReportTest, LinkIsQueuedOnlyIfMostOfItsLoadIs) {
   EXPECT_TRUE(combine_samples(samples).is_queued);
 }
 
+TEST(NodeReportTest, LinkHasLongBurstsOnlyIfMostOfItsLoadHas) {
+  std::vector<LinkSample> samples(5, {.is_up = true, .load_bps = 50e6});
+  samples[0].burst_duration = samples[1].burst_duration = 30ms;
+  EXPECT_EQ(combine_samples(samples).burst_duration, 0ms);
+  samples[2].burst_duration = 20ms;
+  EXPECT_EQ(combine_samples(samples).burst_duration, 30ms);
+}
+
 }  // namespace
 }  // namespace zephyr
