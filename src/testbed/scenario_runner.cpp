@@ -171,7 +171,8 @@ RunRecord run_workload(const Scenario& scenario, Cluster& cluster, const RunOpti
              cluster.get_layout().local_nodes.size());
   LoadOptions load_options{.token_key = read_token_key(options.cluster.state_directory),
                            .start_time = start_time,
-                           .thread_count = options.load_thread_count};
+                           .thread_count = options.load_thread_count,
+                           .clients_per_connection = options.clients_per_connection};
   if (cluster.get_layout().uses_tls) {
     load_options.tls_context =
         get_value_or_throw(load_tls_client_context(options.cluster.certificate_file));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "testbed/cluster.h"
+#include "testbed/load/load_generator.h"
 #include "testbed/run_record.h"
 
 namespace zephyr {
@@ -12,6 +13,7 @@ struct RunOptions {
   double start_time_s = 0;
   /// 0 derives it from the workload.
   size_t load_thread_count = 0;
+  size_t clients_per_connection = LoadOptions().clients_per_connection;
 };
 
 /// Starts this machine's relays, runs its share of the workload and the events, and stops them.

@@ -123,6 +123,11 @@ void define_run_command(CLI::App& command) {
       "Keep the relays' logs, metrics and data here; default: a temporary directory");
   command.add_option("--load-threads", options->run.load_thread_count,
                      "Threads of the load generator; default: derived from the workload");
+  command
+      .add_option("--clients-per-connection", options->run.clients_per_connection,
+                  "The most clients on a shared connection; more need fewer packets")
+      ->check(CLI::Range(64, 4096))
+      ->capture_default_str();
   // `add_flag` would take the optional for a counter, and set it to 0.
   command.add_flag_function(
       "--shared-connections,!--connection-per-client",

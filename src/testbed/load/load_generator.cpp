@@ -9,7 +9,6 @@ namespace zephyr {
 namespace {
 
 constexpr Duration max_finish_delay = 60s;
-constexpr size_t max_media_channels_per_connection = 64;
 constexpr size_t max_replays_per_connection = 8;
 
 /// About a third of what one thread can receive and verify.
@@ -78,8 +77,8 @@ class MediaThread {
       // A phone's subscriptions share its connection.
       const bool is_multiplexed =
           pauses.empty() && (!has_connection_per_client || role == ClientRole::viewer);
-      pool = &thread.add_connection_pool(is_multiplexed ? max_media_channels_per_connection : 1,
-                                         transport);
+      pool = &thread.add_connection_pool(
+          is_multiplexed ? thread.get_context().options.clients_per_connection : 1, transport);
       for (const TimeRange& pause : pauses) {
         thread.schedule_task(pause.begin, std::bind_front(&Client::set_reading_paused, pool, true));
         thread.schedule_task(pause.end, std::bind_front(&Client::set_reading_paused, pool, false));

@@ -16,6 +16,8 @@ struct LoadOptions {
   TimePoint start_time;
   /// 0 derives it from the workload's frame and byte rates and the number of cores.
   size_t thread_count = 0;
+  /// The most publishers or subscriptions on a shared connection.
+  size_t clients_per_connection = 64;
   /// For a layout with TLS; see `load_tls_client_context`.
   TlsContext tls_context;
 };

@@ -96,7 +96,7 @@ Duration LoadPublisher::get_decode_time(uint64_t frame_index) const {
 void LoadPublisher::schedule_frame() {
   // The publishers of one thread and edge share connections, and therefore a phase.
   const Duration interval = get_decode_time(1) / send_times_per_frame_interval;
-  const Duration phase(mix_bits(thread_.get_index() << 32 | pack_node_id(plan_.edge)) %
+  const Duration phase(mix_bits(thread_.get_index() << 32 | pack_node_id(sessions_.back().edge)) %
                        interval.count());
   const TimePoint capture_time(*first_frame_time_ + get_decode_time(frame_index_));
   const Duration send_time =
