@@ -102,7 +102,7 @@ fuzz:
 	basename -s _fuzzer.cpp tests/fuzz/*_fuzzer.cpp | \
 	  xargs -P $$(nproc) -I NAME scripts/fuzz.sh NAME $(FUZZ_SECONDS)
 
-# One hour of client churn; see docs/guarantees.md.
+# One hour of client churn; see docs/testing/development.md.
 soak: all
 	scripts/install-packages.sh soak
 	rm -rf build/soak

@@ -13,7 +13,7 @@
 #include "base/time.h"
 
 /// Access tokens are JSON Web Tokens, so an application backend can issue them with any JWT
-/// library. docs/guides/configuration.md lists their claims.
+/// library. docs/guides/tokens.md lists their claims.
 namespace zephyr {
 
 enum class TokenScope : uint8_t { publish, play, replay };

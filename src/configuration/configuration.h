@@ -18,7 +18,7 @@ struct Voter {
   bool operator==(const Voter&) const = default;
 };
 
-/// The document that all nodes of a deployment share; see docs/guides/topology-changes.md.
+/// The document that all nodes of a deployment share; see docs/internals/configuration.md.
 struct Configuration {
   /// 0 from a migration until the first change, since the nodes' files may have differed.
   uint64_t deployment_id = 0;

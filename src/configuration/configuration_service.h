@@ -23,7 +23,7 @@ class ConfigurationHost {
 };
 
 /// Keeps this node on the newest configuration, and commits changes; see
-/// docs/guides/topology-changes.md. Sans-I/O.
+/// docs/internals/configuration.md. Sans-I/O.
 class ConfigurationService final : DatagramSink {
  public:
   static constexpr Duration poll_interval = 200ms;

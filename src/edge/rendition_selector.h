@@ -8,7 +8,7 @@
 namespace zephyr {
 
 /// Chooses the rendition that one viewer's downlink sustains. Sans-I/O; see
-/// docs/guides/renditions.md.
+/// docs/internals/renditions.md.
 class RenditionSelector {
  public:
   /// Records that rendition `index` has `ratio` times the bitrate of rendition `current`,

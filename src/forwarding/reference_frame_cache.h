@@ -27,7 +27,7 @@ class ReferenceFrameHost {
 /// Keeps the current group of pictures of each stream that the node ingests or receives, fetches
 /// the part that the node lacks, and serves the fetches of other nodes. Viewers decode these frames
 /// without presenting them, and so need not wait for a keyframe. Sans-I/O; see
-/// docs/guides/joins.md.
+/// docs/internals/joins.md.
 class ReferenceFrameCache {
  public:
   /// Of a fetch, from the last call of `request_frames`.

@@ -26,7 +26,7 @@ struct RevocationOutcome {
   std::vector<SiteId> pending_sites;
 };
 
-/// Spreads token revocations to every node. Sans-I/O; see docs/guides/control-api.md.
+/// Spreads token revocations to every node. Sans-I/O; see docs/internals/control-api.md.
 ///
 /// The lowest live node of a site is its leader, and the lowest leader is the root. A node pushes
 /// what its neighbors in that tree lack, and sends nothing while they lack nothing. A node with

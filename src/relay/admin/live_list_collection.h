@@ -12,7 +12,7 @@
 namespace zephyr {
 
 /// Asks every node once for the streams that it ingests, and for its viewers. Sans-I/O; see
-/// docs/guides/control-api.md.
+/// docs/internals/control-api.md.
 class LiveListCollection {
  public:
   static constexpr Duration timeout = 3s;
