@@ -28,7 +28,7 @@ void FlowReporter::record_edge_state(FlowState state, TimePoint now) {
 }
 
 void FlowReporter::record_edge_frame() {
-  if (std::exchange(is_edge_idle_, false)) {
+  if (std::exchange(is_edge_idle_, false) || state_ == FlowState::idle) {
     timer_.set_expiry(deadline_);
   }
 }

@@ -17,7 +17,7 @@ class FlowReporter {
   void record_delivery(TimePoint ingest_time, TimePoint now);
   /// The current edge has sent a `FlowStatus`.
   void record_edge_state(FlowState state, TimePoint now);
-  /// The current edge has sent a frame, which ends its `idle` state.
+  /// The current edge has sent or withheld a frame, which ends the `idle` state.
   void record_edge_frame();
   void record_edge_failure(TimePoint now);
   void stop_timer() { timer_.cancel_expiry(); }

@@ -168,6 +168,10 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
     source.is_prefetch_interrupted = true;
     return;
   }
+  if (message.has_gap() && &source == source_.get() &&
+      parse_gap_reason(message.gap().reason()) == GapReason::slow_viewer) {
+    flow_.record_edge_frame();
+  }
   if (message.has_gap() && source.is_suspected) {
     // The stall has cost frames, which the next edge may have.
     complete_handover(now);

@@ -94,6 +94,10 @@ void Subscription::write_pending_gap(OutputBatch& output) {
   if (pending_gap_) {
     encoder_.write_gap(*pending_gap_, output);
     catch_up_.decoder.add_gap(*pending_gap_);
+    // A withheld frame ends the viewer's `idle` state, as a delivered one does.
+    if (pending_gap_->reason == GapReason::slow_viewer && flow_state_ == FlowState::idle) {
+      flow_state_ = FlowState::flowing;
+    }
     stream_->get_statistics().gap_frames.add(
         static_cast<int64_t>(pending_gap_->last - pending_gap_->first) + 1);
     if (meter_) {

@@ -708,6 +708,21 @@ TEST_F(ViewerTest, StaysIdleUntilItsEdgeFails) {
   EXPECT_THAT(events, ElementsAre("1:0"));
 }
 
+TEST_F(ViewerTest, ViewerWhoseFramesAreAllWithheldIsOverdue) {
+  for (const bool was_edge_idle : {false, true}) {
+    start_viewer({"a"});
+    if (was_edge_idle) {
+      send_flow_state("a", FlowState::idle);
+    }
+    send_control("a", [](auto& message) {
+      to_proto(Epoch{1}, message.mutable_gap()->mutable_epoch());
+      message.mutable_gap()->set_reason(std::to_underlying(GapReason::slow_viewer));
+    });
+    advance_time(1100ms);
+    EXPECT_THAT(std::exchange(flow_states, {}), ElementsAre(FlowState::overdue));
+  }
+}
+
 TEST_F(ViewerTest, LateFrameEndsTheIdleState) {
   start_viewer({"a"});
   send_frame("a", {0, true});

@@ -33,9 +33,9 @@ export class FlowReporter {
     this.setState(state);
   }
 
-  /** The edge has sent a frame, which ends its `idle` state even if the frame is late. */
+  /** The edge has sent or withheld a frame, which ends the `idle` state even if it is late. */
   recordEdgeFrame(): void {
-    if (this.isEdgeIdle) {
+    if (this.isEdgeIdle || this.state === "idle") {
       this.isEdgeIdle = false;
       this.startTimer();
     }

@@ -223,6 +223,9 @@ export class Viewer {
       this.handleCatchUpFrame(message.frame);
     } else if (message.type === "gap") {
       const { epoch, first, last, reason, isDisposable } = message.gap;
+      if (reason === "slow_viewer") {
+        this.flow.recordEdgeFrame();
+      }
       this.detectLateJoin({ epoch, sequence: first }, nowMs);
       const next = this.enterEpoch(epoch, first);
       this.reportGapBefore(next, last + 1, reason, isDisposable && first <= (next?.sequence ?? 0));
