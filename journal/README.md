@@ -27,6 +27,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Repair around failures](local-repair.md)
 - [One overload mechanism](overload-control.md)
 - [Keeping overload from amplifying itself](overload-feedback.md)
+- [Repair that spread the overload of a host](repair-amplification.md)
 - [Paths by the target time, and a trunk that fails](path-cost.md)
 - [One shed controller, with a histogram](shed-histogram.md)
 - [A link's capacity among a site's nodes](site-capacity-shares.md)
@@ -158,6 +159,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Fuzzing the parsers](fuzzing.md)
 - [Judging a run](history-checker.md)
 - [100 and 300 nodes on separate machines](hundred-machines.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [Independent check of the catalog, the spool and the shared configuration](independent-check-catalog.md)
 - [Independent check of failures at peak and the control API](independent-check-peak-and-control.md)
 - [Independent check of the impossibility proofs](independent-check-of-proofs.md)
