@@ -43,3 +43,9 @@ Members that have kept their disks need the inventories only if those disks are 
 
 A restart merges 10 to 20 min of 72 h. In `QuorumRestartTest` it reads none of 500 earlier segments, and a backup regains all later ones. A member with an empty disk or a new shard still reads everything,
 unless a quorum of settled members answers first.
+
+## Listings while a member changes
+
+An independent test saw 12 of 522 playlist requests fail during three cell changes, with no node down; the simulator showed 14 of 750. A member refused a request that named other members, although either side would have the other's topology
+a moment later. It now stays silent, so that the caller repeats the request, and an edge starts its listings anew when their members change. None of the 750 fails. The two changes were not tested apart.
+The price is that a write to outdated members fails after its timeout of 1.5 s instead of at once.

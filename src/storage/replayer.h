@@ -14,6 +14,7 @@ class Replayer {
   void list_segments(const ListSegments& request, TimePoint now) {
     lister_.list_segments(request, now);
   }
+  void handle_topology_change(TimePoint now) { lister_.handle_topology_change(now); }
   void fetch_segment(const FetchSegment& request, TimePoint now);
   void evict_deleted_segments(StreamId stream, const Deletions& deletions) {
     segment_cache_.evict_deleted_segments(stream, deletions);

@@ -122,8 +122,25 @@ void SegmentLister::list_segments(const ListSegments& request, TimePoint now) {
                       max_active_listings)});
     return;
   }
+  start_listing(request, now);
+}
+
+void SegmentLister::handle_topology_change(TimePoint now) {
+  std::vector<ListSegments> requests;
+  for (const auto& [id, listing] : listings_) {
+    if (listing->members != context_.catalog.get_shard_map().get_members(listing->request.name)) {
+      requests.push_back(listing->request);
+    }
+  }
+  for (const ListSegments& request : requests) {
+    start_listing(request, now);
+  }
+}
+
+void SegmentLister::start_listing(const ListSegments& request, TimePoint now) {
   const ListingPtr listing = listings_[request.request] = std::make_shared<Listing>();
   listing->request = request;
+  listing->members = context_.catalog.get_shard_map().get_members(request.name);
   await_lookup(listing, now);
 }
 

@@ -17,6 +17,8 @@ class SegmentLister {
       : context_(context), sink_(std::move(sink)) {}
 
   void list_segments(const ListSegments& request, TimePoint now);
+  /// Starts each listing anew whose shard has other members now, since those ignore its requests.
+  void handle_topology_change(TimePoint now);
   /// Does nothing if `request` is not a listing in progress.
   void cancel_request(RequestId request) { listings_.erase(request); }
 
@@ -27,6 +29,8 @@ class SegmentLister {
 
  private:
   struct Listing : ListingState {
+    /// Of the shard, at the start.
+    HolderSet members;
     OrderHints hints;
     /// See `OrderExtension`.
     SegmentId first_excluded_id;
@@ -65,6 +69,7 @@ class SegmentLister {
   };
 
   // The steps of a listing, in order.
+  void start_listing(const ListSegments& request, TimePoint now);
   void await_lookup(const ListingPtr& listing, TimePoint now);
   void start_lookup(const StreamName& name, TimePoint now);
   void try_finish_lookup(const StreamName& name, Lookup& lookup, TimePoint now);

@@ -92,6 +92,7 @@ struct Storage::Components {
     context.catalog.reload_topology();
     catalog.reload_topology(now);
     const CellMap previous = std::exchange(context.cells, CellMap(topology));
+    replayer.handle_topology_change(now);
     if (has_moved_site || had_two_regions != context.has_two_regions() ||
         !std::ranges::equal(previous.get_cells(), context.cells.get_cells())) {
       repairer.schedule_all_verifications(now);

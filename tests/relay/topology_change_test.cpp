@@ -84,7 +84,7 @@ class TopologyChangeTest : public testing::Test {
     EXPECT_LE(workload_.value().get_max_stall(), 400ms);
   }
 
-  const Scenario scenario_ = parse_scenario(changing_network, "changes");
+  Scenario scenario_ = parse_scenario(changing_network, "changes");
   const Topology topology_ = scenario_.make_topology();
   std::optional<SimulatedWorkload> workload_;
 };
@@ -136,6 +136,40 @@ TEST_F(TopologyChangeTest, MovesEveryCell) {
   apply_topology(topology, 15s);
   expect_complete_change();
   EXPECT_TRUE(has_same_content(get_document().topology, topology));
+}
+
+TEST_F(TopologyChangeTest, FailsNoListingWhileEveryCellMoves) {
+  for (PublisherGroup& group : scenario_.publishers) {
+    group.record = true;
+  }
+  start_workload(topology_);
+  Simulation& simulation = workload_->get_simulation();
+  simulation.run_for(5s);
+  size_t listing_count = 0;
+  workload_->set_event_observer([&](const CoreEvent& event) {
+    if (const auto* listing = std::get_if<SegmentsListed>(&event)) {
+      ++listing_count;
+      EXPECT_EQ(listing->segments ? listing->unavailability.value_or(Error()).message
+                                  : listing->segments.error().message,
+                "");
+    }
+  });
+  Topology topology = get_document().target;
+  for (CellSpec& cell : topology.cells) {
+    cell.members = {get_node("src/1"), get_node("dst/1"), get_node("s2")};
+  }
+  apply_topology(topology, 0s);
+  const std::vector<NodeId> nodes = topology_.list_nodes();
+  constexpr uint32_t request_count = 750;
+  for (uint32_t index = 0; index < request_count; ++index) {
+    simulation.submit_command(
+        nodes[index % nodes.size()],
+        ListSegments{RequestId{index}, workload_->get_stream_name(index % 11)});
+    simulation.run_for(20ms);
+  }
+  simulation.run_for(10s);
+  expect_complete_change();
+  EXPECT_EQ(listing_count, request_count);
 }
 
 TEST_F(TopologyChangeTest, DrainsRemovesAndRestoresALink) {

@@ -117,9 +117,13 @@ void CatalogReplica::handle_request(const Caller& caller, const catalog_pb::Requ
     return;
   }
   const auto name = StreamName::parse(request.name());
-  // Quorums of two memberships need not intersect, so a replica serves only its own.
-  if (!name || !filter_->contains(*name) ||
+  // Quorums of two memberships need not intersect, so a replica serves only its own. The caller
+  // repeats its request, until the node with the older topology has caught up.
+  if (name &&
       context_.catalog.get_shard_map().get_members(*name) != decode_nodes(request.members())) {
+    return;
+  }
+  if (!name || !filter_->contains(*name)) {
     send_response(caller, pb::STATUS_UNAVAILABLE, {}, now);
   } else if (request.has_merge() && StreamId{request.merge().stream()} == name->get_id()) {
     handle_merge(caller, *name, request.merge(), now);
