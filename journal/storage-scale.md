@@ -24,6 +24,31 @@ The time is missed. On two cores of a loaded VM the uncached start took 5.4 s ag
 whose summaries have 8.4 GB. A file has one or two segments of each stream, so a shorter summary would gain little. It takes an index of the packed extents for each few hundred files, which is not built.
 Mapping such an index into memory was rejected, because a damaged disk would then end the relay.
 
+## 32 million segments
+
+The extrapolated time was too low: measured, the start took 70 s and 1,109 MB. The data set has real summaries (8.4 GB), but each 256 log files are hard links to one, since 32 million records of 4 KiB exceed the disk.
+So 358 inodes of log files are read instead of 91,429, and the header reads bypass the guest's cache but probably not the host's. All runs had two cores of a machine with a load average of 26 to 70.
+
+| Step | Start | Peak memory |
+| --- | --- | --- |
+| Summaries (one run) | 70.0 s | 1,109 MB |
+| An index for each 256 files, with single records sorted by id; more regular timestamps than in the other rows | 8.9 to 9.7 s | 1,110 MB |
+| Two bits for a time that is as predicted or 1 ms off, a flag for the duration, and the location as file and block | 8.5 to 10.1 s | 847 to 855 MB |
+| The index holds the packed tables themselves | 6.3 to 6.5 s | 863 to 865 MB |
+
+The first index only moved the limit: one thread decoded each record and packed it again, at 200 ns. Now eight threads decode the tables, to apply the holes and to rebuild the digests,
+and the store appends each as bytes, after coding its first segment again. That also removed the index's own record format. A run's segments share one `recording_time` there, since the store keeps only the highest.
+
+| Where the time goes, in one profiled run of 7.2 s | CPU time |
+| --- | --- |
+| Reads: 500 MB of indexes, and one block of each log file | 2.3 s |
+| Decoding the tables | 1.6 s |
+| The main thread: listing 183,000 files, the table of about 285,000 extents, and repair's schedule | 3.5 s |
+| All threads | 10.1 s |
+
+Two cores need 5 s for that. The next steps would be to check the log files after the start, and to schedule the first verification with one cursor instead of a state for each extent.
+A checkpoint of the store's whole table was rejected on paper: it changes with each erasure, while an index is as immutable as a summary, and the holes remain the only record of a deletion.
+
 ## Long listings
 
 A listing of 72 h decoded and encoded 129,600 entries at each of three members, merged all three at the edge, and got a message for each copy from both stores. Now a member sends its stored extents

@@ -51,7 +51,7 @@ size_t append_to_log(const std::filesystem::path& directory, const SharedBytes& 
   DamageReport damage_report;
   const auto log = open_segment_log(directory, {}, damage_report,
                                     [](const auto& completion) { completion({}); });
-  log->scan_segments([](const SegmentRecord&, DiskLocation) {});
+  log->scan_segments([](const SegmentRecord&, DiskLocation) {}, {});
   const StreamName name = get_value_or_throw(StreamName::parse("benchmark"));
   for (uint32_t index = 0; index < segment_count; ++index) {
     free_slots.acquire();

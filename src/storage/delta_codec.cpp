@@ -5,8 +5,23 @@
 namespace zephyr::storage {
 namespace {
 
-uint64_t predict_start_time(const TrackInfo& previous) {
-  return static_cast<uint64_t>(previous.start_time.count()) + previous.duration_us;
+/// The start time and the duration of the video, and of the audio.
+using TimeFields = std::array<uint64_t, 4>;
+
+/// One byte has a code for each field: a position in `coded_differences`, or `explicit_time_code`.
+/// Timestamps in whole milliseconds, as those of RTMP, make a regular time differ by 1 ms.
+constexpr std::array<uint64_t, 3> coded_differences{0, 1000, -uint64_t{1000}};
+constexpr uint64_t explicit_time_code = coded_differences.size();
+constexpr size_t time_code_bits = 2;
+
+TimeFields list_times(const MediaInfo& info) {
+  return {static_cast<uint64_t>(info.video.start_time.count()), info.video.duration_us,
+          static_cast<uint64_t>(info.audio.start_time.count()), info.audio.duration_us};
+}
+
+TimeFields predict_times(const MediaInfo& previous) {
+  const TimeFields times = list_times(previous);
+  return {times[0] + times[1], times[1], times[2] + times[3], times[3]};
 }
 
 uint32_t pack_format(const TrackInfo& track) {
@@ -28,23 +43,45 @@ bool has_new_formats(const MediaInfo& info, const MediaInfo& previous) {
 }
 
 void write_media_difference(ByteWriter& writer, const MediaInfo& info, const MediaInfo& previous) {
-  const bool has_formats = has_new_formats(info, previous);
-  for (const Track track : all_tracks) {
-    if (has_formats) {
-      writer.write_uint<4>(pack_format(info[track]));
+  const TimeFields times = list_times(info);
+  const TimeFields predictions = predict_times(previous);
+  uint64_t codes = 0;
+  TimeFields differences{};
+  for (size_t field = 0; field < times.size(); ++field) {
+    differences[field] = times[field] - predictions[field];
+    const auto code =
+        std::ranges::find(coded_differences, differences[field]) - coded_differences.begin();
+    codes |= static_cast<uint64_t>(code) << (field * time_code_bits);
+  }
+  writer.write_uint<1>(codes);
+  for (const uint64_t difference : differences) {
+    if ((codes & explicit_time_code) == explicit_time_code) {
+      write_difference(writer, difference, 0);
     }
-    write_difference(writer, info[track].start_time.count(), predict_start_time(previous[track]));
-    write_difference(writer, info[track].duration_us, previous[track].duration_us);
+    codes >>= time_code_bits;
+  }
+  if (has_new_formats(info, previous)) {
+    writer.write_uint<4>(pack_format(info.video));
+    writer.write_uint<4>(pack_format(info.audio));
   }
 }
 
 void read_media_difference(ByteReader& reader, bool has_formats, MediaInfo& info) {
-  for (const Track track : all_tracks) {
-    if (has_formats) {
-      unpack_format(reader.read_uint<4>(), info[track]);
-    }
-    info[track].start_time = Duration(read_difference(reader, predict_start_time(info[track])));
-    info[track].duration_us = read_difference(reader, info[track].duration_us);
+  TimeFields times = predict_times(info);
+  uint64_t codes = reader.read_uint<1>();
+  for (uint64_t& time : times) {
+    const uint64_t code = codes & explicit_time_code;
+    time =
+        code == explicit_time_code ? read_difference(reader, time) : time + coded_differences[code];
+    codes >>= time_code_bits;
+  }
+  info.video.start_time = Duration(times[0]);
+  info.video.duration_us = times[1];
+  info.audio.start_time = Duration(times[2]);
+  info.audio.duration_us = times[3];
+  if (has_formats) {
+    unpack_format(reader.read_uint<4>(), info.video);
+    unpack_format(reader.read_uint<4>(), info.audio);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "storage/file_system.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 namespace zephyr {
@@ -17,6 +18,20 @@ void create_synced_directory(const std::filesystem::path& directory) {
 }
 
 }  // namespace
+
+SharedBytes read_available_bytes(const std::filesystem::path& path) {
+  constexpr size_t block_bytes = 4096;
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status{};
+  Bytes bytes(fstat(file.get_value(), &status) == 0 && S_ISREG(status.st_mode) ? status.st_size
+                                                                               : 0);
+  for (size_t offset = 0; offset < bytes.size();) {
+    const ssize_t count =
+        pread(file.get_value(), &bytes[offset], bytes.size() - offset, static_cast<off_t>(offset));
+    offset += count > 0 ? count : block_bytes;
+  }
+  return SharedBytes(std::move(bytes));
+}
 
 void restrict_to_owner(const std::filesystem::path& path) {
   using std::filesystem::perms;

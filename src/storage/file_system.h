@@ -16,6 +16,9 @@ std::unexpected<Error> make_file_error(std::string_view operation,
 Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
                              ByteSpan bytes, uint64_t offset);
 
+/// Returns no bytes for a file that cannot be opened, and zeros for each unreadable block.
+SharedBytes read_available_bytes(const std::filesystem::path& path);
+
 /// Has no effect on a file of another owner.
 void restrict_to_owner(const std::filesystem::path& path);
 

@@ -16,6 +16,21 @@ inline constexpr size_t log_header_bytes = 256;
 
 inline constexpr uint64_t log_version = 1;
 
+/// A `DiskLocation` is a file number above this many bits of block index.
+inline constexpr int block_index_bits = 28;
+
+inline DiskLocation pack_location(uint64_t file_number, uint64_t offset) {
+  return static_cast<DiskLocation>(file_number << block_index_bits | offset / log_block_bytes);
+}
+
+inline uint64_t get_file_number(DiskLocation location) {
+  return std::to_underlying(location) >> block_index_bits;
+}
+
+inline uint64_t get_file_offset(DiskLocation location) {
+  return std::to_underlying(location) % (uint64_t{1} << block_index_bits) * log_block_bytes;
+}
+
 struct LogFileHeader {
   uint64_t version = 0;
   uint64_t salt = 0;

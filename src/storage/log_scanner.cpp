@@ -44,6 +44,15 @@ class LogScanner {
     return std::move(scan_);
   }
 
+  std::optional<ErasedRanges> check_indexed_file(uint64_t salt) && {
+    header_ = parse_file_header(read_bytes(0, log_header_bytes).get_span());
+    if (!header_.is_intact || header_.version != log_version || header_.salt != salt) {
+      return std::nullopt;
+    }
+    ErasedRanges ranges = list_erased_ranges();
+    return scan_.remainder == LogRemainder::none ? std::optional(std::move(ranges)) : std::nullopt;
+  }
+
  private:
   /// Returns an empty range for bytes that are unreadable or beyond the end.
   SharedBytes read_bytes(uint64_t offset, size_t size) {
@@ -67,25 +76,35 @@ class LogScanner {
     return is_zero ? bytes.size() : 0;
   }
 
+  /// Summaries and indexes never change, so the holes tell which records have been erased.
+  ErasedRanges list_erased_ranges() {
+    ErasedRanges ranges;
+    for (uint64_t offset = log_block_bytes; offset < file_bytes_;) {
+      const FileRange data = file_.find_data(offset);
+      if (data.start > offset) {
+        ranges.ends[offset] = std::min(data.start, file_bytes_);
+      }
+      offset = std::max(data.end, offset + log_block_bytes);
+    }
+    for (const auto& [offset, size_bytes] : erasures_) {
+      if (!ranges.contains(offset) && find_filled_hole(offset) != 0) {
+        ranges.ends[offset] = offset + log_block_bytes;
+      }
+    }
+    return ranges;
+  }
+
   bool try_scan_summary(uint64_t salt) {
     const std::optional<Bytes> entry_bytes = read_summary_entries(path_, salt);
     if (!entry_bytes) {
       return false;
     }
-    ByteReader entries(*entry_bytes);
-    constexpr size_t entry_size = sizeof(uint64_t) + log_header_bytes;
-    scan_.records.reserve(entry_bytes->size() / entry_size);
-    FileRange data;
-    while (entries.get_remaining().size() >= entry_size) {
-      const uint64_t offset = entries.read_uint<8>();
-      // The summary's checksum covers the header.
-      SegmentRecord record = parse_unverified_log_header(entries.read_bytes(log_header_bytes));
+    const ErasedRanges erased_ranges = list_erased_ranges();
+    scan_.records = parse_summary_entries(*entry_bytes);
+    std::erase_if(scan_.records,
+                  [&](const auto& entry) { return erased_ranges.contains(entry.second); });
+    for (auto& [record, offset] : scan_.records) {
       record.is_suspect = offset + log_header_bytes + record.size_bytes > file_bytes_;
-      data = offset < data.end ? data : file_.find_data(offset);
-      // The summary never changes, so the holes tell which records have been erased.
-      if ((offset >= data.start || offset >= file_bytes_) && find_filled_hole(offset) == 0) {
-        scan_.records.emplace_back(std::move(record), offset);
-      }
     }
     return true;
   }
@@ -268,6 +287,17 @@ LogScan scan_log_file(const std::filesystem::path& path, std::optional<uint64_t>
     return {.remainder = LogRemainder::unreadable};
   }
   return LogScanner(path, std::move(*file), file_bytes, damage_report).scan_file(manifest_salt);
+}
+
+std::optional<ErasedRanges> check_indexed_file(const std::filesystem::path& path, uint64_t salt,
+                                               uint64_t min_bytes, DamageReport& damage_report) {
+  auto file = LogFile::open_file(path);
+  std::error_code error;
+  const uint64_t file_bytes = std::filesystem::file_size(path, error);
+  if (!file || error || file_bytes < min_bytes || file_bytes % log_block_bytes != 0) {
+    return std::nullopt;
+  }
+  return LogScanner(path, std::move(*file), file_bytes, damage_report).check_indexed_file(salt);
 }
 
 }  // namespace zephyr::storage

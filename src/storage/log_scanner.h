@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "storage/damage_report.h"
 #include "storage/segment_disk.h"
@@ -14,6 +15,16 @@ enum class LogRemainder : uint8_t {
   damaged,
   /// Blocks that a later boot may be able to read.
   unreadable,
+};
+
+/// The parts of a log file whose records have been erased, by their start; each value is the end.
+struct ErasedRanges {
+  std::map<uint64_t, uint64_t> ends;
+
+  [[nodiscard]] bool contains(uint64_t offset) const {
+    const auto next = ends.upper_bound(offset);
+    return next != ends.begin() && offset < std::prev(next)->second;
+  }
 };
 
 struct LogScan {
@@ -30,5 +41,10 @@ struct LogScan {
 /// `manifest_salt` replaces the salt of a damaged file header.
 LogScan scan_log_file(const std::filesystem::path& path, std::optional<uint64_t> manifest_salt,
                       DamageReport& damage_report);
+
+/// For a file whose records are known from a `LogIndex`. Returns nothing unless it has an intact
+/// header with `salt`, and `min_bytes` in whole blocks; it then needs `scan_log_file`.
+std::optional<ErasedRanges> check_indexed_file(const std::filesystem::path& path, uint64_t salt,
+                                               uint64_t min_bytes, DamageReport& damage_report);
 
 }  // namespace zephyr::storage

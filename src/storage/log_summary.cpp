@@ -64,6 +64,18 @@ std::optional<Bytes> read_summary_entries(const std::filesystem::path& log_path,
   return Bytes(entries.begin(), entries.end());
 }
 
+std::vector<std::pair<SegmentRecord, uint64_t>> parse_summary_entries(ByteSpan entries) {
+  constexpr size_t entry_bytes = sizeof(uint64_t) + log_header_bytes;
+  std::vector<std::pair<SegmentRecord, uint64_t>> records;
+  records.reserve(entries.size() / entry_bytes);
+  for (ByteReader reader(entries); reader.get_remaining().size() >= entry_bytes;) {
+    const uint64_t offset = reader.read_uint<8>();
+    // The summary's checksum covers the header.
+    records.emplace_back(parse_unverified_log_header(reader.read_bytes(log_header_bytes)), offset);
+  }
+  return records;
+}
+
 std::map<uint64_t, uint64_t> read_synced_ranges(const std::filesystem::path& log_path) {
   const std::string content = read_summary_file(log_path);
   ByteReader reader(to_byte_span(content));

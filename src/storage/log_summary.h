@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "base/bytes.h"
+#include "storage/segment_disk.h"
 
 // A log file's summary is a copy of its record headers, which speeds up the scan. It holds the
 // log file's salt, the CRC32C of the entries, their size as a varint, and the entries. Each entry
@@ -19,6 +19,9 @@ std::optional<uint64_t> read_summary_salt(const std::filesystem::path& log_path)
 
 /// Returns the entries, unless the summary is missing, unfinished, damaged or for another `salt`.
 std::optional<Bytes> read_summary_entries(const std::filesystem::path& log_path, uint64_t salt);
+
+/// Returns the records in the result of `read_summary_entries`, with their offsets.
+std::vector<std::pair<SegmentRecord, uint64_t>> parse_summary_entries(ByteSpan entries);
 
 /// Returns the end of each synced record by its offset, as far as an unfinished summary tells.
 std::map<uint64_t, uint64_t> read_synced_ranges(const std::filesystem::path& log_path);

@@ -1,12 +1,26 @@
 #include "storage/memory_segment_disk.h"
 
+#include "storage/segment_run.h"
 #include "wire/segment_format.h"
 
 namespace zephyr {
 
-void MemorySegmentDisk::scan_segments(const Visitor& visitor) {
+void MemorySegmentDisk::scan_segments(const Visitor& visitor, const RunVisitor& run_visitor) {
+  // As in a segment log, whose groups of files have a part of an extent each.
+  constexpr uint64_t locations_per_group = 32;
+  std::map<uint64_t, std::vector<std::pair<SegmentRecord, DiskLocation>>> groups;
   for (const auto& [location, entry] : entries_) {
-    visitor(entry.record, location);
+    if (entry.record.is_suspect || entry.record.recorded_uptime == unknown_uptime) {
+      visitor(entry.record, location);
+    } else {
+      groups[std::to_underlying(location) / locations_per_group].emplace_back(entry.record,
+                                                                              location);
+    }
+  }
+  for (auto& [group, records] : groups) {
+    for (const storage::SegmentRun& run : storage::group_records(std::move(records))) {
+      storage::visit_run(run, visitor, run_visitor);
+    }
   }
 }
 

@@ -15,7 +15,7 @@ class MemorySegmentDisk final : public SegmentDisk {
   };
   using Entries = std::map<DiskLocation, Entry>;
 
-  void scan_segments(const Visitor& visitor) override;
+  void scan_segments(const Visitor& visitor, const RunVisitor& run_visitor) override;
   void set_failure_callback(FailureCallback callback) override {
     failure_callback_ = std::move(callback);
   }

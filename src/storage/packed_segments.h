@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include "base/byte_codec.h"
 #include "storage/extent.h"
 #include "storage/segment_disk.h"
 
@@ -14,12 +17,19 @@ struct StoredSegment {
   std::optional<MediaInfo> media_info;
 };
 
-/// A store's table of the segments of one extent, in about 24 bytes for each. Every index belongs
+/// A store's table of the segments of one extent, in about 18 bytes for each. Every index belongs
 /// to that extent. Appending takes constant time, and any other access decodes the table.
 class PackedSegments {
  public:
   /// With their indexes, ascending.
   using SegmentList = std::vector<std::pair<uint32_t, StoredSegment>>;
+
+  using Visitor = absl::FunctionRef<void(uint32_t index, const StoredSegment& segment)>;
+
+  /// Reads the output of `write_table` for the extent that starts at `first_index`, and visits each
+  /// segment.
+  static PackedSegments read_table(ByteReader& reader, uint32_t first_index, Visitor visit);
+  void write_table(ByteWriter& writer) const;
 
   [[nodiscard]] bool empty() const { return offsets_.none(); }
   [[nodiscard]] const SegmentSet& get_offsets() const { return offsets_; }
@@ -35,11 +45,16 @@ class PackedSegments {
 
   /// Replaces a segment with the same index.
   void insert_segment(uint32_t index, const StoredSegment& segment);
+  /// Appends `other` without decoding it. Returns false, without an effect, unless its indexes
+  /// follow this table's and its first segment can be coded against the last one.
+  bool try_append_table(const PackedSegments& other);
   /// Returns the ranges of those of `offsets` that the table had.
   std::vector<DiskRange> erase_segments(const SegmentSet& offsets);
 
  private:
   void append_segment(uint32_t index, const StoredSegment& segment);
+  /// Updates every field but `bytes_`.
+  void record_last_segment(uint32_t index, const StoredSegment& segment);
   void assign_segments(const SegmentList& segments);
 
   Bytes bytes_;

@@ -11,6 +11,10 @@
 
 namespace zephyr {
 
+namespace storage {
+struct SegmentRun;
+}  // namespace storage
+
 /// Where a disk keeps a segment; only that disk interprets the value. Later writes get higher ones.
 enum class DiskLocation : uint64_t {};
 
@@ -55,6 +59,8 @@ struct LocationInterval {
 class SegmentDisk {
  public:
   using Visitor = std::function<void(const SegmentRecord& record, DiskLocation location)>;
+  /// Returns false to get the segments one by one instead.
+  using RunVisitor = std::function<bool(const storage::SegmentRun& run)>;
   using WriteCallback = std::function<void(const Result<DiskLocation>& location, TimePoint now)>;
   using ReadCallback = std::function<void(const Result<SharedBytes>& bytes, TimePoint now)>;
   using SyncCallback = std::function<void(const Result<void>& result, TimePoint now)>;
@@ -64,9 +70,9 @@ class SegmentDisk {
 
   virtual ~SegmentDisk() = default;
 
-  /// Visits the synced segments in write order, apart from those whose names were damaged. Call it
-  /// once, at start-up.
-  virtual void scan_segments(const Visitor& visitor) = 0;
+  /// Visits the synced segments, in any order. `run_visitor` may be empty. Call it once, at
+  /// start-up.
+  virtual void scan_segments(const Visitor& visitor, const RunVisitor& run_visitor) = 0;
 
   /// `callback` gets the parts of the medium that have failed as a whole, such as deleted files.
   /// Some of their segments may still be readable. Call it before `scan_segments`.

@@ -1,7 +1,5 @@
 #include "storage/segment_log.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
@@ -10,44 +8,29 @@
 #include <variant>
 
 #include "base/batch_thread.h"
+#include "storage/log_directory.h"
 #include "storage/log_file.h"
+#include "storage/log_index.h"
 #include "storage/log_manifest.h"
-#include "storage/log_scanner.h"
 
 namespace zephyr {
 namespace {
 
+using storage::get_file_number;
+using storage::get_file_offset;
 using storage::LogFile;
 using storage::LogRemainder;
+using storage::pack_location;
 
-/// A `DiskLocation` is a file number above this many bits of block index.
-constexpr int block_index_bits = 28;
 /// Bounds the delay of a write that is queued behind others.
 constexpr uint64_t max_group_bytes = uint64_t{64} << 20;
-/// Files that start-up reads at once, to overlap the latency of the disk.
-constexpr size_t max_parallel_scans = 8;
 /// One file is checked in each interval, in turn, and all of them after a failure.
 constexpr Duration file_check_interval = 1s;
 /// The disk counts as hung while one group commit, erasure or check has taken longer. By then the
 /// senders have chosen other stores.
 constexpr Duration max_operation_duration = 5s;
 
-using OptionalManifest = std::optional<storage::Manifest>;
 using SteadyTime = std::chrono::steady_clock::time_point;
-
-DiskLocation pack_location(uint64_t file_number, uint64_t offset) {
-  return static_cast<DiskLocation>(file_number << block_index_bits |
-                                   offset / storage::log_block_bytes);
-}
-
-uint64_t get_file_number(DiskLocation location) {
-  return std::to_underlying(location) >> block_index_bits;
-}
-
-uint64_t get_file_offset(DiskLocation location) {
-  return std::to_underlying(location) % (uint64_t{1} << block_index_bits) *
-         storage::log_block_bytes;
-}
 
 /// A batch erases this many records, plus two for each of its changes. Each takes up to 4 ms.
 constexpr size_t min_batch_erasure_count = 16;
@@ -60,23 +43,31 @@ class SegmentLog final : public SegmentDisk {
         config_(config),
         damage_report_(damage_report),
         post_(std::move(post)),
+        indexer_("segment-index", [this](std::vector<uint64_t>& batch) { update_indexes(batch); }),
         writer_("segment-write", [this](std::vector<Change>& batch) { apply_changes(batch); }),
         reader_("segment-read", [this](std::vector<Read>& batch) { apply_reads(batch); }) {
     create_private_directory(directory_);
     damage_report_.add_set_aside_files(directory_);
   }
 
-  void scan_segments(const Visitor& visitor) override {
-    for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
-      if (uint64_t number = 0; entry.path().extension() == ".log" &&
-                               absl::SimpleAtoi(entry.path().stem().string(), &number) &&
-                               entry.path() == get_path(number)) {
-        files_[number] = {};
-        file_number_ = std::max(file_number_, number);
+  ~SegmentLog() override { is_closing_ = true; }
+
+  void scan_segments(const Visitor& visitor, const RunVisitor& run_visitor) override {
+    scan_erasures_.emplace();
+    const storage::DirectoryScan scan =
+        storage::scan_log_directory(directory_, config_, damage_report_, visitor, run_visitor);
+    file_number_ = scan.last_file_number;
+    std::set<uint64_t> outdated_groups = scan.unused_indexes;
+    for (const auto& [number, file] : scan.files) {
+      files_[number] = {file};
+      if (const uint64_t group = get_group_start(number);
+          group != get_group_start(file_number_) && !scan.used_indexes.contains(group)) {
+        outdated_groups.insert(group);
       }
     }
-    scan_erasures_.emplace();
-    scan_files(visitor);
+    for (const uint64_t group : outdated_groups) {
+      indexer_.submit_operation(group);
+    }
     remove_empty_files();
     update_writability(check_free_space(0));
     // From here on the writer thread owns the file table.
@@ -131,14 +122,7 @@ class SegmentLog final : public SegmentDisk {
   }
 
  private:
-  struct FileState {
-    uint64_t record_count = 0;
-    LogRemainder remainder = LogRemainder::none;
-    /// The offset of the last record that was intact at the scan or has been synced since; or 0.
-    uint64_t last_record_offset = 0;
-    uint64_t last_record_size_bytes = 0;
-    /// Empty if the file header was damaged at the scan.
-    std::optional<uint64_t> salt;
+  struct FileState : storage::LogFileContent {
     /// The results of the last check. Only a change to false is a failure, because the segments
     /// behind a damaged header stay usable. An erased record is not valid.
     bool is_header_valid = true;
@@ -163,103 +147,26 @@ class SegmentLog final : public SegmentDisk {
   };
 
   [[nodiscard]] std::filesystem::path get_path(uint64_t file_number) const {
-    return directory_ / fmt::format("{:010}.log", file_number);
+    return storage::get_log_path(directory_, file_number);
   }
 
-  /// Holds the records of only a few files at a time.
-  void scan_files(const Visitor& visitor) {
-    const auto manifest = storage::read_manifest(directory_, damage_report_);
-    if (manifest && !manifest->empty()) {
-      file_number_ = std::max(file_number_, manifest->rbegin()->first);
-    }
-    storage::Manifest adopted_salts;
-    // The last files come first, up to one that has a record of known age.
-    std::map<uint64_t, storage::LogScan> last_scans;
-    Duration last_file_uptime = Duration::min();
-    for (auto file = files_.rbegin(); file != files_.rend() && last_file_uptime == Duration::min();
-         ++file) {
-      const storage::LogScan& scan = last_scans[file->first] = scan_file(file->first, manifest);
-      for (const auto& [record, offset] : scan.records) {
-        if (record.recorded_uptime != unknown_uptime) {
-          last_file_uptime = std::max(last_file_uptime, record.recorded_uptime);
-        }
-      }
-    }
-    absl::flat_hash_map<StreamId, StreamName> names;
-    std::vector<std::pair<SegmentRecord, DiskLocation>> nameless_records;
-    std::deque<std::future<storage::LogScan>> scans;
-    auto next_file = files_.begin();
-    for (auto& [number, state] : files_) {
-      for (; !last_scans.contains(next_file->first) && scans.size() < max_parallel_scans;
-           ++next_file) {
-        scans.push_back(std::async(std::launch::async, &SegmentLog::scan_file, this,
-                                   next_file->first, std::cref(manifest)));
-      }
-      storage::LogScan scan;
-      if (scans.empty()) {
-        scan = std::move(last_scans.at(number));
-      } else {
-        scan = scans.front().get();
-        scans.pop_front();
-      }
-      state = {.record_count = scan.records.size(), .remainder = scan.remainder, .salt = scan.salt};
-      if (is_unlisted(number, scan, manifest) && !is_foreign(number, scan, manifest)) {
-        adopted_salts[number] = *scan.salt;
-      }
-      for (auto& [record, offset] : scan.records) {
-        record.last_file_uptime = last_file_uptime;
-        if (!record.is_suspect) {
-          state.last_record_offset = offset;
-          state.last_record_size_bytes = storage::log_header_bytes + record.size_bytes;
-        }
-        if (record.name.get_text().empty()) {
-          nameless_records.emplace_back(std::move(record), pack_location(number, offset));
-        } else {
-          names.try_emplace(record.id.stream, record.name);
-          visitor(record, pack_location(number, offset));
-        }
-      }
-    }
-    storage::append_to_manifest(directory_, adopted_salts);
-    // A salvaged record is named after another of its stream, or left to be set aside.
-    for (auto& [record, location] : nameless_records) {
-      if (const auto name = names.find(record.id.stream); name != names.end()) {
-        record.name = name->second;
-        visitor(record, location);
-      } else {
-        FileState& state = files_.at(get_file_number(location));
-        --state.record_count;
-        state.remainder = std::max(state.remainder, LogRemainder::damaged);
-      }
-    }
+  [[nodiscard]] uint64_t get_group_start(uint64_t file_number) const {
+    return file_number - file_number % config_.files_per_index;
   }
 
-  static std::optional<uint64_t> find_salt(uint64_t number, const OptionalManifest& manifest) {
-    return manifest && manifest->contains(number) ? std::optional(manifest->at(number))
-                                                  : std::nullopt;
-  }
-
-  static bool is_unlisted(uint64_t number, const storage::LogScan& scan,
-                          const OptionalManifest& manifest) {
-    return scan.salt && scan.salt != find_salt(number, manifest);
-  }
-
-  /// The file is from another data directory, whose uptimes mean nothing here.
-  [[nodiscard]] bool is_foreign(uint64_t number, const storage::LogScan& scan,
-                                const OptionalManifest& manifest) const {
-    return is_unlisted(number, scan, manifest) && manifest && !config_.was_used_by_older_release;
-  }
-
-  [[nodiscard]] storage::LogScan scan_file(uint64_t number,
-                                           const OptionalManifest& manifest) const {
-    storage::LogScan scan =
-        storage::scan_log_file(get_path(number), find_salt(number, manifest), damage_report_);
-    if (is_foreign(number, scan, manifest)) {
-      for (auto& [record, offset] : scan.records) {
-        record.recorded_uptime = unknown_uptime;
+  /// Each of `group_starts` is the first file number of a group that gets no further file.
+  void update_indexes(const std::vector<uint64_t>& group_starts) {
+    for (const uint64_t first_number : group_starts) {
+      if (is_closing_) {
+        return;
       }
+      std::vector<std::pair<uint64_t, std::filesystem::path>> paths;
+      for (uint64_t number = first_number; number < first_number + config_.files_per_index;
+           ++number) {
+        paths.emplace_back(number, get_path(number));
+      }
+      storage::update_log_index(storage::get_index_path(directory_, first_number), paths);
     }
-    return scan;
   }
 
   void extend_operation_deadline() {
@@ -428,8 +335,12 @@ class SegmentLog final : public SegmentDisk {
     }
     file_.reset();
     remove_empty_files();
+    const uint64_t previous_group = get_group_start(file_number_);
     // A file that has appeared since the scan is not empty, and must not enter `files_`.
     for (std::error_code error; std::filesystem::exists(get_path(++file_number_), error);) {
+    }
+    if (get_group_start(file_number_) != previous_group) {
+      indexer_.submit_operation(previous_group);
     }
     files_[file_number_] = {};
     auto file = LogFile::create_file(get_path(file_number_), write_buffers_);
@@ -525,7 +436,8 @@ class SegmentLog final : public SegmentDisk {
   }
 
   void remove_empty_files() {
-    std::erase_if(files_, [this](const auto& entry) {
+    std::set<uint64_t> groups;
+    std::erase_if(files_, [&](const auto& entry) {
       const auto& [number, state] = entry;
       if (state.record_count != 0 || (file_ && number == file_number_) ||
           state.remainder == LogRemainder::unreadable) {
@@ -535,8 +447,15 @@ class SegmentLog final : public SegmentDisk {
           !damage_report_.try_set_aside_file(get_path(number), "no usable record remains")) {
         return false;
       }
+      groups.insert(get_group_start(number));
       return LogFile::remove_file(get_path(number));
     });
+    for (const uint64_t group : groups) {
+      if (const auto next = files_.lower_bound(group);
+          next == files_.end() || get_group_start(next->first) != group) {
+        indexer_.submit_operation(group);
+      }
+    }
   }
 
   void apply_reads(std::vector<Read>& batch) {
@@ -581,6 +500,9 @@ class SegmentLog final : public SegmentDisk {
   uint64_t checked_file_number_ = 0;
   SteadyTime next_check_time_;
 
+  /// The next boot writes the indexes that are still missing.
+  std::atomic<bool> is_closing_ = false;
+  BatchThread<uint64_t> indexer_;
   BatchThread<Change> writer_;
   BatchThread<Read> reader_;
 };

@@ -16,6 +16,9 @@ struct SegmentLogConfig {
   uint64_t max_file_bytes = uint64_t{256} << 20;
   /// A release up to 0.3.0 has run since the last boot. It omits its files from the manifest.
   bool was_used_by_older_release = false;
+  /// This many consecutive file numbers share a `LogIndex`. Start-up reads the summaries of the
+  /// last such group.
+  uint64_t files_per_index = 256;
 };
 
 /// Opens the `SegmentDisk` of a real node: append-only files in `directory`, written with

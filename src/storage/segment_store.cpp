@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/segment_run.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -55,24 +56,46 @@ void SegmentStore::scan_disk(TimePoint now) {
     }
     // Repair has replaced the earlier, corrupt copy.
     if (extent.segments.contains(record.id.index)) {
+      if (extent.segments.find_segment(record.id.index).value().range.location > location) {
+        disk_.erase_segments({{location, record.size_bytes}});
+        return;
+      }
       disk_.erase_segments(
           remove_segments(extent, SegmentSet().set(get_segment_offset(record.id.index))));
     }
     add_segment(extent, record, location);
   };
-  disk_.scan_segments([&](const SegmentRecord& record, DiskLocation location) {
+  const auto record_stored_uptime = [&](const SegmentRecord& record) {
+    if (!record.recording_time) {
+      Duration& uptime =
+          stored_uptimes.try_emplace(get_extent_id(record.id), Duration::min()).first->second;
+      uptime = std::max(uptime, record.recorded_uptime);
+    }
+  };
+  const auto visit_record = [&](const SegmentRecord& record, DiskLocation location) {
     if (record.recorded_uptime == unknown_uptime) {
       undated_records.emplace_back(record, location);
-    } else {
-      if (!record.recording_time) {
-        Duration& uptime =
-            stored_uptimes.try_emplace(get_extent_id(record.id), Duration::min()).first->second;
-        uptime = std::max(uptime, record.recorded_uptime);
-      }
-      SegmentRecord dated_record = record;
-      dated_record.recorded_uptime = context_.uptime.reconcile_uptime(record, now);
-      add_record(dated_record, location);
+      return;
     }
+    record_stored_uptime(record);
+    SegmentRecord dated_record = record;
+    dated_record.recorded_uptime = context_.uptime.reconcile_uptime(record, now);
+    add_record(dated_record, location);
+  };
+  disk_.scan_segments(visit_record, [&](const SegmentRun& run) {
+    const SegmentRecord& record = run.record;
+    if (record.recorded_uptime == unknown_uptime ||
+        context_.uptime.reconcile_uptime(record, now) != record.recorded_uptime) {
+      return false;
+    }
+    StoredExtent& extent = insert_extent(record);
+    if (!extent.segments.try_append_table(run.segments)) {
+      return false;
+    }
+    record_stored_uptime(record);
+    count_segments(extent, record.id, run.last_location, run.size_bytes,
+                   run.segments.get_offsets().count());
+    return true;
   });
   if (!extents_.empty()) {
     context_.uptime.ensure_checkpoint(now);
@@ -542,18 +565,18 @@ void SegmentStore::insert_segment(const SegmentRecord& record, DiskLocation loca
 
 void SegmentStore::add_segment(StoredExtent& extent, const SegmentRecord& record,
                                DiskLocation location) {
-  extent.segments.insert_segment(record.id.index, {{location, record.size_bytes},
-                                                   record.checksum,
-                                                   record.is_salvaged,
-                                                   record.duration,
-                                                   record.recorded_uptime,
-                                                   record.media_info});
-  extent.size_bytes += record.size_bytes;
-  extent.last_location = std::max(extent.last_location, location);
-  last_write_ = std::max(last_write_, {location, record.id});
-  highest_generation_ = std::max(highest_generation_, record.id.generation);
-  stored_bytes_ += record.size_bytes;
-  ++stored_segment_count_;
+  extent.segments.insert_segment(record.id.index, create_stored_segment(record, location));
+  count_segments(extent, record.id, location, record.size_bytes, 1);
+}
+
+void SegmentStore::count_segments(StoredExtent& extent, const SegmentId& last_id,
+                                  DiskLocation last_location, uint64_t size_bytes, size_t count) {
+  extent.size_bytes += size_bytes;
+  extent.last_location = std::max(extent.last_location, last_location);
+  last_write_ = std::max(last_write_, {last_location, last_id});
+  highest_generation_ = std::max(highest_generation_, last_id.generation);
+  stored_bytes_ += size_bytes;
+  stored_segment_count_ += count;
 }
 
 std::vector<DiskRange> SegmentStore::remove_segments(StoredExtent& extent,

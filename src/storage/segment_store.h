@@ -126,6 +126,9 @@ class SegmentStore {
   /// Creates the extent of `record` or renews its times, without `extents_by_time_`.
   StoredExtent& insert_extent(const SegmentRecord& record);
   void add_segment(StoredExtent& extent, const SegmentRecord& record, DiskLocation location);
+  /// Accounts for `count` segments that `extent.segments` has gained.
+  void count_segments(StoredExtent& extent, const SegmentId& last_id, DiskLocation last_location,
+                      uint64_t size_bytes, size_t count);
   /// Removes the segments from the table, not from the disk.
   std::vector<DiskRange> remove_segments(StoredExtent& extent, const SegmentSet& segments);
   void set_newest_time(const ExtentId& id, StoredExtent& extent, Duration time);

@@ -56,5 +56,42 @@ TEST(PackedSegmentsTest, BehavesLikeAMap) {
   }
 }
 
+TEST(PackedSegmentsTest, AppendsAStoredTableAsItsSegments) {
+  std::mt19937_64 random(1);
+  size_t appended_count = 0;
+  for (int round = 0; round < 200; ++round) {
+    PackedSegments expected;
+    std::array<PackedSegments, 2> parts;
+    const uint32_t boundary = 1 + random() % 20;
+    for (uint32_t index = 0; index < 30; index += 1 + random() % 3) {
+      const StoredSegment segment = draw_stored_segment(random);
+      expected.insert_segment(index, segment);
+      parts.at(index < boundary ? 0 : 1).insert_segment(index, segment);
+    }
+    Bytes bytes;
+    ByteWriter writer(bytes);
+    parts[1].write_table(writer);
+    ByteReader reader(bytes);
+    const PackedSegments stored = PackedSegments::read_table(reader, 0, [](auto, const auto&) {});
+    ASSERT_FALSE(parts[1].try_append_table(parts[0]));
+    if (!parts[0].try_append_table(stored)) {
+      ASSERT_FALSE(stored.list_segments().front().second.media_info);
+      continue;
+    }
+    ++appended_count;
+    const StoredSegment next = draw_stored_segment(random);
+    std::array<Bytes, 2> outputs;
+    for (PackedSegments* table : {&expected, parts.data()}) {
+      table->insert_segment(30, next);
+      ByteWriter table_writer(outputs.at(table == &expected ? 0 : 1));
+      table->write_table(table_writer);
+    }
+    ASSERT_EQ(outputs[0], outputs[1]);
+    ASSERT_EQ(parts[0].get_digest(), expected.get_digest());
+    ASSERT_EQ(parts[0].has_all_media_info(), expected.has_all_media_info());
+  }
+  EXPECT_GT(appended_count, 100);
+}
+
 }  // namespace
 }  // namespace zephyr::storage

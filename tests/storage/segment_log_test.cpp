@@ -39,16 +39,18 @@ class SegmentLogTest : public DiskFixture {
     log->set_failure_callback([this](const std::vector<LocationInterval>& intervals, TimePoint) {
       failed_intervals.insert(failed_intervals.end(), intervals.begin(), intervals.end());
     });
-    log->scan_segments([&](const SegmentRecord& record, DiskLocation location) {
-      EXPECT_EQ(record.name, name);
-      uptimes[record.id.index] = record.recorded_uptime;
-      if (record.is_salvaged) {
-        salvaged_indexes.insert(record.id.index);
-      }
-      EXPECT_THAT(record.recorded_uptime, testing::AnyOf(-5s, unknown_uptime));
-      (record.is_suspect ? suspect_ranges : ranges)[record.id.index] = {location,
-                                                                        record.size_bytes};
-    });
+    log->scan_segments(
+        [&](const SegmentRecord& record, DiskLocation location) {
+          EXPECT_EQ(record.name, name);
+          uptimes[record.id.index] = record.recorded_uptime;
+          if (record.is_salvaged) {
+            salvaged_indexes.insert(record.id.index);
+          }
+          EXPECT_THAT(record.recorded_uptime, testing::AnyOf(-5s, unknown_uptime));
+          (record.is_suspect ? suspect_ranges : ranges)[record.id.index] = {location,
+                                                                            record.size_bytes};
+        },
+        {});
   }
 
   SharedBytes make_bytes(uint32_t index, size_t size = payload_bytes) {
@@ -288,7 +290,8 @@ TEST_F(SegmentLogTest, ClockWithoutCheckpointResumesAtTheLastFile) {
     log = open_segment_log(directory, {.min_free_bytes = 0}, damage_report, post);
     clock.emplace(metadata, timers, now);
     log->scan_segments(
-        [&](const SegmentRecord& record, DiskLocation) { clock->reconcile_uptime(record, now); });
+        [&](const SegmentRecord& record, DiskLocation) { clock->reconcile_uptime(record, now); },
+        {});
   };
   const auto write_at_uptime = [&](uint32_t index, Duration uptime) {
     const SharedBytes bytes = make_bytes(index);
@@ -506,7 +509,7 @@ TEST_F(SegmentLogTest, StopsReportingSetAsideFileOnceItIsDeleted) {
   log = open_segment_log(directory, {.min_free_bytes = 0}, damage_report, post);
   ASSERT_EQ(damage_report.get_descriptions().size(), 2);
   std::filesystem::remove(deleted_file);
-  log->scan_segments([](const SegmentRecord&, DiskLocation) {});
+  log->scan_segments([](const SegmentRecord&, DiskLocation) {}, {});
   // The writer thread checks the files after its first batch.
   ASSERT_TRUE(write_segment(0));
   log.reset();

@@ -8,23 +8,6 @@
 #include "storage/file_system.h"
 
 namespace zephyr {
-namespace {
-
-constexpr size_t journal_block_bytes = 4096;
-
-/// An unreadable block is returned as zeros.
-SharedBytes read_journal_file(const std::filesystem::path& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  Bytes bytes(std::max<off_t>(lseek(file.get_value(), 0, SEEK_END), 0));
-  for (size_t offset = 0; offset < bytes.size(); offset += journal_block_bytes) {
-    std::ignore =
-        pread(file.get_value(), &bytes[offset],
-              std::min(journal_block_bytes, bytes.size() - offset), static_cast<off_t>(offset));
-  }
-  return SharedBytes(std::move(bytes));
-}
-
-}  // namespace
 
 std::filesystem::path JournalDirectory::get_path(uint64_t file_number) const {
   return directory_ / fmt::format("{}-{}", file_number, files_.at(file_number).salt);
@@ -52,12 +35,12 @@ JournalScan JournalDirectory::scan_file(uint64_t file_number, DamageReport& dama
   const std::filesystem::path path = get_path(file_number);
   const std::filesystem::path index_path = get_index_path(file_number);
   const uint64_t salt = files_.at(file_number).salt;
-  const SharedBytes bytes = read_journal_file(path);
+  const SharedBytes bytes = read_available_bytes(path);
   if (bytes.empty() && std::filesystem::exists(index_path)) {
     damage_report.add_file(index_path,
                            fmt::format("its journal file {} is missing or empty", path.string()));
     // The remains of a longer checkpoint are no damage.
-    return {.records = scan_journal_file(read_journal_file(index_path), salt).records};
+    return {.records = scan_journal_file(read_available_bytes(index_path), salt).records};
   }
   JournalScan scan = scan_journal_file(bytes, salt);
   if (scan.damaged_bytes != 0) {
@@ -216,7 +199,7 @@ Result<void> JournalDirectory::erase_frames(const StreamName& name, uint64_t fir
       return make_file_error("open", path);
     }
     for (const auto& [record, offset, size_bytes] :
-         scan_journal_file(read_journal_file(path), file.salt).records) {
+         scan_journal_file(read_available_bytes(path), file.salt).records) {
       const auto* frames = std::get_if<JournalFrames>(&record);
       if (frames == nullptr || frames->file.name != name ||
           frames->file.key.id.generation < first_generation ||
