@@ -75,31 +75,98 @@ passed any edge that made it switch early; it now keeps the certificate's hash.
 **Freed pages.** mimalloc returned a segment's buffer to the kernel after 25 ms, and the next segment faulted it in again. With a delay of 2.5 s the storage thread of the
 light relay took 0.05 cores instead of 0.09, in one pair of runs.
 
+After these steps, alternating runs on a quiet VM gave 1.34x of 0.3.1 for one stream, 1.36x for `phones.toml`, 1.43x for lightly loaded relays, and 1.1x for
+WebTransport. The busy VM had suggested 1.6x for one stream, so cache misses, which most steps removed, weigh less on a quiet one. The median latency rose by 22 to 25 ms.
+That state is "before" in the rest of this entry.
+
+## Where the time of `phones.toml` goes
+
+Cores of all five relays from second 11 to 18, with 4,000 viewers, about 15 Gbit/s and 120 recorded streams. Each thread's time is from the scheduler, and is divided by
+the symbols of a `perf` profile. One run each, in succession, on a shared 32-core Intel Xeon VM (Emerald Rapids) under other load. The second precedes the lower inline threshold,
+and includes the [catch-up](../docs/internals/joins.md), which keeps a group of pictures in each worker. Its load generator was late once.
+
+| Part | Before | After | Limit | How the limit is counted |
+| --- | --- | --- | --- | --- |
+| Workers: AES-GCM | 0.35 | 0.32 | 0.83 for these three | `minimal_edge` on this VM: 165 us per viewer and second of 2.9 Mbit/s |
+| Workers: the kernel zeroes, fills and frees pages | 0.32 | 0.31 | | |
+| Workers: the kernel's sends, delivery, reads and wake-ups | 0.50 | 0.52 | | |
+| Workers: per packet, with the copy from the frame | 0.33 | 0.25 | 0 | |
+| Workers: per frame and viewer | 0.20 | 0.14 | 0 | |
+| Workers: per frame and stream | 0.07 | 0.12 | 0 | |
+| Workers: per write and feedback, and the rest | 0.67 | 0.56 | 0 | |
+| Control thread: AES-GCM and Reed-Solomon | 0.17 | 0.12 | 0.13 for these three | 1.25 Gbit/s of hops, estimated, at the rate of `minimal_forwarder` |
+| Control thread: kernel | 0.33 | 0.22 | | |
+| Control thread: links, forwarding, fan-out | 0.82 | 0.61 | | |
+| Recording and catalog | 0.45 | 0.39 | 0.03 | One copy and one checksum of 92 MB/s, estimated |
+| **All** | **4.20** | **3.56** | **1.0** | |
+
+The three viewer relays took 1.0 core each in the second run, and the two others 0.2 and 0.3, so there is no slow machine. No thread was 30% busy: they wait for the
+next interval. A frame's latency was 117 ms at the median and 244 ms at p99 before, and 123 and 256 ms after.
+
+The VM has no cycle counter, and the same run took 3.4 to 4.7 cores at different times. So the gains below are CPU time in runs of both variants **at the same time** on the same
+cores, whose ratio repeats within about 3%. "Small" is `phones.toml` with two sites, 48 streams, 600 viewers and two workers.
+
+## Second series of steps
+
+| Step | Own gain |
+| --- | --- |
+| One message body per frame and worker; no heap object or reference per packet; write groups; prefetches of all that a write or feedback uses | One stream 1.07 to 1.09x in 5 pairs; five per stream 1.08 and 1.09x; workers of the small job 1.10x |
+| One `sendmmsg` for several sessions; a feedback parser in registers; no prefetch of a payload that is cached | One stream 1.01 to 1.03x in 3 pairs. In `minimal_edge`, 16 viewers per call gain 3 to 20% over one. |
+| The next write stands in for a session's timer | 1.03 and 0.99x, so within the noise. The timer's B-tree had 1.0% of the profile, and left it. |
+| The backbone's parity with GFNI | From 2.9% of `phones.toml` to about 1.5%; the small job's total did not show it |
+| The control thread keeps its interval of 2.5 ms while the workers have threads | On a viewer relay from 1,000 wake-ups per second to 370, and from 0.35 cores to 0.23. The small job gained 1.11 and 1.14x in 2 pairs with that interval, together with the storage interval below, for 1 ms of latency. |
+| Inline workers from 800 frames per second, not 1,500 | Not measured by itself. A relay with 17 publishers and threads took 0.30 cores, and one with 28, inline, took 0.15. |
+| WHEP: one packetization per frame and worker, eviction by frame, rings and prefetches | 1.15 to 1.17x in 3 pairs |
+| WebTransport: the edge's AES-GCM under ngtcp2 | 1.09 to 1.11x in 4 pairs. An earlier comparison in succession had shown nothing. |
+
+**A wrong guess: the state per packet is the cost.** We expected a sender with state per burst to remove most of our 38%. But the hottest instructions were single cache misses
+of 200 to 300 ns each: the payload's reference count, which four workers shared, the key behind three pointers, the connection, and each queued message. A prefetched line costs 8 ns. The
+records of a burst's packets are 24 consecutive lines, so per burst they would save about 1% and complicate every repair. They stayed per packet, without their references: a symbol is now a position in the
+queue of messages, from which a repair writes it again.
+
+**What viewers share.** A frame's prefix and payload are one object per worker, with a reference count that is not atomic, and the session no longer parses an `OutputBatch`. The chunk
+headers hold each session's message index, so shared plaintext packets would need a new wire format, and would save only the copy of a cached frame: 1.5% of one stream's profile. A WHEP payload has no such field, and is shared.
+
+**Write groups.** Each session had its own phase, so four viewers of a stream loaded its frames four times. Now a session joins the earlier pending write of its stream. The first design let any
+session set that time, and one slow viewer would have shortened the interval of all.
+
+**What it cost.** The notice for a partly sent frame now has a packet of its own. In `last_mile_simulation` with 10 seeds, no row's decodable share changed by more than 0.7 points, in either direction. The other runs include the catch-up:
+
+| Before, after; one pair each | Result |
+| --- | --- |
+| `last-mile.toml` | 100% in five cells for both; 83 and 98% at `gru` behind `weak-4g` |
+| `bad-uplink.toml` | 65.2 and 65.7% on the slow uplink; the other cells are equal |
+| `edge-loss.toml` with 600 viewers: longest stall after a kill; after a hang, two seeds | 327 and 309 ms; 436 and 466 ms, 466 and 452 ms |
+| Join p95 in those three | 255 to 271 and 259 to 275 ms |
+
+**No WHEP regression.** It had measured 11% below 0.3.1. At the same time on the same cores, the two were within 2% in 5 pairs.
+
+**An RTMP regression.** With five viewers per stream, this version has 0.94 to 0.95x of 0.3.1, before and after these steps. The node keeps each stream's group of pictures for fast starts:
+70 KB more per viewer, and 3 points more for the control thread.
+
 ## What did not help
 
 | Attempt | Result |
 | --- | --- |
-| The edge's AES-GCM under ngtcp2 (`experiments/web-transport-cipher.patch`) | The cipher's share fell from 14% to 10%, and the total (685 against 725 viewers per core) did not show it. It needs a thread-local pointer, because the callback has no user data. |
 | Writing all sessions of a worker at four instants per interval, for warmer caches | 0.97 and 0.88 cores against 0.85 and 0.86 for 700 phones. |
-| A wrong guess: halving the bursts nearly halves the cost | It gave 18%. The session's code, unlike the kernel's, cost mostly per packet and per frame. |
+| A wrong guess: halving the bursts nearly halves the cost | It gave 18%. |
+| Prefetches into the second-level cache only | In a loop, 15 ns per line that is then read, against 8. |
+| An inline interval of 5 ms | 1.04x on the small job, for 8 ms at the joins' p95. |
+| A storage interval of 4 ms, not 1 | The storage thread took 8 to 13% less together with the control thread's interval, which alone gave 17% on `phones.toml`. Left. |
+| Packets of 1,400 bytes, not 1,207 | `minimal_edge` gave 6,020 against 6,122 viewers per core on loopback, so path MTU discovery was not built. A real interface would get 14% fewer packets. |
 
-Not tried: AF_XDP, path MTU discovery, and one feedback for two bursts.
+Not tried: AF_XDP, and zero-copy sends, which loopback copies.
 
 ## What remains
 
-In alternating runs on a quiet VM (docs/performance.md) one stream gained 1.34x, `phones.toml` 1.36x, lightly loaded relays 1.43x, and WebTransport 1.1x, which is within its range.
-The busy VM had suggested 1.6x for one stream, so cache misses, which most steps removed, weigh less on a quiet one. The median latency rose by 22 to 25 ms, and the p99 of the
-light relays by about 25 ms. `last-mile.toml` is unchanged: 100% in five cells, and 77 to 89% against 72 to 92% at `gru` behind `weak-4g`. So is `bad-uplink.toml`, against the source before this work: 57 to 64% against 59 to 66% on the slow uplink, 90 to 91% with the dip, and otherwise 100%.
-Edge failover was not measured with the long interval. WHEP measured 11% lower than 0.3.1; that was not examined.
+[Performance](../docs/performance.md) has the comparisons with 0.3.1. The profiles are from the shared VM.
 
-The profiles are from the busy VM.
-
-| Gap | Profile | What could close it |
+| Gap | Profile | What stands in the way |
 | --- | --- | --- |
-| One stream: 48% of the roofline, not 80% | Kernel 50%, AES-GCM 12%, our code 38%. The first two equal the roofline's own time, so our code may take 15% of today's total. No class of it exceeds 6%. | State per burst instead of per packet and frame, and one packetization for all viewers of a stream. That redesign is not built. |
-| Light relays: 1.43x, not 2.5x | The control thread, storage and the catalog take 0.37 of 0.70 cores, and 0.3.1 took 0.92 in all. | Even free viewers and publishers would give only 2.5x, so the backbone and recording must become cheaper too. |
-| `phones.toml`: 1.36x, not 2x | Workers 74%, at 10.5 sends per viewer and second; control thread 16%; recording 10%. | The same redesign. |
-| WebTransport: 1.1x, not 3x | ngtcp2 30%, GnuTLS about 14%, kernel 31%. A native viewer, which has none of the first two, costs half as much. | Even our own QUIC packet path would give only 2x, until native viewers are cheaper. |
-| Recorded UDP publishers | At five viewers per stream, the publisher and its recording cost about as much as its viewers. The edge answers it up to 40 times per second. | Less feedback on an uplink with slack. |
-
-With 1,800 viewers offered to one worker within 14 s, it served 2,182 (1,964-2,361) per core, but admitted the last of them late or never: the assumed cost of a viewer is still that of 0.3.1.
+| `phones.toml`: not 2x | The table above. Of 3.56 cores, 1.15 are the workers' kernel and cipher, 1.07 their own code, and 1.34 the backbone and recording. | 2x of 0.3.1 is 2.86 cores. The workers' code would have to lose two thirds of its time, and none of its functions exceeds 2% of the total, apart from the copy. A session's state leaves the cache between two writes, since each write moves 110 KB through it. |
+| | Feedback is about 9%: its read, the session's load, and its processing. | One feedback for two writes would save half of that. It would delay the detection of a failed uplink by 100 ms, and parity would be due before most acknowledgements. Not built. |
+| One stream: about 50% of the roofline, not 80% | Kernel 48%, AES-GCM 14%, our code 34%, of 330 us. | The first two take 205 us, and the roofline 165, so even no code at all would only just reach 80%. |
+| Light relays: not 2.5x | The control thread, storage and the catalog took 0.37 of 0.70 cores, and 0.3.1 took 0.92 in all. | Even free viewers and publishers would give only 2.5x. |
+| WebTransport: 1.36 to 1.43x of 0.3.1, not 3x | ngtcp2 32%, our code 23%, kernel 22%, the ciphers 11%. | ngtcp2 keeps a record of each packet, and rejects the acknowledgement of a number that it has not sent. Bypassing it needs our own packet protection, key update and rewriting of acknowledgements, and would give at most 1.5x more. |
+| WHEP: 1.13 to 1.19x of 0.3.1, not 2,000 per core | Kernel 43%, our code 40%, AES-GCM 10%. | An RTP packet cannot span frames, and a segmented send ends at a change of size. So a write of three video and five audio frames is about six sends, not one. |
+| Recorded UDP publishers | At five viewers per stream, the publisher and its recording cost about as much as its viewers. The edge answers it up to 40 times per second. | A publisher takes 65 ms without an answer for a failed path, so less feedback needs an announcement, and slows its failover. |

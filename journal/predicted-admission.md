@@ -20,6 +20,19 @@ A connection reserves its transport's assumed cost, scaled by a mean over a keyf
 The peak was not measured in these runs; the worker used 91 to 100% of a core in the first row. The long tail with 11,000 viewers gave no result, because the
 benchmark's publishers start together with its viewers, and the saturated edge refused them.
 
+## Measuring while the worker fills
+
+The scale first came only from the connections older than 4.25 s, while the utilization included the younger ones. So in a ramp it stayed at the assumed cost, and the worker
+refused viewers at half its capacity. Lower assumed costs would be wrong on a real interface, where a viewer costs nearly twice as much as on loopback.
+Instead, a connection counts from its first frame, and both means cover the same 2 s.
+
+| One worker, native viewers of one stream | Before | After |
+| --- | --- | --- |
+| 2,400 offered in 9 s, one run each: served; on time | 2,358; 95.9% | 2,400; 100% |
+| 1,800 offered in 14 s, on a VM where a core serves over 3,000 | All, in two runs | All in two runs; 1,668 and 92% on time in a third, at a load average over 50 |
+
+The worker also became about 1.15x cheaper between those columns. In the unit test's model, the first refusal comes at 80 to 90% of capacities from 1,400 to 4,000.
+
 ## Wrong guesses
 
 - Adding the cost of recent viewers to the current utilization counted them twice, and refused at 580 viewers.
