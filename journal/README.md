@@ -37,6 +37,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Stream affinity](stream-affinity.md)
 - [Which node of a site owns a stream](stream-ownership.md)
 - [Bounding the control plane's work](view-updates.md)
+- [Control messages in a large network](control-plane-growth.md)
 
 ## Directory and sessions
 

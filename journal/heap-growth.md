@@ -51,3 +51,26 @@ These are single runs at different churn rates, and one step more or less decide
 do not show a gain. In the second run, four relays took 10 steps: 7 in the first 13 minutes, and the last
 in minute 39. No run was long enough to show that the steps end. Huge pages stay on for their
 [gain in speed](small-frame-cost.md).
+
+## With the catalog
+
+Later the soak test failed by up to 15 MiB, and we inferred state for each finished stream. We traced it by replacing mimalloc with a stub that calls jemalloc, whose sampling profiler
+costs nothing noticeable, and compared dumps by call stack. The relay is a registrar of every cell.
+
+| KiB per minute, from minute 5 to 15 | Before | After |
+| --- | --- | --- |
+| RocksDB's block cache, up to 64 MiB | 520 | None |
+| The registrar's entries | 130 | 55 |
+| All live allocations, minutes 5 to 14 | 850 | 60; -340 at another relay, whose memtable was flushed |
+
+**The block cache** only copied uncompressed blocks out of the page cache, so it is gone. `catalog_benchmark /var/tmp 4000 10 900` then took 186 to 188 µs per commit instead of 193 to 197, and 93 to 96 MB instead of 171 to 175, in three
+alternating runs. An open file now keeps its index and filter; we did not measure a catalog of more than the 64 open files.
+
+**An entry** took 352 bytes, and stays until the table is nearly full. Deleting entries by age would void tickets, and reading them from the disk would make every request asynchronous. They are now packed between two iterations, in about 150 bytes.
+With 20,000 streams, `cell_benchmark` gave a registrar 0.98 and 1.11 CPU seconds for the claims instead of 1.14 and 1.23, and 0.87 to 1.05 for the takeovers instead of 0.70 to 0.91.
+
+**`make soak` still fails.** With both changes and 19,004 streams, the six relays grew by 2.3, 4.2, 4.3, **6.2, 7.8 and 8.8** MiB, against bounds of 4.7 to 5.4. About 15 MiB are live, and 57 to 72 resident. Each thread has its own
+segment, and those of the control, storage and RocksDB threads each rose by 1 to 4 MiB; the compaction thread's appears only with its first compaction. We infer that mimalloc keeps every page that a busy segment has ever touched: we believe that each reuse
+postpones its decommit by the 2.5 s that [save CPU time](phone-cost.md). We did not try another delay or allocator, nor trace the live bytes beyond minute 15.
+
+That run also failed the bound on idle descriptors, by 3 to 5 on four relays. Those are the catalog's table files, which stay open, so the check now omits one descriptor for each that exists.

@@ -88,3 +88,21 @@ by about 1 point, and the totals showed no gain.
 
 Of the remaining time, 33% is TCP writes, of which 12 points wake the load generator through loopback; 11% is UDP, 5% AES-GCM, 3% the sleep, and 32% the
 relay's own code, in which no function exceeds 1.1%.
+
+## A control thread that waits for a core
+
+Waits for a CPU [did not count](overload-control.md#steps) as load, because more threads only add to them on a full machine. So a control thread on a contended core kept its workers although other cores were free.
+
+| Option | Verdict |
+| --- | --- |
+| Count the idle time of `/proc/stat` | Not built: cores that run only tasks of idle priority look busy, and that was the observed case. |
+| **The waits count unless the worker threads have waited too** | Chosen. On a full machine it costs about 500 ms with threads every 10 s; we did not measure that. |
+
+We pinned the control thread of a relay with 2,000 viewers to one core, at nice 0, and ran four busy loops there for 16 s. Three seeds, alternating:
+
+| | Longest stall, ms | Decodable |
+| --- | --- | --- |
+| Before: the relay shed, and its viewers left | 3,713; 4,557; 4,851 | 0.90; 0.89; 0.89 |
+| After | 163; 152; 150 | 1; 1; 1 |
+
+With ten loops, or with five times the bitrate on cores that other work filled, both versions stalled for 3 to 9 s. The shards still get threads only by CPU time, so a control thread that cannot even serve those sheds.

@@ -48,3 +48,17 @@ The filter also admitted the rest of the newest frame, whose first packets had p
 pauses of 201 to 559 ms, it had none either. The price is the history: a viewer without a fast start that arrives within 475 ms of its site's departure cannot start at a keyframe that
 has just passed. One case remains in theory: frames ingested between the return and the arrival of the departure at the ingest node, followed by a new watch that is over 300 ms late.
 `SiteThatReturnsDoesNotStartAtAPacketOfItsPreviousWatch` forces the race on a lossless link.
+
+## A return that waits for the report budget
+
+The case that remained in theory [appeared](hundred-machines.md#the-stall-in-the-simulator) with 90 sites. A unit test confirms the inferred cause: a departure rides on any report, also one that empties the budget,
+and the return then waits 1.05 s at a child of the root site. Three seeds of the scenario no longer showed it, so that test is our only reproduction.
+
+| Option | Verdict |
+| --- | --- |
+| Four children per site, for an interval of 500 ms | Not built: it deepens the tree for every join. |
+| No departure in a report that empties the budget | Not built: a stream with a join every second would never lose a site. |
+| A linger of 500 ms at the ingest node | Not built: a return can then miss the next report too, and wait 1.6 s. |
+| **A return takes the urgent report that a failover has** | Chosen. It restores all recently removed sites, and no site is removed until the next urgent report is allowed, so a second return needs none. |
+
+In the test, a return reaches the ingest node within 400 ms instead of 1,050. The bound on the home site's reports is unchanged. A failover's keyframe request can find the urgent report used, and then waits for the budget.

@@ -29,6 +29,15 @@ LISTENERS = {
 }
 
 
+def count_descriptors(process_directory: Path) -> int:
+    """Omit one for each existing table file of the catalog, which stays open without clients."""
+    targets = []
+    for path in (process_directory / "fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets.append(os.readlink(path))
+    return len(targets) - len({target for target in targets if target.endswith(".sst")})
+
+
 @dataclass(frozen=True)
 class RelayProcess:
     deployment: Deployment
@@ -137,7 +146,7 @@ class RelayProcess:
         return {
             "resident_mib": round(int(status["VmRSS"]) / 1024, 1),
             "heap_mib": round(int(status["RssAnon"]) / 1024, 1),
-            "descriptor_count": len(os.listdir(directory / "fd")),
+            "descriptor_count": count_descriptors(directory),
             "thread_count": int(status["Threads"]),
             "disk_mib": block_count * 512 >> 20,
         }
