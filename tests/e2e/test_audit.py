@@ -8,7 +8,9 @@ import pytest
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[1]))
 
-from audit import check_timing, local_audit, local_cluster, missed_keyframe, report  # noqa: E402
+from audit import (  # noqa: E402
+    check_timing, deployment, local_audit, local_cluster, missed_keyframe, report,
+)
 
 SEED = 8
 DURATION_S = 70
@@ -92,6 +94,25 @@ def test_deletions_hold_under_random_faults(zephyr_binary, dedicated_cores, tmp_
     for name in (
         "deletions/erased", "deletions/pending", "generations_on_disks", "confirmed_segments",
         "fetched_segments/final", "faults/stale_disk",
+    ):
+        assert counts[name] > 0, f"the run has no {name}: {counts}"
+
+
+def test_browsers_and_recordings_survive_topology_changes_under_random_faults(
+    zephyr_binary, dedicated_cores, tmp_path
+):
+    sites = local_cluster.SITES + deployment.SPARE_NODES
+    with local_cluster.run_local_cluster(zephyr_binary, tmp_path, SEED, sites) as relays:
+        local_audit.run_local_audit(
+            relays, tmp_path, SEED, [0, 2], 40, FAILED_SITE, uses_browsers=True
+        )
+
+    result = report.check_directory(tmp_path, checks_timing=False, is_complete=True)
+    assert result.violations == {}
+    counts = result.measurements.counts
+    for name in (
+        "frames/browser", "browser_subscriptions/webtransport", "committed_changes/toggle_site",
+        "committed_changes/drain_site", "confirmed_segments", "faults/stale_disk",
     ):
         assert counts[name] > 0, f"the run has no {name}: {counts}"
 
