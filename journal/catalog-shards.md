@@ -49,3 +49,15 @@ unless a quorum of settled members answers first.
 An independent test saw 12 of 522 playlist requests fail during three cell changes, with no node down; the simulator showed 14 of 750. A member refused a request that named other members, although either side would have the other's topology
 a moment later. It now stays silent, so that the caller repeats the request, and an edge starts its listings anew when their members change. None of the 750 fails. The two changes were not tested apart.
 The price is that a write to outdated members fails after its timeout of 1.5 s instead of at once.
+
+## Listings while one member is down
+
+The same tester saw 3 of 1,114 playlist requests fail after the kill of one member. With ten listings of each stream a second and five restarts, the simulator failed 5 of 6 seeds, with up to 195 of 2,700 listings.
+An edge fell back from the dead proposer to a voter of its own read, and those differ between edges. The two remaining members then preempted each other's rounds, and each failure sent its callers to the other.
+
+| Change | Result |
+| --- | --- |
+| A refused round does not wait for an absent member | The first guess. Still 5 of 6 seeds, and no gain beside the last row, so it was dropped. |
+| That, and a preempted proposer repeats its round, up to five times | Still 5 of 6: the two repeated in lockstep. |
+| Only: every edge tries the reachable members in the same order | 36 of 40 seeds, with up to 62 listings. By reading, the returning member preempts its substitute, whose callers then move on. |
+| **One order, and the repetition** | 0 of 40 |

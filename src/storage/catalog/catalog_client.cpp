@@ -302,13 +302,12 @@ void CatalogClient::replace_order(const StreamName& name, const SegmentOrder& ba
   catalog_pb::ReplaceOrder& replacement = *request.mutable_catalog()->mutable_replace_order();
   replacement.set_base_digest(compute_order_digest(base));
   encode_order(order, replacement.mutable_order());
-  // The voters of a read are its fastest members, which differ between edges. The first member is
-  // the same for all of them.
-  std::vector<NodeId> proposers(voters.begin(), voters.end());
-  if (const NodeId first = *shards_.get_members(name).begin();
-      !voters.contains(first) && view_.find_node_status(first)) {
-    proposers.insert(proposers.begin(), first);
-  }
+  // The voters of a read are its fastest members, which differ between edges. All edges must try
+  // the members in one order, or their proposers would preempt each other.
+  std::vector<NodeId> proposers;
+  std::ranges::copy_if(shards_.get_members(name), std::back_inserter(proposers), [&](NodeId node) {
+    return voters.contains(node) || view_.find_node_status(node);
+  });
   send_order_request(std::move(request), name.get_id(), std::move(proposers), std::move(callback),
                      now);
 }

@@ -5,6 +5,8 @@ namespace {
 
 /// A further request is dropped, and its caller repeats it.
 constexpr size_t max_batch_size = 256;
+/// Of one proposal, by the rounds of other members.
+constexpr size_t max_preemption_count = 5;
 
 }  // namespace
 
@@ -60,7 +62,11 @@ void OrderProposer::accept_order(const StreamName& name, const Batch& batch,
     }
     const auto handle_result = [this, name, batch, delta](const CatalogWrite& result,
                                                           TimePoint end_time) {
-      finish_round(name, batch, result.is_visible ? &delta : nullptr, end_time);
+      if (result.is_refused && !result.is_visible) {
+        repeat_proposals(name, batch, result.record.order_promise, end_time);
+      } else {
+        finish_round(name, batch, result.is_visible ? &delta : nullptr, end_time);
+      }
     };
     context_.catalog.merge_record(name, delta, handle_result, time);
   };
@@ -86,6 +92,19 @@ void OrderProposer::send_result(const Caller& caller, const StreamName& name,
     encode_record(name.get_id(), *committed, result.add_records());
   }
   context_.rpc.send_response(caller, std::move(response), {}, now);
+}
+
+void OrderProposer::repeat_proposals(const StreamName& name, Batch batch, Ballot higher_ballot,
+                                     TimePoint now) {
+  get_known_ballot(name) = std::max(get_known_ballot(name), higher_ballot);
+  Batch failed_batch;
+  Batch& queue = queues_.at(get_record_key(name));
+  for (Proposal& proposal : batch) {
+    const bool is_repeated =
+        ++proposal.preemption_count < max_preemption_count && queue.size() < max_batch_size;
+    (is_repeated ? queue : failed_batch).push_back(std::move(proposal));
+  }
+  finish_round(name, failed_batch, nullptr, now);
 }
 
 void OrderProposer::finish_round(const StreamName& name, const Batch& batch,

@@ -18,6 +18,7 @@ class OrderProposer {
     Caller caller;
     uint64_t base_digest = 0;
     SegmentOrder order;
+    size_t preemption_count = 0;
   };
   using Batch = std::vector<Proposal>;
 
@@ -30,6 +31,9 @@ class OrderProposer {
   /// `committed` is null after a failure.
   void send_result(const Caller& caller, const StreamName& name, const CatalogRecord* committed,
                    TimePoint now);
+  /// Another member's prepare has overtaken the round. A failure would send the callers to further
+  /// members, which would then compete too.
+  void repeat_proposals(const StreamName& name, Batch batch, Ballot higher_ballot, TimePoint now);
   void finish_round(const StreamName& name, const Batch& batch, const CatalogRecord* committed,
                     TimePoint now);
 
