@@ -106,6 +106,28 @@ TEST(HlsTimelineTest, EveryFramePlaysOnContinuousTracks) {
   }
 }
 
+TEST(HlsTimelineTest, KnownIssueLatePartContinuesItsGroupOfPictures) {
+  Recording recording;
+  recording.add_frames(600ms, true, true);
+  recording.close_segment();
+  recording.add_frames(3400ms, true, true);
+  recording.close_segment();
+  const auto count_played_frames = [&] {
+    std::set<Bytes> payloads;
+    for (const HlsSegmentPlan& plan : list_plans(recording)) {
+      const auto tracks = build_hls_tracks(plan, recording.frames, true).value();
+      for (const MediaFrame& frame : tracks.video.frames) {
+        payloads.insert(to_bytes(frame.payload.get_span()));
+      }
+    }
+    return payloads.size();
+  };
+  ASSERT_EQ(count_played_frames(), recording.video_frame_count);
+  recording.first_late_position = 1;
+  const size_t frame_count = count_played_frames();
+  expect_known_issue([&] { EXPECT_EQ(frame_count, recording.video_frame_count); });
+}
+
 TEST(HlsTimelineTest, VideoResumesInsideGroupOfPicturesAfterLongPauses) {
   for (const Duration pause : {59s, 61s, 70s, 200s}) {
     Recording recording;

@@ -42,12 +42,17 @@ class Recording {
   }
 
   [[nodiscard]] std::vector<TimelineEntry> get_timeline() const {
-    return create_timeline(segments);
+    std::vector<TimelineEntry> timeline = create_timeline(segments);
+    for (TimelineEntry& entry : timeline) {
+      entry.is_late = entry.position >= first_late_position;
+    }
+    return timeline;
   }
 
   Duration time{};
   int video_frame_count = 0;
   int audio_frame_count = 0;
+  uint64_t first_late_position = UINT64_MAX;
   std::vector<SegmentInfo> segments;
   StoredFrames frames;
 
