@@ -72,6 +72,7 @@ void run_fault(const Options& options) {
     const uint64_t start_bytes = sum_offered_bytes(hosts);
     const uint64_t start_frame_count = workload.get_counts().on_time_count;
     std::vector<double> start_values;
+    start_values.reserve(options.metric_names.size());
     for (const std::string& name : options.metric_names) {
       start_values.push_back(workload.sum_metric(name));
     }
