@@ -7,19 +7,19 @@ The busiest node's messages grew with the network, and we had only inferred why.
 ## Messages by type
 
 We wrapped `MessageTransport::send_message` in `overlay_simulation` and classified each message by its protobuf field. The scenario is that of
-`generate_scale_scenario.py` with a tenth of its clients, ramps of 2 s and no faults. One run each; the means cover seconds 6 to 10, and only second 6 at 3,000 nodes,
+`generate_scale_scenario.py` with a tenth of its clients, ramps of 2 s and no faults. One run each; the means cover seconds 6 to 10, and 6 to 8 at 3,000 nodes,
 where a simulated second takes four minutes and the process 25 GB.
 
 | Nodes; sites | 100; 20 | 300; 40 | 1,000; 90 | 3,000; 90 |
 | --- | --- | --- | --- | --- |
 | Heartbeats and renewals per second: mean node, sent | 94 | 96 | 97 | 97 |
-| Heartbeats at the busiest registrar | 255 | 816 | 2,586 | 8,002 |
-| Site reports: mean node | 9 | 15 | 27 | 66 |
-| At the busiest advertiser | 67 | 214 | 736 | 1,900 |
-| Link state: mean node | 14 | 11 | 12 | 18 |
-| Sent by the busiest node | 137 | 213 | 539 | 1,440 |
-| Directory batches and acknowledgements: mean node | 48 | 53 | 58 | 32 |
-| Simulator CPU time per node, % of a core | 2.9 | 3.4 | 5.1 | 7.9 |
+| Heartbeats at the busiest registrar | 255 | 816 | 2,586 | 8,006 |
+| Site reports: mean node | 9 | 15 | 27 | 64 |
+| At the busiest advertiser | 67 | 214 | 736 | 1,868 |
+| Link state: mean node | 14 | 11 | 12 | 15 |
+| Sent by the busiest node | 137 | 213 | 539 | 1,294 |
+| Directory batches and acknowledgements: mean node | 48 | 53 | 58 | 52 |
+| Simulator CPU time per node, % of a core | 2.9 | 3.4 | 5.1 | 7.6 |
 
 So the inference was right: a registrar gets ten heartbeats per second from each edge that publishes in its region. The other two rows that grow follow the size of a site, which is limited to 128.
 No function of the relay exceeded 2% of the profile at 3,000 nodes, except `get_channel_capacity_bps` with 6%, which visits every report of the site.
@@ -64,7 +64,7 @@ So these budgets alone gain little in a network of 20 sites, which stays near th
 retries keep the queues full. A queue that all links share also lowers all their capacity estimates, which then rise by 5% per second and start padding.
 
 A first version let a successor wait 10 ms after any advertisement of its site. That exposed a race: a node that has written an advertisement while it was isolated can return as the advertiser, and is then not bypassed for its second outage.
-The wait is gone, and the race remains.
+The wait is gone, and the race remains: `KnownIssueNodeIsBypassedWheneverItReturns`.
 
 ## Leases
 

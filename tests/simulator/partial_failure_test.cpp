@@ -543,6 +543,33 @@ TEST_F(PartialFailureTest, NodeIsBypassedAfterItsSecondOutage) {
   EXPECT_THAT(list_slow_nodes('d'), IsEmpty());
 }
 
+// The node writes an advertisement before it notices its isolation, which can win when it returns.
+TEST(SecondOutageTest, KnownIssueNodeIsBypassedWheneverItReturns) {
+  struct SilentListener final : SimulationListener {
+    void handle_core_event(NodeId /*node*/, const CoreEvent& /*event*/) override {}
+  } listener;
+  constexpr NodeId node = make_node('d', 0);
+  constexpr uint64_t max_seed = 200;
+  const Scenario scenario = parse_scenario(one_region, "scenario");
+  bool is_bypassed = true;
+  for (uint64_t seed = 1; seed <= max_seed && is_bypassed; ++seed) {
+    Simulation simulation({.step_interval = 1ms}, scenario, seed, listener);
+    simulation.run_until(4s);
+    for (int outage = 0; outage < 2; ++outage) {
+      simulation.set_node_isolated(node, true);
+      simulation.run_for(1500ms + seed * 1ms);
+      simulation.set_node_isolated(node, false);
+      simulation.run_for(2500ms);
+    }
+    const NetworkView& view =
+        simulation.find_core(make_node('a'))->get_backbone().get_network_view();
+    const std::optional<NodeStatus> status = view.find_node_status(node);
+    ASSERT_TRUE(status);
+    is_bypassed = status->is_slow;
+  }
+  expect_known_issue([&] { EXPECT_TRUE(is_bypassed); });
+}
+
 TEST_F(PartialFailureTest, ReturnOfACutOffMajorityDisturbsNoOtherNode) {
   simulation_.run_until(4s);
   const auto set_majority_cut_off = [&](bool is_cut_off) {
