@@ -144,10 +144,10 @@ class Registrar {
   session_proto::StateReply& start_state_reply(session_proto::Message& message,
                                                const session_proto::StateRequest& request) const;
   /// A request names the id at which its page starts, so a page ends only between ids.
-  [[nodiscard]] bool continues_page(EntryTable::Iterator entry, bool has_room) const {
+  [[nodiscard]] bool continues_page(const EntryTable::Iterator& entry, bool has_room) const {
     return entry != table_.get_entries().end() && (has_room || entry->first.collision_index > 0);
   }
-  void set_next_page(session_proto::StateReply& reply, EntryTable::Iterator entry) const;
+  void set_next_page(session_proto::StateReply& reply, const EntryTable::Iterator& entry) const;
   void send_state(NodeId destination, const session_proto::StateRequest& request, TimePoint now);
   /// Stops voting for `entry`, whose name has moved. Returns false while a lease on it may be left.
   bool try_release_name(const RegistrarEntry& entry, TimePoint now);

@@ -91,7 +91,8 @@ session_proto::StateReply& Registrar::start_state_reply(
   return reply;
 }
 
-void Registrar::set_next_page(session_proto::StateReply& reply, EntryTable::Iterator entry) const {
+void Registrar::set_next_page(session_proto::StateReply& reply,
+                              const EntryTable::Iterator& entry) const {
   reply.set_is_last_page(entry == table_.get_entries().end());
   if (!reply.is_last_page()) {
     reply.set_next_stream(std::to_underlying(entry->first.stream));
