@@ -109,3 +109,10 @@ With 300 such connections, a real request waited behind all of them: about 8 fit
 told from real ones before they are served, and a shorter timeout would close real clients on lossy links. After a stall the order
 is therefore proven readers, then clean addresses, then last in, first out. The order is shared by the workers, because the one that closes a
 connection would otherwise always reuse its memory. A new connection that arrives just before a flood, from the same address, still waits behind it.
+
+## A late part inside a group of pictures
+
+The audit found 36 pictures that `zephyr replay` had and HLS lacked, without a gap. A partition had cut a segment inside its group of pictures, a listing had sealed the broadcast there, and the rest came as a late part,
+whose frames before its first keyframe were dropped. The references of a long pause now also serve such a part.
+Taking them from the fold's bounded state failed if another broadcast lay in between. Finding them in the listing and naming them in the URL let a trim change that URL, which two property tests caught.
+So the URL has only `late=1`, and that one request costs a listing. Once the start of the group is trimmed or lost, the pictures cannot be decoded, and a keyframe fills their time.

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration max_paused_duration = 60s;
 /// An entry ends after this time even inside a group of pictures.
 constexpr Duration max_joined_duration = 2 * max_paused_duration;
-/// With the joined segments, this stays below `max_hls_segment_bytes`.
-constexpr size_t max_reference_bytes = size_t{24} << 20;
 /// Separates sessions, whose composition offsets can differ.
 constexpr Duration session_spacing = 100ms;
 /// The timeline starts at the first stored timestamp, within these bounds.

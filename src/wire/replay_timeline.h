@@ -13,6 +13,8 @@ namespace zephyr {
 
 /// An entry joins at most this many stored segments.
 inline constexpr size_t max_joined_segment_count = 32;
+/// Of an entry's references. With the joined segments, this stays below `max_hls_segment_bytes`.
+inline constexpr size_t max_reference_bytes = size_t{24} << 20;
 /// ffmpeg takes a decode time step of 10 s for a discontinuity, and shifts the track.
 inline constexpr Duration max_video_frame_interval = 9s;
 /// A track that starts within this time of the other is interleaved, not late.

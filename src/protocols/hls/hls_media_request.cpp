@@ -103,7 +103,12 @@ class MediaRequest final : public HlsRequest {
                    !is_chromium && is_browser_user_agent(user_agent),
                    worker_.get_authorizer().is_replay_public(),
                    worker_.get_config().replay_cache_lifetime};
-    enqueue_fetches();
+    const uint64_t generation = conversion_.plan.first_id.generation;
+    if (!conversion_.plan.has_late_references) {
+      enqueue_fetches();
+    } else if (check_authorization(GenerationRange{generation, generation})) {
+      list_segments(std::bind_front(&MediaRequest::add_late_references, this));
+    }
   }
 
  private:
@@ -128,6 +133,16 @@ class MediaRequest final : public HlsRequest {
       return make_error("the query names no track; use the URL from the playlist");
     }
     return plan;
+  }
+
+  void add_late_references(const SegmentsListed& listing) {
+    if (!listing.segments) {
+      send_response(make_error_response(HttpStatus::service_unavailable, listing.segments.error()));
+      return;
+    }
+    conversion_.plan.references = find_late_references(conversion_.plan, listing.timeline);
+    conversion_.is_public = false;
+    enqueue_fetches();
   }
 
   void enqueue_fetches() {

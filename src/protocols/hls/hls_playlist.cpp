@@ -92,6 +92,7 @@ class PlaylistWriter {
     discontinuity_number_ = entry.discontinuity_number;
     sources_ = sources;
     HlsSegmentPlan plan = create_segment_plan(entry, recording_.generations, options_);
+    plan.has_late_references = needs_late_references(plan, segments.front());
     for (const TimelineEntry& segment : segments) {
       omits_audio_codec_ |=
           segment.info.media_info && is_omitted(segment.info.media_info->audio.codec);

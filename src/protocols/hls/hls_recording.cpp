@@ -113,6 +113,41 @@ bool has_clip_ended(const HlsRecording& recording) {
   return has_ended;
 }
 
+bool needs_late_references(const HlsSegmentPlan& plan, const TimelineEntry& first_segment) {
+  const std::optional<MediaInfo>& media = first_segment.info.media_info;
+  return first_segment.is_late && plan.has_aligned_start && !plan.start_times.empty() && media &&
+         media->video.has_frames() && media->video.keyframe_position != KeyframePosition::first;
+}
+
+std::vector<ReferenceSegment> find_late_references(const HlsSegmentPlan& plan,
+                                                   std::span<const TimelineEntry> timeline) {
+  const auto first = find_entry(timeline, plan.first_id);
+  if (first == timeline.end() || !needs_late_references(plan, *first)) {
+    return {};
+  }
+  std::vector<ReferenceSegment> references;
+  size_t size_bytes = 0;
+  SegmentId id = plan.first_id;
+  while (id.index > 0 && references.size() < max_joined_segment_count) {
+    --id.index;
+    const auto entry = find_entry(timeline, id);
+    if (entry == timeline.end() || !has_media(*entry) || !entry->info.media_info) {
+      break;
+    }
+    const MediaInfo& media = *entry->info.media_info;
+    const Duration lead = first->info.media_info->get_start_time() - media.get_start_time();
+    size_bytes += entry->info.size_bytes;
+    if (lead < 0s || lead > plan.start_times.front() || size_bytes > max_reference_bytes) {
+      break;
+    }
+    references.insert(references.begin(), {id, plan.start_times.front() - lead});
+    if (media.video.keyframe_position != KeyframePosition::none) {
+      return references;
+    }
+  }
+  return {};
+}
+
 void replace_absent_segments(const HlsRecording& recording, Codec excluded_codec,
                              HlsSegmentPlan& plan) {
   const auto is_absent = [&](const SegmentId& id) {

@@ -59,6 +59,14 @@ void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
 /// True if the clip of `recording` ends in an entry that cannot change.
 bool has_clip_ended(const HlsRecording& recording);
 
+/// True if `plan` starts a late part with `first_segment`, inside a group of pictures.
+bool needs_late_references(const HlsSegmentPlan& plan, const TimelineEntry& first_segment);
+
+/// Returns the earlier stored segments of that group, or none unless `timeline` has them all.
+/// Other broadcasts can lie between them and the late part.
+std::vector<ReferenceSegment> find_late_references(const HlsSegmentPlan& plan,
+                                                   std::span<const TimelineEntry> timeline);
+
 /// A URL outlasts the references and the sources that it names. This removes the references of
 /// `plan` if one has no media in `recording`. It replaces each such source by the nearest one that
 /// is not in `excluded_codec`, or else removes the track.

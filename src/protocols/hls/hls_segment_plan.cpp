@@ -108,6 +108,9 @@ void append_plan_query(const HlsSegmentPlan& plan, std::string& url) {
   if (plan.continues_video) {
     url += "&continues=1";
   }
+  if (plan.has_late_references) {
+    url += "&late=1";
+  }
   if (plan.has_aligned_start) {
     url += "&first=1";
   }
@@ -135,6 +138,7 @@ void append_plan_query(const HlsSegmentPlan& plan, std::string& url) {
 Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string_view target) {
   HlsSegmentPlan plan{.first_id = first_id,
                       .continues_video = find_query_parameter(target, "continues") == "1",
+                      .has_late_references = find_query_parameter(target, "late") == "1",
                       .has_aligned_start = find_query_parameter(target, "first") == "1",
                       .has_aligned_end = find_query_parameter(target, "last") == "1",
                       .is_final = find_query_parameter(target, "final") == "1",

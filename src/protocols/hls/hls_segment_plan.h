@@ -40,6 +40,8 @@ struct HlsSegmentPlan {
   bool continues_video = false;
   /// The stored segments of the group of pictures that the video resumes after a long pause.
   std::vector<ReferenceSegment> references;
+  /// A listing must supply `references`. The URL cannot name them, since a trim would change it.
+  bool has_late_references = false;
   /// An interruption precedes or follows the segment. Both tracks then start or end at one time,
   /// and the video is presented from or until exactly that time.
   bool has_aligned_start = false;

@@ -84,6 +84,9 @@ Result<Mp4Download> Mp4Download::plan_download(const HlsRecording& recording) {
         planned.plan.incomplete_ids.push_back(segment.info.id);
       }
     }
+    if (needs_late_references(planned.plan, segments.front())) {
+      planned.plan.references = find_late_references(planned.plan, recording.timeline);
+    }
     if (!planned.plan.references.empty()) {
       replace_absent_segments(recording, Codec::none, planned.plan);
     }

@@ -232,6 +232,28 @@ TEST_F(HlsListingTest, UrlsOutlastTheirTrimmedOrLostSource) {
   }
 }
 
+TEST_F(HlsListingTest, LatePartFetchesTheStartOfItsGroupOfPicturesUntilThatIsTrimmed) {
+  std::vector<TimelineEntry> timeline = make_timeline(2);
+  timeline[1].is_late = true;
+  timeline[1].info.media_info->video.keyframe_position = KeyframePosition::later;
+  const SegmentId first_id = timeline[0].info.id;
+  const SegmentId late_id = timeline[1].info.id;
+  core_.set_listing(create_listing(timeline));
+  core_.set_segment_bytes(late_id, encode_keyframe_segment(late_id));
+  core_.set_segment_bytes(first_id, make_error("unreachable"));
+  const std::string url = find_url(read_body(""), format_segment_id(late_id) + ".m4s");
+  EXPECT_THAT(read_response(request_file(url)), StartsWith("HTTP/1.0 503"));
+
+  core_.set_segment_bytes(first_id, encode_keyframe_segment(first_id));
+  EXPECT_THAT(read_response(request_file(url)), StartsWith("HTTP/1.0 200"));
+  core_.set_listing({.segments = make_error("no quorum")});
+  EXPECT_THAT(read_response(request_file(url)), StartsWith("HTTP/1.0 503"));
+
+  core_.set_segment_bytes(first_id, make_error("deleted"));
+  core_.set_listing(create_listing({timeline[1]}));
+  EXPECT_THAT(read_response(request_file(url)), StartsWith("HTTP/1.0 200"));
+}
+
 TEST_F(HlsListingTest, AcceptsAnIncompleteVersionOnlyOfASegmentThatWasListedAsIncomplete) {
   std::vector<TimelineEntry> timeline = make_timeline(2);
   timeline[1].state = SegmentState::truncated;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <ranges>
 #include <sstream>
 
 #include "known_issue.h"
@@ -106,26 +107,49 @@ TEST(HlsTimelineTest, EveryFramePlaysOnContinuousTracks) {
   }
 }
 
-TEST(HlsTimelineTest, KnownIssueLatePartContinuesItsGroupOfPictures) {
+/// Counts the distinct pictures in the playlist, and checks that each follows its reference.
+size_t count_played_pictures(const Recording& recording) {
+  std::set<uint64_t> numbers;
+  uint64_t last_number = 0;
+  for (HlsSegmentPlan plan : list_plans(recording)) {
+    if (plan.has_late_references) {
+      plan.references = find_late_references(plan, recording.get_timeline());
+    }
+    const auto tracks = build_hls_tracks(plan, recording.frames, true).value();
+    for (const MediaFrame& frame : tracks.video.frames) {
+      const uint64_t number = ByteReader(frame.payload.get_span().last(4)).read_uint<4>();
+      EXPECT_TRUE(frame.is_keyframe || number == last_number + 1) << number;
+      numbers.insert(last_number = number);
+    }
+  }
+  return numbers.size();
+}
+
+/// Its second segment starts inside a group of pictures.
+Recording create_cut_recording() {
   Recording recording;
   recording.add_frames(600ms, true, true);
   recording.close_segment();
   recording.add_frames(3400ms, true, true);
   recording.close_segment();
-  const auto count_played_frames = [&] {
-    std::set<Bytes> payloads;
-    for (const HlsSegmentPlan& plan : list_plans(recording)) {
-      const auto tracks = build_hls_tracks(plan, recording.frames, true).value();
-      for (const MediaFrame& frame : tracks.video.frames) {
-        payloads.insert(to_bytes(frame.payload.get_span()));
-      }
-    }
-    return payloads.size();
-  };
-  ASSERT_EQ(count_played_frames(), recording.video_frame_count);
+  return recording;
+}
+
+TEST(HlsTimelineTest, LatePartContinuesItsGroupOfPictures) {
+  Recording recording = create_cut_recording();
+  ASSERT_EQ(count_played_pictures(recording), recording.video_frame_count);
   recording.first_late_position = 1;
-  const size_t frame_count = count_played_frames();
-  expect_known_issue([&] { EXPECT_EQ(frame_count, recording.video_frame_count); });
+  EXPECT_EQ(count_played_pictures(recording), recording.video_frame_count);
+}
+
+TEST(HlsTimelineTest, LatePartContinuesItsGroupOfPicturesAfterAnotherBroadcast) {
+  Recording recording = create_cut_recording();
+  recording.start_session();
+  recording.add_frames(2s, true, true);
+  recording.close_segment();
+  std::ranges::rotate(recording.segments | std::views::drop(1), recording.segments.end() - 1);
+  recording.first_late_position = 2;
+  EXPECT_EQ(count_played_pictures(recording), recording.video_frame_count);
 }
 
 TEST(HlsTimelineTest, VideoResumesInsideGroupOfPicturesAfterLongPauses) {
