@@ -81,6 +81,7 @@ def build_relay_command(
         "native.listen=127.0.0.1:0",
         "auth.anonymous_publish=true",
         "edge.workers=2",
+        "record.enabled=false",  # The transit relay would also be a replica of the catalog.
         *variant_settings,
     ]
     options = [f"--set={setting}" for setting in settings]

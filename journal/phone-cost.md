@@ -144,6 +144,13 @@ session set that time, and one slow viewer would have shortened the interval of 
 **An RTMP regression.** With five viewers per stream, this version has 0.94 to 0.95x of 0.3.1, before and after these steps. The node keeps each stream's group of pictures for fast starts:
 70 KB more per viewer, and 3 points more for the control thread.
 
+**No transit regression, but a costlier catalog.** `compare_transit.py` showed 11% less than 0.3.1. Its streams were recorded, and the transit relay is a replica of their
+catalog. With 250 streams, the catalog's threads took 0.033 to 0.037 cores, where the metadata thread of 0.3.1 took 0.006: that is 0.12 ms more per recorded stream, second and replica.
+Without recording, 3 simultaneous pairs gave 0.99, 1.06 and 1.00x, and the benchmark now runs so.
+
+**Bursts of 20 ms on a long hop.** With 150 streams and phones, `compare_loss.py` gave 72 to 89% decodable against 80 to 90% for 0.3.1, and we suspected the write interval. With 50 streams, 2 simultaneous pairs gave
+99.0 and 97.7% with the interval, and 95.9 and 95.5% without any write delay. So that does not explain it, and the difference with 150 streams remains unexplained.
+
 ## What did not help
 
 | Attempt | Result |
