@@ -1,6 +1,7 @@
 """From docs/guides/replay.md: a playlist only appends, and replays every confirmed segment."""
 
 import collections
+import itertools
 from collections.abc import Iterator
 
 from .check_durability import is_within_fault_limit
@@ -9,6 +10,7 @@ from .media import FrameType
 from .record import Event
 
 PROMISE = "playlists"
+LATE_PARAMETER = "&late=1"
 
 
 def check_playlists(history: History) -> Iterator[Violation]:
@@ -59,6 +61,19 @@ def is_recording_deleted(history: History) -> bool:
     return bool(history.deletions) and final_keys == [[]]
 
 
+def count_final_frames(history: History) -> collections.Counter[tuple[int, int]]:
+    """A late part may begin with the earlier pictures of its group, which count only once."""
+    counts: collections.Counter[tuple[int, int]] = collections.Counter()
+    fetches = (fetch for fetch in history.hls_fetches if fetch["is_final"])
+    # The segment with those pictures can be a later entry.
+    for fetch in sorted(fetches, key=lambda fetch: LATE_PARAMETER in fetch["url"]):
+        positions = [(session, index) for session, index, _ in fetch["frames"]]
+        if LATE_PARAMETER in fetch["url"]:
+            positions = list(itertools.dropwhile(counts.__contains__, positions))
+        counts.update(positions)
+    return counts
+
+
 def check_final_playlist(history: History) -> Iterator[Violation]:
     """Compare with the native replay, which check_final_replay compares with the confirmations."""
     playlists = [playlist for playlist in history.playlists if playlist["is_final"]]
@@ -69,10 +84,7 @@ def check_final_playlist(history: History) -> Iterator[Violation]:
     if not playlists[-1]["is_ended"]:
         yield Violation(PROMISE, "no_end", playlists[-1]["time"], str(playlists[-1]["error"]))
         return
-    counts = collections.Counter(
-        (session, index) for fetch in history.hls_fetches if fetch["is_final"]
-        for session, index, _ in fetch["frames"]
-    )
+    counts = count_final_frames(history)
     retained_segments = history.list_retained_segments()
     for fetch in history.fetches:
         if fetch["is_final"] and get_key(fetch["key"]) in retained_segments:

@@ -630,3 +630,18 @@ def test_segment_must_be_listed_until_its_deletion_is_requested(
         insert_event("listing", listing_time, start_time=16, is_final=False, keys=[], errors=[]),
     )
     assert rules == ({"durability/unlisted_segment"} if is_violation else set())
+
+
+@pytest.mark.parametrize(
+    "url, indexes, is_violation",
+    [("b&late=1", [0, 2, 4], False), ("b", [0, 2, 4], True), ("b&late=1", [4, 2], True)],
+)
+def test_only_the_start_of_a_late_part_may_repeat_pictures(
+    url: str, indexes: list[int], is_violation: bool
+) -> None:
+    frames = [[FIRST_SESSION, index, True] for index in (0, 2)]
+    rules = find_rules(
+        update_events(FETCH, frames=frames), update_events(HLS_FETCH, frames=frames),
+        duplicate_event(HLS_FETCH, url=url, frames=[[FIRST_SESSION, i, True] for i in indexes]),
+    )
+    assert rules == ({"durability/repeated_hls_frame"} if is_violation else set())
