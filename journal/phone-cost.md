@@ -149,7 +149,7 @@ catalog. With 250 streams, the catalog's threads took 0.033 to 0.037 cores, wher
 Without recording, 3 simultaneous pairs gave 0.99, 1.06 and 1.00x, and the benchmark now runs so.
 
 **Bursts of 20 ms on a long hop.** With 150 streams and phones, `compare_loss.py` gave 72 to 89% decodable against 80 to 90% for 0.3.1, and we suspected the write interval. With 50 streams, 2 simultaneous pairs gave
-99.0 and 97.7% with the interval, and 95.9 and 95.5% without any write delay. So that does not explain it, and the difference with 150 streams remains unexplained.
+99.0 and 97.7% with the interval, and 95.9 and 95.5% without any write delay. On an overloaded VM, 3 more gave 85.9, 90.7 and 93.4% with a fixed 100 ms, and 86.1, 91.9 and 92.5% without. So the interval does not explain it, and the difference with 150 streams remains unexplained.
 
 ## What did not help
 
