@@ -61,3 +61,8 @@ An edge fell back from the dead proposer to a voter of its own read, and those d
 | That, and a preempted proposer repeats its round, up to five times | Still 5 of 6: the two repeated in lockstep. |
 | Only: every edge tries the reachable members in the same order | 36 of 40 seeds, with up to 62 listings. By reading, the returning member preempts its substitute, whose callers then move on. |
 | **One order, and the repetition** | 0 of 40 |
+
+## A trim point at one member
+
+Seed 2362 of `zephyr simulate` listed a segment again that two listings had omitted. A trim commits the order and then writes its trim point; a partition let that write reach a minority, which only some reads include.
+A listing now also applies the trim point of the committed order, which every quorum has. That needs no write by the reader. `RetentionTest.TrimPointThatReachesOneMemberBringsNoSegmentBack` is the case.

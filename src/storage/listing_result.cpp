@@ -230,8 +230,13 @@ OrderHints derive_order_hints(const StorageContext& context, const ListingState&
   return hints;
 }
 
-SegmentsListed build_listing_result(const StorageContext& context, const ListingState& listing,
+SegmentsListed build_listing_result(const StorageContext& context, ListingState& listing,
                                     TimePoint now) {
+  // A trim commits the order first. Its trim point may then reach only a minority, which an earlier
+  // listing has read.
+  if (CatalogRecord& record = listing.catalog.record; listing.catalog.is_order_committed) {
+    record.trim_point = std::max(record.trim_point, record.order.trim_point);
+  }
   return ResultBuilder(context, listing, now).build_result();
 }
 

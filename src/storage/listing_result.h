@@ -27,8 +27,9 @@ struct ListingState {
 /// denied by a quorum of the registrars.
 OrderHints derive_order_hints(const StorageContext& context, const ListingState& listing);
 
-/// Turns `listing.catalog.record` and its order into the answer.
-SegmentsListed build_listing_result(const StorageContext& context, const ListingState& listing,
+/// Turns `listing.catalog.record` and its order into the answer, after raising the record's trim
+/// point to that of a committed order.
+SegmentsListed build_listing_result(const StorageContext& context, ListingState& listing,
                                     TimePoint now);
 
 /// The silent stores that may have segments of an older release of which the catalog knows nothing.

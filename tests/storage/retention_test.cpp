@@ -156,6 +156,30 @@ TEST_F(RetentionTest, StatesNoLossAtAnyMomentOfATrim) {
   EXPECT_THAT(cluster->find_holders(id), IsEmpty());
 }
 
+TEST_F(RetentionTest, TrimPointThatReachesOneMemberBringsNoSegmentBack) {
+  start_cluster({.retention_age = 10s});
+  const SegmentId id = record_segment(0, 0);
+  const std::vector<size_t> holders = cluster->find_holders(id);
+  bool is_trim_point_sent = false;
+  cluster->edit_envelope = [&](proto::storage::Envelope& envelope) {
+    is_trim_point_sent |= envelope.request().catalog().merge().has_trim_point();
+  };
+  size_t silent_member = member_sites[2];
+  cluster->filter = [&](size_t source, size_t destination) -> std::optional<Duration> {
+    const bool is_dropped = source == 1 ? destination == silent_member
+                                        : is_trim_point_sent && destination > member_sites[0];
+    return is_dropped ? std::nullopt : std::optional<Duration>(0ms);
+  };
+  while (!is_trim_point_sent) {
+    cluster->run_for(100ms);
+  }
+  cluster->run_for(100ms);
+  ASSERT_THAT(list_ids(), IsEmpty());
+  silent_member = member_sites[0];
+  EXPECT_THAT(list_ids(), IsEmpty());
+  EXPECT_EQ(cluster->find_holders(id), holders);
+}
+
 TEST_F(RetentionTest, TrimsWhileOneHolderIsDownAndErasesItsCopyOnItsReturn) {
   start_cluster({.retention_age = 20s});
   const SegmentId id = record_segment(0, 0);
