@@ -166,3 +166,19 @@ With the three together, 29 of 30 new seeds passed, against 22, and 1.5% more fr
 The last change had a price. A link at 80% with interleaved parity passes 100% with the retransmissions of each long
 burst, and two such peaks a second apart shed streams. The load must now also average over 100% in between. The test
 then passed with 36 of 36 further seeds, against 35 before.
+
+## The scenario on a contended machine
+
+Two of three runs collapsed on a host with 35% steal, so we suspected the changes to flooding and local repair. We ran the first 40 s on 24 cores with a load average of 65 to 90, alternating with `40033c75`.
+
+| Version, seed | On time | Relays' wait for a CPU, s |
+| --- | --- | --- |
+| New, 2 | 0.99994 | 3 |
+| Old, 2 | 0.78 | 89 |
+| New, 3 | 0.36 | 216 |
+| Old, 3 | 0.20 | 300 |
+
+Both collapse once they wait for processors, and neither recovered within the run; two of the three collapses began before any fault.
+
+In the simulator, at a tenth of the load, the loss step shed frames in 5 of 10 seeds before local repair changed, and in 2 afterwards. Those two alone had looked like a regression. Seed 1 now stalls a viewer for 1,356 ms,
+against at most 741 in any seed before; we did not trace that. It passes if one channel's loss bursts count for the whole link again, and seed 3 does not.

@@ -52,7 +52,7 @@ has just passed. One case remains in theory: frames ingested between the return 
 ## A return that waits for the report budget
 
 The case that remained in theory [appeared](hundred-machines.md#the-stall-in-the-simulator) with 90 sites. A unit test confirms the inferred cause: a departure rides on any report, also one that empties the budget,
-and the return then waits 1.05 s at a child of the root site. Three seeds of the scenario no longer showed it, so that test is our only reproduction.
+and the return then waits 1.05 s at a child of the root site. Three seeds of the scenario no longer showed a stall over 1 s, so that test is our only reproduction.
 
 | Option | Verdict |
 | --- | --- |
@@ -62,3 +62,5 @@ and the return then waits 1.05 s at a child of the root site. Three seeds of the
 | **A return takes the urgent report that a failover has** | Chosen. It restores all recently removed sites, and no site is removed until the next urgent report is allowed, so a second return needs none. |
 
 In the test, a return reaches the ingest node within 400 ms instead of 1,050. The bound on the home site's reports is unchanged. A failover's keyframe request can find the urgent report used, and then waits for the budget.
+
+In those three seeds, with one node per site, the longest stalls fell from 646, 306 and 330 ms to 310, 294 and 292. The link cost stayed within 0.4%, and the home site got the same 26 to 28 entries.
