@@ -128,6 +128,7 @@ Each entry records a design decision: the problem, the options with their number
 - [A client library that a phone can link](client-portability.md)
 - [Congestion control of client connections](congestion-control.md)
 - [Resuming sessions at any edge](session-resumption.md)
+- [Failures at peak: each target, and what limits it](failure-limits.md)
 - [Connecting on ordinary networks](connection-setup.md)
 - [The last-mile transport](last-mile-transport.md)
 - [How many rate estimators the last mile needs](last-mile-estimators.md)

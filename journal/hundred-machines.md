@@ -174,6 +174,7 @@ The second verdict leaves out much: 19% of the frames in run 22, because a stall
 
 All stalls of runs 21 and 23 that no client machine explains were at edges on a stalled machine. One late frame makes the edge withhold the video until a keyframe fits, and those gaps keep the connection from being silent.
 Decode-only frames within a session would end the wait, but need a change of the protocol. In run 23, some viewers left such an edge and were back at it 20 ms later, 17 s before it stalled again; we did not trace why.
+[catch-up.md](catch-up.md) has the fix and that cause.
 
 The testbed sends all clients of a dead site to the one nearest site, and a hot stream's to one node there, while `/v1/edges` would spread them. We kept that, since changing it would make the scenario easier.
 

@@ -60,17 +60,59 @@ started low now fetches the lowest rendition together with the main stream. The 
 
 A stream of 3 Mbit/s does not keep the measurement of 12 Mbit/s fresh, which is why the last step matters. A stream without renditions costs such a connection one idle watch.
 
-## Limits of the targets that are missed
+## Where a swipe's time goes
 
-| Target | Limit |
-| --- | --- |
-| A p95 of 100 after a prefetch of 400 ms behind `4g` | The request and the first byte take 60 ms, and a cold fetch 340 at p95, so the slowest prefetches have sent nothing when the swipe ends. Beside the watched stream, half a group then takes 600 ms. The p95 was 564 to 677 on real relays, and 412 with renditions in the simulator. A lead of 1 s had a median of 41. |
-| A p95 of 900 behind `4g` | 870 to 952 in six runs. Warm joins have 618 to 754, against the 700 to 900 that the link allows for the oldest groups. Cold ones add the round trip, 260 at p95. |
-| 150, 500 and 800 in `swipes.toml` | 43% of its joins are behind `4g`, so its p95 is their p88 and its p99 their p98. The others have 21, 320 and 558 at worst. |
+`benchmarks/joins/join_limit.py scenarios/swipes.toml` computes the least time: 11.2 Mbit/s of goodput, one round trip to the edge, one to the ingest node for the 58% of the joins that are cold, and a first picture that
+may be 490 ms old. It has no loss, directory or handshake.
 
-## Real relays
+| Behind `4g`; p50, p95, p99 | Without a prefetch | After one of 400 ms |
+| --- | --- | --- |
+| **Limit** | 351, 658, 774 | 40, 338, 436 |
+| With 80 ms of the deadline kept for a repair | 368, 680, 801 | 65, 361, 459 |
+| And the 10.4 Mbit/s that the session measures | 387, 719, 848 | 90, 403, 513 |
+| Simulator, swipes only; seeds 1 to 3 | 429-460, 726-838, 898-1,038 | 129-177, 410-580, 567-695 |
 
-The figures in [docs/guides/joins.md](../docs/client-results.md#joins) are from `f6213423`, before [rooms anticipated their new hosts](renditions.md#a-host-who-starts-in-a-watched-room).
-Seed 2 of `swipes.toml` broke `deadline` there. Its violations were not kept, so the cause is unknown. That run had the worst rooms (99.7% decodable), and its VM waited 100 s for
-the host's processors, against 32 and 38 s in the others. With the later change, three runs of the rooms alone on a busy machine kept every promise, with a `decodable_ratio` of 0.9993 to 0.9999.
-One run of the whole scenario there had no violation, but a saturated harness and rooms at 99.4%.
+In traces the downlink is sending for nearly all of that time, except during a cold fetch. The last row adds what a fetch takes beyond the round trip (19 ms at p50 and 120 at p95, mostly the way through the registrar) and the repair of the last
+packets. The slowest joins are cold, at 4 Mbit/s, and in the middle of a group.
+
+| Change, each by itself; simulator | Before | After |
+| --- | --- | --- |
+| A holder that is behind the requester answers once it has the missing frames, instead of leaving the request to its timeout of 500 ms. A fetch, p99; one seed | 626 | 416 |
+| A fast start is paced by a timer. It was woken by frames, so the downlink idled during a retransmission in the backbone. `4g`; p50, p95, p99 | 490, 900, 1,069 | 480, 878, 1,023 |
+| It ends at the oldest picture that leaves one round trip for a repair | The same | 451, 867, 1,022 |
+| Both | The same | 446, 841, 1,007 |
+| A prefetch assumes that the watched stream will end. Swipes | 168, 582, 793 | 166, 557, 786 |
+| All three | The same | 151, 497, 693 |
+| The first rendition is selected again when the group arrives. Rooms | 371, 745, 1,180 | 358, 597, 694 |
+| Disposable pictures are omitted. Real relays, every second picture, one run | 454, 874, 1,191 | 351, 730, 853 |
+
+The oldest picture had been [rejected](#the-last-mile) with a margin of two round trips, on longer paths. A margin of 20 ms alone gained 10 ms more. With one round trip the simulator lost no picture in 1,353 joins; one of about 700 on real relays was late by one frame.
+
+**The wait of 1.5 s in rooms** was always a connection's first view. A cold stream's first frame does not show its rate, so the selector chose the top rendition, and it was not due again when the group followed within 50 ms. Four hosts then shared 12 Mbit/s in
+the top rendition.
+
+### Why `deadline` broke
+
+In seed 2 of `f6213423` on an otherwise idle VM, which waited 100 s for the host's processors against 32 and 38 s in the other seeds; its violations were not kept. Two kinds of violation can be shown, and neither is a late frame: no run had one.
+
+- In three of six runs on a shared machine, a thread of the load generator was 385 to 1,960 ms late. Its viewers reported their gaps after the 750 ms that the checker allows, and streams fell below 99%. Such a report says `harness_saturated`.
+- Before the [catch-up](catch-up.md), one withheld keyframe cost a room's viewer 61 frames, which is over 1% of a host with under 6,100 expected frames. We saw that loss in one of nine runs of the rooms alone, on a host with more. It fits that run, which had the worst rooms, at 99.7% decodable.
+
+## Each target
+
+`feed.toml` has three seeds from before these changes, and `swipes.toml` one run on a shared machine. Times are in ms.
+
+| Measure | Target | `feed.toml` | `swipes.toml` | What stands in the way |
+| --- | --- | --- | --- | --- |
+| Join p50 | 150 | Met: 15-19 | Missed: 159 | |
+| Join p95 | 500 | Met: 438-481 | Missed: 622 | Not physical. 43% of the joins in `swipes.toml` are behind `4g`, and the limits above would give about 430. The steps of the table above take the rest. |
+| Join p99 | 800 | Met: 751-796 | Missed: 879 | Not physical: about 640. The same. |
+| Behind `4g`, p95 | 900 | 885-914 | Met: 879 | |
+| After a prefetch of 400 ms behind `4g`, p95 | 100 | | Missed: 490 | **Physical**: 338. A lead of 1 s allows 33, and renditions make the group smaller. |
+| Its downlink bytes, over those without a prefetch | 1.15 | | Met: 1.00 | |
+| `link_cost_ratio` | 1.7 | Met: 1.64-1.67 | Met: 1.35 | |
+| `decodable_ratio`, and every promise | 0.9999 | Met: 0.99997-1 | Met: 0.99994 | |
+| Views without a freeze | 99% | Met | Met | |
+| Skew of a room's hosts, p99 | 50 | | Met: 5 | |
+
+`weak-4g` across continents, with renditions, has **met** its 97%: 98.5, 99.87 and 99.97% of the video were decodable.

@@ -1,7 +1,7 @@
 # Failover of a loaded site
 
 Target: a site with 1,200 phones for each worker dies or hangs, every promise holds, and the longest stall is 600 ms, or 1 s behind `4g`.
-**Missed**: the [latest runs](#the-hang) stall for 0.76 to 1.07 s. Resumed sessions meet their 10,000 per second and core; new ones miss their 2,000.
+[failure-limits.md](failure-limits.md#where-a-failovers-time-goes) has the latest runs, and where their time goes.
 
 ## Problem
 
@@ -65,7 +65,7 @@ A worker whose viewers have just grown by a tenth now does neither. **The benchm
 
 Wrong guesses were the emulator's tunnels and the size of the probes. Not built:
 
-- Decode-only frames within a session. They would restore the picture after a short loss without a keyframe, also after a stall of the edge's network, but change the protocol's contract.
+- Decode-only frames within a session. They would restore the picture after a short loss without a keyframe, also after a stall of the edge's network, but change the protocol's contract. They were [built later](catch-up.md).
 - Spreading a failed site's viewers over several neighbors, which would divide the burst.
 - Taking a stream from the next edge's own transit, which saves the round trip to the publisher if that edge is the failed one's hub.
 
