@@ -72,6 +72,9 @@ Never opening one would put the whole load on the slow node's two neighbors in t
 **A bug of the first replica.** The owner refreshed it when a packet arrived. That missed a change of the successor for up to 2 s, and an owner that gets all its packets through a relay would never have refreshed it.
 A simulator test of a missed reload found the first. Timers and changes of the view drive it now.
 
+**A second bug.** With random failed paths, 5 of 400 simulator seeds stalled a viewer for over 2 s. A packet relayed around a down channel served the owner alone, so the site depended on
+reaching the successor. The advertiser now passes it to the owner for the whole site, and those seeds pass, as does a sweep of 262 seeds. This fix came after the runs of 1,000 relays.
+
 ## Result
 
 | Simulated capacity; nodes that fall short, and to what | Before: on time 1 s after the fault, % | Now |

@@ -287,7 +287,15 @@ bool PacketForwarder::try_charge_replay(const Packet& packet, TimePoint now) {
 bool PacketForwarder::send_around_owner(NodeId owner, const std::optional<Hop>& hop,
                                         Packet packet) {
   packet.is_duplicate = true;
-  if (!hop || hop->status.state != ChannelState::up) {
+  // A relayed packet serves the owner alone. The advertiser passes this one on for the whole site.
+  const std::optional<Hop> advertiser = select_advertiser_hop(packet);
+  if ((!hop || hop->status.state == ChannelState::down) && advertiser && !packet.is_at_gateway) {
+    ++relayed_count_;
+    header_.clear();
+    ByteWriter writer(header_);
+    write_route_header(writer, RouteTree{{.site = local_node_.site, .is_destination = true}}, {});
+    send_with_header(advertiser, packet, {});
+  } else if (!hop || hop->status.state != ChannelState::up) {
     relay_around_failed_lane(owner, hop, packet);
   }
   const std::optional<NodeId> successor = routes_->find_successor(owner.index, packet.get_stream());
