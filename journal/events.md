@@ -79,3 +79,9 @@ A former member without such a name answers at once from its indexes. Otherwise 
 
 **`recording.completed` after 32 s.** With full stores it reported 1 of 4 segments, while the edge had the others in its spool. The monitor now asks the broadcast's nodes for pending segments, as a listing does, and reads the catalog again after their answer.
 An edge that is cut off with spooled segments and one that has died send nothing alike, and the event is promised after a dead edge. So it comes without those segments once the edge has been absent for 30 s.
+
+## The first facts of a new log
+
+At the end of an upgrade from 0.3.1, the audit read a broadcast's start before the events of its predecessor, in two of three runs. The order relies on a quorum having each fact, but a voter of 0.3.1 keeps none.
+The log begins when the last member is upgraded, and two near members then logged without the distant one, which alone had the earlier facts.
+For 1 s after its recovery a member now logs only with every peer's answer. If that peer fails or is slower than that, the order can still be wrong.

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration idle_round_interval = 2s;
 /// Such rounds follow a change for this long: until each member has the others' positions.
 constexpr Duration activity_hold_time = 5s;
+/// After its recovery, a member logs facts only with every peer's answer for this long. A voter of
+/// release 0.3.1 keeps no fact, so at the end of an upgrade one peer alone can have earlier ones.
+constexpr Duration all_peer_wait_time = 1s;
 constexpr Duration max_round_interval = 5min;
 /// Facts that arrive within this time share a round.
 constexpr Duration fact_batch_delay = 20ms;
@@ -266,7 +269,12 @@ void EventReplica::try_finish_round(TimePoint now) {
   if (vote_count < get_read_quorum_size(members.size()) && answer_count + 1 < members.size()) {
     return;
   }
+  if (!round_facts_.empty() && answer_count + 1 < members.size() && now < all_peer_deadline_) {
+    schedule_tick(all_peer_deadline_);
+    return;
+  }
   if (!std::exchange(is_recovered_, true)) {
+    all_peer_deadline_ = now + all_peer_wait_time;
     import_.advance_import(!facts_.empty(), now);
   }
   webhooks_.set_enabled(true);

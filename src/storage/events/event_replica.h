@@ -77,6 +77,7 @@ class EventReplica {
   /// Of the last fact, copied event, failed pull or change of a member.
   TimePoint activity_time_;
   TimePoint round_time_;
+  TimePoint all_peer_deadline_;
   TimerQueue::TimerId timer_{never, 0};
   uint64_t overflow_count_ = 0;
 };

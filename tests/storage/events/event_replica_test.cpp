@@ -1,0 +1,45 @@
+#include <gmock/gmock.h>
+
+#include "storage/events/event_service.h"
+#include "storage/storage_cluster.h"
+
+namespace zephyr {
+namespace {
+
+// As at the end of an upgrade from 0.3.1, whose voters keep no facts.
+TEST(EventReplicaTest, NewLogOrdersAFactThatOnlyItsSlowestMemberHas) {
+  StorageCluster cluster;
+  const StreamName name = make_stream_name("r2.show");
+  const auto get_events = [&](size_t site) -> EventService& {
+    return cluster.get_node(site).storage->get_events();
+  };
+  for (const size_t site : {6, 7, 8}) {
+    cluster.wipe_node(site);
+  }
+  cluster.kill_node(8);
+  cluster.run_for(5s);
+  get_events(6).add_broadcast_fact(name, {.epoch = {2}, .state = StreamState::live}, cluster.now);
+  get_events(7).add_broadcast_fact(name, {.epoch = {3}, .state = StreamState::live}, cluster.now);
+  cluster.filter = [](size_t source, size_t destination) -> std::optional<Duration> {
+    // Site 8 recovers first, and then forms a quorum with site 7.
+    const auto [first, second] = std::minmax(source, destination);
+    return first != 6 ? 0ms : second == 7 ? 200ms : 50ms;
+  };
+  cluster.start_node(8);
+  cluster.run_for(10s);
+
+  std::vector<uint64_t> generations;
+  const auto add_generations = [&](const EventList& list) {
+    for (const event_pb::Event& event : list.events) {
+      if (event.type() == event_pb::BROADCAST_STARTED) {
+        generations.push_back(event.epoch().generation());
+      }
+    }
+  };
+  get_events(7).read_events({}, 10, add_generations, cluster.now);
+  cluster.run_for(1s);
+  EXPECT_THAT(generations, testing::ElementsAre(2, 3));
+}
+
+}  // namespace
+}  // namespace zephyr
