@@ -52,7 +52,7 @@ The price is that a write to outdated members fails after its timeout of 1.5 s i
 
 ## Listings while one member is down
 
-The same tester saw 3 of 1,114 playlist requests fail after the kill of one member. With ten listings of each stream a second and five restarts, the simulator failed 5 of 6 seeds, with up to 195 of 2,700 listings.
+The same independent check saw 3 of 1,114 playlist requests fail after the kill of one member. With ten listings of each stream a second and five restarts, the simulator failed 5 of 6 seeds, with up to 195 of 2,700 listings.
 An edge fell back from the dead proposer to a voter of its own read, and those differ between edges. The two remaining members then preempted each other's rounds, and each failure sent its callers to the other.
 
 | Change | Result |
