@@ -69,8 +69,8 @@ alternating runs. An open file now keeps its index and filter; we did not measur
 **An entry** took 352 bytes, and stays until the table is nearly full. Deleting entries by age would void tickets, and reading them from the disk would make every request asynchronous. They are now packed between two iterations, in about 150 bytes.
 With 20,000 streams, `cell_benchmark` gave a registrar 0.98 and 1.11 CPU seconds for the claims instead of 1.14 and 1.23, and 0.87 to 1.05 for the takeovers instead of 0.70 to 0.91.
 
-**`make soak` still fails.** With both changes and 19,004 streams, the six relays grew by 2.3, 4.2, 4.3, **6.2, 7.8 and 8.8** MiB, against bounds of 4.7 to 5.4. About 15 MiB are live, and 57 to 72 resident. Each thread has its own
+**`make soak` still fails.** With both changes and 19,004 streams, the six relays grew by 2.3, 4.2, 4.3, **6.2, 7.8 and 8.8** MiB, against bounds of 4.7 to 5.4; in a second run by 3.6, 4.7, 5.3, **5.9, 7.4 and 9.2**. About 15 MiB are live, and 57 to 72 resident. Each thread has its own
 segment, and those of the control, storage and RocksDB threads each rose by 1 to 4 MiB; the compaction thread's appears only with its first compaction. We infer that mimalloc keeps every page that a busy segment has ever touched: in its source, each reuse
 postpones its decommit by the 2.5 s that [save CPU time](phone-cost.md). We did not try another delay or allocator, nor trace the live bytes beyond minute 15.
 
-That run also failed the bound on idle descriptors, by 3 to 5 on four relays. Those are the catalog's table files, which stay open, so the check now omits one descriptor for each that exists.
+Both runs also failed the bound on idle descriptors, with 3 to 5 more on four relays. Those are the catalog's table files, which stay open, so the check now omits one descriptor for each that exists. No full hour has run with that check.
