@@ -6,8 +6,8 @@ A **physical** limit follows from the speed of light, a link's rate, or two case
 
 | Measure | Target | Result | What stands in the way | Physical |
 | --- | --- | --- | --- | --- |
-| A site with 1,200 phones per worker dies or hangs | Every promise; 600 ms; 1 s behind `4g` | On a shared machine, a hang **met** it in four of the five runs whose relays had their cores (486 to 639 ms; 929 with `4g`), and **missed** it in the five others. | [Below](#where-a-failovers-time-goes) | No |
-| New and resumed sessions per second and core | 2,000; 10,000 | **Missed**: 1,300 to 1,530 new. **Met**: 12,700 to 13,500 resumed. | [The QUIC handshake](session-resumption.md#results): 490 to 580 us even without its signature and key exchange | No |
+| A site with 1,200 phones per worker dies or hangs | Every promise; 600 ms; 1 s behind `4g` | **Missed** for a hang: 683, 828 and 881 ms, with every promise held. With `4g`: 626, 648 and **1,004**, which broke `stall`. **Met** for a kill: 541, one seed. | [Below](#where-a-failovers-time-goes) | No |
+| New and resumed sessions per second and core | 2,000; 10,000 | **Missed**: 1,300 to 1,530 new. **Met**: 12,700 to 13,500 resumed. Not measured again since. | [The QUIC handshake](session-resumption.md#results): 490 to 580 us even without its signature and key exchange | No |
 | A link at 80% load loses half its capacity | No loss of other streams after 300 ms | **Met** at 20 ms one way: 214 ms. **Missed** at 78 and 125 ms: 302 to 466 ms. Simulated, three seeds. | [The sender learns of it](link-budget.md#limits) after a buffer, a round trip and 50 ms. | Yes, beyond a round trip of about 200 ms |
 | A trunk with 20,000 streams fails, and the detours are 75% full | No frame lost | **Met** in the simulator at a fifth of the load, three seeds. **Missed** on real relays on a shared machine: 7,300 and 19,500 viewer-frames, two runs. | [Probably the sources' CPU time](link-budget.md#limits) while they reroute; not profiled | No |
 | Three times a hub's capacity | 90% of the peak goodput; 99.9% decodable | **Met** for a starved transit node, at 2.4 times its peak, three runs. **Missed** for six relays on one CPU: a median of 94% decodable. | [Each node sheds by its own delay](overload-control.md#not-solved), although the CPU is common. | No |
@@ -19,7 +19,7 @@ A **physical** limit follows from the speed of light, a link's rate, or two case
 
 ## Where a failover's time goes
 
-`benchmarks/edge_failover.py` hangs a site with 4,800 phones. They move to one edge with four workers, which has none of their 200 streams. The times are from the viewers'
+`benchmarks/edge_failover.py` hangs a site with 4,800 phones. They move to one edge with four workers, which has none of their 200 streams. The times, on a shared machine, are from the viewers'
 histories, in ms. The limit takes the 180 ms of silence that a client must allow (100 between writes, one lost keepalive and 30 of lateness), one round trip to the next
 edge, and that edge's round trip of 170 ms to the publishers. It assumes no CPU time.
 
@@ -44,7 +44,7 @@ generator, at 420 us each. Behind `4g`, the last ones had their final frame up t
 | Before | 35 | 24 | 14 | 15, of which 10 in OpenSSL's lock |
 | With one HMAC context per thread | 38 | 27 | 13 | 6 |
 
-That was the largest single cost, and is too small to show in the stall: 486 and 1,125 ms before, 524 and 825 after, in alternating runs on a shared machine. **The stall follows the CPU time that the machine leaves.**
+That was the largest single cost, and is too small to show in the stall: 486 and 1,125 ms before, 524 and 825 after, in alternating runs on a shared machine. **On that machine the stall follows the CPU time that it leaves.**
 
 | Relays' wait for a core in the run, s | Longest stalls, ms | `deadline` broke |
 | --- | --- | --- |
@@ -53,6 +53,10 @@ That was the largest single cost, and is too small to show in the stall: 486 and
 | 19 to 42; one with `4g` | 825; 845; 1,125; 2,923; 2,985 | Always |
 
 In the last two, the starved edge began to shed streams 1 s after the fault, when the burst was over, and for 3 s.
+
+The figures under [Targets](#targets) are from the final code on a VM that ran nothing else, seeds 1 to 3. There the wait for a picture after a hang was 326 to 364 ms at the median and 401 to 492 at the 90%, so the miss is
+the last tenth. Its longest stalls are **above** those here and the [651 to 761 ms](session-resumption.md#with-the-write-interval-and-no-eviction-during-the-burst) of an earlier build on such a VM. The two builds did not alternate there, and its histories were not kept, so we
+know neither whether that is a regression nor which leg it is.
 
 | Not built | Reason |
 | --- | --- |
@@ -63,8 +67,8 @@ In the last two, the starved edge began to shed streams 1 s after the fault, whe
 ### Why `deadline` broke
 
 No frame was late and none unreported in these 11 runs or in the 14 [before](session-resumption.md#the-hang). All 136 violations are the rule of 99%, nearly all for a single stream. A view in
-this scenario has about 500 frames, so it may lose five. A frame survives a stall of about 350 ms, and each further 67 ms cost one: the rule holds up to a stall of about 680 ms. The run that broke it on a
-quiet machine had 684 ms; its report is lost, and the benchmark now prints the kind.
+this scenario has about 500 frames, so it may lose five. A frame survives a stall of about 350 ms, and each further 67 ms cost one: a stream breaks the rule if its viewers stall for over about 680 ms on average. The report of the run that broke `deadline` on a
+quiet machine is lost, so its kind is an inference; the benchmark now prints it. The final seven runs there held `deadline`.
 
 ## Known issues
 

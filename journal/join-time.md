@@ -100,19 +100,19 @@ In seed 2 of `f6213423` on an otherwise idle VM, which waited 100 s for the host
 
 ## Each target
 
-`feed.toml` has three seeds from before these changes, and `swipes.toml` one run on a shared machine. Times are in ms.
+Seeds 1 to 3 on real relays, on a VM that ran nothing else. Times are in ms. Every promise held in all six runs.
 
 | Measure | Target | `feed.toml` | `swipes.toml` | What stands in the way |
 | --- | --- | --- | --- | --- |
-| Join p50 | 150 | Met: 15-19 | Missed: 159 | |
-| Join p95 | 500 | Met: 438-481 | Missed: 622 | Not physical. 43% of the joins in `swipes.toml` are behind `4g`, and the limits above would give about 430. The steps of the table above take the rest. |
-| Join p99 | 800 | Met: 751-796 | Missed: 879 | Not physical: about 640. The same. |
-| Behind `4g`, p95 | 900 | 885-914 | Met: 879 | |
-| After a prefetch of 400 ms behind `4g`, p95 | 100 | | Missed: 490 | **Physical**: 338. A lead of 1 s allows 33, and renditions make the group smaller. |
-| Its downlink bytes, over those without a prefetch | 1.15 | | Met: 1.00 | |
-| `link_cost_ratio` | 1.7 | Met: 1.64-1.67 | Met: 1.35 | |
-| `decodable_ratio`, and every promise | 0.9999 | Met: 0.99997-1 | Met: 0.99994 | |
-| Views without a freeze | 99% | Met | Met | |
-| Skew of a room's hosts, p99 | 50 | | Met: 5 | |
+| Join p50 | 150 | Met: 15-19 | **Not in every seed**: 137-160 | Not physical. 43% of the joins in `swipes.toml` are behind `4g`, and the limits above would give about 105. |
+| Join p95 | 500 | Met: 427-447 | **Missed**: 574-643; it was 692-751 | Not physical: about 430. The steps of the table above take the rest. |
+| Join p99 | 800 | Met: 701-736 | **Missed**: 799-859; it was 981-1,002 | Not physical: about 640. The same. |
+| Behind `4g`, p95 | 900 | Met: 822-872 | Met: 772-835 | |
+| After a prefetch of 400 ms behind `4g`, p95 | 100 | | **Missed**: 610-735 with the first views, which have no prefetch. Swipes alone: 490 and 543 on a shared machine. | **Physical**: 338. A lead of 1 s allows 33, and renditions make the group smaller. |
+| Its downlink bytes, over those without a prefetch | 1.15 | | Met: 0.98-1.07, in the simulator | |
+| `link_cost_ratio` | 1.7 | Met: 1.64-1.67 | Met: 1.33-1.36 | |
+| `decodable_ratio` | 0.9999 | Met: 1 | Met: 0.99991-0.99998 | |
+| Views without a freeze | 99% | Met: no frame was lost | Met: 100% | |
+| Rooms: the skew at p99; the join at p95 | 50; none | | Met: 1-1.5; 608-713, which was 869-1,002 | |
 
 `weak-4g` across continents, with renditions, has **met** its 97%: 98.5, 99.87 and 99.97% of the video were decodable.
