@@ -138,6 +138,7 @@ Each entry records a design decision: the problem, the options with their number
 
 ## Cost
 
+- [Measuring release 0.4.0](release-figures.md)
 - [Baseline](baseline.md)
 - [Idle control cost](idle-control-cost.md)
 - [Running the workers on the control thread](inline-workers.md)
