@@ -2,8 +2,8 @@
 
 ## Problem
 
-The manual's figures came from three versions, and most had used shared TCP connections in place of phones. We measured them again on builds from the last two hours of 0.4.0's development, and deleted the rest.
-The phone, whole-job, join and edge-failover figures are of `76c8c349`; transit, publishers and requests for recordings of `4d5f7bce`; the other scenarios, TCP viewers, registrars and peers behind the last mile of a build 90 minutes older than the first.
+The manual's figures came from three versions, and most had used shared TCP connections in place of phones. We measured them again on late builds of 0.4.0, and deleted the rest.
+The phone, whole-job, join and edge-failover figures are of `76c8c349`; transit, publishers and requests for recordings of `4d5f7bce`; the other scenarios, TCP viewers, registrars and peers behind the last mile of `40033c75`, which precedes the changes to the send path and the catch-up.
 
 Deleted without a new measurement: the run of 10,000 simulator seeds, the runs on four and six machines, routing policies in the simulator, overload of six relays on one CPU, `trunk.toml`, `steady_capacity.py`,
 16 workers, phones on veth, Firefox and SRS behind the last mile, and WHEP's `low_delay`. Git has their tables, and the programs remain.
