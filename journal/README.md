@@ -167,6 +167,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Independent check of failures at peak and the control API](independent-check-peak-and-control.md)
 - [Independent check of the impossibility proofs](independent-check-of-proofs.md)
 - [Independent check of UDP clients, events, deletion and the upgrade](independent-check-udp-events-and-deletion.md)
+- [Independent check of release 0.4.0](independent-check-final.md)
 - [Tests of open bugs](known-issue-tests.md)
 - [The last mile in the testbed](last-mile-testbed.md)
 - [Measuring the link cost and the latency of each pair](link-cost.md)
