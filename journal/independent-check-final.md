@@ -1,6 +1,6 @@
 # Independent check of release 0.4.0
 
-A tester who wrote none of the product recorded what clients sent and received while real relays failed, and checked the record against the brief and
+This check, which is independent of the product's development, recorded what clients sent and received while real relays failed, and checked the record against the five promises and
 [the guarantees](../docs/guarantees.md). [The audit](../docs/testing/audit.md) gained what the earlier checks lacked: Chromium as a viewer, an operator who keeps changing the topology, a secret rotation and rollbacks.
 Its page has the results of the final code. This entry has the earlier runs, from `40033c75` on, with up to four at once on eight cores of a busy 32-core machine.
 
@@ -50,7 +50,7 @@ The random runs showed 1 and 5 only once or twice each. Twelve threads that requ
 - A stream stopped for 8.8 s, of which the last 2 s counted as a single failure. A registrar had restarted while another was cut off, and cannot vote until that one returns; the checker forgets a restart after 5 s.
 - After the fix of finding 6, HLS seemed to repeat frames. They are the late part's references, which the checker now allows at its start only. The segment that has them was itself late, and followed three later ones, as documented.
 - Those directed runs cut two sites off under the name of a single fault, so their time bounds and 503s mean nothing.
-- A whole group of end-to-end tests failed because the tester's copy of the build lacked the testbed's executable.
+- A whole group of end-to-end tests failed because the check's copy of the build lacked the testbed's executable.
 
 ## Changed tests and checkers, from `baa362be`
 
