@@ -1,3 +1,4 @@
+#include "known_issue.h"
 #include "session/session_fixture.h"
 
 namespace zephyr {
@@ -128,6 +129,18 @@ TEST_F(ModerationTest, MemberThatMissedTheLiftingDoesNotKeepTheBan) {
   cluster_.restore_links();
   cluster_.stop_node(registrar_a);
   EXPECT_EQ(find_ticket_refusal(), std::nullopt);
+}
+
+TEST_F(ModerationTest, KnownIssueUnansweredLiftingKeepsALaterBan) {
+  cluster_.isolate_node(first_edge);
+  const Reply lifting = start_moderation(first_edge, false, 0);
+  cluster_.run_for(1500ms);
+  ASSERT_TRUE(stop_stream(ban_end_s));
+  ASSERT_EQ(find_ticket_refusal(), CloseReason::stopped);
+  cluster_.restore_links();
+  ASSERT_TRUE(cluster_.run_until([&] { return lifting->has_value(); }));
+  const std::optional<CloseReason> refusal = find_ticket_refusal();
+  expect_known_issue([&] { EXPECT_EQ(refusal, CloseReason::stopped); });
 }
 
 TEST_F(ModerationTest, LiftingAndReadingLeaveTheSessionRunning) {
