@@ -39,7 +39,7 @@ Not checked: separate machines, power loss, a slow last mile, Firefox, the brows
 | 6 | A partition cut an RTMP segment between two keyframes, and the rest became a late part. HLS showed a frozen keyframe in place of 1.44 s of confirmed video, and no gap. | Fixed by `280eb5f4`. Three directed runs had one such part, with all its frames. |
 | 7 | Just after the last member of a cell was upgraded, a reader got a broadcast's start before the events of the previous one: in 1 of 3 upgrade runs. | Directed runs showed it in 2 of 3. Fixed by `d076ca00`: 0 of 5 |
 | 8 | In the simulator, a dead registrar was replaced by a node with a full disk, and another member lost its disk. The cell declared a lost quorum, and a running broadcast had to start anew. | **Open**: `zephyr simulate --topology-changes --seed 920005` |
-| 9 | In the final runs, a request to lift a ban waited at a cut-off node. The backend gave up after 1.5 s, repeated it elsewhere, and later banned again. The partition ended, and the first request lifted the new ban 0.4 s after its reply. | **Open**, without a test. The request should name the generation of the ban that it lifts. |
+| 9 | In the final runs, a request to lift a ban waited at a cut-off node. The backend gave up after 1.5 s, repeated it elsewhere, and later banned again. The partition ended, and the first request lifted the new ban 0.4 s after its reply. | **Open**; see `KnownIssueUnansweredLiftingKeepsALaterBan`. The request should name the generation of the ban that it lifts. |
 
 The random runs showed 1 and 5 only once or twice each. Twelve threads that requested playlists at random edges then reproduced each in 75 s.
 
