@@ -31,10 +31,11 @@ test: test-inputs
 	flock build/cores.lock \
 	  $(PYTEST) --numprocesses $$(( ($$(nproc) + 3) / 4 )) tests/e2e tests/known_issues -m timing
 
-# The releases 0.3.1, 0.3.0 and 0.2.0, whose relays and stored data the upgrade tests start from.
+# The releases from 0.2.0 to 0.4.0, whose relays and stored data the upgrade tests start from.
 # A source archive has no history to build them from, and those tests are skipped.
 ifneq ($(wildcard .git),)
-RELEASES = build/released/f418d12/zephyr build/released/8b53ca3/zephyr build/released/zephyr
+RELEASES = build/released/1d7ad64a/zephyr build/released/f418d12/zephyr \
+  build/released/8b53ca3/zephyr build/released/zephyr
 endif
 TOOLS = build/tools/usr/bin/promtool build/tools/usr/sbin/nginx
 test-inputs: build-tests $(RELEASES) $(TOOLS) build/ffmpeg/bin/ffmpeg web/node_modules
@@ -48,6 +49,7 @@ thread-packages: | test-packages
 build-packages test-packages thread-packages:
 	scripts/install-packages.sh $(@:-packages=)
 
+build/released/1d7ad64a/zephyr: RELEASED_COMMIT = 1d7ad64a
 build/released/f418d12/zephyr: RELEASED_COMMIT = f418d12
 build/released/8b53ca3/zephyr: RELEASED_COMMIT = 8b53ca3
 build/released/zephyr: RELEASED_COMMIT = 5e72855

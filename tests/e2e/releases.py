@@ -5,7 +5,12 @@ import pathlib
 import pytest
 from scenario_tools import SOURCE_DIRECTORY
 
-RELEASE_PATHS = {"0.2.0": "zephyr", "0.3.0": "8b53ca3/zephyr", "0.3.1": "f418d12/zephyr"}
+RELEASE_PATHS = {
+    "0.2.0": "zephyr",
+    "0.3.0": "8b53ca3/zephyr",
+    "0.3.1": "f418d12/zephyr",
+    "0.4.0": "1d7ad64a/zephyr",
+}
 # The relays of this release can run beside the current ones.
 PREVIOUS_RELEASE = "0.3.1"
 
