@@ -142,6 +142,8 @@ struct ListSegments {
   size_t max_segment_count = SIZE_MAX;
   /// If the catalog has no quorum, the answer has what the reachable stores have.
   bool allows_partial = false;
+  /// Restricts `allows_partial`: so many members must answer that one of them has every deletion.
+  bool requires_deletion_check = false;
 };
 
 /// Answered by `SegmentFetched`.
@@ -153,6 +155,10 @@ struct FetchSegment {
   bool accepts_incomplete = true;
   /// If the catalog has no quorum, any intact copy is returned.
   bool allows_partial = false;
+  /// As in `ListSegments`.
+  bool requires_deletion_check = false;
+  /// The answer has no bytes, and is an error if the segment's broadcast is or may be deleted.
+  bool omits_bytes = false;
 };
 
 /// Ends the work for a `ListSegments` or `FetchSegment`. Its answer may already be on its way.
@@ -279,7 +285,8 @@ enum class SegmentState : uint8_t {
 struct TimelineEntry {
   uint64_t position = 0;
   SegmentState state = SegmentState::complete;
-  /// It arrived after a later segment had a position, or after its broadcast had finished.
+  /// It arrived after a later segment had a position, or is the first one after the positions of
+  /// its broadcast were closed.
   bool is_late = false;
   SegmentInfo info;
 };
@@ -289,8 +296,16 @@ struct BroadcastInfo {
   /// The ingest node's wall clock, since the Unix epoch. 0 if unknown.
   Duration start_time{};
   Duration end_time{};
-  /// It is sealed, and only late entries can follow.
+  /// It has no session, and no reachable ingest node has segments of it to store. A native
+  /// publisher can still resume it.
   bool is_finished = false;
+  /// It is finished, but its positions are not closed yet, so reloaded playlists wait.
+  bool is_awaiting_seal = false;
+  /// It runs again, but has no position yet after its closed ones.
+  bool is_resuming = false;
+
+  /// Its next position is late.
+  [[nodiscard]] bool is_closed() const { return is_finished ? !is_awaiting_seal : is_resuming; }
 };
 
 struct SegmentsListed {
@@ -311,6 +326,9 @@ struct SegmentsListed {
   /// Consecutive positions. Every edge has the same ones, and later listings only append entries or
   /// remove deleted ones from the front. Omits the segments that wait for an earlier one.
   std::vector<TimelineEntry> timeline;
+  /// The further entries of closed and of finished broadcasts, in id order. They are marked as
+  /// late, and their positions are not committed.
+  std::vector<TimelineEntry> waiting_entries;
   /// Another edge may commit other positions, so no playlist may use `timeline`. Sets
   /// `unavailability`.
   bool is_order_provisional = false;
@@ -318,6 +336,8 @@ struct SegmentsListed {
   bool is_order_stale = false;
   /// The result of `advance_replay_cursor` for the entries before `timeline`.
   std::string trim_cursor;
+  /// Up to which `trim_cursor` has been advanced.
+  SegmentId trim_point;
   /// Ascending.
   std::vector<BroadcastInfo> broadcasts;
   /// Every broadcast is finished, and no session runs.
