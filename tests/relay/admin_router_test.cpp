@@ -53,6 +53,10 @@ TEST(AdminRouterTest, NamesTheInvalidField) {
            {"/v1/a", R"({"text": )" + nested + "}", "text"},
            {"/v1/a", R"({"text": "", "force": 1})", "force"},
            {"/v1/a", R"({"text": "", "forse": true})", "forse"},
+           {"/v1/a", R"({"text": "a", "text": "b"})", "text"},
+           {"/v1/a", R"({"text": {}})", "text"},
+           {"/v1/a", R"({"text": ""} {})", "body"},
+           {"/v1/a", R"("text")", "body"},
            {"/v1/a", "text=a", "body"},
            {"/v1/a", nested, "body"}}) {
     const AdminResponse response = route_request({"POST", target, body, AdminScope::operate});

@@ -7,6 +7,7 @@
 namespace zephyr {
 
 /// Returns an `onTextData` or `onCuePoint` tag as an item of that name, with its value as JSON.
+/// The data of an item that exceeds `MetadataItem::max_data_bytes` is incomplete.
 std::optional<MetadataItem> parse_metadata_tag(ByteSpan body);
 
 /// The records of one frame, each with the name and the body of its script tag.

@@ -26,6 +26,10 @@ class HttpRequestParser {
   /// Removes what it has parsed from the front of `input`, and leaves less than `max_header_bytes`
   /// of an incomplete request. Returns the request once it is complete. An error ends the parsing.
   Result<std::optional<Request>> parse_request(std::string& input);
+  /// The request whose header is complete and whose body is not. The caller may empty that body.
+  [[nodiscard]] Request* find_incomplete_request() {
+    return parser_ && parser_->is_header_done() ? &parser_->get() : nullptr;
+  }
 
  private:
   /// Parses at most a header, a chunk header or a piece of the body. Returns its size.

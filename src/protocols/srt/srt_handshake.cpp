@@ -10,6 +10,8 @@ namespace {
 constexpr size_t word_bytes = 4;
 constexpr size_t host_field_bytes = 16;
 constexpr uint32_t handshake_version = 5;
+/// Every caller's induction has this version, which distinguishes it from a listener's reply.
+constexpr uint32_t induction_request_version = 4;
 constexpr uint32_t induction_type = 1;
 constexpr uint32_t conclusion_type = 0xffff'ffff;
 constexpr uint32_t first_rejection_type = 1000;
@@ -106,7 +108,7 @@ void append_extension(Bytes& body, ExtensionType type, ByteSpan content) {
 std::optional<SrtHandshake> parse_srt_handshake(ByteSpan body) {
   ByteReader reader(body);
   SrtHandshake handshake;
-  reader.read_uint<4>();  // Version 4 has no extensions.
+  const uint64_t version = reader.read_uint<4>();
   handshake.encryption_field = reader.read_uint<2>();
   reader.read_uint<2>();  // The extension field only summarizes the extensions.
   handshake.initial_sequence = reader.read_uint<4>() & srt_sequence_mask;
@@ -122,7 +124,8 @@ std::optional<SrtHandshake> parse_srt_handshake(ByteSpan body) {
     const ByteSpan content = reader.read_bytes(reader.read_uint<2>() * word_bytes);
     parse_extension(extension_type, content, handshake);
   }
-  if (!reader.is_valid() || (type != induction_type && type != conclusion_type)) {
+  const bool is_induction = type == induction_type && version == induction_request_version;
+  if (!reader.is_valid() || (!is_induction && !handshake.is_conclusion)) {
     return std::nullopt;
   }
   return handshake;

@@ -57,8 +57,8 @@ struct SrtHandshake {
   Bytes key_material;
 };
 
-/// `body` belongs to a handshake packet. Empty if it is malformed or neither an induction nor a
-/// conclusion.
+/// `body` belongs to a handshake packet. Empty if it is malformed or neither a caller's induction
+/// nor a conclusion.
 std::optional<SrtHandshake> parse_srt_handshake(ByteSpan body);
 
 /// These return the body of the reply to `request`. `caller_host` has 4 or 16 bytes.

@@ -14,8 +14,11 @@ AdminHandler AdminApi::create_core_handler(CoreHandler handler) const {
   return [this, handler = std::move(handler)](const AdminRequest& request,
                                               const AdminResponder& respond) {
     tasks_.post_task([handler, request, respond](TimePoint now) {
-      if (const Result<void> result = run_client_task([&] { handler(request, respond, now); });
-          !result) {
+      if (const std::optional<AdminResponse> error = find_stale_request_error(request)) {
+        respond(*error);
+      } else if (const Result<void> result =
+                     run_client_task([&] { handler(request, respond, now); });
+                 !result) {
         respond(make_error_response(500, result.error().message));
       }
     });

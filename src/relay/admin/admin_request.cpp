@@ -15,4 +15,21 @@ AdminResponse make_field_error(std::string_view field, std::string_view problem)
                             400);
 }
 
+std::optional<AdminResponse> find_stale_request_error(const AdminRequest& request) {
+  constexpr Duration max_request_age = 2s;
+  const AdminClientState client =
+      request.changes_state ? request.read_client_state() : AdminClientState{};
+  if (client.has_closed) {
+    return make_error_response(
+        408, "the request was not executed, because the client closed its side of the connection");
+  }
+  if (client.request_age > max_request_age) {
+    return make_error_response(
+        503, fmt::format("the request was not executed, because it waited {} ms at this node; "
+                         "repeat it, at any node",
+                         client.request_age / 1ms));
+  }
+  return std::nullopt;
+}
+
 }  // namespace zephyr

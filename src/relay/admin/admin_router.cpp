@@ -108,12 +108,18 @@ void AdminRouter::handle_request(const AdminHttpRequest& request,
     }
     // The dashboard and health checkers put their own parameters into public URLs.
     const size_t query_start = operation.scope ? request.target.find('?') : std::string::npos;
-    const auto parsed = operation.schema.parse_request(
+    auto parsed = operation.schema.parse_request(
         *path_values,
         query_start == std::string::npos ? "" : request.target.substr(query_start + 1),
         request.body);
     if (!parsed) {
       respond(parsed.error());
+      return;
+    }
+    parsed->changes_state = request.method != "GET";
+    parsed->read_client_state = request.read_client_state;
+    if (const std::optional<AdminResponse> error = find_stale_request_error(*parsed)) {
+      respond(*error);
     } else if (const Result<void> result =
                    run_client_task([&] { operation.handler(*parsed, respond); });
                !result) {

@@ -1,5 +1,7 @@
 #include "relay/admin/admin_server.h"
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
@@ -7,6 +9,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
+#include <map>
 
 #include "base/time.h"
 #include "edge/exception_guard.h"
@@ -26,6 +29,8 @@ constexpr Duration request_timeout = 10s;
 constexpr size_t max_read_bytes = size_t{4} << 10;
 /// A topology file of 10,000 nodes fits.
 constexpr size_t max_body_bytes = size_t{4} << 20;
+/// Connections that have not shown a token. One more closes the oldest.
+constexpr size_t max_anonymous_connection_count = 4096;
 /// The pause after a failed accept, such as one at the descriptor limit.
 constexpr Duration accept_retry_delay = 100ms;
 
@@ -48,12 +53,23 @@ bool is_cross_origin(std::string_view origin, const std::string& host_header) {
   return !origin.empty() && !origin.ends_with("://" + host_header);
 }
 
+AdminClientState read_client_state(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  const bool is_open = getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+                       info.tcpi_state == TCP_ESTABLISHED;
+  return {.has_closed = !is_open, .request_age = 1ms * info.tcpi_last_data_recv};
+}
+
 struct AdminListener {
   tcp::acceptor acceptor;
   asio::steady_timer retry_timer;
   bool uses_tls;
   const AdminCredentials& credentials;
   const AdminRouter& router;
+  /// By the order of their acceptance.
+  std::map<uint64_t, std::weak_ptr<tcp_stream>> anonymous_connections;
+  uint64_t connection_count = 0;
 };
 
 /// One request per connection.
@@ -61,9 +77,34 @@ template <typename Stream>
 class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stream>> {
  public:
   AdminConnection(Stream stream, std::shared_ptr<AdminListener> listener)
-      : stream_(std::move(stream)), listener_(std::move(listener)) {
+      : stream_(std::move(stream)),
+        listener_(std::move(listener)),
+        number_(++listener_->connection_count) {
     restart_timeout();
   }
+
+  void start_connection() {
+    auto& connections = listener_->anonymous_connections;
+    if (!listener_->credentials.tokens.empty()) {
+      connections[number_] =
+          std::shared_ptr<tcp_stream>(shared_from_this(), &boost::beast::get_lowest_layer(stream_));
+    }
+    // A destroyed connection's entry stays, because any thread can run the destructor.
+    if (connections.size() > max_anonymous_connection_count) {
+      if (const auto oldest = connections.extract(connections.begin()).mapped().lock()) {
+        error_code error;
+        oldest->socket().shutdown(tcp::socket::shutdown_both, error);
+      }
+    }
+    if constexpr (std::is_same_v<Stream, TlsStream>) {
+      perform_handshake();
+    } else {
+      read_request();
+    }
+  }
+
+ private:
+  using std::enable_shared_from_this<AdminConnection>::shared_from_this;
 
   void perform_handshake() {
     stream_.async_handshake(TlsStream::server, [self = shared_from_this()](error_code error) {
@@ -83,9 +124,6 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
                             });
   }
 
- private:
-  using std::enable_shared_from_this<AdminConnection>::shared_from_this;
-
   void restart_timeout() { boost::beast::get_lowest_layer(stream_).expires_after(request_timeout); }
 
   void parse_input(size_t size) {
@@ -95,9 +133,26 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
       write_response(make_error_response(400, request.error().message));
     } else if (request->has_value()) {
       request_ = std::move(**request);
+      admit_request(request_);
       handle_request();
     } else {
+      if (HttpRequestParser::Request* incomplete = parser_.find_incomplete_request()) {
+        admit_request(*incomplete);
+      }
       read_request();
+    }
+  }
+
+  /// Discards the body of a request without a token. It is still read, since closing a socket with
+  /// unread input resets the connection and can destroy the response.
+  void admit_request(HttpRequestParser::Request& request) {
+    if (!std::exchange(has_checked_token_, true)) {
+      scope_ = find_admin_scope(listener_->credentials.tokens, request[http::field::authorization]);
+    }
+    if (scope_) {
+      listener_->anonymous_connections.erase(number_);
+    } else {
+      std::string().swap(request.body());
     }
   }
 
@@ -105,7 +160,12 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
     const AdminTokens& tokens = listener_->credentials.tokens;
     const AdminHttpRequest request{
         request_.method() == http::verb::head ? "GET" : request_.method_string(), request_.target(),
-        std::move(request_.body()), find_admin_scope(tokens, request_[http::field::authorization])};
+        std::move(request_.body()), scope_,
+        [connection = this->weak_from_this(),
+         descriptor = boost::beast::get_lowest_layer(stream_).socket().native_handle()] {
+          const auto self = connection.lock();
+          return self ? read_client_state(descriptor) : AdminClientState{.has_closed = true};
+        }};
     const std::string host = request_[http::field::host];
     if (tokens.empty() && is_rebindable_host(host) && !listener_->router.is_public(request)) {
       write_response(make_error_response(
@@ -144,6 +204,9 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
 
   Stream stream_;
   std::shared_ptr<AdminListener> listener_;
+  uint64_t number_;
+  bool has_checked_token_ = false;
+  std::optional<AdminScope> scope_;
   std::array<char, max_read_bytes> buffer_;
   std::string input_;
   HttpRequestParser parser_{max_body_bytes};
@@ -160,11 +223,12 @@ void accept_connections(const std::shared_ptr<AdminListener>& listener) {
     }
     tcp_stream stream(std::move(socket));
     if (!listener->uses_tls) {
-      std::make_shared<AdminConnection<tcp_stream>>(std::move(stream), listener)->read_request();
+      std::make_shared<AdminConnection<tcp_stream>>(std::move(stream), listener)
+          ->start_connection();
     } else {
       std::make_shared<AdminConnection<TlsStream>>(
           TlsStream(std::move(stream), SSL_new(listener->credentials.tls_context.get())), listener)
-          ->perform_handshake();
+          ->start_connection();
     }
     accept_connections(listener);
   });

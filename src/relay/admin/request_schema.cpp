@@ -66,6 +66,47 @@ Result<void> check_value(const json& value, const json& schema) {
                            : Result<void>();
 }
 
+/// Passes on each member of a JSON object, also a repeated one. No field has a structured value, so
+/// the parsing ends at the first.
+class BodyParser final : public json::json_sax_t {
+ public:
+  /// Returns false to end the parsing.
+  using ReadMember = std::function<bool(const std::string& name, const json& value)>;
+
+  explicit BodyParser(ReadMember read_member) : read_member_(std::move(read_member)) {}
+
+  bool null() override { return read_value(nullptr); }
+  bool boolean(bool value) override { return read_value(value); }
+  bool number_integer(int64_t value) override { return read_value(value); }
+  bool number_unsigned(uint64_t value) override { return read_value(value); }
+  bool number_float(double value, const std::string& /*text*/) override {
+    return read_value(value);
+  }
+  bool string(std::string& value) override { return read_value(std::move(value)); }
+  bool binary(json::binary_t& /*value*/) override { return false; }
+  bool start_object(size_t /*size*/) override {
+    return !std::exchange(is_in_object_, true) || read_value(json::object());
+  }
+  bool key(std::string& name) override {
+    name_ = std::move(name);
+    return true;
+  }
+  bool end_object() override { return true; }
+  bool start_array(size_t /*size*/) override { return read_value(json::array()); }
+  bool end_array() override { return false; }
+  bool parse_error(size_t /*position*/, const std::string& /*token*/,
+                   const json::exception& /*error*/) override {
+    return false;
+  }
+
+ private:
+  bool read_value(const json& value) { return is_in_object_ && read_member_(name_, value); }
+
+  ReadMember read_member_;
+  std::string name_;
+  bool is_in_object_ = false;
+};
+
 }  // namespace
 
 RequestSchema::RequestSchema(const json& document, const json& operation) {
@@ -111,9 +152,7 @@ RequestSchema::Outcome RequestSchema::read_field(const std::string& location,
                                      location, fmt::join(known_fields, ", "))));
   }
   const json& schema = field->second.schema;
-  // Copying a deeply nested value would overflow the stack, so it is checked in place.
-  const json converted = location == "body" ? json() : convert_text(value, schema.at("type"));
-  const json& typed_value = location == "body" ? value : converted;
+  const json typed_value = location == "body" ? value : convert_text(value, schema.at("type"));
   if (const Result<void> result = check_value(typed_value, schema); !result) {
     return std::unexpected(make_field_error(name, result.error().message));
   }
@@ -141,16 +180,15 @@ RequestSchema::Outcome RequestSchema::read_query(std::string_view query,
 
 RequestSchema::Outcome RequestSchema::read_body(const std::string& body,
                                                 AdminRequest& request) const {
-  const json object = body.empty() ? json::object() : json::parse(body, nullptr, false);
-  if (!object.is_object()) {
+  Outcome outcome;
+  BodyParser parser([&](const std::string& name, const json& value) {
+    outcome = read_field("body", name, value, request);
+    return outcome.has_value();
+  });
+  if (!body.empty() && !json::sax_parse(body, &parser) && outcome) {
     return std::unexpected(make_field_error("body", "must be a JSON object in UTF-8"));
   }
-  for (const auto& [name, value] : object.items()) {
-    if (Outcome outcome = read_field("body", name, value, request); !outcome) {
-      return outcome;
-    }
-  }
-  return {};
+  return outcome;
 }
 
 std::expected<AdminRequest, AdminResponse> RequestSchema::parse_request(
