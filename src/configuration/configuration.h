@@ -32,6 +32,8 @@ struct Configuration {
   std::vector<Voter> voters;
   /// By region: the members that must recover before the cell's next step.
   std::set<std::pair<std::string, NodeId>> recovering_members;
+  /// The operator has declared the stopped nodes that `target` lacks lost.
+  bool is_forced = false;
 
   bool operator==(const Configuration&) const = default;
 };

@@ -80,6 +80,7 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_has_unreachable_segments(status.has_unreachable_segments);
   output->set_is_counting_segments(status.is_counting_segments);
   output->set_is_catalog_catching_up(status.is_catalog_catching_up);
+  output->set_has_declared_loss(status.has_declared_loss);
 }
 
 NodeStatus from_proto(const proto::site::NodeStatus& status) {
@@ -103,7 +104,8 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .is_repair_pending = status.is_repair_pending(),
           .has_unreachable_segments = status.has_unreachable_segments(),
           .is_counting_segments = status.is_counting_segments(),
-          .is_catalog_catching_up = status.is_catalog_catching_up()};
+          .is_catalog_catching_up = status.is_catalog_catching_up(),
+          .has_declared_loss = status.has_declared_loss()};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {

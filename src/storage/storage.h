@@ -61,6 +61,11 @@ struct StorageStatus {
   /// Further local segments with one copy, which the retention of every store in another region
   /// excludes.
   uint64_t unrepairable_segment_count = 0;
+  /// Acknowledged segments in the local catalog shards whose holders have all left the topology or
+  /// lost their copies.
+  uint64_t missing_segment_count = 0;
+  /// Local catalog shards that do not vote.
+  uint64_t unrecovered_shard_count = 0;
 
   bool operator==(const StorageStatus&) const = default;
 };

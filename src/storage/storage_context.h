@@ -41,6 +41,8 @@ struct StorageContext {
     return site->region;
   }
 
+  [[nodiscard]] bool is_leaving(NodeId node) const { return view.get_topology().is_leaving(node); }
+
   /// False if either node is not in the topology.
   [[nodiscard]] bool are_in_different_regions(NodeId first, NodeId second) const {
     const auto first_region = find_region(first);
@@ -49,8 +51,11 @@ struct StorageContext {
   }
 
   /// With copies at both nodes, a segment needs no further one: the nodes are in different regions,
-  /// or at different sites if `limit` allows only one region.
+  /// or at different sites if `limit` allows only one region. One of them stays in the topology.
   [[nodiscard]] bool are_independent(const RegionLimit& limit, NodeId first, NodeId second) const {
+    if (is_leaving(first) && is_leaving(second)) {
+      return false;
+    }
     return are_in_different_regions(first, second) ||
            (is_single_region(limit) && has_two_regions() && first.site != second.site &&
             find_region(first) && find_region(second));

@@ -44,14 +44,18 @@ struct NodeStatus {
   /// Identifies the topology file of a node that has neither founded nor joined a deployment.
   uint64_t founding_digest = 0;
   /// Since it booted or applied `configuration_version`, the node has always had a segment without
-  /// a copy in another region. False in version 1, which follows no removal.
+  /// a copy in another region. False in version 1, which follows no removal. At a node that a
+  /// change removes: some segment has no such copy at a node that stays.
   bool is_repair_pending = false;
   /// The node's catalog has segments that only absent stores can have.
   bool has_unreachable_segments = false;
   /// `has_unreachable_segments` does not reflect the last arrival or departure of a node yet.
   bool is_counting_segments = false;
-  /// A catalog shard of the node does not vote yet, and needs no absent member to get there.
+  /// A catalog shard or an event log of the node lacks records that reachable members have.
   bool is_catalog_catching_up = false;
+  /// The node has just applied `zephyr recover`, so the catalog shards and event logs of its cells
+  /// recover from a majority of their members.
+  bool has_declared_loss = false;
 
   /// The site's other nodes take over the node's streams and transit.
   [[nodiscard]] bool is_bypassed() const { return is_slow || is_draining; }

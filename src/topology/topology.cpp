@@ -18,6 +18,10 @@ std::vector<NodeId> SiteSpec::list_nodes() const {
   return node_ids;
 }
 
+bool Topology::is_leaving(NodeId node) const {
+  return std::ranges::count(leaving_nodes, node) != 0;
+}
+
 const SiteSpec* Topology::find_site(SiteId id) const {
   const auto site = std::ranges::find(sites, id, &SiteSpec::id);
   return site == sites.end() ? nullptr : &*site;

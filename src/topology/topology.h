@@ -83,8 +83,11 @@ struct Topology {
   uint64_t version = 1;
   /// The next version changes the two sites, so neither lists recordings without the other.
   bool is_site_change_announced = false;
+  /// Only in the topology that a node runs with: the nodes that the current change removes.
+  std::vector<NodeId> leaving_nodes;
 
   [[nodiscard]] bool is_provisional() const { return version == 0; }
+  [[nodiscard]] bool is_leaving(NodeId node) const;
 
   /// These return null for an unknown site, node or link.
   [[nodiscard]] const SiteSpec* find_site(SiteId id) const;
