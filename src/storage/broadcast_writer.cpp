@@ -40,6 +40,13 @@ void commit_seals(StorageContext& context, const StreamName& name, const Catalog
   context.catalog.merge_record(name, delta, std::move(tell_stores), now);
 }
 
+void BroadcastWriter::open_broadcast(const StreamName& name, uint64_t generation,
+                                     const FencePtr& fence, TimePoint now) {
+  fence->start_time = get_wall_time(now);
+  fence->announced_nodes.insert(context_.view.get_local_node());
+  commit_nodes(name, generation, fence, fence->start_time, now);
+}
+
 void BroadcastWriter::announce_nodes(const OutgoingSegment& segment, const FencePtr& fence,
                                      HolderSet stores, TimePoint now) {
   stores.insert(context_.view.get_local_node());
@@ -47,17 +54,27 @@ void BroadcastWriter::announce_nodes(const OutgoingSegment& segment, const Fence
     return;
   }
   fence->announced_nodes.insert_all(stores);
+  commit_nodes(segment.name, segment.id.generation, fence,
+               fence->start_time != 0s
+                   ? fence->start_time
+                   : get_wall_time(now) - segment.age.estimate - create_entry(segment).duration,
+               now);
+}
+
+void BroadcastWriter::commit_nodes(const StreamName& name, uint64_t generation,
+                                   const FencePtr& fence, Duration start_time, TimePoint now) {
+  const SegmentId id = get_first_id(name.get_id(), generation);
   CatalogRecord delta;
-  delta.broadcasts[segment.id.generation] = {
-      .start_time = get_wall_time(now) - segment.age.estimate - create_entry(segment).duration,
-      .nodes = fence->announced_nodes,
-      .regions = context_.region_limits.get_limit(segment.id)};
-  const auto handle_result = [fence](const CatalogWrite& result, TimePoint) {
+  delta.broadcasts[generation] = {.start_time = start_time,
+                                  .nodes = fence->announced_nodes,
+                                  .regions = context_.region_limits.get_limit(id)};
+  const auto handle_result = [this, id, fence](const CatalogWrite& result, TimePoint) {
+    adopt_broadcast(id, result, *fence);
     if (!result.is_visible) {
       fence->announced_nodes = {};
     }
   };
-  context_.catalog.merge_record(segment.name, delta, handle_result, now);
+  context_.catalog.merge_record(name, delta, handle_result, now);
 }
 
 void BroadcastWriter::admit_segment(const OutgoingSegment& segment, const FencePtr& fence,
@@ -66,10 +83,10 @@ void BroadcastWriter::admit_segment(const OutgoingSegment& segment, const FenceP
   // With one region nothing is acknowledged, so the copy matters more than a conflict.
   const Admission without_quorum{context_.has_two_regions() ? Admission::Result::unknown
                                                             : Admission::Result::admitted};
-  if (fence->first_unused_index == UINT64_MAX) {
+  if (fence->awaits_catalog()) {
     auto& waiters = fence_waiters_[fence.get()];
     waiters.emplace_back([=, this](TimePoint time) {
-      if (fence->first_unused_index == UINT64_MAX) {
+      if (fence->awaits_catalog()) {
         callback(without_quorum, time);
       } else {
         admit_segment(segment, fence, callback, time);
@@ -100,7 +117,8 @@ void BroadcastWriter::fence_broadcast(const OutgoingSegment& segment, const Fenc
                                       TimePoint now) {
   const auto handle_result = [this, fence, id = segment.id](const CatalogWrite& result,
                                                             TimePoint time) {
-    if (result.has_read_quorum) {
+    adopt_broadcast(id, result, *fence);
+    if (result.has_read_quorum && fence->first_unused_index == UINT64_MAX) {
       const auto broadcast = result.record.broadcasts.find(id.generation);
       const SegmentId last_id =
           broadcast == result.record.broadcasts.end() ? SegmentId{} : broadcast->second.last_id;
@@ -117,7 +135,19 @@ void BroadcastWriter::fence_broadcast(const OutgoingSegment& segment, const Fenc
       waiter(time);
     }
   };
-  context_.catalog.fence_broadcast(segment.name, segment.id.generation, handle_result, now);
+  if (fence->first_unused_index == UINT64_MAX) {
+    context_.catalog.fence_broadcast(segment.name, segment.id.generation, handle_result, now);
+    return;
+  }
+  CatalogRecord delta;
+  delta.broadcasts[segment.id.generation] = {};
+  context_.catalog.merge_record(segment.name, delta, handle_result, now);
+}
+
+void BroadcastWriter::adopt_broadcast(const SegmentId& id, const CatalogWrite& result,
+                                      SessionFence& fence) {
+  context_.region_limits.merge_limit(id, result.record.get_region_limit(id.generation));
+  fence.awaits_broadcast &= !result.has_read_quorum;
 }
 
 bool BroadcastWriter::has_pending_segment(const SegmentId& first_id) const {

@@ -18,6 +18,15 @@ struct SessionFence {
   uint64_t first_unused_index = 0;
   /// The nodes that the session has added to its broadcast.
   HolderSet announced_nodes;
+  /// An earlier session may have had a region limit, and the catalog has not answered yet.
+  /// No segment is admitted meanwhile.
+  bool awaits_broadcast = false;
+  /// The wall time of the session's acceptance; 0 for a session of an earlier boot.
+  Duration start_time{};
+
+  [[nodiscard]] bool awaits_catalog() const {
+    return awaits_broadcast || first_unused_index == UINT64_MAX;
+  }
 };
 
 /// An ingest node's side of the catalog: it opens broadcasts, obtains the ballots for their
@@ -36,6 +45,10 @@ class BroadcastWriter {
   BroadcastWriter(StorageContext& context, PositionAssigner& positions)
       : context_(context), positions_(positions) {}
 
+  /// Commits the start time and the region limit of a session that has just been accepted, so that
+  /// they survive a failure of this node before the first segment.
+  void open_broadcast(const StreamName& name, uint64_t generation, const FencePtr& fence,
+                      TimePoint now);
   /// Adds this node and `stores` to the broadcast of `segment`, so that listings ask them.
   void announce_nodes(const OutgoingSegment& segment, const FencePtr& fence, HolderSet stores,
                       TimePoint now);
@@ -69,7 +82,12 @@ class BroadcastWriter {
     Duration end_time{};
   };
 
+  void commit_nodes(const StreamName& name, uint64_t generation, const FencePtr& fence,
+                    Duration start_time, TimePoint now);
+  /// Reads the broadcast for a resumed session, and fences it if the session needs that.
   void fence_broadcast(const OutgoingSegment& segment, const FencePtr& fence, TimePoint now);
+  /// `result` is of a merge of the broadcast of `id`.
+  void adopt_broadcast(const SegmentId& id, const CatalogWrite& result, SessionFence& fence);
   void try_commit_seal(const SegmentId& id, TimePoint now);
   [[nodiscard]] Duration get_wall_time(TimePoint now) const;
 

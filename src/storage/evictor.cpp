@@ -20,6 +20,17 @@ constexpr Duration max_excess_retry_delay = 4s;
 /// stores of equal size would pass each extent around just before its deletion.
 constexpr double min_move_age_factor = 1.125;
 
+/// The holder that keeps the first of `segments`, if any. A move must choose a store outside its
+/// region.
+const HolderCopies* find_retained_copy(const ExtentId& id, const ExtentStatus& status,
+                                       const SegmentSet& segments) {
+  const uint32_t offset = get_segment_offset(*find_first_index(id, segments));
+  const auto copies = std::ranges::find_if(status.copies, [&](const HolderCopies& holder) {
+    return !holder.is_evicting && holder.segments.test(offset);
+  });
+  return copies == status.copies.end() ? nullptr : &*copies;
+}
+
 }  // namespace
 
 Evictor::Evictor(StorageContext& context, SegmentStore& store, StoreSelector& selector,
@@ -73,8 +84,7 @@ void Evictor::check_quota(TimePoint now) {
 
 void Evictor::start_eviction(const ExtentId& id, TimePoint now) {
   const StoredExtent& extent = *store_.find_extent(id);
-  const Eviction eviction{.id = id, .is_over_quota = excess_extents_.contains(id)};
-  if (!eviction.is_over_quota &&
+  if (!excess_extents_.contains(id) &&
       store_.get_age(extent, now).minimum < context_.config.retention_age) {
     scheduler_.finish_task(id);
     retry_delays_.erase(id);
@@ -84,7 +94,7 @@ void Evictor::start_eviction(const ExtentId& id, TimePoint now) {
   // From now on no other store counts on these copies, so two stores never move an extent to each
   // other.
   store_.set_evicting(id, true);
-  verify_copies(eviction, now);
+  verify_copies({id}, now);
 }
 
 void Evictor::verify_copies(const Eviction& eviction, TimePoint now) {
@@ -116,11 +126,11 @@ SegmentSet Evictor::get_unreplaced_segments(const ExtentId& id, const ExtentStat
 void Evictor::continue_eviction(Eviction eviction, const ExtentStatus& status, TimePoint now) {
   // Other deletions may have made room meanwhile, or a new segment has renewed the extent.
   const StoredExtent* extent = store_.find_extent(eviction.id);
-  eviction.is_over_quota =
+  const bool is_over_quota =
       absl::c_linear_search(store_.list_excess_extents(max_excess_extent_count), eviction.id);
   const bool is_expired =
       extent != nullptr && store_.get_age(*extent, now).minimum >= context_.config.retention_age;
-  if (!status.has_quorum || (!eviction.is_over_quota && !is_expired)) {
+  if (!status.has_quorum || (!is_over_quota && !is_expired)) {
     finish_eviction(eviction.id, max_retry_delay, now);
     return;
   }
@@ -134,26 +144,44 @@ void Evictor::continue_eviction(Eviction eviction, const ExtentStatus& status, T
     }
     return;
   }
-  const bool is_kept_elsewhere = std::ranges::any_of(status.copies, [](const HolderCopies& copies) {
-    return !copies.is_evicting && copies.segments.any();
-  });
-  const bool is_evicted_everywhere =
-      !is_kept_elsewhere && std::ranges::any_of(status.copies, &HolderCopies::is_evicting);
-  const bool can_move = !eviction.has_tried_move && unreplaced_segments.any();
-  if (!eviction.has_tried_trim && (!can_move || !eviction.is_over_quota || is_evicted_everywhere)) {
-    trim_extent(eviction, status, now);
-  } else if (can_move) {
+  if (is_expired && !std::exchange(eviction.has_tried_age_trim, true)) {
+    trim_extent(eviction, status, /*is_over_quota=*/false, now);
+  } else if (!eviction.has_tried_move && unreplaced_segments.any()) {
     move_segments(eviction, status, unreplaced_segments, now);
+  } else if (is_over_quota && status.has_unanswered_holder && unreplaced_segments.any() &&
+             find_retained_copy(eviction.id, status, unreplaced_segments) != nullptr) {
+    // The holder's return completes the move. The wait ends after `replacement_delay`, and must not
+    // stop the acknowledgements at each restart of a node.
+    excess_extents_[eviction.id] = now;
+    finish_eviction(eviction.id, max_retry_delay, now);
+  } else if (is_over_quota && !std::exchange(eviction.has_tried_size_trim, true) &&
+             !can_move_later(eviction.id, status, unreplaced_segments, now)) {
+    trim_extent(eviction, status, /*is_over_quota=*/true, now);
   } else {
     finish_eviction(eviction.id, context_.config.get_verification_interval(), now);
   }
 }
 
-void Evictor::trim_extent(Eviction eviction, const ExtentStatus& status, TimePoint now) {
-  eviction.has_tried_trim = true;
+bool Evictor::can_move_later(const ExtentId& id, const ExtentStatus& status,
+                             const SegmentSet& segments, TimePoint now) const {
+  if (segments.none()) {
+    return false;
+  }
+  const HolderCopies* retained_copy = find_retained_copy(id, status, segments);
+  const Duration age = store_.get_age(*store_.find_extent(id), now).minimum;
+  return std::ranges::any_of(trimmer_.get_policies().list_unlimited_stores(age), [&](NodeId node) {
+    return context_.may_store(id.first_segment, node) &&
+           (retained_copy == nullptr ||
+            context_.are_independent(id.first_segment, node, retained_copy->holder));
+  });
+}
+
+void Evictor::trim_extent(const Eviction& eviction, const ExtentStatus& status, bool is_over_quota,
+                          TimePoint now) {
   const SegmentSet segments = status.segments | status.sole_suspect_segments;
   const auto handle_result = [this, eviction, status](TrimResult result, TimePoint time) {
-    if (result == TrimResult::retained) {
+    if (result == TrimResult::retained ||
+        (result == TrimResult::too_recent && excess_extents_.contains(eviction.id))) {
       continue_eviction(eviction, status, time);
     } else {
       finish_eviction(eviction.id, max_retry_delay, time);
@@ -161,7 +189,7 @@ void Evictor::trim_extent(Eviction eviction, const ExtentStatus& status, TimePoi
   };
   trimmer_.trim_stream(
       {store_.find_extent(eviction.id)->name,
-       eviction.id.get_segment_id(*find_last_index(eviction.id, segments)), eviction.is_over_quota},
+       eviction.id.get_segment_id(*find_last_index(eviction.id, segments)), is_over_quota},
       handle_result, now);
 }
 
@@ -174,12 +202,9 @@ void Evictor::move_segments(Eviction eviction, const ExtentStatus& status,
                       .entries = status.entries,
                       .age_factor = min_move_age_factor};
   // Segments with other holders than the first one follow in later rounds.
-  const uint32_t offset = get_segment_offset(*find_first_index(eviction.id, segments));
-  for (const HolderCopies& copies : status.copies) {
-    if (!copies.is_evicting && copies.segments.test(offset)) {
-      request.other_copy = copies.holder;
-      request.segments &= copies.segments;
-    }
+  if (const HolderCopies* copies = find_retained_copy(eviction.id, status, segments)) {
+    request.other_copy = copies->holder;
+    request.segments &= copies->segments;
   }
   const auto handle_result = [this, eviction, status](const CopyResult& result,
                                                       TimePoint time) mutable {

@@ -22,13 +22,14 @@ class Evictor {
   /// One attempt to remove an extent.
   struct Eviction {
     ExtentId id;
-    bool is_over_quota = false;
     /// The targets of its copies.
     HolderSet holders;
     HolderSet failed_stores;
     bool is_commit_forced = false;
-    bool has_tried_trim = false;
+    // The steps, in order.
+    bool has_tried_age_trim = false;
     bool has_tried_move = false;
+    bool has_tried_size_trim = false;
   };
 
   void schedule_expiry(const ExtentId& id, const StoredExtent& extent, TimePoint now);
@@ -39,7 +40,8 @@ class Evictor {
   void verify_copies(const Eviction& eviction, TimePoint now);
   /// Erases, trims or moves the extent, whichever is next.
   void continue_eviction(Eviction eviction, const ExtentStatus& status, TimePoint now);
-  void trim_extent(Eviction eviction, const ExtentStatus& status, TimePoint now);
+  void trim_extent(const Eviction& eviction, const ExtentStatus& status, bool is_over_quota,
+                   TimePoint now);
   void move_segments(Eviction eviction, const ExtentStatus& status, const SegmentSet& segments,
                      TimePoint now);
   void erase_moved_extent(const ExtentId& id, const ExtentStatus& status, TimePoint now);
@@ -49,6 +51,10 @@ class Evictor {
   /// The local segments for which the other stores do not keep enough copies.
   [[nodiscard]] SegmentSet get_unreplaced_segments(const ExtentId& id,
                                                    const ExtentStatus& status) const;
+  /// The move of `segments` has failed, but can succeed once a store without a size
+  /// limit accepts writes again. No trim by size may then replace it.
+  [[nodiscard]] bool can_move_later(const ExtentId& id, const ExtentStatus& status,
+                                    const SegmentSet& segments, TimePoint now) const;
 
   StorageContext& context_;
   SegmentStore& store_;

@@ -44,6 +44,11 @@ class ExtentCopy : public std::enable_shared_from_this<ExtentCopy> {
             return !request_.other_copy ||
                    context_.are_independent(request_.id.first_segment, node, *request_.other_copy);
           });
+      if (is_refused && request_.can_reset_age && !std::exchange(is_age_reset_, true)) {
+        refusing_stores_ = {};
+        select_target(now);
+        return;
+      }
       result_.outcome = is_refused ? CopyOutcome::refused : CopyOutcome::no_store;
       callback_(result_, now);
     } else if (accepting_stores_.contains(*target)) {
@@ -71,6 +76,9 @@ class ExtentCopy : public std::enable_shared_from_this<ExtentCopy> {
     pb::GetInventory& inventory = *request.mutable_get_inventory();
     inventory.set_estimated_age_us(static_cast<int64_t>(
         static_cast<double>(inventory.estimated_age_us()) * request_.age_factor));
+    if (is_age_reset_) {
+      inventory.clear_age_us();
+    }
     pending_count_ = stores.size();
     for (const NodeId store : stores) {
       const auto handle_reply = [this, self = shared_from_this(), store](const Reply& reply,
@@ -130,8 +138,9 @@ class ExtentCopy : public std::enable_shared_from_this<ExtentCopy> {
     const auto finish = std::bind_front(&ExtentCopy::finish_copy, shared_from_this());
     const StoredExtent* extent = store_.find_extent(request_.id);
     if (status == pb::STATUS_OK && extent != nullptr) {
-      send_segment(context_, *result_.target,
-                   {extent->name, id, bytes, store_.get_age(*extent, now)},
+      RecordingAge age = store_.get_age(*extent, now);
+      age.minimum = is_age_reset_ ? 0s : age.minimum;
+      send_segment(context_, *result_.target, {extent->name, id, bytes, age},
                    TransferPriority::repair, finish, now);
     } else {
       context_.timers.schedule_timer(
@@ -167,6 +176,8 @@ class ExtentCopy : public std::enable_shared_from_this<ExtentCopy> {
   HolderSet refusing_stores_;
   /// Probes, and later segments, that are in progress.
   size_t pending_count_ = 0;
+  /// See `CopyRequest::can_reset_age`.
+  bool is_age_reset_ = false;
 };
 
 }  // namespace

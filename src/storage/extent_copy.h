@@ -19,6 +19,9 @@ struct CopyRequest {
   CatalogEntries entries;
   /// Another store must keep recordings this many times as old, if it has no free space.
   double age_factor = 1;
+  /// If every eligible store refuses, one whose `retention_age` has passed takes the copies, and
+  /// counts their minimum age from 0.
+  bool can_reset_age = false;
 };
 
 enum class CopyOutcome : uint8_t {

@@ -92,6 +92,10 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
   context_.region_limits.merge_limit({name.get_id(), epoch.generation}, options.regions);
   const Session session{publisher, name, epoch, std::make_shared<SessionPlacement>(),
                         mode.confirms_stored_segments()};
+  session.placement->awaits_broadcast = epoch.attempt > 1;
+  context_.timers.schedule_timer(
+      TimePoint::min(), std::bind_front(&BroadcastWriter::open_broadcast, &broadcasts_, name,
+                                        epoch.generation, session.placement));
   if (mode.has_client_segments) {
     // Clients count attempts from 1. An earlier attempt may have used any index.
     session.placement->first_unused_index = epoch.attempt > 1 ? UINT64_MAX : 0;

@@ -269,8 +269,11 @@ void Repairer::start_repair(Pass pass, const ExtentStatus& status,
     finish_pass(pass, now);
     return;
   }
-  copy_extent(context_, store_, selector_,
-              {pass.id, segments, local_node, state.copies, state.failed_targets, status.entries},
+  CopyRequest request{pass.id,       segments, local_node, state.copies, state.failed_targets,
+                      status.entries};
+  request.can_reset_age =
+      store_.get_age(*store_.find_extent(pass.id), now).minimum < context_.config.retention_age;
+  copy_extent(context_, store_, selector_, std::move(request),
               std::bind_front(&Repairer::record_copies, this, pass, segments), now);
 }
 

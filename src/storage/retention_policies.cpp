@@ -111,4 +111,15 @@ std::optional<RetentionPolicy> RetentionPolicies::find_policy(NodeId node) const
                       std::max(context_.config.retention_age, default_retention_age)});
 }
 
+std::vector<NodeId> RetentionPolicies::list_unlimited_stores(Duration age) const {
+  std::vector<NodeId> stores;
+  for (const auto& [node, policy] : policies_) {
+    if (!policy.has_size_limit() && age < decode_policy(policy).retention_age &&
+        context_.find_region(node)) {
+      stores.push_back(node);
+    }
+  }
+  return stores;
+}
+
 }  // namespace zephyr::storage

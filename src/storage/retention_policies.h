@@ -27,6 +27,8 @@ class RetentionPolicies {
   /// release never does. An absent node has the policy that it stated last, or else no size limit
   /// and the longer of the local and the default age.
   [[nodiscard]] std::optional<RetentionPolicy> find_policy(NodeId node) const;
+  /// The nodes of the topology whose last stated policy has no size limit and keeps this `age`.
+  [[nodiscard]] std::vector<NodeId> list_unlimited_stores(Duration age) const;
 
  private:
   void enqueue_request(NodeId node, TimePoint now);

@@ -26,6 +26,7 @@ void Trimmer::trim_stream(const TrimRequest& request, TrimCallback callback, Tim
                            const CatalogRead& second, TimePoint end_time) mutable {
       read.record.merge_record(second.record);
       read.has_quorum &= second.has_quorum;
+      read.reachable_holders.insert_all(second.reachable_holders);
       decide_trim(request, read, callback, end_time);
     };
     context_.catalog.read_range(request.name, incomplete_range, std::move(merge_reads), time);
@@ -37,7 +38,12 @@ void Trimmer::trim_stream(const TrimRequest& request, TrimCallback callback, Tim
 void Trimmer::decide_trim(const TrimRequest& request, const CatalogRead& read,
                           TrimCallback callback, TimePoint now) {
   const SegmentId point = get_point_after(request.last_id);
-  TrimResult result = read.has_quorum ? TrimResult::trimmed : TrimResult::unavailable;
+  // The policy of a running holder is unknown until the local topology has that node.
+  const bool has_all_holders = std::ranges::all_of(read.reachable_holders, [&](NodeId holder) {
+    return context_.find_region(holder).has_value();
+  });
+  TrimResult result =
+      read.has_quorum && has_all_holders ? TrimResult::trimmed : TrimResult::unavailable;
   for (const auto& [id, entry] : read.record.entries) {
     if (!read.record.is_trimmed(id) && get_complete_id(id) < point) {
       result = std::max(result, check_entry(request.is_over_quota, entry));
@@ -54,8 +60,7 @@ TrimResult Trimmer::check_entry(bool is_over_quota, const CatalogEntry& entry) c
   TrimResult result = TrimResult::trimmed;
   bool has_holder = false;
   for (const NodeId holder : entry.holders) {
-    if (!context_.find_region(holder) ||
-        (!context_.view.find_node_status(holder) && has_reachable_pair(entry.holders))) {
+    if (!context_.find_region(holder)) {
       continue;
     }
     has_holder = true;
@@ -69,19 +74,6 @@ TrimResult Trimmer::check_entry(bool is_over_quota, const CatalogEntry& entry) c
     return result;
   }
   return entry.age < context_.config.retention_age ? TrimResult::too_recent : result;
-}
-
-bool Trimmer::has_reachable_pair(const HolderSet& holders) const {
-  std::optional<NodeId> first;
-  for (const NodeId holder : holders) {
-    if (context_.find_region(holder) && context_.view.find_node_status(holder)) {
-      first = first.value_or(holder);
-      if (context_.are_in_different_regions(*first, holder)) {
-        return true;
-      }
-    }
-  }
-  return false;
 }
 
 void Trimmer::commit_trim(const StreamName& name, const SegmentId& point,

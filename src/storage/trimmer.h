@@ -19,7 +19,7 @@ enum class TrimResult : uint8_t {
   retained,
   /// By the catalog, a segment is younger than this node's `retention_age`.
   too_recent,
-  /// The catalog has no quorum.
+  /// The catalog has no quorum, or names a holder that the local topology lacks.
   unavailable,
 };
 
@@ -37,8 +37,10 @@ class Trimmer {
 
   void handle_trim(const Caller& caller, const pb::ApplyTrim& request, TimePoint now);
 
-  /// What `trim_stream` does about `entry`, given a quorum.
+  /// What `trim_stream` does about `entry`, given a quorum. The policy of every holder in the
+  /// topology applies: an absent one may have the bytes, whatever copies the others have made.
   [[nodiscard]] TrimResult check_entry(bool is_over_quota, const CatalogEntry& entry) const;
+  [[nodiscard]] const RetentionPolicies& get_policies() const { return policies_; }
 
  private:
   void decide_trim(const TrimRequest& request, const CatalogRead& read, TrimCallback callback,
@@ -46,8 +48,6 @@ class Trimmer {
   /// `record` names the holders that are told of the committed point.
   void commit_trim(const StreamName& name, const SegmentId& point, const CatalogRecord& record,
                    TrimCallback callback, TimePoint now);
-  /// Two reachable holders are in different regions, so repair has replaced the absent ones.
-  [[nodiscard]] bool has_reachable_pair(const HolderSet& holders) const;
 
   StorageContext& context_;
   SegmentStore& store_;

@@ -40,7 +40,17 @@ class ReplacedHolderTest : public ListingTest {
  protected:
   ReplacedHolderTest() : id(record_segment(0, 0)) {
     remote_site = cluster.find_holders(id).back();
+    // The policy of the absent holder must allow each trim of these tests. It states that policy
+    // without its copy, which it would otherwise evict.
+    const auto segments = cluster.get_node(remote_site).disk.get_snapshot();
+    cluster.kill_node(remote_site);
+    cluster.get_node(remote_site).disk.restore_snapshot({});
+    cluster.set_full(remote_site, true);
+    cluster.get_node(remote_site).config = {.retention_age = 1s};
+    cluster.start_node(remote_site);
+    cluster.run_for(2s);
     lose_sites(std::array{remote_site});
+    cluster.get_node(remote_site).disk.restore_snapshot(segments);
     holders = cluster.find_holders(id);
     std::erase(holders, remote_site);
   }
@@ -73,6 +83,11 @@ TEST_F(ReplacedHolderTest, StatesNoLossAfterDeletionOfAnUnverifiedRepairCopy) {
   ASSERT_LT(holders.back(), last_site);
   for (size_t site = 1; site < last_site; ++site) {
     cluster.set_full(site, true);
+    // A store without a size limit would be awaited.
+    if (site != remote_site) {
+      restart_node(site, {.retention_bytes = 1'000'000});
+      cluster.run_for(3s);
+    }
   }
   restart_node(0, {.retention_bytes = 5000});
   cluster.kill_node(holders.back());
@@ -90,7 +105,10 @@ TEST_F(ReplacedHolderTest, StatesNoLossAfterDeletionOfAnUnverifiedRepairCopy) {
 
 TEST_F(ReplacedHolderTest, StatesNoLossIfTheReplacementPrecedesTheMetadata) {
   for (const size_t site : holders) {
-    cluster.get_node(site).metadata.restore_snapshot({});
+    auto metadata = cluster.get_node(site).metadata.get_snapshot();
+    std::erase_if(metadata,
+                  [](const auto& entry) { return !entry.first.contains("retention_policy"); });
+    cluster.get_node(site).metadata.restore_snapshot(metadata);
   }
   expect_empty_listing_after_deletion(10s);
 }

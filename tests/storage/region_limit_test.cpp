@@ -83,6 +83,40 @@ TEST_F(RegionLimitTest, StoreWithoutItsMetadataLearnsTheLimitFromTheCatalog) {
   EXPECT_THAT(cluster->find_holders(id), ElementsAre(3, 4, 5));
 }
 
+TEST_F(RegionLimitTest, LimitAppliesToTheFirstSegmentOfAResumedSession) {
+  for (const bool has_client_segments : {true, false}) {
+    for (const bool has_earlier_segment : {true, false}) {
+      start_cluster();
+      cluster->get_node(0).storage->start_recording(
+          static_cast<PublisherId>(name.get_id()), name, {1, 7, 1},
+          {.has_client_segments = has_client_segments, .regions = {"r0", "r1"}});
+      const auto send_frames = [&](size_t site, uint32_t index) {
+        for (uint32_t number = 0; number < 2; ++number) {
+          cluster->get_node(site).storage->record_frame(
+              {.publisher = static_cast<PublisherId>(name.get_id()),
+               .sequence = {2 * index + number},
+               .media = make_keyframe(2s * (2 * index + number), 1000, 0),
+               .segment = SegmentPosition{index, number == 0, number == 1}},
+              cluster->now);
+        }
+      };
+      if (has_earlier_segment) {
+        send_frames(0, 0);
+      }
+      cluster->run_for(1s);
+      cluster->kill_node(0);
+      cluster->get_node(6).storage->start_recording(static_cast<PublisherId>(name.get_id()), name,
+                                                    {1, 7, 2},
+                                                    {.has_client_segments = has_client_segments});
+      send_frames(6, 1);
+      cluster->run_for(1s);
+      const SegmentId id{name.get_id(), 1, 7, has_client_segments ? 1U : 2U << 21};
+      EXPECT_THAT(cluster->find_holders(id), AllOf(SizeIs(2), Each(Lt(6))))
+          << has_client_segments << has_earlier_segment;
+    }
+  }
+}
+
 TEST_F(RegionLimitTest, NodeForgetsALimitWithItsLastSegment) {
   start_cluster();
   const size_t holder = cluster->find_holders(record_limited_segment({"r1"})).front();

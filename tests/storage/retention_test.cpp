@@ -195,7 +195,7 @@ TEST_F(RetentionTest, TrimsWhileOneHolderIsDownAndErasesItsCopyOnItsReturn) {
   EXPECT_THAT(cluster->find_holders(id), IsEmpty());
 }
 
-TEST_F(RetentionTest, ReplacedHolderPreventsNoTrim) {
+TEST_F(RetentionTest, ReplacedHolderKeepsItsPolicyUntilItLeavesTheTopology) {
   start_cluster();
   const SegmentId id = record_segment(0, 0);
   const size_t lost_site = cluster->find_holders(id).back();
@@ -203,12 +203,116 @@ TEST_F(RetentionTest, ReplacedHolderPreventsNoTrim) {
   cluster->run_for(40s);
   for (size_t site = 0; site < cluster->get_site_count(); ++site) {
     if (site != lost_site) {
-      restart_node(site, {.retention_age = 100s});
+      restart_node(site, {.retention_age = 100s, .verification_interval = 30s});
     }
   }
   cluster->run_for(200s);
+  EXPECT_TRUE(cluster->check_replay(1, name));
+  cluster->topology.sites.at(lost_site).nodes.clear();
+  cluster->announce_change();
+  cluster->run_for(40s);
   EXPECT_THAT(cluster->find_holders(id), ElementsAre(lost_site));
   EXPECT_THAT(list_ids(), IsEmpty());
+}
+
+TEST_F(RetentionTest, FormerHoldersDeleteNothingWhileTheArchiveIsDown) {
+  start_cluster({.retention_age = 0s}, /*region_count=*/3, /*sites_per_region=*/1);
+  restart_node(0, {.retention_age = 8s});
+  restart_node(1, {.retention_age = 16s});
+  const SegmentId id = record_segment(0, 0);
+  cluster->run_for(55s);
+  ASSERT_THAT(cluster->find_holders(id), ElementsAre(1, 2));
+  cluster->kill_node(2);
+  cluster->run_for(5min);
+  cluster->start_node(2);
+  cluster->run_for(15s);
+  EXPECT_TRUE(cluster->check_replay(0, name));
+}
+
+TEST_F(RetentionTest, PolicyOfAHolderThatTheLocalTopologyLacksApplies) {
+  start_cluster();
+  const SegmentId id = record_segment(0, 0);
+  cluster->get_node(0).topology = cluster->topology;
+  cluster->get_node(0).topology->sites.at(cluster->find_holders(id).back()).nodes.clear();
+  for (size_t site = 1; site < cluster->get_site_count(); ++site) {
+    cluster->set_full(site, true);
+  }
+  restart_node(0, {.retention_age = 10s});
+  cluster->run_for(60s);
+  EXPECT_TRUE(cluster->check_replay(1, name));
+}
+
+/// Sites 0 and 2 have a size limit, and each shares its region with a store that has none.
+class MixedSizeLimitTest : public RetentionTest {
+ protected:
+  /// Both holders of the result are full, and exceed their limit from their next start on.
+  SegmentId record_at_limited_stores() {
+    start_cluster({}, /*region_count=*/2, /*sites_per_region=*/2);
+    cluster->set_full(3, true);
+    const SegmentId id = record_segment(0, 0);
+    cluster->set_full(3, false);
+    EXPECT_THAT(cluster->find_holders(id), ElementsAre(0, 2));
+    restart_node(0, {.retention_bytes = 15'000});
+    restart_node(2, {.retention_bytes = 15'000});
+    return id;
+  }
+
+  void exceed_limits() {
+    for (const size_t site : {0, 2}) {
+      cluster->upload_segment(site, make_stream_name(fmt::format("new{}", site)), 0, 10'000);
+    }
+    cluster->run_for(60s);
+  }
+};
+
+TEST_F(MixedSizeLimitTest, StoresThatAreFullTogetherMoveTheirCopies) {
+  const SegmentId id = record_at_limited_stores();
+  exceed_limits();
+  EXPECT_THAT(cluster->find_holders(id), ElementsAre(1, 3));
+  EXPECT_TRUE(cluster->check_replay(0, name));
+  EXPECT_TRUE(is_writable(0) && is_writable(2));
+}
+
+TEST_F(MixedSizeLimitTest, FullStoreWaitsForAnAbsentStoreWithoutALimit) {
+  const SegmentId id = record_at_limited_stores();
+  cluster->kill_node(3);
+  cluster->set_full(1, true);
+  exceed_limits();
+  cluster->start_node(3);
+  cluster->set_full(1, false);
+  cluster->run_for(20s);
+  EXPECT_THAT(cluster->find_holders(id), ElementsAre(1, 3));
+  EXPECT_TRUE(cluster->check_replay(0, name));
+  EXPECT_TRUE(is_writable(0) && is_writable(2));
+}
+
+TEST_F(RetentionTest, FullStoreDeletesNothingThatARestartingHolderAndAnotherStoreCanKeep) {
+  start_cluster({.retention_bytes = 1'000'000}, /*region_count=*/3, /*sites_per_region=*/1);
+  cluster->set_full(2, true);
+  const SegmentId id = record_segment(0, 0);
+  cluster->set_full(2, false);
+  restart_node(0, {.retention_bytes = 15'000});
+  cluster->kill_node(1);
+  cluster->upload_segment(0, make_stream_name("other"), 0, 10'000);
+  cluster->run_for(20s);
+  EXPECT_TRUE(is_writable(0));
+  cluster->start_node(1);
+  cluster->run_for(20s);
+  EXPECT_THAT(cluster->find_holders(id), ElementsAre(1, 2));
+  EXPECT_TRUE(cluster->check_replay(0, name));
+}
+
+TEST_F(RetentionTest, StoreWithAShorterAgeTakesTheSecondCopyIfNoOtherCan) {
+  start_cluster({.retention_age = 300s}, /*region_count=*/2, /*sites_per_region=*/1);
+  restart_node(1, {.retention_age = 10s});
+  const SegmentId id = record_segment(0, 0);
+  cluster->run_for(60s);
+  cluster->wipe_node(1);
+  cluster->run_for(200s);
+  EXPECT_THAT(cluster->find_holders(id), ElementsAre(0, 1));
+  EXPECT_EQ(cluster->get_metric(0, "storage_unrepairable_segments"), 0);
+  cluster->run_for(50s);
+  EXPECT_THAT(cluster->find_holders(id), IsEmpty());
 }
 
 TEST_F(RetentionTest, MembersTrimARecordingWhoseHoldersAreLost) {
