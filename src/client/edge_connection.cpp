@@ -30,6 +30,9 @@ constexpr Duration min_padded_round_trip = 100ms;
 constexpr Duration prompt_probe_margin = 50ms;
 /// An edge that stalls again within this time leaves no room for a keyframe and its request.
 constexpr Duration outage_lifetime = 1s;
+/// A ticket's round trip times the next connection, whose network may be another one. Too short an
+/// estimate costs a few packets, and too long a one delays the retransmissions and the use of TCP.
+constexpr Duration max_resumption_round_trip = 300ms;
 
 std::unique_ptr<ByteStream> open_edge_stream(Transport& transport, const std::string& address,
                                              ByteStreamListener& listener, ConnectionUse use,
@@ -346,6 +349,7 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
       access_monitor_.record_downlink(pong.downlink_bytes_per_second(), now);
     }
     ++pong_count_;
+    update_resumption_round_trip();
     is_media_flowing_ = false;
     health_.consecutive_failure_count = 0;
   } else if (message.has_edge_status()) {
@@ -368,12 +372,20 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
 }
 
 void EdgeConnection::store_ticket(const proto::native::ResumptionTicket& ticket) {
-  ResumptionState state{.round_trip = handshake_duration_.value_or(Duration::zero())};
+  ResumptionState state;
   if (ticket.id().size() == state.ticket.id.size() &&
       ticket.secret().size() == state.ticket.secret.size()) {
     std::ranges::copy(ticket.id(), state.ticket.id.begin());
     std::ranges::copy(ticket.secret(), state.ticket.secret.begin());
     health_.resumption = state;
+    update_resumption_round_trip();
+  }
+}
+
+void EdgeConnection::update_resumption_round_trip() {
+  // The handshake includes a name lookup, lost packets and stalls of the radio.
+  if (health_.resumption && handshake_duration_) {
+    health_.resumption->round_trip = std::min(get_round_trip(), max_resumption_round_trip);
   }
 }
 

@@ -136,6 +136,7 @@ class EdgeConnection final : private ByteStreamListener {
   [[nodiscard]] Duration get_round_trip() const;
   Result<void> dispatch_message(const NativeMessage& message, TimePoint now);
   Result<void> handle_connection_control(const proto::native::EdgeMessage& message, TimePoint now);
+  void update_resumption_round_trip();
   void store_ticket(const proto::native::ResumptionTicket& ticket);
   void send_ping(TimePoint now);
   /// Calls `callback` for each channel in id order; it may remove channels.

@@ -174,8 +174,9 @@ void Publisher::handle_accepted(Session& session, const proto::native::Accepted&
   was_accepted_ = true;
   is_configuration_due_ = true;
   session.confirms_stored_segments = accepted.confirms_stored_segments();
+  session.takes_segments = accepted.is_recording() || session.confirms_stored_segments;
   // Segments are kept across an edge that does not record.
-  is_recording_ |= accepted.is_recording() || session.confirms_stored_segments;
+  is_recording_ |= session.takes_segments;
   if (!is_recording_) {
     backlog_.skip_edge_segments(session.attempt);
   } else if (session.confirms_stored_segments) {
@@ -199,7 +200,11 @@ void Publisher::handle_accepted(Session& session, const proto::native::Accepted&
 void Publisher::handle_session_failure(Session& session, const Error& error, TimePoint now) {
   const bool is_current = &session == current_;
   if (session.has_sent_end) {
-    finish_broadcast({});
+    const size_t lost_count = backlog_.get_segment_count();
+    finish_broadcast(lost_count == 0
+                         ? Result<void>()
+                         : make_error("{} segments are not recorded, because no edge records {}",
+                                      lost_count, name_.get_text()));
     return;
   }
   remove_session(session, error);

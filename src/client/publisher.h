@@ -104,17 +104,16 @@ class Publisher {
   Result<void> send_frame(MediaFrame frame, TimePoint now, bool is_last_frame = false);
 
   /// Adds `item` to the next video frame, where viewers find it with a `MetadataReader`. Fails for
-  /// an invalid item or beyond 20 per second. A callback may call it.
-  Result<void> send_metadata(const MetadataItem& item, TimePoint now) {
-    return metadata_.add_item(item, now);
-  }
+  /// an invalid item, beyond 20 per second, without H.264, HEVC or AV1 video, and after
+  /// `end_broadcast`. A callback may call it.
+  Result<void> send_metadata(const MetadataItem& item, TimePoint now);
 
   /// Starts a session at the best of `edges`, as after a change of network.
   void switch_edge(EdgeList edges, HandoverMode mode, TimePoint now);
 
   /// Waits until every segment is acknowledged, or stored if there is one region, ends the stream
   /// and calls `handle_finish`. The result is an error if the broadcast has neither a recording nor
-  /// an edge.
+  /// an edge, or if no edge records its remaining segments.
   void end_broadcast(TimePoint now);
 
   /// For later attempts. Without it, an expired token resumes the broadcast only until the
@@ -201,6 +200,8 @@ class Publisher {
   void complete_live_segment(Session& session, TimePoint now);
   /// Sends a chunk of backfill if one is due, or ends the stream if nothing is outstanding.
   void advance_backfill(TimePoint now);
+  /// Leaves an edge that does not record for one that may. Returns false if none is left.
+  bool try_move_to_recording_edge(TimePoint now);
   void end_stream(TimePoint now);
   /// When the next upload may start.
   [[nodiscard]] TimePoint get_next_upload_time() const;
@@ -238,6 +239,8 @@ class Publisher {
   bool is_configuration_due_ = false;
   size_t lower_rendition_count_ = 0;
 
+  /// The edges that have accepted a session without a recording during the broadcast's end.
+  std::vector<std::string> non_recording_edges_;
   std::string ticket_;
   Attempt last_attempt_ = 0;
   /// Oldest first.

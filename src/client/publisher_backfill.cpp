@@ -35,14 +35,34 @@ void Publisher::complete_live_segment(Session& session, TimePoint now) {
 }
 
 void Publisher::advance_backfill(TimePoint now) {
+  Session* const session = find_sending_session();
   if (is_ending_ && !is_finished_ && backlog_.get_segment_count() == 0) {
     end_stream(now);
-  } else if (Session* const session = find_sending_session()) {
+  } else if (session != nullptr && !session->takes_segments) {
+    if (is_ending_ && session == current_ && !try_move_to_recording_edge(now)) {
+      end_stream(now);
+    }
+  } else if (session != nullptr) {
     send_backfill_chunk(*session, now);
     const bool has_work = session->upload || (is_ending_ && backlog_.get_segment_count() == 0);
     backfill_timer_.set_expiry(
         std::max(now + Duration(1), has_work ? now : get_next_upload_time()));
   }
+}
+
+bool Publisher::try_move_to_recording_edge(TimePoint now) {
+  if (std::ranges::count(non_recording_edges_, current_->edge_address) == 0) {
+    non_recording_edges_.push_back(current_->edge_address);
+  }
+  std::vector<std::string> addresses = *selector_.get_edges();
+  std::erase_if(addresses, [&](const std::string& address) {
+    return std::ranges::count(non_recording_edges_, address) > 0;
+  });
+  if (addresses.empty() || current_->has_sent_end) {
+    return false;
+  }
+  switch_edge(make_edge_list(std::move(addresses)), HandoverMode::close, now);
+  return true;
 }
 
 void Publisher::handle_void_ticket(Session& session, const proto::native::VoidTicket& notice,

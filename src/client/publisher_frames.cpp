@@ -40,6 +40,16 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
   return {};
 }
 
+Result<void> Publisher::send_metadata(const MetadataItem& item, TimePoint now) {
+  if (is_ending_ || is_finished_) {
+    return make_error("the broadcast of {} has ended", name_.get_text());
+  }
+  if (configuration_ && !VideoUnitFormat::from_configuration(*configuration_).carries_metadata()) {
+    return make_error("the stream has no H.264, HEVC or AV1 video to carry metadata");
+  }
+  return metadata_.add_item(item, now);
+}
+
 Result<void> Publisher::check_frame(MediaFrame frame) const {
   const size_t size_bytes = frame.count_payload_bytes();
   if (size_bytes > max_frame_payload_bytes) {

@@ -45,6 +45,8 @@ struct Publisher::Session final : ChannelListener {
   EdgeChannel channel;
   /// Set once accepted.
   std::optional<Epoch> epoch;
+  /// False once an edge that does not record has accepted the session.
+  bool takes_segments = true;
   bool confirms_stored_segments = false;
   /// Frames keep their positions after a drop, because the edge stores incomplete segments.
   bool marks_every_frame = false;

@@ -169,8 +169,11 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     if (std::ranges::equal(payload, probe_packet)) {
       has_echo = true;
       limit_detector.record_echo();
-      has_activity = true;
-      receive_time = arrival_time;
+      // A session that stays in its tunnel is alive only if the tunnel is.
+      if (!is_tunneled() || !limit_detector.is_limited()) {
+        has_activity = true;
+        receive_time = arrival_time;
+      }
     } else if (std::ranges::equal(payload, last_mile::alarm_packet)) {
       alarm_time = std::min(alarm_time, arrival_time - probe_delay);
     } else {

@@ -99,7 +99,7 @@ class ByteStream {
 /// What an earlier session has learned that shortens the next connection to the same deployment.
 struct ResumptionState {
   last_mile::ResumptionTicket ticket;
-  /// To the edge that has issued the ticket.
+  /// An estimate, from the edge that has issued the ticket.
   Duration round_trip{};
 };
 

@@ -55,6 +55,7 @@ std::vector<MetadataRecord> parse_metadata_records(VideoUnitFormat format, ByteS
 
 void MetadataSelector::start_frame(bool is_keyframe) {
   ++frame_count_;
+  follows_keyframe_ |= is_keyframe_;
   is_keyframe_ = is_keyframe;
 }
 
@@ -67,8 +68,11 @@ bool MetadataSelector::select_record(const MetadataRecord& record) {
     return false;
   }
   const bool is_item = !record.name.empty();
-  if (position != positions_.end()) {
+  // An earlier keyframe without a record of this source has preceded the source's first item.
+  if (position != positions_.end() || follows_keyframe_) {
     lost_count_ += record.number - last_number - (is_item ? 1 : 0);
+  }
+  if (position != positions_.end()) {
     position->second = record.number;
   } else {
     positions_.erase(positions_.begin(),

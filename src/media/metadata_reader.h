@@ -40,6 +40,7 @@ class MetadataSelector {
   uint64_t frame_count_ = 0;
   uint64_t lost_count_ = 0;
   bool is_keyframe_ = false;
+  bool follows_keyframe_ = false;
 };
 
 /// Reads the timed metadata of one viewer's or one replay's frames.

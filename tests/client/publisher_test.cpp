@@ -663,6 +663,61 @@ TEST_F(PublisherTest, OneRegionRecordsTheFirstFrameAfterAnEdgeThatDoesNotRecord)
   EXPECT_THAT(frame.media.configuration, testing::Pointee(*configuration));
 }
 
+TEST_F(PublisherTest, EndsAtAnEdgeThatRecordsTheRemainingSegments) {
+  start_live_publisher({}, {"a", "b", "c", "d"});
+  send_frames(frames_per_segment);
+  is_recording = false;
+  edges["a"].is_unreachable = true;
+  advance_time(100ms);
+  accept_claim("b");
+  publisher->end_broadcast(now);
+  advance_time(100ms);
+  ASSERT_THAT(edges["c"].requests, testing::Not(IsEmpty()));
+  accept_claim("c");
+  advance_time(100ms);
+  is_recording = true;
+  accept_claim("d");
+  advance_time(1s);
+  EXPECT_THAT(edges["b"].segments, IsEmpty());
+  EXPECT_EQ(edges["d"].segments[0], encode_expected_segment(0));
+  acknowledge_segment("d", 0);
+  send_closed("d", CloseReason::unavailable);
+  EXPECT_TRUE(result.value());
+}
+
+TEST_F(PublisherTest, EndsWithAnErrorIfNoEdgeRecordsTheRemainingSegments) {
+  start_live_publisher({}, {"a"});
+  send_frames(frames_per_segment);
+  is_recording = false;
+  reset_connection("a");
+  advance_time(500ms);
+  accept_claim("a");
+  publisher->end_broadcast(now);
+  advance_time(100ms);
+  ASSERT_TRUE(edges["a"].requests.back().close().ends_stream());
+  send_closed("a", CloseReason::unavailable);
+  EXPECT_THAT(result.value().error().message, HasSubstr("1 segments are not recorded"));
+}
+
+TEST_F(PublisherTest, RefusesMetadataThatNoFrameWillCarry) {
+  const MetadataItem item{"score", "1"};
+  start_live_publisher();
+  EXPECT_TRUE(publisher->send_metadata(item, now));
+  const auto audio_only =
+      std::make_shared<const CodecConfiguration>(Codec::none, Bytes(), Codec::aac, Bytes{2});
+  ASSERT_TRUE(publisher->send_frame({.track = Track::audio, .configuration = audio_only}, now));
+  advance_time(500ms);
+  EXPECT_FALSE(publisher->send_metadata(item, now));
+  ASSERT_TRUE(publisher->send_frame(
+      {.is_keyframe = true,
+       .configuration = std::make_shared<const CodecConfiguration>(Codec::av1)},
+      now));
+  advance_time(500ms);
+  EXPECT_TRUE(publisher->send_metadata(item, now));
+  publisher->end_broadcast(now);
+  EXPECT_FALSE(publisher->send_metadata(item, now));
+}
+
 TEST_F(PublisherTest, OneRegionBroadcastEndsOnceEverySegmentIsStored) {
   start_one_region_publisher();
   send_frames(frames_per_segment + 5);

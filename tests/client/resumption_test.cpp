@@ -39,6 +39,27 @@ TEST_F(ResumptionTest, PresentsTheNewestTicketAtTheNextEdge) {
   EXPECT_EQ(edges["c"].resumption.value().ticket.id.front(), 2);
 }
 
+TEST_F(ResumptionTest, TakesTheRoundTripFromPongsInsteadOfAStalledHandshake) {
+  edges["a"].handshake_duration = 1600ms;
+  edges["a"].round_trip_time = 40ms;
+  start_viewer({"a"});
+  advance_time(2s);
+  send_ticket("a", 1);
+  reset_connection("a");
+  advance_time(1s);
+  EXPECT_LT(edges["a"].resumption.value().round_trip, 60ms);
+}
+
+TEST_F(ResumptionTest, LongRoundTripLeavesTheHandshakesMostOfTheConnectTimeout) {
+  edges["a"].handshake_duration = edges["a"].round_trip_time = 1200ms;
+  start_viewer({"a"});
+  advance_time(2s);
+  send_ticket("a", 1);
+  reset_connection("a");
+  advance_time(1s);
+  EXPECT_LT(2 * edges["a"].resumption.value().round_trip, ConnectionConfig().connect_timeout / 3);
+}
+
 TEST_F(ResumptionTest, PresentsTicketAtSuggestedEdge) {
   start_viewer({"a"});
   send_ticket("a", 1);

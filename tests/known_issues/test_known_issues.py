@@ -23,6 +23,7 @@ DETERMINISTIC_SCRIPTS = {
 }
 # Their bugs are fixed, so a run that shows one fails the test.
 FIXED_SCRIPTS = {
+    "dead_tunnel_stalls_viewer",
     "distant_client_failover_stalls",
     "drain_stalls_slow_quic_viewer",
     "edge_pause_misses_deadline",

@@ -119,6 +119,18 @@ TEST_P(TimedMetadataTest, CountsItemsOfALongGapAndFollowsTheNextBroadcast) {
   EXPECT_THAT(read_frame(write_frame(true)), ElementsAre("b+0"));
 }
 
+TEST_P(TimedMetadataTest, CountsTheFirstItemsOfABroadcastIfAGapCostsThem) {
+  read_frame(write_frame(true));
+  add_item("first");
+  add_item("second");
+  for (int index = 0; index < 50; ++index) {
+    write_frame(true);
+  }
+  add_item("third");
+  EXPECT_THAT(read_frame(write_frame(true)), ElementsAre("third+0"));
+  EXPECT_EQ(reader_.get_lost_count(), 2);
+}
+
 TEST_P(TimedMetadataTest, DeliversEachItemOnceDespiteLossAndChangesOfRendition) {
   std::mt19937 random(1);
   std::vector<std::string> sent_items;

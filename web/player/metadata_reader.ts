@@ -55,6 +55,7 @@ export class MetadataReader {
   private readonly decoder = new TextDecoder();
   private track?: TrackConfiguration;
   private frameCount = 0;
+  private followsKeyframe = false;
 
   /** Takes every frame in order, whether it is decodable or not, and returns its new items. */
   readFrame(frame: Frame): MetadataItem[] {
@@ -71,6 +72,8 @@ export class MetadataReader {
     } catch {
       // A malformed frame has no items.
       return [];
+    } finally {
+      this.followsKeyframe ||= frame.isKeyframe;
     }
   }
 
@@ -83,9 +86,11 @@ export class MetadataReader {
     if (number <= lastNumber || (number !== lastNumber + 1 && !isKeyframe)) {
       return [];
     }
-    if (lastNumber > 0) {
+    // An earlier keyframe without a line of this source has preceded the source's first item.
+    if (lastNumber > 0 || this.followsKeyframe) {
       this.lostCount += number - lastNumber - (name ? 1 : 0);
-    } else if (this.lastNumbers.size === MAX_SOURCE_COUNT) {
+    }
+    if (lastNumber === 0 && this.lastNumbers.size === MAX_SOURCE_COUNT) {
       this.lastNumbers.delete(this.lastNumbers.keys().next().value ?? "");
     }
     this.lastNumbers.set(source, number);

@@ -35,8 +35,8 @@ json convert_amf_scalar(const AmfValue& value) {
   return flag != nullptr ? json(*flag) : json();
 }
 
-/// Keeps the order of the properties, which `nlohmann::ordered_json` does at a quadratic cost. Omits
-/// further properties once `output` exceeds `MetadataItem::max_data_bytes`.
+/// Keeps the order of the properties, which `nlohmann::ordered_json` does at a quadratic cost.
+/// Omits further properties once `output` exceeds `MetadataItem::max_data_bytes`.
 void append_amf_as_json(const AmfValue& value, std::string& output) {
   const auto* properties = std::get_if<AmfObject>(&value);
   if (properties == nullptr) {
