@@ -91,6 +91,7 @@ void Relay::collect_metrics(MetricsBuffer core_metrics, MetricsSink& sink) const
 NodeCoreConfig Relay::create_core_config(const std::filesystem::path& data_directory) {
   NodeCoreConfig core = config_.core;
   core.session.declared_incarnation = read_recovery_declaration(data_directory);
+  core.revocation.is_loss_declared = core.session.declared_incarnation != 0;
   core.session.remove_declaration = [this, data_directory] {
     post_file_write([data_directory] {
       try {

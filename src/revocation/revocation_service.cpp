@@ -25,9 +25,9 @@ RevocationService::RevocationService(const RevocationConfig& config, BootId boot
       log_(host_.store),
       local_origin_(std::to_underlying(boot_id)),
       last_update_id_(mix_bits(local_origin_) >> 1),
-      last_advance_time_(now),
-      catch_up_end_(now + first_backlog_timeout) {
-  log_.set_complete(host_.view.get_topology().list_nodes().size() == 1);
+      last_advance_time_(now) {
+  const Topology& topology = host_.view.get_topology();
+  log_.set_complete(!topology.is_provisional() && topology.list_nodes().size() == 1);
 }
 
 uint64_t RevocationService::get_time_s(TimePoint now) const {
@@ -104,8 +104,9 @@ void RevocationService::update_peers() {
   if (std::exchange(peers_version_, version) == version) {
     return;
   }
-  if (is_catching_up()) {
+  if (is_incomplete()) {
     are_all_nodes_live_ =
+        !host_.view.get_topology().is_provisional() &&
         std::ranges::all_of(host_.view.get_topology().sites, [&](const SiteSpec& site) {
           return host_.view.get_live_nodes(site.id).size() >= site.list_nodes().size();
         });
@@ -178,7 +179,7 @@ void RevocationService::send_update(NodeId destination, Peer& peer, TimePoint no
   if (peer.needs_completion && !update.has_more() && can_complete_peer(destination) &&
       std::cmp_equal(update.ranges_size(), peer.pending_origins.size())) {
     update.set_completed_boot_id(std::to_underlying(peer.boot_id));
-    update.set_has_caught_up(!is_catching_up());
+    update.set_has_caught_up(!is_incomplete());
   }
   Bytes payload = serialize_message(message);
   const SendOptions options{.use_two_paths = payload.size() <= max_two_path_bytes};
@@ -246,13 +247,14 @@ void RevocationService::handle_update(NodeId source, const revocation_proto::Upd
   }
   if (!is_completed && (update.has_more() || update.completed_boot_id() == local_origin_ ||
                         std::cmp_greater_equal(keys.size(), config_.max_batch_size / 2))) {
-    catch_up_end_ = std::max(catch_up_end_, now + backlog_timeout);
+    backlog_end_time_ =
+        std::max(backlog_end_time_.value_or(now + first_backlog_timeout), now + backlog_timeout);
   }
   if (!keys.empty()) {
     host_.handle_revocations(std::move(keys));
   }
   const auto peer = peers_.find(source);
-  if (is_completed && is_catching_up()) {
+  if (is_completed && is_incomplete()) {
     if (update.has_caught_up()) {
       finish_catching_up();
     } else if (peer != peers_.end()) {
@@ -260,7 +262,7 @@ void RevocationService::handle_update(NodeId source, const revocation_proto::Upd
       next_send_time_ = TimePoint::min();
     }
   }
-  message.mutable_acknowledgement()->set_has_caught_up(!is_catching_up());
+  message.mutable_acknowledgement()->set_has_caught_up(!is_incomplete());
   Bytes payload = serialize_message(message);
   const SendOptions options{.use_two_paths = payload.size() <= max_two_path_bytes};
   host_.sender.send_message(source, Service::revocation, std::move(payload), options, now);
@@ -327,8 +329,10 @@ void RevocationService::advance_time(TimePoint now) {
   last_advance_time_ = now;
   log_.advance_time(now);
   update_peers();
-  if (is_catching_up() &&
-      (now >= catch_up_end_ || is_completed_by_peers(host_.view.get_local_node()))) {
+  backlog_end_time_ = backlog_end_time_.value_or(now + first_backlog_timeout);
+  has_waited_for_peers_ = now >= *backlog_end_time_;
+  if (is_incomplete() && ((has_waited_for_peers_ && config_.is_loss_declared) ||
+                          is_completed_by_peers(host_.view.get_local_node()))) {
     finish_catching_up();
   }
   while (!requests_.empty() && try_complete_request(requests_.front(), now)) {
@@ -356,12 +360,17 @@ TimePoint RevocationService::get_next_wakeup() const {
   return std::max(last_advance_time_,
                   std::min({log_.get_next_wakeup(), next_send_time_,
                             requests_.empty() ? never : requests_.front().deadline,
-                            is_catching_up() ? catch_up_end_ : never}));
+                            is_incomplete() && !has_waited_for_peers_
+                                ? backlog_end_time_.value_or(last_advance_time_)
+                                : never}));
 }
 
 void RevocationService::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("revocations", "Token revocations that this node knows.",
                  static_cast<double>(get_list().get_size()));
+  sink.add_gauge("revocations_incomplete",
+                 "1 while this node may lack revocations, and refuses revocable tokens.",
+                 is_incomplete() ? 1 : 0);
   sink.add_counter("revocation_overflows_total", "Revocations refused at a limit.",
                    overflow_count_);
   sink.add_counter("revocation_failed_commits_total", "Failed writes of revocations.",

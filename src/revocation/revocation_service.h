@@ -17,6 +17,8 @@ struct RevocationConfig {
   size_t max_request_count = 4096;
   /// Revocations, and origins, for each message.
   size_t max_batch_size = 2000;
+  /// The operator has declared that the absent nodes will not return.
+  bool is_loss_declared = false;
 };
 
 struct RevocationOutcome {
@@ -34,7 +36,8 @@ struct RevocationOutcome {
 ///
 /// After a boot, a node has caught up once a neighbor that has caught up has *completed* it. If all
 /// nodes boot, a node completes a neighbor once all its others have completed it, so that the
-/// revocations of every disk meet at one node first.
+/// revocations of every disk meet at one node first. No timeout replaces that, since an absent node
+/// may have the only remaining copy of a revocation.
 class RevocationService {
  public:
   using Callback = std::function<void(const RevocationOutcome&)>;
@@ -56,8 +59,10 @@ class RevocationService {
 
   /// For any thread.
   [[nodiscard]] const RevocationList& get_list() const { return log_.get_list(); }
-  /// The node has booted, and may lack revocations.
-  [[nodiscard]] bool is_catching_up() const { return !get_list().is_complete(); }
+  /// The node may lack revocations, and either has just started or has had to refuse a token.
+  [[nodiscard]] bool is_catching_up() const {
+    return is_incomplete() && (!has_waited_for_peers_ || get_list().has_refused_token());
+  }
 
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);
   void advance_time(TimePoint now);
@@ -86,13 +91,14 @@ class RevocationService {
     Callback callback;
   };
 
+  [[nodiscard]] bool is_incomplete() const { return !get_list().is_complete(); }
   [[nodiscard]] uint64_t get_time_s(TimePoint now) const;
   [[nodiscard]] std::set<NodeId> select_peers() const;
   void update_peers();
   /// Every node is alive, and every peer other than `excluded_node` has completed this one.
   [[nodiscard]] bool is_completed_by_peers(NodeId excluded_node) const;
   [[nodiscard]] bool can_complete_peer(NodeId node) const {
-    return !is_catching_up() || is_completed_by_peers(node);
+    return !is_incomplete() || is_completed_by_peers(node);
   }
   void finish_catching_up();
   /// The log had the revocations of `origin` up to `previous_sequence`, and now has more.
@@ -121,8 +127,10 @@ class RevocationService {
   std::map<uint64_t, uint64_t> awaited_sequences_;
   TimePoint next_send_time_ = never;
   TimePoint last_advance_time_;
-  /// A node that nobody has completed by this time is cut off, and serves with what it has.
-  TimePoint catch_up_end_;
+  /// The reachable nodes have sent what they have by this time. Set by the first `advance_time`,
+  /// because loading the disk can take any time.
+  std::optional<TimePoint> backlog_end_time_;
+  bool has_waited_for_peers_ = false;
   bool are_all_nodes_live_ = false;
   uint64_t overflow_count_ = 0;
 };

@@ -59,7 +59,8 @@ class RevocationServiceTest : public testing::Test, SimulationListener {
     Duration elapsed{};
     for (; !nodes.empty() && elapsed < 20s; elapsed += 2ms) {
       std::erase_if(nodes, [&](NodeId node) {
-        const bool has_caught_up = !simulation_.find_core(node)->get_revocations().is_catching_up();
+        const bool has_caught_up =
+            simulation_.find_core(node)->get_revocations().get_list().is_complete();
         EXPECT_TRUE(!has_caught_up || count_revocations(node) == expected_count);
         return has_caught_up;
       });
@@ -196,12 +197,51 @@ TEST_F(RevocationServiceTest, NoNodeCatchesUpAfterAFullRestartWithoutTheLastDisk
   await_catch_up(scenario_.list_nodes(), 30);
 }
 
-TEST_F(RevocationServiceTest, IsolatedSiteStartsWithItsOwnDisks) {
+TEST_F(RevocationServiceTest, IsolatedNodeCatchesUpOnlyWhenItReturns) {
+  simulation_.set_node_isolated(distant_node, true);
   revoke_token(origin, 1);
-  simulation_.run_for(2s);
+  simulation_.restart_node(distant_node, DiskState::empty);
+  simulation_.run_for(30s);
+  EXPECT_FALSE(simulation_.find_core(distant_node)->get_revocations().get_list().is_complete());
+  simulation_.set_node_isolated(distant_node, false);
+  await_catch_up({distant_node}, 1);
+}
+
+TEST_F(RevocationServiceTest, IncompleteNodeIsUnhealthyOnceItHasRefusedAToken) {
   set_site_isolated(distant_node.site, true);
-  simulation_.restart_node(distant_node, DiskState::kept);
-  EXPECT_LE(await_catch_up({distant_node}, 1), 5100ms);
+  simulation_.restart_node(distant_node);
+  const RevocationService& service = simulation_.find_core(distant_node)->get_revocations();
+  simulation_.run_for(4s);
+  EXPECT_TRUE(service.is_catching_up());
+  simulation_.run_for(2s);
+  EXPECT_FALSE(service.is_catching_up());
+  service.get_list().record_refused_token();
+  EXPECT_TRUE(service.is_catching_up());
+}
+
+TEST_F(RevocationServiceTest, SlowStartShortensNoWaitForOtherNodes) {
+  simulation_.kill_node(root);
+  revoke_token(origin, 1);
+  simulation_.run_for(3s);
+  simulation_.restart_node(root);
+  simulation_.pause_node(root, 40s);
+  simulation_.run_for(40s + 10ms);
+  EXPECT_TRUE(simulation_.find_core(root)->get_revocations().is_catching_up());
+  await_catch_up({root}, 1);
+}
+
+TEST(DeclaredRevocationLossTest, NodeServesWithItsOwnRevocations) {
+  struct : SimulationListener {
+    void handle_core_event(NodeId /*node*/, const CoreEvent& /*event*/) override {}
+  } listener;
+  SimulationConfig config{.step_interval = 2ms};
+  config.node.revocation.is_loss_declared = true;
+  Simulation simulation(config, create_ring_scenario(), 1, listener);
+  simulation.set_node_isolated({}, true);
+  simulation.run_for(4s);
+  EXPECT_FALSE(simulation.find_core({})->get_revocations().get_list().is_complete());
+  simulation.run_for(2s);
+  EXPECT_TRUE(simulation.find_core({})->get_revocations().get_list().is_complete());
 }
 
 TEST_F(RevocationServiceTest, RefusesAtTheLimitUntilRevocationsExpire) {
