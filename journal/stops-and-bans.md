@@ -15,6 +15,22 @@ epoch holds a lease. So a stop is a claim of a marked epoch, and reuses the quor
 | Viewers get the notice, and frames as before | Frames in flight arrived after the notice, with gaps. The fan-out drops frames below a stop epoch. |
 | The notice is the stop's record | Registrars, the directory and a viewer's write each keep only the newest record, so an encoder that reconnected at once hid the stop; the audit showed it. Every later record now carries the last stop's generation, merged by its own maximum. |
 
+## Delayed requests
+
+A request that a partition delayed reserved its generation after a later one, and won.
+
+| Option | Verdict |
+| --- | --- |
+| The request names the ban's generation | The default request would stay unsafe. |
+| Read the ban, and write only if it is unchanged | The read is delayed too, and returns the later ban. |
+| Order by the nodes' wall clocks | They may step. |
+| Fail every request that takes over a few round trips | A slow disk or a lost packet would fail requests without any conflict. |
+| Compare with the time at which the ban changed | Misses a later request that has reserved a lower generation and not yet written. |
+| **Registrars report the age of the last conflicting reservation** | Chosen; only it was built. |
+
+An age needs no common clock. The answer's arrival minus the age is the latest time of the conflict, and the heartbeat's send time minus the age the earliest. The first version failed a request on the latest time alone, so an edge that
+was paused with its answers queued refused a ban without any conflict. Such an answer is now ignored, and the retransmission decides. A ban does not conflict with tickets, or a publisher could hold it back by reconnecting.
+
 ## Measurements
 
 `benchmarks/control_api.py scenarios/small.toml`, a stop with a ban:

@@ -8,6 +8,10 @@
 namespace zephyr {
 namespace {
 
+/// After a collision, a ticket request skips up to this many generations. The random choice keeps
+/// simultaneous requests from colliding again.
+constexpr uint64_t max_generation_skip = 64;
+
 bool is_void_ticket_refusal(session_proto::RefusalReason reason) {
   return reason == session_proto::REFUSAL_DELETED_NAME ||
          reason == session_proto::REFUSAL_UNRESERVED_TICKET ||
@@ -193,6 +197,9 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
                                                    request.moderation->command.is_read_only());
     output.mutable_reservation()->set_start_nonce(request.epoch.start_nonce);
     output.mutable_reservation()->set_minimum_generation(request.target_level);
+    if (request.moderation && request.moderation->command.ban_end_time_s) {
+      output.mutable_reservation()->set_ban_end_time_s(*request.moderation->command.ban_end_time_s);
+    }
   } else {
     to_proto(request.epoch, output.mutable_claim()->mutable_epoch());
     output.mutable_claim()->set_phase(static_cast<session_proto::Phase>(request.target_level));
@@ -306,7 +313,8 @@ void Claimant::handle_answer(Cell& cell, size_t member_index, const session_prot
     return;
   }
   Request& request = found->second;
-  if (!merge_answer_ban(request, answer)) {
+  if (!check_moderation_order(request, cell.channels[member_index], answer, now) ||
+      !merge_answer_ban(request, answer)) {
     return;
   }
   request.banning_members.reset(member_index);
@@ -373,20 +381,36 @@ void Claimant::try_decide_request(Request& request, TimePoint now) {
     context_.listener.handle_claim_accepted(request.publisher, request.epoch, now);
     return;
   }
-  // A ticket needs its generation reserved at a quorum, so that every later ticket is higher.
-  // When the first answers agree, they are that quorum, and no second round trip is needed.
-  const uint64_t generation =
-      request.target_level != 0 ? request.target_level : std::ranges::max(request.levels);
-  if (compute_quorum_expiry(request, generation) > now) {
+  advance_reservation(request, now);
+}
+
+// A ticket needs the same generation from a quorum, so that no other ticket has it and every later
+// one is higher. When the first answers agree, no second round trip is needed.
+void Claimant::advance_reservation(Request& request, TimePoint now) {
+  const Cell& cell = *request.cell;
+  const auto has_quorum = [&](uint64_t generation) {
+    size_t member_count = 0;
+    for (size_t index = 0; index < cell.channels.size(); ++index) {
+      if (request.levels[index] == generation && cell.channels[index].get_lease_expiry() > now) {
+        ++member_count;
+      }
+    }
+    return generation > 0 && member_count >= get_quorum_size(cell.spec);
+  };
+  const uint64_t highest_generation = std::ranges::max(request.levels);
+  if (const auto* generation = std::ranges::find_if(request.levels, has_quorum);
+      generation != request.levels.end()) {
     TicketIssued event{
         request.publisher,
-        encode_ticket({generation, request.epoch.start_nonce}, request.name, ticket_key_),
+        encode_ticket({*generation, request.epoch.start_nonce}, request.name, ticket_key_),
         request.last_contention_time};
     release_request(request, false, now);
     ++context_.counters.issued_tickets;
     context_.listener.handle_ticket_issued(std::move(event), now);
   } else if (request.target_level == 0) {
-    set_target_level(request, generation);
+    set_target_level(request, highest_generation);
+  } else if (compute_quorum_expiry(request, request.target_level) > now) {
+    set_target_level(request, highest_generation + 1 + context_.random() % max_generation_skip);
   }
 }
 

@@ -59,9 +59,11 @@ class Claimant {
   struct Moderation {
     ModerateStream command;
     ModerationCallback callback;
-    TimePoint deadline;
+    TimePoint arrival_time;
     /// The highest that a member has refused a stop for.
     uint64_t known_generation = 0;
+    /// The highest that a member has reported to a read.
+    uint64_t epoch_generation = 0;
     size_t attempt_count = 0;
     /// The newest that a member has reported.
     Ban ban;
@@ -139,6 +141,8 @@ class Claimant {
   static void retry_abstaining_members(Request& request);
   void handle_deadline(Request& request, TimePoint now);
   void try_decide_request(Request& request, TimePoint now);
+  /// Issues the ticket, or starts another round. Requires a quorum of answers.
+  void advance_reservation(Request& request, TimePoint now);
   void release_request(Request& request, bool ends_stream, TimePoint now);
   void report_closure(PublisherClosed event, TimePoint now);
 
@@ -148,6 +152,10 @@ class Claimant {
                        TimePoint now);
   /// Returns false if `answer` does not count.
   static bool merge_answer_ban(Request& request, const session_proto::Answer& answer);
+  /// Returns false if `answer` does not count, because the moderation may override a request that
+  /// arrived after it. If that is certain, the moderation fails and `request` is erased.
+  bool check_moderation_order(Request& request, const RegistrarChannel& channel,
+                              const session_proto::Answer& answer, TimePoint now);
   /// Requires a quorum of answers.
   void advance_moderation(Request& request, TimePoint now);
   void retry_moderation(Request& request, const session_proto::Refusal& refusal,

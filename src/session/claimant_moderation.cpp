@@ -30,8 +30,7 @@ void Claimant::moderate_stream(const ModerateStream& command, ModerationCallback
     callback(make_error("a ban needs release 0.4 on a majority of the registrars of region \"{}\"",
                         cell.region));
   } else {
-    send_moderation(std::make_shared<Moderation>(command, std::move(callback),
-                                                 now + context_.config.quorum_timeout),
+    send_moderation(std::make_shared<Moderation>(command, std::move(callback), now),
                     /*generation=*/0, now);
   }
 }
@@ -41,7 +40,7 @@ void Claimant::send_moderation(const std::shared_ptr<Moderation>& moderation, ui
   const ModerateStream& command = moderation->command;
   Request& request = add_request(moderation_publisher_id, command.name, now);
   request.moderation = moderation;
-  set_deadline(request, moderation->deadline);
+  set_deadline(request, moderation->arrival_time + context_.config.quorum_timeout);
   request.epoch = {generation, context_.random()};
   if (generation > 0 && command.ban_end_time_s) {
     request.ban = {generation, *command.ban_end_time_s};
@@ -60,6 +59,8 @@ bool Claimant::merge_answer_ban(Request& request, const session_proto::Answer& a
   const Ban ban = from_proto(answer.ban());
   if (request.moderation) {
     request.moderation->ban = std::max(request.moderation->ban, ban);
+    request.moderation->epoch_generation =
+        std::max(request.moderation->epoch_generation, answer.epoch_generation());
     // A registrar of release 0.3.1 answers without storing the ban.
     return ban >= request.ban;
   }
@@ -70,11 +71,43 @@ bool Claimant::merge_answer_ban(Request& request, const session_proto::Answer& a
   return true;
 }
 
+bool Claimant::check_moderation_order(Request& request, const RegistrarChannel& channel,
+                                      const session_proto::Answer& answer, TimePoint now) {
+  // Once a quorum has reserved the generation, every later request has a higher one.
+  if (!request.moderation || request.epoch.generation > 0 || !answer.has_conflict_age_us()) {
+    return true;
+  }
+  if (const ModerateStream& command = request.moderation->command;
+      command.is_read_only() && !command.reads_generation) {
+    return true;
+  }
+  const Duration age(answer.conflict_age_us());
+  const double rate_factor = std::max(context_.config.lease_wait_factor, 1.0);
+  const TimePoint arrival_time = request.moderation->arrival_time;
+  // An undelayed first answer arrives within this time, and reflects only simultaneous requests.
+  const Duration tolerance =
+      2 * context_.view.find_path_delay(channel.get_registrar().site).value_or(0ms) +
+      context_.config.heartbeat_interval;
+  if (now - age / rate_factor <= arrival_time + tolerance) {
+    return true;
+  }
+  // Otherwise `answer` may have been delayed, and the answer to the retransmission decides.
+  if (channel.get_answered_heartbeat_time() - age * rate_factor > arrival_time) {
+    finish_moderation(
+        request,
+        make_error("the request was delayed, and could affect a later {}",
+                   request.moderation->command.ban_end_time_s ? "change of the ban" : "broadcast"),
+        now);
+  }
+  return false;
+}
+
 void Claimant::advance_moderation(Request& request, TimePoint now) {
   const std::shared_ptr<Moderation> moderation = request.moderation;
   if (request.epoch.generation > 0 || moderation->command.is_read_only()) {
-    finish_moderation(request,
-                      ModerationResult{request.epoch.generation, moderation->ban.end_time_s}, now);
+    const uint64_t generation = moderation->command.reads_generation ? moderation->epoch_generation
+                                                                     : request.epoch.generation;
+    finish_moderation(request, ModerationResult{generation, moderation->ban.end_time_s}, now);
     return;
   }
   // With the reservation at a quorum, every later request overrides this one even if it fails.

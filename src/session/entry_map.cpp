@@ -7,6 +7,7 @@ EntryMap::Iterator::Iterator(const EntryMap& map, PackedEntries::const_iterator 
   if (position != map.packed_.end()) {
     const auto& [key, packed] = *position;
     const auto unpacked = map.unpacked_.find(key);
+    ++map.unpacked_count_;
     value_ = {key, unpacked == map.unpacked_.end() ? packed.unpack_entry(key) : unpacked->second};
   }
 }
@@ -14,6 +15,7 @@ EntryMap::Iterator::Iterator(const EntryMap& map, PackedEntries::const_iterator 
 RegistrarEntry& EntryMap::unpack_entry(const PackedEntries::value_type& packed) {
   const auto [entry, is_new] = unpacked_.try_emplace(packed.first);
   if (is_new) {
+    ++unpacked_count_;
     entry->second = packed.second.unpack_entry(packed.first);
   }
   return entry->second;

@@ -38,6 +38,8 @@ class EntryMap {
     return {*this, packed_.lower_bound(key)};
   }
   [[nodiscard]] size_t size() const { return packed_.size(); }
+  /// Counts the lookups and iterator steps that have unpacked an entry, which dominates their cost.
+  [[nodiscard]] uint64_t get_unpacked_count() const { return unpacked_count_; }
 
   /// The results of these three are valid until the next `pack_entries`.
   [[nodiscard]] RegistrarEntry* find_entry(EntryKey key);
@@ -56,6 +58,7 @@ class EntryMap {
   /// Has every key. The value is outdated or empty while `unpacked_` has the key.
   PackedEntries packed_;
   std::map<EntryKey, RegistrarEntry> unpacked_;
+  mutable uint64_t unpacked_count_ = 0;
 };
 
 }  // namespace zephyr

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "session/entry_table.h"
 #include "session/recovery.h"
 
@@ -27,21 +29,25 @@ class EntryMerge {
   /// Returns true once every entry is on the disk.
   bool try_finish(TimePoint now) {
     transfer_.advance_time(now);
-    while (!unsynced_keys_.empty() && table_.is_synced(unsynced_keys_.back())) {
-      unsynced_keys_.pop_back();
+    for (size_t count = 0; count < max_step_key_count && !unsynced_keys_.empty() &&
+                           table_.is_synced(unsynced_keys_.front());
+         ++count) {
+      unsynced_keys_.pop_front();
     }
     return transfer_.is_complete() && unsynced_keys_.empty();
   }
   [[nodiscard]] TimePoint get_next_wakeup() const {
     const bool can_advance =
-        unsynced_keys_.empty() ? transfer_.is_complete() : table_.is_synced(unsynced_keys_.back());
+        unsynced_keys_.empty() ? transfer_.is_complete() : table_.is_synced(unsynced_keys_.front());
     return can_advance ? immediately : transfer_.get_next_wakeup();
   }
 
  private:
+  static constexpr size_t max_step_key_count = 8192;
+
   const EntryTable& table_;
   Recovery transfer_;
-  std::vector<EntryKey> unsynced_keys_;
+  std::deque<EntryKey> unsynced_keys_;
 };
 
 }  // namespace zephyr

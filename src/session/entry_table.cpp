@@ -68,7 +68,7 @@ std::optional<RegistrarEntry> parse_stored_entry(std::string_view stored_key, By
 }
 
 EntryTable::EntryTable(SessionContext& context, KeyValueStore& store, const std::string& region,
-                       SyncCallback handle_sync)
+                       SyncCallback handle_sync, LoadCallback handle_loaded_entry)
     : context_(context),
       store_(store),
       key_prefix_(format_entry_key_prefix(region)),
@@ -80,34 +80,23 @@ EntryTable::EntryTable(SessionContext& context, KeyValueStore& store, const std:
       disk_counter_ = record->counter().value();
     }
   });
-  store.scan_prefix(key_prefix_,
-                    [this](std::string_view key, ByteSpan value) { load_entry(key, value); });
-}
-
-// Skipping a damaged entry is safe: recovery treats every disk as possibly incomplete.
-void EntryTable::load_entry(std::string_view stored_key, ByteSpan value) {
-  auto entry = parse_stored_entry(stored_key, value);
-  if (!entry) {
-    ++context_.counters.invalid_entries;
-    return;
-  }
-  context_.highest_generation = std::max(context_.highest_generation, entry->get_generation());
-  entries_.store_entry(*entry);
+  store.scan_prefix(key_prefix_, [&](std::string_view key, ByteSpan value) {
+    // Skipping a damaged entry is safe: recovery treats every disk as possibly incomplete.
+    if (const auto entry = parse_stored_entry(key, value)) {
+      context_.highest_generation = std::max(context_.highest_generation, entry->get_generation());
+      highest_loaded_ban_generation_ =
+          std::max(highest_loaded_ban_generation_, entry->ban.generation);
+      entries_.store_entry(*entry);
+      handle_loaded_entry(*entry);
+    } else {
+      ++context_.counters.invalid_entries;
+    }
+  });
 }
 
 void EntryTable::mark_changed(const RegistrarEntry& entry) {
   context_.highest_generation = std::max(context_.highest_generation, entry.get_generation());
   changed_.insert(entry.key);
-}
-
-void EntryTable::clear_confirmations() {
-  for (const auto& [key, entry] : entries_) {
-    if (entry.is_confirmed) {
-      RegistrarEntry unconfirmed = entry;
-      unconfirmed.is_confirmed = false;
-      entries_.store_entry(unconfirmed);
-    }
-  }
 }
 
 void EntryTable::delete_entry(EntryKey key) {
@@ -150,7 +139,6 @@ void EntryTable::advance_time(TimePoint now) {
 
 void EntryTable::start_commit() {
   std::vector<KeyValueWrite> writes;
-  session_proto::Entry message;
   // The entries of one id are committed together, so that no name is stored under two keys.
   while (!changed_.empty() &&
          (writes.size() < max_commit_size || changed_.begin()->collision_index > 0)) {
@@ -158,6 +146,7 @@ void EntryTable::start_commit() {
     committing_.insert(key);
     writes.push_back({format_entry_key(key_prefix_, key), std::nullopt});
     if (const RegistrarEntry* entry = find_entry(key)) {
+      session_proto::Entry message;
       to_proto(*entry, &message);
       writes.back().value = serialize_message(message);
     }
@@ -197,7 +186,7 @@ void EntryTable::handle_commit(const Result<void>& result, std::optional<uint64_
   disk_counter_ = next_counter_ || disk_counter_ > 0 ? counter.value_or(disk_counter_) : 0;
   for (const EntryKey key : keys) {
     if (is_synced(key)) {
-      handle_sync_(key);
+      handle_sync_(key, now);
     }
   }
 }

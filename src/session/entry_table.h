@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <functional>
 
@@ -23,11 +24,12 @@ std::optional<RegistrarEntry> parse_stored_entry(std::string_view stored_key, By
 class EntryTable {
  public:
   using Iterator = EntryMap::Iterator;
-  using SyncCallback = std::function<void(EntryKey key)>;
+  using SyncCallback = std::function<void(EntryKey key, TimePoint now)>;
+  using LoadCallback = absl::FunctionRef<void(const RegistrarEntry& entry)>;
 
   /// Loads the entries of `region`. `handle_sync` is called for each entry that becomes synced.
   EntryTable(SessionContext& context, KeyValueStore& store, const std::string& region,
-             SyncCallback handle_sync);
+             SyncCallback handle_sync, LoadCallback handle_loaded_entry);
 
   [[nodiscard]] const EntryMap& get_entries() const { return entries_; }
   /// The results of these four are valid until the next `advance_time`.
@@ -43,8 +45,9 @@ class EntryTable {
   /// Takes effect on disk with the next commit.
   void delete_entry(EntryKey key);
 
-  /// Resets `is_confirmed` of every entry.
-  void clear_confirmations();
+  [[nodiscard]] uint64_t get_highest_loaded_ban_generation() const {
+    return highest_loaded_ban_generation_;
+  }
 
   /// Schedules the entry for the next commit.
   void mark_changed(const RegistrarEntry& entry);
@@ -75,7 +78,6 @@ class EntryTable {
   }
 
  private:
-  void load_entry(std::string_view stored_key, ByteSpan value);
   void start_commit();
   void handle_commit(const Result<void>& result, std::optional<uint64_t> counter, TimePoint now);
 
@@ -88,6 +90,7 @@ class EntryTable {
   mutable EntryMap entries_;
   absl::btree_set<EntryKey> changed_;
   absl::btree_set<EntryKey> committing_;
+  uint64_t highest_loaded_ban_generation_ = 0;
   uint64_t disk_counter_ = 0;
   uint64_t first_counter_ = 0;
   std::optional<uint64_t> next_counter_;

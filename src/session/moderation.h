@@ -26,18 +26,23 @@ struct ModerateStream {
   bool stops_stream = true;
   /// Replaces the ban. Without `stops_stream`, it must be 0.
   std::optional<uint64_t> ban_end_time_s;
+  /// A read also yields `ModerationResult::generation`, and fails if a broadcast overtakes it.
+  bool reads_generation = false;
 
   [[nodiscard]] bool is_read_only() const { return !stops_stream && !ban_end_time_s; }
 };
 
 struct ModerationResult {
   /// Of a stop. Every earlier broadcast has a lower generation, and every later one a higher one.
+  /// With `reads_generation`: of the last broadcast or stop before the request; 0 if the registrars
+  /// know none.
   uint64_t generation = 0;
   /// Of the name's ban, which may have passed; 0 for none.
   uint64_t ban_end_time_s = 0;
 };
 
-/// After an error the request may still take effect.
+/// A request fails if it was delayed and could override a later one. After an error it may still
+/// take effect, but never overrides a later request.
 using ModerationCallback = std::function<void(const Result<ModerationResult>&)>;
 
 }  // namespace zephyr

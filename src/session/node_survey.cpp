@@ -62,7 +62,7 @@ std::vector<NodeId> NodeSurvey::list_silent_nodes() const {
 bool NodeSurvey::awaits_reachable_node() const {
   return std::ranges::any_of(pending_requests_, [&](const auto& request) {
     return (request.second.send_count - 1) * survey_interval < context_.config.boot_silence &&
-           context_.view.find_node_status(request.first);
+           (!are_links_up_ || context_.view.find_node_status(request.first));
   });
 }
 
@@ -125,6 +125,8 @@ void NodeSurvey::send_requests(const CellSpec& cell, TimePoint now) {
     return;
   }
   next_poll_ = now + context_.config.heartbeat_interval;
+  first_poll_ = std::min(first_poll_, now);
+  are_links_up_ = now >= first_poll_ + context_.config.boot_silence;
   for (auto& [node, request] : pending_requests_) {
     if (request.next_send_time <= now && context_.view.find_node_status(node)) {
       request.next_send_time = now + survey_interval;

@@ -22,7 +22,8 @@ class NodeSurvey {
   [[nodiscard]] bool has_all_answers() const { return pending_requests_.empty(); }
   [[nodiscard]] bool awaits_answer(NodeId node) const { return pending_requests_.contains(node); }
   [[nodiscard]] std::vector<NodeId> list_silent_nodes() const;
-  /// A reachable node has neither answered nor been asked for as long as `boot_silence`.
+  /// A reachable node has neither answered nor been asked for as long as `boot_silence`. While
+  /// the links come up, every node counts as reachable.
   [[nodiscard]] bool awaits_reachable_node() const;
 
   /// Of the answers, the local entries and recordings, and the floor at the survey's start. Omits a
@@ -61,6 +62,8 @@ class NodeSurvey {
   /// By node that has not answered.
   std::map<NodeId, PendingRequest> pending_requests_;
   TimePoint next_poll_ = immediately;
+  TimePoint first_poll_ = never;
+  bool are_links_up_ = false;
 };
 
 }  // namespace zephyr

@@ -15,9 +15,20 @@ void OrphanTracker::add_orphan(EntryKey key, TimePoint start_time) {
   orphans_[key] = {.deadline = deadline};
 }
 
+void OrphanTracker::restart_timeouts(TimePoint now) {
+  earliest_deadline_ = next_scan_ = now + timeout_;
+}
+
+bool OrphanTracker::has_expired(Orphan& orphan, TimePoint now) const {
+  if (orphan.deadline < earliest_deadline_) {
+    orphan = {.deadline = earliest_deadline_};
+  }
+  return orphan.deadline <= now;
+}
+
 size_t OrphanTracker::record_report(EntryKey key, NodeId reporter, TimePoint now) {
   const auto orphan = orphans_.find(key);
-  if (orphan == orphans_.end() || orphan->second.deadline > now) {
+  if (orphan == orphans_.end() || !has_expired(orphan->second, now)) {
     return 0;
   }
   auto& reporters = orphan->second.reporters;
@@ -35,7 +46,7 @@ std::vector<EntryKey> OrphanTracker::collect_expired_orphans(TimePoint now) {
   next_scan_ = now + scan_interval;
   auto orphan = orphans_.lower_bound(scan_position_);
   for (size_t count = 0; count < max_scan_size && orphan != orphans_.end(); ++count, ++orphan) {
-    if (orphan->second.deadline <= now) {
+    if (has_expired(orphan->second, now)) {
       keys.push_back(orphan->first);
     }
   }

@@ -16,6 +16,8 @@ class OrphanTracker {
 
   /// Starts the stream's timeout at `start_time`, or starts it again.
   void add_orphan(EntryKey key, TimePoint start_time);
+  /// Starts every timeout again, and forgets the reports so far.
+  void restart_timeouts(TimePoint now);
   /// Returns false if `key` was no orphan.
   bool remove_orphan(EntryKey key) { return orphans_.erase(key) > 0; }
   [[nodiscard]] bool is_empty() const { return orphans_.empty(); }
@@ -34,7 +36,11 @@ class OrphanTracker {
     absl::InlinedVector<NodeId, max_cell_size> reporters;
   };
 
+  /// Applies the last `restart_timeouts` to `orphan`.
+  bool has_expired(Orphan& orphan, TimePoint now) const;
+
   Duration timeout_;
+  TimePoint earliest_deadline_ = TimePoint::min();
   absl::btree_map<EntryKey, Orphan> orphans_;
   EntryKey scan_position_;
   TimePoint next_scan_;

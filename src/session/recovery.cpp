@@ -81,6 +81,13 @@ std::optional<StreamRecord> Recovery::add_epoch_holder(NodeId source, const Stre
   return pending_epochs_.extract(name.get_text()).mapped().record;
 }
 
+bool Recovery::discard_pending_epochs(size_t max_count) {
+  for (size_t count = 0; count < max_count && !pending_epochs_.empty(); ++count) {
+    pending_epochs_.erase(pending_epochs_.begin());
+  }
+  return pending_epochs_.empty();
+}
+
 void Recovery::advance_time(TimePoint now) {
   has_started_ = now >= start_time_;
   for (Peer& peer : peers_) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include <bitset>
 
@@ -52,6 +52,8 @@ class Recovery {
   /// records once they are a quorum, which includes this member if `has_local_epoch`.
   std::optional<StreamRecord> add_epoch_holder(NodeId source, const StreamName& name,
                                                const StreamRecord& record, bool has_local_epoch);
+  /// Frees up to `max_count` of the epochs without a quorum. Returns true if none is left.
+  bool discard_pending_epochs(size_t max_count);
 
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
@@ -71,8 +73,8 @@ class Recovery {
   bool has_started_ = false;
   uint64_t nonce_;
   std::vector<Peer> peers_;
-  /// By name.
-  absl::flat_hash_map<std::string, PendingEpoch> pending_epochs_;
+  /// By name. Not a hash table, whose growth would move millions of names in one iteration.
+  absl::btree_map<std::string, PendingEpoch> pending_epochs_;
 };
 
 }  // namespace zephyr

@@ -7,14 +7,28 @@ Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFl
     : context_(context),
       floor_(floor),
       survey_(survey),
-      table_(context, store, cell.region, [this](EntryKey key) { answer_requests(key); }),
+      orphans_(context.config.orphan_timeout),
+      table_(
+          context, store, cell.region,
+          [this](EntryKey key, TimePoint time) {
+            answer_reservations(key, time);
+            answer_requests(key);
+          },
+          [this, now](const RegistrarEntry& entry) {
+            if (entry.record.state == StreamState::claimed ||
+                entry.record.state == StreamState::live) {
+              orphans_.add_orphan(entry.key, now);
+            }
+          }),
       leases_(context,
               {.handle_unblocked_stream = [this](EntryKey key) { answer_requests(key); },
                .handle_edge_removal = [this](const EdgeId& edge,
                                              TimePoint time) { remove_edge(edge, time); }}),
-      orphans_(context.config.orphan_timeout),
       deleter_(context, table_, floor, std::bind_front(&Registrar::is_unused, this),
                [this](EntryKey key) { orphans_.remove_orphan(key); }) {
+  // Release 0.4.0 stored bans with the wrong name, and so above that name's generations. The other
+  // members must reserve higher ones, or such a ban would override later requests.
+  floor.raise_floor(table_.get_highest_loaded_ban_generation());
   set_membership(cell, /*is_single_step=*/false, now);
 }
 
@@ -31,6 +45,7 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   silence_end_ = is_addition ? previous_lease_end : former_lease_end_;
   import_.reset();
   survivors_.reset();
+  cleanup_position_.reset();
   is_merge_source_ = keeps_voting && !is_member_;
   if (!keeps_voting) {
     merge_.reset();
@@ -47,7 +62,7 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
     if (cell.phase == CellPhase::importing) {
       import_.emplace(context_, cell.region, silence_end_);
     }
-    table_.clear_confirmations();
+    ++recovery_number_;
   } else {
     recovery_.reset();
     cold_start_.reset();
@@ -90,7 +105,7 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
   } else if (message.has_state_request() && now >= silence_end_ && !merge_ &&
              (is_recovered() || is_cell_committed())) {
     send_state(source, message.state_request(), now);
-  } else if (message.has_state_reply() && recovery_ &&
+  } else if (message.has_state_reply() && recovery_ && !cleanup_position_ &&
              recovery_->accept_reply(source, message.state_reply(), now)) {
     for (const session_proto::Entry& entry : message.state_reply().entries()) {
       merge_recovery_entry(source, message.state_reply().is_recovered(), entry, now);
@@ -125,20 +140,7 @@ void Registrar::advance_time(TimePoint now) {
     time_s_ = context_.get_time_s(now);
   }
   if (recovery_) {
-    recovery_->advance_time(now);
-    if (import_) {
-      import_->advance_time(now);
-    }
-    if (is_cell_committed() && cold_start_.value().try_reset_cell(*recovery_)) {
-      recovery_.emplace(context_, cell_, now);
-      survivors_.emplace(context_, cell_, survey_.list_silent_nodes(), now);
-    }
-    if (survivors_) {
-      advance_survivor_survey(now);
-    }
-    if (can_finish_recovery()) {
-      finish_recovery(now);
-    }
+    advance_recovery(now);
   }
   if (merge_ && merge_->try_finish(now)) {
     merge_.reset();
@@ -163,7 +165,9 @@ void Registrar::advance_time(TimePoint now) {
 TimePoint Registrar::get_next_wakeup() const {
   TimePoint wakeup =
       std::min({table_.get_next_wakeup(), leases_.get_next_wakeup(), next_readiness_check_});
-  if (recovery_) {
+  if (cleanup_position_) {
+    wakeup = std::min(wakeup, table_.is_fully_synced() ? next_cleanup_ : never);
+  } else if (recovery_) {
     wakeup = std::min({wakeup, can_finish_recovery() ? immediately : recovery_->get_next_wakeup(),
                        import_ ? import_->get_next_wakeup() : never,
                        survivors_ ? survivors_->get_next_wakeup() : never});

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "session/ban_request_log.h"
 #include "session/cold_start.h"
 #include "session/disk_announcer.h"
 #include "session/entry_deleter.h"
@@ -63,6 +64,9 @@ class Registrar {
 
   [[nodiscard]] std::optional<StreamRecord> find_record(const StreamName& name) const;
   [[nodiscard]] size_t get_entry_count() const { return table_.get_entries().size(); }
+  [[nodiscard]] uint64_t get_unpacked_entry_count() const {
+    return table_.get_entries().get_unpacked_count();
+  }
   [[nodiscard]] bool is_recovered() const { return !recovery_; }
   [[nodiscard]] bool is_merging() const { return merge_.has_value(); }
   [[nodiscard]] bool is_member() const { return is_member_; }
@@ -82,6 +86,13 @@ class Registrar {
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
  private:
+  /// A reservation as of its arrival; see `session_proto::Answer`.
+  struct PendingReservation {
+    uint64_t generation = 0;
+    std::optional<TimePoint> conflict_time;
+    uint64_t epoch_generation = 0;
+  };
+
   static session_proto::RefusalReason get_supersession_reason(const Epoch& higher_epoch);
   static bool is_same_broadcast(const Epoch& left, const Epoch& right) {
     return left.generation == right.generation && left.start_nonce == right.start_nonce;
@@ -103,7 +114,9 @@ class Registrar {
   void handle_merge_message(NodeId source, const session_proto::Message& message, TimePoint now);
   void handle_request(const EdgeId& edge, const session_proto::Request& request, TimePoint now);
   void handle_reservation(const Requester& requester, RegistrarEntry& entry,
-                          const session_proto::Reservation& reservation);
+                          const session_proto::Reservation& reservation, TimePoint now);
+  /// Returns the level of the answer to `reservation`.
+  uint64_t reserve_generation(RegistrarEntry& entry, const session_proto::Reservation& reservation);
   void handle_claim(const Requester& requester, RegistrarEntry& entry,
                     const session_proto::Claim& claim, TimePoint now);
   /// Votes once no lower session can hold a lease, also if there is a higher epoch by then. With
@@ -116,12 +129,14 @@ class Registrar {
   void report_acceptance(const RegistrarEntry& entry, const Epoch& epoch, StreamState state);
   /// Reports those of `revoked_votes_` whose revocations no longer delay a successor.
   void report_revoked_votes();
-  /// Sends the vote and the reservations of `key` that no longer wait for anything.
+  /// Answers the reservations of `key` if its entry is synced.
+  void answer_reservations(EntryKey key, TimePoint now);
+  /// Sends the votes for `key` that no longer wait for anything.
   void answer_requests(EntryKey key);
   /// A lower session may hold a lease and still get frames from its client.
   [[nodiscard]] bool awaits_revocation(EntryKey key, const SessionHolder& holder) const;
   [[nodiscard]] uint64_t get_highest_generation(const RegistrarEntry& entry) const {
-    return std::max(entry.get_generation(), context_.generation_floor);
+    return std::max({entry.get_generation(), entry.ban.generation, context_.generation_floor});
   }
   void merge_ban(RegistrarEntry& entry, const Ban& ban);
   [[nodiscard]] bool is_banned(const RegistrarEntry& entry) const;
@@ -155,6 +170,7 @@ class Registrar {
                           TimePoint now);
   /// Exempts the tickets of the broadcasts that `survivors_` has found, once it is complete.
   void advance_survivor_survey(TimePoint now);
+  void advance_recovery(TimePoint now);
   void finish_recovery(TimePoint now);
 
   [[nodiscard]] bool is_unused(const RegistrarEntry& entry, TimePoint now) const;
@@ -164,8 +180,8 @@ class Registrar {
   void confirm_deletion(NodeId source, const session_proto::DeletionRequest& request,
                         TimePoint now);
   /// Forgets the epochs on this member's disk that the others have deleted since, as after a
-  /// restore.
-  void delete_unconfirmed_epochs();
+  /// restore. Examines one batch from `cleanup_position_` on; returns true after the last.
+  bool delete_unconfirmed_epochs();
 
   void handle_orphans(NodeId source, const session_proto::EntryList& orphans, TimePoint now);
   /// Returns true if the report completes a quorum and the session has been ended.
@@ -183,6 +199,11 @@ class Registrar {
   /// The same, but for leases whose quorum need not intersect one of `cell_`.
   TimePoint silence_end_;
   std::optional<Recovery> recovery_;
+  /// Numbers the recoveries of this boot; see `RegistrarEntry::confirming_recovery`.
+  uint64_t recovery_number_ = 0;
+  /// Set once `recovery_` is complete, and takes no further reply.
+  std::optional<EntryKey> cleanup_position_;
+  TimePoint next_cleanup_ = immediately;
   std::optional<EntryMerge> merge_;
   /// The last step has removed this member while it was voting, so the others may merge from it.
   bool is_merge_source_ = false;
@@ -196,17 +217,19 @@ class Registrar {
   /// As of the last message or `advance_time`; see `SessionContext::get_time_s`.
   uint64_t time_s_ = 0;
   TimePoint next_readiness_check_ = never;
+  /// Has every entry whose session has not ended and has no holder.
+  OrphanTracker orphans_;
   EntryTable table_;
   LeaseTable leases_;
-  OrphanTracker orphans_;
   EntryDeleter deleter_;
   DiskAnnouncer announcer_{context_, table_, std::bind_front(&Registrar::awaits_witness, this)};
   ReleaseLog releases_{context_, table_};
+  BanRequestLog ban_requests_{2 * context_.config.quorum_timeout};
   absl::flat_hash_map<EntryKey, SessionHolder> holders_;
   /// The epochs of former holders for which `SessionHolder::awaits_report` holds.
   absl::btree_map<std::pair<EntryKey, Requester>, Epoch> revoked_votes_;
   /// Ticket requests that wait for their entry to be synced.
-  absl::btree_set<std::pair<EntryKey, Requester>> reservations_;
+  absl::btree_map<std::pair<EntryKey, Requester>, PendingReservation> reservations_;
   /// Stops that wait for that, and for the revocations of their entry.
   absl::btree_set<std::pair<EntryKey, Requester>> stops_;
 };

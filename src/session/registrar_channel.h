@@ -19,6 +19,7 @@ class RegistrarChannel {
 
   [[nodiscard]] NodeId get_registrar() const { return registrar_; }
   [[nodiscard]] TimePoint get_lease_expiry() const { return lease_expiry_; }
+  [[nodiscard]] TimePoint get_answered_heartbeat_time() const { return answered_heartbeat_time_; }
 
   /// Sends the request with the next flush, and again until `remove_request`.
   void enqueue_request(uint64_t request_id);

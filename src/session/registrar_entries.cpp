@@ -42,6 +42,9 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   }
   if (!is_same_broadcast(record.epoch, entry.record.epoch)) {
     entry.start_time_s = 0;
+    if (record.epoch.generation > entry.reserved_generation && !is_stop_epoch(record.epoch)) {
+      entry.ticket_time = now;
+    }
   }
   // An entry that a recovery brings has ended long ago.
   if (record.state == StreamState::ended && entry.record.state != StreamState::ended &&
@@ -86,6 +89,7 @@ RegistrarEntry* Registrar::merge_entry(const session_proto::Entry& input, TimePo
   RegistrarEntry* entry = &table_.find_or_add_entry(remote->name);
   if (remote->reserved_generation > entry->reserved_generation) {
     entry->reserved_generation = remote->reserved_generation;
+    entry->last_start_nonce = 0;
     table_.mark_changed(*entry);
   }
   merge_exemption(*entry, remote->exemption);

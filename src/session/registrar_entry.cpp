@@ -37,8 +37,8 @@ TimePoint read_packed_time(ByteReader& reader) {
 PackedEntry::PackedEntry(const RegistrarEntry& entry) {
   // The bindings do not compile if a field is missing.
   const auto& [name, record, reserved_generation, exemption, ban, start_time_s, ticket_generation,
-               last_start_nonce, last_request_time, contention_time, previous_epoch,
-               epoch_change_time, is_previous_epoch_stopped, is_confirmed, key] = entry;
+               last_start_nonce, last_request_time, contention_time, ticket_time, previous_epoch,
+               epoch_change_time, is_previous_epoch_stopped, confirming_recovery, key] = entry;
   const auto& [epoch, state, ingest_node, end_sequence, stop_generation] = record;
   thread_local Bytes buffer;
   buffer.assign(packed_size_bytes, 0);
@@ -51,10 +51,11 @@ PackedEntry::PackedEntry(const RegistrarEntry& entry) {
            stop_generation, reserved_generation ^ epoch.generation, exemption.void_generation,
            exemption.first_generation, ban.generation, ban.end_time_s, start_time_s,
            ticket_generation ^ reserved_generation, last_start_nonce ^ epoch.start_nonce,
-           is_previous_epoch_stopped, is_confirmed}) {
+           is_previous_epoch_stopped, confirming_recovery}) {
     writer.write_varint(value);
   }
-  for (const TimePoint time : {last_request_time, contention_time, epoch_change_time}) {
+  for (const TimePoint time :
+       {last_request_time, contention_time, ticket_time, epoch_change_time}) {
     write_packed_time(writer, time);
   }
   buffer[0] = buffer.size() >> 8;
@@ -82,9 +83,10 @@ RegistrarEntry PackedEntry::unpack_entry(EntryKey key) const {
   entry.ticket_generation = reader.read_varint() ^ entry.reserved_generation;
   entry.last_start_nonce = reader.read_varint() ^ record.epoch.start_nonce;
   entry.is_previous_epoch_stopped = reader.read_varint() != 0;
-  entry.is_confirmed = reader.read_varint() != 0;
+  entry.confirming_recovery = reader.read_varint();
   entry.last_request_time = read_packed_time(reader);
   entry.contention_time = read_packed_time(reader);
+  entry.ticket_time = read_packed_time(reader);
   entry.epoch_change_time = read_packed_time(reader);
   return entry;
 }

@@ -29,18 +29,22 @@ struct RegistrarEntry {
   /// No ticket exceeds it with this registrar's answer. Not stored, so `reserved_generation` at
   /// first.
   uint64_t ticket_generation = reserved_generation;
-  /// The start nonce of the last ticket request; detects its retransmission. Not stored.
+  /// Of the only request that has been answered with `reserved_generation`; 0 if unknown. Not
+  /// stored.
   uint64_t last_start_nonce = 0;
   /// Not stored.
   TimePoint last_request_time = TimePoint::min();
   /// The `last_request_time` before the last start's ticket request. Not stored.
   TimePoint contention_time = TimePoint::min();
+  /// Of the last ticket request, or of the first claim if this registrar missed that. Not stored.
+  TimePoint ticket_time = TimePoint::min();
   /// The last epoch other than a stop that `record` had until `epoch_change_time`. Not stored.
   Epoch previous_epoch;
   TimePoint epoch_change_time = TimePoint::min();
   bool is_previous_epoch_stopped = false;
-  /// The last recovery has shown that no later entry of the name was deleted. Not stored.
-  bool is_confirmed = false;
+  /// The number of the last recovery that has shown that no later entry of the name was deleted; 0
+  /// for none. Not stored.
+  uint64_t confirming_recovery = 0;
   /// Set by the `EntryTable`.
   EntryKey key;
 

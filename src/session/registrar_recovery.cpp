@@ -5,6 +5,14 @@
 #include "session/registrar.h"
 
 namespace zephyr {
+namespace {
+
+/// The entries that a recovery examines in one iteration, which takes a few milliseconds.
+constexpr size_t recovery_batch_size = 2048;
+/// Leaves most of the thread's time to the live streams.
+constexpr Duration recovery_cleanup_interval = 10ms;
+
+}  // namespace
 
 bool Registrar::can_finish_recovery() const {
   if (!recovery_ || !cold_start_ || survivors_ || !table_.is_fully_synced()) {
@@ -27,7 +35,7 @@ void Registrar::handle_survey_reply(TimePoint now) {
 
 void Registrar::handle_import_reply(NodeId source, const session_proto::Message& message,
                                     TimePoint now) {
-  if (import_ &&
+  if (import_ && !cleanup_position_ &&
       import_->accept_reply(message.cell().region(), source, message.state_reply(), now)) {
     for (const session_proto::Entry& entry : message.state_reply().entries()) {
       merge_recovery_entry(source, /*is_source_recovered=*/true, entry, now);
@@ -58,7 +66,7 @@ void Registrar::merge_recovery_entry(NodeId source, bool is_source_recovered,
   if (has_epoch && !is_source_recovered) {
     if (const Result<StreamName> name = StreamName::parse(input.stream_name())) {
       const bool has_local_epoch = find_record(*name).has_value();
-      if (!has_local_epoch || !table_.find_entry(*name)->is_confirmed) {
+      if (!has_local_epoch || table_.find_entry(*name)->confirming_recovery != recovery_number_) {
         quorum_record = recovery_.value().add_epoch_holder(source, *name, record, has_local_epoch);
       }
       // Storing it would make this member count as another holder.
@@ -74,8 +82,9 @@ void Registrar::merge_recovery_entry(NodeId source, bool is_source_recovered,
     // A refused claim leaves an entry with neither an epoch nor a reservation.
     const bool confirms_reservation =
         input.reserved_generation() > 0 && entry->record.state == StreamState::unknown;
-    entry->is_confirmed |=
-        quorum_record.has_value() || (is_source_recovered && (has_epoch || confirms_reservation));
+    if (quorum_record || (is_source_recovered && (has_epoch || confirms_reservation))) {
+      entry->confirming_recovery = recovery_number_;
+    }
   }
 }
 
@@ -126,7 +135,7 @@ bool Registrar::try_release_name(const RegistrarEntry& entry, TimePoint now) {
 void Registrar::send_moved_entries(NodeId destination, const session_proto::StateRequest& request,
                                    TimePoint now) {
   // Bounds the work for one page if few entries move.
-  constexpr size_t max_scanned_count = 20'000;
+  constexpr size_t max_scanned_count = 8192;
   // Until its cell map has the region, this member accepts requests for the names.
   if (!is_voting() || merge_ ||
       std::ranges::count(context_.cell_map.get_cells(), request.importing_region(),
@@ -170,20 +179,47 @@ void Registrar::advance_survivor_survey(TimePoint now) {
     return;
   }
   const uint64_t void_generation = context_.get_void_generation(cell_.region);
-  size_t survivor_count = 0;
-  for (const auto& [name, record] : survivors_->list_survivors()) {
+  for (const auto& [name, record] : survivors_->take_survivors(recovery_batch_size)) {
     // Another member may have finished its reset, and accepted a new ticket.
     if (record.epoch.generation <= void_generation) {
       RegistrarEntry& entry = table_.find_or_add_entry(name);
       merge_record(entry, record, now);
       merge_exemption(entry, {void_generation, record.epoch.generation});
-      entry.is_confirmed = true;
-      ++survivor_count;
+      entry.confirming_recovery = recovery_number_;
     }
   }
-  survivors_.reset();
-  spdlog::warn("{} running broadcasts of region \"{}\" keep their tickets; the others start anew",
-               survivor_count, cell_.region);
+  if (!survivors_->has_candidates()) {
+    spdlog::warn("{} running broadcasts of region \"{}\" keep their tickets; the others start anew",
+                 survivors_->get_survivor_count(), cell_.region);
+    survivors_.reset();
+  }
+}
+
+void Registrar::advance_recovery(TimePoint now) {
+  if (!cleanup_position_) {
+    recovery_.value().advance_time(now);
+    if (import_) {
+      import_->advance_time(now);
+    }
+    if (is_cell_committed() && cold_start_.value().try_reset_cell(*recovery_)) {
+      recovery_.emplace(context_, cell_, now);
+      survivors_.emplace(context_, cell_, survey_.list_silent_nodes(), now);
+    }
+    if (survivors_) {
+      advance_survivor_survey(now);
+    }
+    if (!can_finish_recovery()) {
+      return;
+    }
+    cleanup_position_.emplace();
+  } else if (now < next_cleanup_ || !table_.is_fully_synced()) {
+    return;
+  }
+  next_cleanup_ = now + recovery_cleanup_interval;
+  if (recovery_.value().discard_pending_epochs(recovery_batch_size) &&
+      delete_unconfirmed_epochs()) {
+    finish_recovery(now);
+  }
 }
 
 void Registrar::finish_recovery(TimePoint now) {
@@ -192,21 +228,14 @@ void Registrar::finish_recovery(TimePoint now) {
   }
   table_.start_counter(survey_.get_witnessed_counter(cell_.region, context_.view.get_local_node(),
                                                      context_.boot_id));
-  if (cell_.members.size() > 1) {
-    delete_unconfirmed_epochs();
-  }
   recovery_.reset();
+  cleanup_position_.reset();
   import_.reset();
   if (cell_.members.size() > 1) {
     cold_start_.reset();
   }
   recovery_end_ = now;
-  for (const auto& [key, entry] : table_.get_entries()) {
-    const StreamState state = entry.record.state;
-    if ((state == StreamState::claimed || state == StreamState::live) && !holders_.contains(key)) {
-      orphans_.add_orphan(key, now);
-    }
-  }
+  orphans_.restart_timeouts(now);
   // Every edge that holds a session sends a heartbeat within one lease.
   next_readiness_check_ = orphans_.is_empty() ? never : now + context_.config.max_lease;
   spdlog::info("the registrar of region \"{}\" has recovered with {} streams", cell_.region,
@@ -214,26 +243,36 @@ void Registrar::finish_recovery(TimePoint now) {
 }
 
 // Forgetting an epoch is safe: `may_be_forgotten` then refuses every ticket up to its generation.
-void Registrar::delete_unconfirmed_epochs() {
+bool Registrar::delete_unconfirmed_epochs() {
+  if (cell_.members.size() == 1 || context_.deleted_generation == 0) {
+    return true;
+  }
   std::vector<EntryKey> keys;
-  for (const auto& [key, entry] : table_.get_entries()) {
-    if (!entry.is_confirmed && context_.deleted_generation > 0 &&
+  const auto& entries = table_.get_entries();
+  auto item = entries.lower_bound(cleanup_position_.value());
+  for (size_t count = 0; item != entries.end() && count < recovery_batch_size; ++count, ++item) {
+    const auto& [key, entry] = *item;
+    if (entry.confirming_recovery != recovery_number_ &&
         entry.record.epoch.generation <= context_.deleted_generation && !holders_.contains(key)) {
       keys.push_back(key);
     }
   }
+  const bool is_last_batch = item == entries.end();
+  cleanup_position_ = item->first;
   for (const EntryKey key : keys) {
     orphans_.remove_orphan(key);
     RegistrarEntry& entry = *table_.find_entry(key);
     if (entry.reserved_generation <= context_.deleted_generation) {
-      absl::erase_if(reservations_, [&](const auto& item) { return item.first == key; });
-      absl::erase_if(stops_, [&](const auto& item) { return item.first == key; });
+      absl::erase_if(reservations_,
+                     [&](const auto& request) { return request.first.first == key; });
+      absl::erase_if(stops_, [&](const auto& request) { return request.first == key; });
       table_.delete_entry(key);
     } else {
       entry.record = {};
       table_.mark_changed(entry);
     }
   }
+  return is_last_batch;
 }
 
 }  // namespace zephyr

@@ -1,5 +1,7 @@
 // A `Registrar`'s answers to edges: reservations, votes, stops and revocations.
 
+#include <ranges>
+
 #include "base/stop_epoch.h"
 #include "session/registrar.h"
 
@@ -34,7 +36,7 @@ void Registrar::handle_request(const EdgeId& edge, const session_proto::Request&
   merge_ban(entry, from_proto(request.ban()));
   if (request.has_reservation()) {
     handle_reservation({edge, request.id(), request.reservation().is_for_moderation()}, entry,
-                       request.reservation());
+                       request.reservation(), now);
   } else if (const Epoch epoch = from_proto(request.claim().epoch());
              is_stop_epoch(epoch) && request.claim().phase() < session_proto::PHASE_RELEASED) {
     handle_stop({edge, request.id()}, entry, epoch, request.has_ban(), now);
@@ -46,7 +48,7 @@ void Registrar::handle_request(const EdgeId& edge, const session_proto::Request&
 }
 
 void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& entry,
-                                   const session_proto::Reservation& reservation) {
+                                   const session_proto::Reservation& reservation, TimePoint now) {
   if (reservations_.size() >= context_.config.max_request_count) {
     ++context_.counters.overflows;
     return;
@@ -57,22 +59,44 @@ void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& e
                                              session_proto::REFUSAL_BANNED));
     return;
   }
-  uint64_t generation = reservation.minimum_generation();
+  PendingReservation pending{reserve_generation(entry, reservation)};
+  if (!requester.is_for_moderation) {
+    entry.ticket_time = now;
+  } else {
+    pending.epoch_generation = reservation.is_read_only() ? entry.record.epoch.generation : 0;
+    // A ban also applies to later tickets. The requests before the recovery are unknown.
+    pending.conflict_time = std::max(
+        recovery_end_, reservation.has_ban_end_time_s()
+                           ? ban_requests_.add_request(entry.key, reservation.ban_end_time_s(), now)
+                           : entry.ticket_time);
+  }
+  // The repetition of a moderation that waits for the disk has no need for a higher generation.
+  const auto [known, is_new] = reservations_.try_emplace({entry.key, requester}, pending);
+  if (!is_new && (!requester.is_for_moderation ||
+                  known->second.generation < reservation.minimum_generation())) {
+    known->second = pending;
+  }
+  answer_reservations(entry.key, now);
+}
+
+uint64_t Registrar::reserve_generation(RegistrarEntry& entry,
+                                       const session_proto::Reservation& reservation) {
+  const uint64_t minimum = reservation.minimum_generation();
+  const bool is_repeated = entry.last_start_nonce == reservation.start_nonce();
+  if (reservation.is_read_only() || (is_repeated && minimum <= entry.reserved_generation)) {
+    return std::max<uint64_t>(entry.reserved_generation, 1);
+  }
+  // A stop is no broadcast, so it may share its generation.
+  if (reservation.is_for_moderation() && minimum > 0 && minimum <= entry.reserved_generation) {
+    return minimum;
+  }
   // A second round may have been delayed beyond the deletion of its entry.
-  if (generation > 0 && generation <= context_.deleted_generation && entry.get_generation() == 0) {
-    generation = context_.generation_floor + 1;
-  } else if (generation == 0 && entry.last_start_nonce != reservation.start_nonce() &&
-             !reservation.is_read_only()) {
-    generation = get_highest_generation(entry) + 1;
-    entry.last_start_nonce = reservation.start_nonce();
-  }
-  const EntryKey key = entry.key;
-  if (generation > entry.reserved_generation) {
-    entry.reserved_generation = generation;
-    table_.mark_changed(entry);
-  }
-  reservations_.emplace(key, requester);
-  answer_requests(key);
+  const bool is_free = entry.get_generation() == 0 ? minimum > context_.deleted_generation
+                                                   : minimum > entry.get_generation();
+  entry.reserved_generation = is_free ? minimum : get_highest_generation(entry) + 1;
+  entry.last_start_nonce = reservation.start_nonce();
+  table_.mark_changed(entry);
+  return entry.reserved_generation;
 }
 
 void Registrar::handle_stop(const Requester& requester, RegistrarEntry& entry, const Epoch& epoch,
@@ -192,12 +216,13 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   if (entry.start_time_s == 0) {
     entry.start_time_s = time_s_;
   }
-  SessionHolder& holder =
-      holders_
-          .try_emplace(key, SessionHolder{requester, epoch, claim.has_closed_earlier_attempts()})
-          .first->second;
-  holder.phase = std::max(holder.phase, claim.phase());
+  const auto [holder, is_new_holder] = holders_.try_emplace(
+      key, SessionHolder{requester, epoch, claim.has_closed_earlier_attempts()});
+  holder->second.phase = std::max(holder->second.phase, claim.phase());
   orphans_.remove_orphan(key);
+  if (is_new_holder) {
+    context_.listener.handle_session_holder(entry.name, entry.record, requester.edge.boot_id);
+  }
   answer_requests(key);
 }
 
@@ -226,30 +251,41 @@ void Registrar::report_revoked_votes() {
   }
 }
 
-void Registrar::answer_requests(EntryKey key) {
+void Registrar::answer_reservations(EntryKey key, TimePoint now) {
   if (!table_.is_synced(key)) {
     return;
   }
   auto reservation = reservations_.lower_bound(std::pair{key, Requester{}});
-  while (reservation != reservations_.end() && reservation->first == key) {
+  while (reservation != reservations_.end() && reservation->first.first == key) {
     RegistrarEntry& entry = *table_.find_entry(key);
-    const Requester requester = reservation->second;
+    const Requester requester = reservation->first.second;
+    const PendingReservation pending = reservation->second;
     reservation = reservations_.erase(reservation);
     // The edge repeats the request, and is then refused.
     if (is_banned(entry) && !requester.is_for_moderation) {
       continue;
     }
     if (!requester.is_for_moderation) {
-      entry.ticket_generation = entry.reserved_generation;
+      entry.ticket_generation = std::max(entry.ticket_generation, pending.generation);
     }
     // Earlier requests are forgotten at a boot, and with the entry of an unused name.
     const Duration uncontended_duration =
         std::min(entry.last_request_time - std::max(entry.contention_time, recovery_end_),
                  context_.config.unused_name_timeout);
-    session_proto::Answer& answer = leases_.add_answer(
-        requester.edge, requester.request_id, std::max<uint64_t>(entry.reserved_generation, 1));
+    session_proto::Answer& answer =
+        leases_.add_answer(requester.edge, requester.request_id, pending.generation);
     answer.set_uncontended_us(uncontended_duration.count());
+    if (pending.conflict_time) {
+      answer.set_conflict_age_us((now - *pending.conflict_time).count());
+      answer.set_epoch_generation(pending.epoch_generation);
+    }
     write_ban(entry.ban, answer);
+  }
+}
+
+void Registrar::answer_requests(EntryKey key) {
+  if (!table_.is_synced(key)) {
+    return;
   }
   for (auto stop = stops_.lower_bound(std::pair{key, Requester{}});
        stop != stops_.end() && stop->first == key && !leases_.is_blocked(key);
@@ -292,8 +328,10 @@ void Registrar::revoke_holder(EntryKey key, session_proto::RefusalReason reason)
 }
 
 void Registrar::revoke_void_tickets(TimePoint now) {
-  for (const auto& [key, entry] : table_.get_entries()) {
-    if (holders_.contains(key) && may_be_forgotten(entry, entry.record.epoch)) {
+  const auto keys = std::views::keys(holders_);
+  for (const EntryKey key : absl::btree_set<EntryKey>(keys.begin(), keys.end())) {
+    if (const RegistrarEntry& entry = *table_.find_entry(key);
+        may_be_forgotten(entry, entry.record.epoch)) {
       revoke_holder(key, session_proto::REFUSAL_VOID_TICKET);
       orphans_.add_orphan(key, now);
     }
@@ -301,7 +339,7 @@ void Registrar::revoke_void_tickets(TimePoint now) {
 }
 
 void Registrar::remove_edge(const EdgeId& edge, TimePoint now) {
-  absl::erase_if(reservations_, [&](const auto& item) { return item.second.edge == edge; });
+  absl::erase_if(reservations_, [&](const auto& item) { return item.first.second.edge == edge; });
   absl::erase_if(stops_, [&](const auto& item) { return item.second.edge == edge; });
   for (auto holder = holders_.begin(); holder != holders_.end();) {
     if (holder->second.requester.edge == edge) {

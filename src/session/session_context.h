@@ -87,8 +87,9 @@ inline Ban from_proto(const session_proto::Ban& ban) {
   return {ban.generation(), ban.end_time_s()};
 }
 
-/// Sets the field `ban` of `message`, unless the name has never had one.
+/// Sets the field `ban` of `message`, or clears it if the name has never had one.
 void write_ban(const Ban& ban, auto& message) {
+  message.clear_ban();
   if (ban.generation != 0) {
     message.mutable_ban()->set_generation(ban.generation);
     message.mutable_ban()->set_end_time_s(ban.end_time_s);

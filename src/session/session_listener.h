@@ -34,6 +34,11 @@ class SessionListener {
   virtual void handle_record_change(const StreamName& name, const StreamRecord& record,
                                     TimePoint now) = 0;
 
+  /// The boot `edge_boot_id` of the ingest node has claimed the session of `record` at a local
+  /// registrar, for the first time or again. `record` may not have changed.
+  virtual void handle_session_holder(const StreamName& /*name*/, const StreamRecord& /*record*/,
+                                     BootId /*edge_boot_id*/) {}
+
   /// If `record` is live, its edge has told a local registrar that the session was accepted, which
   /// may have been superseded since. If it is claimed, the registrar has voted for the session and
   /// has lost the edge before such a report. If it has ended, so has every earlier session. Can be

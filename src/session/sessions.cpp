@@ -91,6 +91,14 @@ std::optional<StreamRecord> Sessions::find_record(const StreamName& name) const 
   return record;
 }
 
+uint64_t Sessions::get_unpacked_entry_count() const {
+  uint64_t count = 0;
+  for (const auto& registrar : registrars_) {
+    count += registrar->get_unpacked_entry_count();
+  }
+  return count;
+}
+
 bool Sessions::is_recovered() const {
   return std::ranges::all_of(registrars_, &Registrar::is_recovered);
 }
@@ -230,6 +238,11 @@ void Sessions::update_isolation(TimePoint now) {
 }
 
 void Sessions::advance_time(TimePoint now) {
+  // The links come up only after the disks have been loaded, which can take minutes.
+  if (!std::exchange(has_started_, true)) {
+    first_isolation_check_ = now + context_->config.boot_silence;
+    boot_recovery_end_ = first_isolation_check_ + boot_recovery_time;
+  }
   last_advance_ = now;
   older_release_->advance_time(now);
   if (first_isolation_check_ <= now) {

@@ -62,6 +62,9 @@ class Sessions {
   /// The highest record that a local registrar knows for `stream`.
   [[nodiscard]] std::optional<StreamRecord> find_record(const StreamName& name) const;
 
+  /// The work of the local registrars so far; see `EntryMap::get_unpacked_count`.
+  [[nodiscard]] uint64_t get_unpacked_entry_count() const;
+
   /// Every local registrar votes; true on a node without one. For `NodeStatus`; poll it.
   [[nodiscard]] bool is_recovered() const;
   /// A local registrar has not completed the last step of its cell, so the node must not advertise
@@ -121,6 +124,7 @@ class Sessions {
   TimePoint first_isolation_check_;
   /// Until this time the first check waits for a quorum that is live to recover.
   TimePoint boot_recovery_end_;
+  bool has_started_ = false;
   bool is_isolated_ = false;
   bool has_cell_change_ = false;
 };

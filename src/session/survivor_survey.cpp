@@ -34,7 +34,7 @@ void SurvivorSurvey::abort_survey(NodeId node, std::string_view reason) {
   spdlog::warn("no broadcast of region \"{}\" continues after the reset, because {} {}",
                cell_.region, context_.view.get_topology().format_node(node), reason);
   transfers_.clear();
-  candidates_.clear();
+  is_aborted_ = true;
 }
 
 void SurvivorSurvey::handle_page(NodeId source, const session_proto::AcceptancePage& page,
@@ -86,13 +86,16 @@ void SurvivorSurvey::advance_time(TimePoint now) {
   }
 }
 
-std::vector<SurvivorSurvey::Survivor> SurvivorSurvey::list_survivors() const {
+std::vector<SurvivorSurvey::Survivor> SurvivorSurvey::take_survivors(size_t max_candidate_count) {
   std::vector<Survivor> survivors;
-  for (const auto& [text, candidate] : candidates_) {
-    if (Result<StreamName> name = StreamName::parse(text); name && candidate.is_running) {
-      survivors.push_back({std::move(*name), candidate.record});
+  for (size_t count = 0; count < max_candidate_count && has_candidates(); ++count) {
+    const auto candidate = candidates_.extract(candidates_.begin());
+    if (Result<StreamName> name = StreamName::parse(candidate.key());
+        name && candidate.mapped().is_running && !is_aborted_) {
+      survivors.push_back({std::move(*name), candidate.mapped().record});
     }
   }
+  survivor_count_ += survivors.size();
   return survivors;
 }
 

@@ -21,11 +21,17 @@ class SurvivorSurvey {
 
   void handle_page(NodeId source, const session_proto::AcceptancePage& page, TimePoint now);
   void advance_time(TimePoint now);
-  [[nodiscard]] TimePoint get_next_wakeup() const { return next_poll_; }
+  [[nodiscard]] TimePoint get_next_wakeup() const {
+    return is_complete() ? immediately : next_poll_;
+  }
 
   [[nodiscard]] bool is_complete() const { return transfers_.empty(); }
-  /// Requires `is_complete`. Empty if a log was incomplete, or if its node did not answer.
-  [[nodiscard]] std::vector<Survivor> list_survivors() const;
+  /// Requires `is_complete`. Removes up to `max_candidate_count` candidates, and returns the
+  /// survivors among them. There are none if a log was incomplete, or if its node did not answer.
+  std::vector<Survivor> take_survivors(size_t max_candidate_count);
+  [[nodiscard]] bool has_candidates() const { return !candidates_.empty(); }
+  /// Of all `take_survivors` so far.
+  [[nodiscard]] size_t get_survivor_count() const { return survivor_count_; }
 
  private:
   struct Transfer {
@@ -47,6 +53,8 @@ class SurvivorSurvey {
   std::map<NodeId, Transfer> transfers_;
   /// By name.
   std::map<std::string, Candidate> candidates_;
+  bool is_aborted_ = false;
+  size_t survivor_count_ = 0;
   TimePoint progress_time_;
   TimePoint next_poll_;
 };

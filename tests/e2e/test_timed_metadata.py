@@ -132,6 +132,16 @@ def test_posted_items_reach_viewers_and_the_replay_once(
     wait_until(lambda: read_replay_items() == dict(enumerate(texts, start=1)))
 
 
+def test_cut_off_registrar_does_not_deny_a_stream(start_cluster, wait_until):
+    cluster = start_cluster("small")
+    client = ControlClient(cluster.get_node("sin")["admin_url"])
+    body = {"name": "gift", "data": ""}
+    assert client.send_request("POST", TARGET, body)[0] == 409
+    cluster.apply_fault(type="partition", sides=[["sin"], ["cgk", "fra", "lon"]])
+    wait_until(lambda: read_metrics(cluster.get_node("sin")["admin_url"])["session_isolated"])
+    assert client.send_request("POST", TARGET, body)[0] == 503
+
+
 def test_items_arrive_once_and_in_order_through_faults(
     start_cluster, start_process, wait_until, dedicated_cores, tmp_path
 ):

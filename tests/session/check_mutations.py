@@ -51,6 +51,9 @@ MUTATIONS = {
             "channel->apply_renewal(shifted,",
         ),
     ],
+    "GenerationTest.SimultaneousTicketsHaveDistinctGenerations": [
+        ("claimant.cpp", "levels[index] == generation", "levels[index] >= generation"),
+    ],
     "UnsafeShortcutTest.DoesNotTrustItsDisk": [
         ("recovery.cpp", "return has_started_ &&", "return has_started_ ||"),
     ],
@@ -74,7 +77,7 @@ MUTATIONS = {
         ("lease_table.cpp", "config.lease_wait_factor", "1.0"),
     ],
     "UnsafeShortcutTest.ReservesTheGenerationOfATicketAtAQuorum": [
-        ("claimant.cpp", "compute_quorum_expiry(request, generation) > now", "true"),
+        ("claimant.cpp", "member_count >= get_quorum_size(cell.spec)", "generation > 3"),
     ],
     "*.ResetsTheCellOnceEveryNodeHasAnswered/*": [
         ("cold_start.cpp", "!survey_.has_all_answers()", "false"),

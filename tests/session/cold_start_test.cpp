@@ -211,6 +211,18 @@ TEST(SoleMemberTest, ResetsItsCellWhenALateWitnessShowsARollback) {
   EXPECT_THAT(cluster.get_violations(), testing::IsEmpty());
 }
 
+TEST(SoleMemberTest, WaitsForItsWitnessAfterASlowBoot) {
+  SessionCluster cluster(2, 1);
+  ASSERT_TRUE(cluster.run_until_ready());
+  cluster.isolate_node(0);
+  cluster.restart_node(0);
+  cluster.pause_node(0, 60s);
+  cluster.run_for(61s);
+  EXPECT_FALSE(cluster.get_sessions(0).is_recovered());
+  cluster.restore_links();
+  EXPECT_TRUE(cluster.run_until_ready());
+}
+
 enum class DiskLoss : uint8_t { stale, empty, damaged };
 
 /// `registrar_a` and `registrar_b` lose their disks. `registrar_c` keeps running, or does the same.

@@ -11,8 +11,8 @@ auto tie_entry_fields(const RegistrarEntry& entry) {
   return std::tie(entry.name, entry.record, entry.record.stop_generation, entry.reserved_generation,
                   entry.exemption, entry.ban, entry.start_time_s, entry.ticket_generation,
                   entry.last_start_nonce, entry.last_request_time, entry.contention_time,
-                  entry.previous_epoch, entry.epoch_change_time, entry.is_previous_epoch_stopped,
-                  entry.is_confirmed, entry.key);
+                  entry.ticket_time, entry.previous_epoch, entry.epoch_change_time,
+                  entry.is_previous_epoch_stopped, entry.confirming_recovery, entry.key);
 }
 
 TEST(PackedEntryTest, KeepsEveryField) {
@@ -41,10 +41,11 @@ TEST(PackedEntryTest, KeepsEveryField) {
         draw_value(),
         draw_time(),
         draw_time(),
+        draw_time(),
         draw_epoch(),
         draw_time(),
         random() % 2 == 0,
-        random() % 2 == 0,
+        draw_value(),
         {StreamId{random()}, 1}};
     const RegistrarEntry unpacked = PackedEntry(entry).unpack_entry(entry.key);
     ASSERT_TRUE(tie_entry_fields(unpacked) == tie_entry_fields(entry)) << "entry " << index;

@@ -1,4 +1,4 @@
-#include "known_issue.h"
+#include "session/entry_table.h"
 #include "session/session_fixture.h"
 
 namespace zephyr {
@@ -14,10 +14,11 @@ class ModerationTest : public SessionFixture {
     wall_time = WallTime(1000s);
   }
 
-  Reply start_moderation(size_t node, bool stops_stream, std::optional<uint64_t> end_time_s) {
+  Reply start_moderation(size_t node, bool stops_stream, std::optional<uint64_t> end_time_s,
+                         std::string_view name = stream) {
     const auto reply = std::make_shared<Reply::element_type>();
     cluster_.get_sessions(node).moderate_stream(
-        {StreamName::parse(stream).value(), stops_stream, end_time_s},
+        {StreamName::parse(name).value(), stops_stream, end_time_s},
         [reply](const Result<ModerationResult>& result) { *reply = result; },
         cluster_.get_node_time(node));
     return reply;
@@ -48,6 +49,23 @@ class ModerationTest : public SessionFixture {
     const PublisherId publisher = start_claim(second_edge, attempt);
     cluster_.run_for(1s);
     return find_close_reason(publisher);
+  }
+
+  uint64_t read_ban_end(std::string_view name) {
+    return await_reply(start_moderation(third_edge, false, {}, name)).value().ban_end_time_s;
+  }
+
+  /// Writes `ban` into the stored entry of `stream`.
+  void restart_with_stored_ban(size_t registrar, const Ban& ban) {
+    cluster_.run_for(100ms);
+    cluster_.stop_node(registrar);
+    MemoryKeyValueStore& disk = cluster_.get_disk(registrar);
+    const auto [key, value] = *disk.get_snapshot().lower_bound(entry_key_prefix);
+    session_proto::Entry entry = parse_message<session_proto::Entry>(value).value();
+    write_ban(ban, entry);
+    disk.apply_write({key, serialize_message(entry)});
+    cluster_.restart_node(registrar);
+    ASSERT_TRUE(cluster_.run_until_ready());
   }
 
   static inline WallTime wall_time;
@@ -131,16 +149,137 @@ TEST_F(ModerationTest, MemberThatMissedTheLiftingDoesNotKeepTheBan) {
   EXPECT_EQ(find_ticket_refusal(), std::nullopt);
 }
 
-TEST_F(ModerationTest, KnownIssueUnansweredLiftingKeepsALaterBan) {
+TEST_F(ModerationTest, UnansweredLiftingKeepsALaterBan) {
   cluster_.isolate_node(first_edge);
   const Reply lifting = start_moderation(first_edge, false, 0);
   cluster_.run_for(1500ms);
   ASSERT_TRUE(stop_stream(ban_end_s));
   ASSERT_EQ(find_ticket_refusal(), CloseReason::stopped);
   cluster_.restore_links();
-  ASSERT_TRUE(cluster_.run_until([&] { return lifting->has_value(); }));
-  const std::optional<CloseReason> refusal = find_ticket_refusal();
-  expect_known_issue([&] { EXPECT_EQ(refusal, CloseReason::stopped); });
+  EXPECT_FALSE(await_reply(lifting));
+  EXPECT_EQ(find_ticket_refusal(), CloseReason::stopped);
+}
+
+TEST_F(ModerationTest, LiftingKeepsALaterBanWhicheverMessageIsDelayed) {
+  for (Duration pause_start = 0ms; pause_start < 70ms; pause_start += 5ms) {
+    // Only one member has this reservation, so the lifting needs a second round.
+    cluster_.disconnect_node(second_edge, {registrar_b, registrar_c});
+    const PublisherId publisher = cluster_.request_ticket(second_edge, stream);
+    cluster_.run_for(50ms);
+    cluster_.close_publisher(publisher, /*ends_stream=*/false);
+    cluster_.restore_links();
+    cluster_.disconnect_node(third_edge, {registrar_a});
+    const Reply lifting = start_moderation(first_edge, false, 0);
+    cluster_.run_for(pause_start);
+    cluster_.pause_node(first_edge, 1s);
+    cluster_.run_for(300ms);
+    ASSERT_TRUE(stop_stream(ban_end_s));
+    cluster_.restore_links();
+    std::ignore = await_reply(lifting);
+    ASSERT_EQ(find_ticket_refusal(), CloseReason::stopped) << to_milliseconds(pause_start);
+    ASSERT_TRUE(lift_ban());
+    cluster_.run_for(1s);
+  }
+}
+
+TEST_F(ModerationTest, UnansweredBanReplacesNoLaterRequest) {
+  for (const uint64_t later_end_s : {uint64_t{0}, ban_end_s + 600}) {
+    cluster_.isolate_node(first_edge);
+    const Reply delayed = start_moderation(first_edge, true, ban_end_s);
+    cluster_.run_for(1s);
+    ASSERT_TRUE(later_end_s == 0 ? lift_ban() : stop_stream(later_end_s));
+    cluster_.restore_links();
+    EXPECT_FALSE(await_reply(delayed));
+    EXPECT_EQ(read_ban_end(stream), later_end_s);
+  }
+}
+
+TEST_F(ModerationTest, UnansweredStopKeepsALaterBroadcast) {
+  cluster_.isolate_node(third_edge);
+  const Reply stop = start_moderation(third_edge, true, std::nullopt);
+  cluster_.run_for(1s);
+  ticket_ = cluster_.obtain_ticket(first_edge, stream);
+  const PublisherId publisher = establish_session(first_edge, 0);
+  cluster_.restore_links();
+  EXPECT_FALSE(await_reply(stop));
+  EXPECT_TRUE(keeps_lease_for(publisher, 2s));
+}
+
+TEST_F(ModerationTest, ReadYieldsNoGenerationThatIsLaterThanItsArrival) {
+  const auto start_read = [&] {
+    const auto reply = std::make_shared<Reply::element_type>();
+    cluster_.get_sessions(third_edge)
+        .moderate_stream(
+            {.name = StreamName::parse(stream).value(),
+             .stops_stream = false,
+             .reads_generation = true},
+            [reply](const Result<ModerationResult>& result) { *reply = result; },
+            cluster_.get_node_time(third_edge));
+    return reply;
+  };
+  EXPECT_EQ(await_reply(start_read()).value().generation, 0);
+  establish_session(first_edge, 0);
+  EXPECT_EQ(await_reply(start_read()).value().generation, 1);
+  cluster_.isolate_node(third_edge);
+  const Reply delayed_read = start_read();
+  const Reply delayed_ban_read = start_moderation(third_edge, false, {});
+  cluster_.run_for(1s);
+  ticket_ = cluster_.obtain_ticket(first_edge, stream);
+  establish_session(first_edge, 0);
+  cluster_.restore_links();
+  EXPECT_FALSE(await_reply(delayed_read));
+  EXPECT_TRUE(await_reply(delayed_ban_read));
+  EXPECT_EQ(await_reply(start_read()).value().generation, 2);
+}
+
+TEST_F(ModerationTest, DelayedRequestsSucceedWithoutALaterConflictingOne) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  for (const std::optional<uint64_t> end_time_s : {std::optional<uint64_t>(), {ban_end_s}, {0}}) {
+    cluster_.isolate_node(second_edge);
+    const Reply delayed = start_moderation(second_edge, end_time_s != 0, end_time_s);
+    cluster_.run_for(1s);
+    // The backend repeats the request at another node.
+    ASSERT_TRUE(await_reply(start_moderation(third_edge, end_time_s != 0, end_time_s)));
+    cluster_.restore_links();
+    EXPECT_TRUE(await_reply(delayed));
+  }
+  EXPECT_EQ(find_close_reason(publisher), CloseReason::stopped);
+}
+
+TEST_F(ModerationTest, BanStaysWithItsNameThroughACommitOfSeveralNames) {
+  ASSERT_TRUE(stop_stream(ban_end_s));
+  std::vector<std::string> names;
+  for (int index = 0; index < 20; ++index) {
+    cluster_.obtain_ticket(first_edge, names.emplace_back(fmt::format("home.user{}", index)));
+  }
+  // The recovery of an empty disk commits all names together.
+  cluster_.stop_node(registrar_a);
+  cluster_.get_disk(registrar_a).restore_snapshot({});
+  for (int boot = 0; boot < 2; ++boot) {
+    cluster_.restart_node(registrar_a);
+    ASSERT_TRUE(cluster_.run_until_ready());
+  }
+  cluster_.stop_node(registrar_c);
+  for (const std::string& name : names) {
+    EXPECT_EQ(read_ban_end(name), 0) << name;
+  }
+  EXPECT_EQ(read_ban_end(stream), ban_end_s);
+}
+
+TEST_F(ModerationTest, LiftsABanThatRelease040CopiedFromAnotherName) {
+  restart_with_stored_ban(registrar_a, {.generation = 50, .end_time_s = ban_end_s});
+  cluster_.stop_node(registrar_c);
+  ASSERT_EQ(find_ticket_refusal(), CloseReason::stopped);
+  EXPECT_EQ(lift_ban().value().ban_end_time_s, 0);
+  EXPECT_EQ(find_ticket_refusal(), std::nullopt);
+}
+
+TEST_F(ModerationTest, BanOverridesACopiedLiftingOfAMemberOutsideItsQuorum) {
+  restart_with_stored_ban(registrar_a, {.generation = 50});
+  cluster_.disconnect_node(third_edge, {registrar_a});
+  ASSERT_TRUE(stop_stream(ban_end_s));
+  cluster_.stop_node(registrar_c);
+  EXPECT_EQ(find_ticket_refusal(), CloseReason::stopped);
 }
 
 TEST_F(ModerationTest, LiftingAndReadingLeaveTheSessionRunning) {

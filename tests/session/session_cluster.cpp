@@ -147,6 +147,7 @@ class SessionCluster::Node final : public NetworkView,
   Topology file;
   Topology topology;
   uint64_t view_version = 0;
+  uint64_t unpacked_entry_count = 0;
   BootId boot_id{};
   MemoryKeyValueStore disk;
   std::optional<Sessions> sessions;
@@ -218,6 +219,10 @@ void SessionCluster::run_step() {
     if (node->sessions->get_next_wakeup() <= node->clock) {
       node->sessions->advance_time(node->clock);
     }
+    const uint64_t entry_count = node->sessions->get_unpacked_entry_count();
+    max_step_entry_count_ =
+        std::max(max_step_entry_count_,
+                 entry_count - std::exchange(node->unpacked_entry_count, entry_count));
   }
   check_leases();
 }
@@ -316,6 +321,7 @@ void SessionCluster::restart_node(size_t node, uint64_t declared_incarnation) {
   config.declared_incarnation = declared_incarnation;
   state.sessions.emplace(config, state.boot_id, to_byte_span("secret"), state, state, state.disk,
                          state, state.clock);
+  state.unpacked_entry_count = state.sessions->get_unpacked_entry_count();
   if (has_configuration_) {
     state.configuration.emplace(
         ConfigurationService::Config{state.boot_id, to_bytes(to_byte_span("secret")),

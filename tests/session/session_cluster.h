@@ -103,6 +103,8 @@ class SessionCluster {
   [[nodiscard]] StreamState get_state(size_t node, std::string_view name);
   [[nodiscard]] double get_metric(size_t node, std::string_view name);
   [[nodiscard]] uint64_t get_message_count() const { return message_count_; }
+  /// The most entries that one node has unpacked between two steps, without those of its boot.
+  [[nodiscard]] uint64_t get_max_step_entry_count() const { return max_step_entry_count_; }
   [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
 
  private:
@@ -134,6 +136,7 @@ class SessionCluster {
   DelayFunction delay_function_;
   uint64_t duplicate_percent_ = 0;
   uint64_t message_count_ = 0;
+  uint64_t max_step_entry_count_ = 0;
   std::vector<PublisherHistory> histories_;
   /// Accepted publishers that are not known to be gone.
   std::vector<PublisherId> accepted_publishers_;

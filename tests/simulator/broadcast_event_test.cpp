@@ -235,6 +235,23 @@ TEST_F(BroadcastEventTest, DeadEdgeEndsItsBroadcast) {
   expect_all_events(members[0]);
 }
 
+TEST_F(BroadcastEventTest, RollingRestartEndsNoBroadcastThatIsStoredAsLive) {
+  start_broadcast("a");
+  simulation_.run_for(1s);
+  // Lifting a ban rewrites the entry.
+  simulation_.run_core_task(edge, [](NodeCore& core, TimePoint now) {
+    core.moderate_stream(
+        {StreamName::parse("a").value(), /*stops_stream=*/false, /*ban_end_time_s=*/0},
+        [](const Result<ModerationResult>& result) { EXPECT_TRUE(result); }, now);
+  });
+  for (const NodeId member : members) {
+    simulation_.run_for(5s);
+    restart_node(member, DiskState::kept);
+  }
+  simulation_.run_for(40s);
+  EXPECT_THAT(receiver_.histories["a"], ElementsAre("started 1"));
+}
+
 TEST_F(BroadcastEventTest, EdgeThatDiesBeforeItReportsAnAcceptanceLosesNoEvent) {
   start_unreported_broadcast("a");
   simulation_.kill_node(edge);

@@ -56,21 +56,23 @@ void StreamTracer::trace_stream(const StreamName& name, Callback callback, TimeP
 }
 
 void StreamTracer::find_record(const StreamName& name, RecordCallback callback, TimePoint now) {
-  const Topology& topology = get_view().get_topology();
-  const CellMap cells(topology);
-  const std::optional<NodeId> root = cells.find_root(name, get_view());
-  if (!root || queries_.size() >= max_query_count) {
-    callback(root ? make_error("{} queries are open; retry later", queries_.size())
-                  : make_error("no registrar of stream {} is reachable", name.get_text()),
-             now);
+  if (queries_.size() >= max_query_count) {
+    callback(make_error("{} queries are open; retry later", queries_.size()), now);
     return;
   }
+  const CellMap cells(get_view().get_topology());
   // The root may have missed a broadcast, but every quorum has the newest record.
   const CellSpec& cell = cells.get_home_cell(name);
   std::vector<NodeId> registrars = cell.members;
   std::erase_if(registrars, [&](NodeId member) {
     return !cells.is_member_recovered(cell, member, get_view());
   });
+  const Result<json> quorum_error =
+      make_error("no quorum of the registrars of region \"{}\" answered", cell.region);
+  if (registrars.size() < get_quorum_size(cell)) {
+    callback(quorum_error, now);
+    return;
+  }
   struct Search {
     RecordCallback callback;
     size_t open_count = 0;
@@ -79,8 +81,7 @@ void StreamTracer::find_record(const StreamName& name, RecordCallback callback, 
   };
   const auto handle_reply =
       [search = std::make_shared<Search>(std::move(callback), registrars.size()),
-       quorum_size = get_quorum_size(cell),
-       root_name = topology.format_node(*root)](json reply, TimePoint reply_time) {
+       quorum_size = get_quorum_size(cell), quorum_error](json reply, TimePoint reply_time) {
         --search->open_count;
         if (search->reply_count == quorum_size) {
           return;
@@ -91,10 +92,10 @@ void StreamTracer::find_record(const StreamName& name, RecordCallback callback, 
             search->record = reply["registrar"];
           }
         }
-        if (search->reply_count == 0 && search->open_count == 0) {
-          search->callback(make_error("root \"{}\" did not answer", root_name), reply_time);
-        } else if (search->reply_count == quorum_size || search->open_count == 0) {
+        if (search->reply_count == quorum_size) {
           search->callback(search->record, reply_time);
+        } else if (search->open_count == 0) {
+          search->callback(quorum_error, reply_time);
         }
       };
   for (const NodeId registrar : registrars) {

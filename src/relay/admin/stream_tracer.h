@@ -19,7 +19,8 @@ class StreamTracer {
   /// Calls `callback` once, with the document of `GET /v1/streams/STREAM/trace`.
   void trace_stream(const StreamName& name, Callback callback, TimePoint now);
 
-  /// Calls `callback` once, with the record of the stream's latest session, or null.
+  /// Calls `callback` once, with the record of the stream's latest session, or null. Fails unless
+  /// a quorum of its registrars answers.
   using RecordCallback = std::function<void(const Result<nlohmann::json>&, TimePoint now)>;
   void find_record(const StreamName& name, RecordCallback callback, TimePoint now);
   /// The ingest node of a result of `find_record`, unless the session has ended.

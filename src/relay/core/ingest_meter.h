@@ -16,6 +16,7 @@ class IngestMeter {
       window_bytes_ = 0;
     }
     window_bytes_ += frame.payload.size();
+    knows_codecs_ |= frame.configuration || frame.is_keyframe;
     if (frame.configuration) {
       video_codec_ = frame.configuration->video_codec;
       audio_codec_ = frame.configuration->audio_codec;
@@ -30,6 +31,8 @@ class IngestMeter {
     const Duration duration = std::max<Duration>(now - previous_start_, 1s);
     return (previous_bytes_ + window_bytes_) * 8 * Duration(1s).count() / duration.count();
   }
+  /// False until the first keyframe of a session that continues its broadcast between two.
+  [[nodiscard]] bool knows_codecs() const { return knows_codecs_; }
   [[nodiscard]] Codec get_video_codec() const { return video_codec_; }
   [[nodiscard]] Codec get_audio_codec() const { return audio_codec_; }
 
@@ -41,6 +44,7 @@ class IngestMeter {
   TimePoint window_start_ = TimePoint::min();
   uint64_t previous_bytes_ = 0;
   uint64_t window_bytes_ = 0;
+  bool knows_codecs_ = false;
   Codec video_codec_ = Codec::none;
   Codec audio_codec_ = Codec::none;
 };

@@ -17,6 +17,10 @@ std::expected<void, MetadataRefusal> NodeCore::submit_metadata(const StreamName&
   if (!publisher->options.accepts_metadata) {
     return refuse_item(unsupported, "the publisher's client library is older than release 0.4");
   }
+  if (!publisher->meter.knows_codecs()) {
+    return refuse_item(no_session,
+                       "the publisher's session has had no keyframe yet; repeat the request");
+  }
   if (!VideoUnitFormat{publisher->meter.get_video_codec()}.carries_metadata()) {
     return refuse_item(unsupported, "the stream has no H.264, HEVC or AV1 video to carry metadata");
   }

@@ -223,6 +223,10 @@ class NodeCore final : BackboneListener,
   void handle_publisher_closed(PublisherClosed event, TimePoint now) override;
   void handle_record_change(const StreamName& name, const StreamRecord& record,
                             TimePoint now) override;
+  void handle_session_holder(const StreamName& name, const StreamRecord& record,
+                             BootId edge_boot_id) override {
+    storage_.handle_record_change(name, record, edge_boot_id);
+  }
   void handle_broadcast_fact(const StreamName& name, const StreamRecord& record) override {
     storage_.add_broadcast_fact(name, record);
   }

@@ -193,7 +193,13 @@ void StorageActor::execute_command(const QueuePosition& command, TimePoint /*now
 }
 
 void StorageActor::execute_command(const SessionRecordChanged& command, TimePoint /*now*/) {
-  merge_session({command.name, command.record, find_boot_id(command.record.ingest_node)});
+  std::optional<BootId> boot_id = command.holder_boot_id;
+  if (const OpenSession* session = open_sessions_.find_by_name(command.name);
+      !boot_id && session != nullptr && session->record.epoch == command.record.epoch) {
+    boot_id = session->ingest_boot_id;
+  }
+  merge_session(
+      {command.name, command.record, boot_id ? boot_id : find_boot_id(command.record.ingest_node)});
 }
 
 void StorageActor::execute_command(const BroadcastFact& command, TimePoint now) {

@@ -43,7 +43,8 @@ class StorageActor final : StorageListener, KeyValueStore {
   struct OpenSession {
     StreamName name;
     StreamRecord record;
-    /// Of the ingest node when a registrar last changed `record`. Empty for a stored record.
+    /// Of the session's holder, or else of the ingest node when a registrar reported the epoch.
+    /// Empty for a stored record.
     std::optional<BootId> ingest_boot_id;
   };
 

@@ -64,8 +64,9 @@ class StorageClient {
   void handle_message(NodeId source, ByteSpan payload);
   void handle_network_change();
   /// Passes on a local registrar's record, from which listings tell whether a broadcast runs.
-  void handle_record_change(const StreamName& name, const StreamRecord& record) {
-    queue_command(SessionRecordChanged{name, record});
+  void handle_record_change(const StreamName& name, const StreamRecord& record,
+                            std::optional<BootId> holder_boot_id = std::nullopt) {
+    queue_command(SessionRecordChanged{name, record, holder_boot_id});
   }
   void add_broadcast_fact(const StreamName& name, const StreamRecord& record) {
     queue_command(BroadcastFact{name, record});

@@ -64,6 +64,8 @@ struct QueuePosition {
 struct SessionRecordChanged {
   StreamName name;
   StreamRecord record;
+  /// See `SessionListener::handle_session_holder`.
+  std::optional<BootId> holder_boot_id;
 };
 
 /// See `SessionListener::handle_broadcast_fact`.
