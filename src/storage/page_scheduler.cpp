@@ -13,8 +13,7 @@ constexpr size_t max_queued_requests = 16384;
 
 void PageScheduler::add_request(const Caller& caller, const pb::ListSegments& request,
                                 TimePoint now) {
-  if (requests_.size() < max_queued_requests &&
-      queued_calls_.emplace(caller.node, caller.call).second) {
+  if (requests_.size() < max_queued_requests) {
     requests_.emplace_back(caller, request);
     serve_requests(now);
   }
@@ -30,7 +29,6 @@ void PageScheduler::serve_requests(TimePoint now) {
     }
     const auto [caller, request] = std::move(requests_.front());
     requests_.pop_front();
-    queued_calls_.erase({caller.node, caller.call});
     spent_cost_ += estimate_cost(request);
     handler_(caller, request, now);
   }

@@ -25,8 +25,6 @@ class PageScheduler {
   const SegmentStore& store_;
   Handler handler_;
   std::deque<std::pair<Caller, pb::ListSegments>> requests_;
-  /// Of `requests_`, to recognize retries.
-  absl::btree_set<std::pair<NodeId, CallId>> queued_calls_;
   /// If not 0, a timer resets it in the next iteration.
   size_t spent_cost_ = 0;
 };

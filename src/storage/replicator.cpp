@@ -10,7 +10,9 @@ namespace zephyr::storage {
 namespace {
 
 constexpr Duration failure_retry_delay = 100ms;
-/// Applies while a store or the catalog's quorum is missing.
+/// It doubles this often for one segment, once both of its copies have failed.
+constexpr uint32_t max_failure_backoff_exponent = 4;
+/// Applies while a store is missing.
 constexpr Duration selection_retry_delay = 500ms;
 /// A segment is reported if writable stores have failed to sync any copy for this long.
 constexpr Duration first_copy_timeout = 5s;
@@ -72,7 +74,7 @@ void Replicator::start_queued_segments(const std::shared_ptr<SessionPlacement>& 
     ++placement->active_segment_count;
     pending->is_active = true;
     pending->start_time = now;
-    admit_segment(pending, now);
+    admit_segment(pending, {}, now);
   }
 }
 
@@ -87,8 +89,15 @@ void Replicator::deactivate_segment(PendingSegment& pending, TimePoint now) {
   }
 }
 
-void Replicator::admit_segment(const PendingPtr& pending, TimePoint now) {
-  const auto handle_result = [this, pending](const Admission& admission, TimePoint time) {
+void Replicator::admit_segment(const PendingPtr& pending, RetryQueue::Completion completion,
+                               TimePoint now) {
+  const auto handle_result = [this, pending, completion = std::move(completion)](
+                                 const Admission& admission, TimePoint time) {
+    if (completion) {
+      completion(admission.result == Admission::Result::unknown ? RetryQueue::Outcome::failed
+                                                                : RetryQueue::Outcome::succeeded,
+                 time);
+    }
     if (pending->is_finished) {
       return;
     }
@@ -100,9 +109,18 @@ void Replicator::admit_segment(const PendingPtr& pending, TimePoint now) {
       report_conflict(pending->segment, pending->callback);
       finish_segment(*pending, time);
     } else {
-      set_unstored(*pending, time >= pending->start_time + first_copy_timeout, time);
-      context_.timers.schedule_timer(time + selection_retry_delay,
-                                     std::bind_front(&Replicator::admit_segment, this, pending));
+      if (!completion) {
+        context_.timers.schedule_timer(
+            pending->start_time + first_copy_timeout,
+            [this, weak = std::weak_ptr(pending)](TimePoint end_time) {
+              if (const PendingPtr current = weak.lock();
+                  current && !current->is_finished && !current->entry.has_bytes()) {
+                set_unstored(*current, true, end_time);
+              }
+            });
+      }
+      queue_retry(pending->segment, std::bind_front(&Replicator::admit_segment, this, pending),
+                  time);
     }
   };
   broadcasts_.admit_segment(pending->segment, pending->placement, handle_result, now);
@@ -285,7 +303,9 @@ void Replicator::start_copy(const PendingPtr& pending, size_t copy_index, NodeId
     } else {
       selector_.record_failure(store, time);
       pending->copies[copy_index] = {};
-      schedule_retry(pending, failure_retry_delay, time);
+      const uint32_t exponent =
+          std::min(pending->failed_copy_count++ / 2, max_failure_backoff_exponent);
+      schedule_retry(pending, failure_retry_delay * (1 << exponent), time);
     }
   };
   std::vector<CallId> calls = send_segment(context_, store, pending->segment,
@@ -357,15 +377,40 @@ void Replicator::start_commit(const PendingPtr& pending, const HolderSet& holder
 void Replicator::finish_commit(const PendingPtr& pending, const CatalogEntry& entry,
                                bool is_committed, TimePoint now) {
   pending->is_committing = false;
+  if (const auto completion = std::exchange(pending->retry_completion, {})) {
+    completion(is_committed ? RetryQueue::Outcome::succeeded : RetryQueue::Outcome::failed, now);
+  }
   if (pending->is_finished) {
     return;
   }
   if (is_committed) {
     pending->entry = entry;
     advance_segment(pending, now);
-  } else {
-    schedule_retry(pending, selection_retry_delay, now);
+    return;
   }
+  // A segment that waits for a quorum must not keep later ones from the disk.
+  deactivate_segment(*pending, now);
+  if (!std::exchange(pending->is_commit_retry_queued, true)) {
+    queue_retry(pending->segment, std::bind_front(&Replicator::retry_commit, this, pending), now);
+  }
+}
+
+void Replicator::retry_commit(const PendingPtr& pending, RetryQueue::Completion completion,
+                              TimePoint now) {
+  pending->is_commit_retry_queued = false;
+  advance_segment(pending, now);
+  if (pending->is_committing && !pending->is_finished) {
+    pending->retry_completion = std::move(completion);
+  } else {
+    completion(RetryQueue::Outcome::skipped, now);
+  }
+}
+
+void Replicator::queue_retry(const OutgoingSegment& segment, RetryQueue::Attempt attempt,
+                             TimePoint now) {
+  retry_queues_
+      .try_emplace(context_.catalog.get_shard_map().get_shard(segment.name), context_.timers)
+      .first->second.add_attempt(segment.id.stream, std::move(attempt), now);
 }
 
 void Replicator::acknowledge_segment(PendingSegment& pending, TimePoint now) {
@@ -427,7 +472,7 @@ void Replicator::state_unstored_segment(const OutgoingSegment& segment, TimePoin
 }
 
 void Replicator::schedule_retry(const PendingPtr& pending, Duration delay, TimePoint now) {
-  // A segment that waits for a quorum or a store must not keep later ones from the disk.
+  // A segment that waits for a store must not keep later ones from the disk.
   deactivate_segment(*pending, now);
   if (!std::exchange(pending->is_retry_scheduled, true)) {
     context_.timers.schedule_timer(now + delay, [this, pending](TimePoint time) {
@@ -444,6 +489,9 @@ std::optional<BootId> Replicator::find_boot_id(NodeId store) const {
 
 void Replicator::finish_segment(PendingSegment& pending, TimePoint now) {
   deactivate_segment(pending, now);
+  if (const auto completion = std::exchange(pending.retry_completion, {})) {
+    completion(RetryQueue::Outcome::skipped, now);
+  }
   broadcasts_.remove_pending_segment(pending.segment.id, now);
   pending.is_finished = true;
   set_unstored(pending, false, now);

@@ -4,6 +4,7 @@
 
 #include "storage/broadcast_writer.h"
 #include "storage/repairer.h"
+#include "storage/retry_queue.h"
 #include "storage/segment_transfer.h"
 #include "storage/storage.h"
 
@@ -63,6 +64,10 @@ class Replicator {
     std::array<Copy, 2> copies;
     /// Its `holders` and `is_durable` are those of the last commit that has succeeded.
     CatalogEntry entry;
+    /// Set while the commit in progress is an attempt of a `RetryQueue`.
+    RetryQueue::Completion retry_completion;
+    /// Copies that a store has refused or not answered.
+    uint32_t failed_copy_count = 0;
     /// `SegmentOutcome::store_failed` has been reported, and no copy has been synced since.
     bool is_unstored = false;
     /// Counted in `SessionPlacement::active_segment_count`.
@@ -71,6 +76,7 @@ class Replicator {
     /// A copy has left the queue of one store for that of another.
     bool is_requeued = false;
     bool is_retry_scheduled = false;
+    bool is_commit_retry_queued = false;
     bool is_finished = false;
   };
   using PendingPtr = std::shared_ptr<PendingSegment>;
@@ -88,7 +94,8 @@ class Replicator {
   /// Ends the first attempt of `pending`, so that the session's next segment can start.
   void deactivate_segment(PendingSegment& pending, TimePoint now);
   /// Sends `pending` to the stores, unless the catalog has other bytes under its id.
-  void admit_segment(const PendingPtr& pending, TimePoint now);
+  /// `completion` is empty for the first attempt.
+  void admit_segment(const PendingPtr& pending, RetryQueue::Completion completion, TimePoint now);
   /// Starts whichever steps are missing, or finishes the segment.
   void advance_segment(const PendingPtr& pending, TimePoint now);
   void start_missing_copies(const PendingPtr& pending, TimePoint now);
@@ -100,6 +107,8 @@ class Replicator {
   void start_commit(const PendingPtr& pending, const HolderSet& holders, TimePoint now);
   void finish_commit(const PendingPtr& pending, const CatalogEntry& entry, bool is_committed,
                      TimePoint now);
+  void retry_commit(const PendingPtr& pending, RetryQueue::Completion completion, TimePoint now);
+  void queue_retry(const OutgoingSegment& segment, RetryQueue::Attempt attempt, TimePoint now);
   void acknowledge_segment(PendingSegment& pending, TimePoint now);
   void finish_single_copy(const PendingPtr& pending, NodeId store, TimePoint now);
   void defer_second_copy(const SegmentId& id, OutcomeCallback callback, TimePoint now);
@@ -119,6 +128,8 @@ class Replicator {
   BroadcastWriter& broadcasts_;
   PositionAssigner& positions_;
   absl::btree_map<SegmentId, PendingPtr> pending_;
+  /// No queue is ever erased.
+  std::map<ShardId, RetryQueue> retry_queues_;
   uint64_t pending_bytes_ = 0;
   uint64_t durable_count_ = 0;
   uint64_t overflow_bytes_ = 0;

@@ -39,6 +39,14 @@ constexpr size_t max_control_message_bytes = size_t{4} << 10;
 /// node that has just started is incomplete.
 constexpr Duration absence_timeout = 2s;
 
+/// The retry interval doubles this often, from the third repetition of a request on.
+constexpr uint32_t max_backoff_exponent = 3;
+
+uint32_t get_request_kind(const pb::Request& request) {
+  return static_cast<uint32_t>(request.kind_case()) << 16 |
+         static_cast<uint32_t>(request.catalog().kind_case());
+}
+
 }  // namespace
 
 RpcEndpoint::RpcEndpoint(BootId boot_id, const NetworkView& view, const PeerTracker& peers,
@@ -58,6 +66,7 @@ CallId RpcEndpoint::start_call(NodeId destination, pb::Request request, SharedBy
                              .attachment = std::move(attachment),
                              .options = options,
                              .callback = std::move(callback)};
+  call.retransmissions = &retransmission_windows_[{destination, get_request_kind(request)}];
   call.envelope.set_version(protocol_version);
   call.envelope.set_call_id(std::to_underlying(id));
   *call.envelope.mutable_request() = std::move(request);
@@ -82,6 +91,7 @@ void RpcEndpoint::cancel_call(CallId id, TimePoint now) {
   }
   const Call& call = node.mapped();
   timers_.cancel_timer(call.timer);
+  call.retransmissions->erase_transmission(call.envelope.transmission_number());
   if (call.window != nullptr) {
     call.window->remove_call(call);
     schedule_fill(*call.window, now);
@@ -90,10 +100,12 @@ void RpcEndpoint::cancel_call(CallId id, TimePoint now) {
 
 void RpcEndpoint::send_response(const Caller& caller, pb::Response response, SharedBytes attachment,
                                 TimePoint now) {
+  active_requests_[caller.request_kind].erase_request(caller);
   if (caller.node == view_.get_local_node()) {
     timers_.schedule_timer(
-        now, [this, id = caller.call,
+        now, [this, id = caller.call, number = *caller.transmission_number,
               reply = Reply{std::move(response), std::move(attachment), boot_id_}](TimePoint time) {
+          repeat_overtaken_requests(id, number, time);
           finish_call(id, reply, time);
         });
     return;
@@ -101,6 +113,7 @@ void RpcEndpoint::send_response(const Caller& caller, pb::Response response, Sha
   pb::Envelope envelope;
   envelope.set_version(protocol_version);
   envelope.set_call_id(std::to_underlying(caller.call));
+  envelope.set_transmission_number(*caller.transmission_number);
   envelope.set_boot_id(std::to_underlying(boot_id_));
   *envelope.mutable_response() = std::move(response);
   send_envelope(caller.node, envelope, attachment.get_span(), now);
@@ -122,7 +135,7 @@ void RpcEndpoint::handle_message(NodeId source, ByteSpan payload, TimePoint now)
   const auto id = static_cast<CallId>(envelope->call_id());
   const SharedBytes attachment(nullptr, reader.get_remaining());
   if (envelope->has_request()) {
-    handler_({source, id}, envelope->request(), attachment, now);
+    handle_request(source, *envelope, attachment, now);
     return;
   }
   const auto call = calls_.find(id);
@@ -142,10 +155,27 @@ void RpcEndpoint::handle_message(NodeId source, ByteSpan payload, TimePoint now)
       window.limit_bytes = std::min(window.limit_bytes + bytes / 4, max_window_bytes);
     }
   }
+  repeat_overtaken_requests(id, envelope->transmission_number(), now);
   finish_call(id,
               {std::move(*envelope->mutable_response()), attachment,
                static_cast<BootId>(envelope->boot_id())},
               now);
+}
+
+void RpcEndpoint::handle_request(NodeId source, const pb::Envelope& envelope,
+                                 const SharedBytes& attachment, TimePoint now) {
+  const Caller caller{source, static_cast<CallId>(envelope.call_id()),
+                      std::make_shared<const uint64_t>(envelope.transmission_number()),
+                      get_request_kind(envelope.request())};
+  RequestTable& requests = active_requests_[caller.request_kind];
+  if (requests.is_active(caller)) {
+    return;
+  }
+  if (requests.try_add_request(caller)) {
+    handler_(caller, envelope.request(), attachment, now);
+  } else {
+    ++dropped_request_count_;
+  }
 }
 
 void RpcEndpoint::handle_departures(const HolderSet& nodes, TimePoint now) {
@@ -159,6 +189,9 @@ void RpcEndpoint::handle_departures(const HolderSet& nodes, TimePoint now) {
 void RpcEndpoint::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("storage_calls", "Storage calls that await a response.", calls_.size());
   sink.add_counter("storage_call_retries_total", "Storage requests sent again.", retry_count_);
+  sink.add_counter("storage_dropped_requests_total",
+                   "Storage requests dropped because too many of their kind were in progress.",
+                   dropped_request_count_);
   sink.add_counter("storage_invalid_messages_total",
                    "Storage messages that were malformed or of another version.",
                    invalid_message_count_);
@@ -317,37 +350,68 @@ void RpcEndpoint::fill_window(Window& window, TimePoint now) {
   }
 }
 
+bool RpcEndpoint::is_unreachable(const Call& call, TimePoint now) const {
+  const auto absence = peers_.find_absence(call.destination, now);
+  return absence && (call.options.transfer_bytes != 0 || *absence >= absence_timeout);
+}
+
 void RpcEndpoint::transmit_request(CallId id, TimePoint now) {
   Call& call = calls_.at(id);
-  const bool is_transfer = call.options.transfer_bytes != 0;
-  const auto absence = peers_.find_absence(call.destination, now);
-  if (absence && (is_transfer || *absence >= absence_timeout)) {
+  call.retransmissions->erase_transmission(call.envelope.transmission_number());
+  call.envelope.set_transmission_number(++last_transmission_number_);
+  retry_count_ += call.transmission_count++ == 0 ? 0 : 1;
+  call.backoff_end_time =
+      now + get_retry_interval(call.destination, call.options.transfer_bytes != 0) *
+                (1 << (std::clamp(call.transmission_count, 2U, 2 + max_backoff_exponent) - 2));
+  if (is_unreachable(call, now)) {
     call.deadline = now;
   } else if (call.destination == view_.get_local_node()) {
-    timers_.schedule_timer(
-        now, [this, caller = Caller{call.destination, id}, request = call.envelope.request(),
-              attachment = call.attachment](TimePoint time) {
-          handler_(caller, request, attachment, time);
-        });
+    timers_.schedule_timer(now, std::bind_front(&RpcEndpoint::handle_request, this,
+                                                call.destination, call.envelope, call.attachment));
   } else {
     send_envelope(call.destination, call.envelope, call.attachment.get_span(), now);
   }
-  call.timer = timers_.schedule_timer(
-      std::min(*call.deadline, now + get_retry_interval(call.destination, is_transfer)),
-      [this, id](TimePoint time) { retry_call(id, time); });
+  schedule_retry(id, call, now);
+}
+
+void RpcEndpoint::schedule_retry(CallId id, Call& call, TimePoint now) {
+  const Duration interval = get_retry_interval(call.destination, call.options.transfer_bytes != 0);
+  timers_.cancel_timer(call.timer);
+  call.timer = timers_.schedule_timer(std::min(*call.deadline, now + interval),
+                                      [this, id](TimePoint time) { retry_call(id, time); });
 }
 
 void RpcEndpoint::retry_call(CallId id, TimePoint now) {
-  const Call& call = calls_.at(id);
-  if (now >= *call.deadline) {
+  Call& call = calls_.at(id);
+  if (now >= *call.deadline || is_unreachable(call, now)) {
     finish_call(id, {}, now);
     return;
   }
   if (call.window != nullptr && now >= call.window->next_reduction_time) {
     reduce_window(call, now);
   }
-  ++retry_count_;
-  transmit_request(id, now);
+  if ((now >= call.backoff_end_time &&
+       call.retransmissions->check_overtaken(call.envelope.transmission_number(), id)) ||
+      call.retransmissions->try_start_probe(
+          get_retry_interval(call.destination, call.options.transfer_bytes != 0), now)) {
+    transmit_request(id, now);
+  } else {
+    schedule_retry(id, call, now);
+  }
+}
+
+void RpcEndpoint::repeat_overtaken_requests(CallId id, uint64_t number, TimePoint now) {
+  const auto entry = calls_.find(id);
+  if (entry == calls_.end()) {
+    return;
+  }
+  const Call& call = entry->second;
+  for (const CallId overtaken_id : call.retransmissions->record_response(
+           number != 0 ? number : call.envelope.transmission_number())) {
+    if (now < calls_.at(overtaken_id).deadline) {
+      transmit_request(overtaken_id, now);
+    }
+  }
 }
 
 void RpcEndpoint::finish_call(CallId id, const Reply& reply, TimePoint now) {

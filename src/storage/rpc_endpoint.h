@@ -7,11 +7,10 @@
 #include "base/message_sender.h"
 #include "base/metrics.h"
 #include "storage/peer_tracker.h"
+#include "storage/request_table.h"
 #include "storage/timer_queue.h"
 
 namespace zephyr::storage {
-
-enum class CallId : uint64_t {};
 
 /// The order in which transfers to one node get its window.
 enum class TransferPriority : uint8_t { recording, replay, repair };
@@ -35,15 +34,10 @@ struct Reply {
   [[nodiscard]] bool is_ok() const { return response.status() == pb::STATUS_OK; }
 };
 
-/// Where to send the response to a request.
-struct Caller {
-  NodeId node;
-  CallId call{};
-};
-
-/// Request-response calls over unreliable messages, with retries and a paced congestion window for
-/// each destination. A request can be handled more than once, so every handler is idempotent. Calls
-/// to the local node share their attachments instead of copying them. Callers bound their own
+/// Request-response calls over unreliable messages, with a `RetransmissionWindow` and a paced
+/// congestion window for each destination. No handler gets the repetition of a request whose
+/// `Caller` it still keeps for the response. It can get one later, so every handler is idempotent.
+/// Calls to the local node share their attachments instead of copying them. Callers bound their own
 /// calls.
 class RpcEndpoint {
  public:
@@ -77,6 +71,9 @@ class RpcEndpoint {
  private:
   struct Window;
 
+  /// Requests of one kind wait for the same resource, so a stalled disk affects no other kind.
+  using RequestKind = uint32_t;
+
   /// A site, and whether the segment bytes come from it. The two directions share no capacity.
   using TransferPath = std::pair<SiteId, bool>;
 
@@ -93,6 +90,10 @@ class RpcEndpoint {
     TimerQueue::TimerId timer;
     /// Null without `transfer_bytes`.
     Window* window = nullptr;
+    RetransmissionWindow* retransmissions = nullptr;
+    uint32_t transmission_count = 0;
+    /// Until then, only a probe repeats the request.
+    TimePoint backoff_end_time;
   };
 
   struct Window {
@@ -135,8 +136,14 @@ class RpcEndpoint {
   [[nodiscard]] bool is_path_uncongested(const Call& call, TimePoint now) const;
   void schedule_fill(Window& window, TimePoint now);
   void fill_window(Window& window, TimePoint now);
+  void handle_request(NodeId source, const pb::Envelope& envelope, const SharedBytes& attachment,
+                      TimePoint now);
+  [[nodiscard]] bool is_unreachable(const Call& call, TimePoint now) const;
   void transmit_request(CallId id, TimePoint now);
+  void schedule_retry(CallId id, Call& call, TimePoint now);
   void retry_call(CallId id, TimePoint now);
+  /// The call `id` has got the response to the transmission `number`, or to its last one for 0.
+  void repeat_overtaken_requests(CallId id, uint64_t number, TimePoint now);
   void finish_call(CallId id, const Reply& reply, TimePoint now);
   void send_envelope(NodeId destination, const pb::Envelope& envelope, ByteSpan attachment,
                      TimePoint now);
@@ -154,7 +161,12 @@ class RpcEndpoint {
   /// No window is ever erased.
   std::map<TransferPath, std::map<NodeId, Window>> windows_;
   std::map<TransferPath, Window> site_windows_;
+  /// No element of these two is ever erased.
+  std::map<std::pair<NodeId, RequestKind>, RetransmissionWindow> retransmission_windows_;
+  std::map<RequestKind, RequestTable> active_requests_;
+  uint64_t last_transmission_number_ = 0;
   uint64_t retry_count_ = 0;
+  uint64_t dropped_request_count_ = 0;
   uint64_t invalid_message_count_ = 0;
 };
 

@@ -232,9 +232,9 @@ bool CatalogReplica::try_add_call(const Caller& caller, size_t size_bytes) {
     ++overflow_count_;
     return false;
   }
-  const bool is_new = pending_calls_.try_emplace({caller.node, caller.call}, size_bytes).second;
-  pending_bytes_ += is_new ? size_bytes : 0;
-  return is_new;
+  pending_calls_[{caller.node, caller.call}] = size_bytes;
+  pending_bytes_ += size_bytes;
+  return true;
 }
 
 void CatalogReplica::finish_call(const Caller& caller, std::optional<catalog_pb::Response> result,

@@ -41,8 +41,8 @@ class CatalogReplica {
   void handle_read(const Caller& caller, const StreamName& name, const catalog_pb::Read& request,
                    TimePoint now);
   void handle_pull(const Caller& caller, const catalog_pb::Pull& request, TimePoint now);
-  /// Returns false for the repetition of a pending call, and if the calls would need too much
-  /// memory; the caller then repeats its request. `size_bytes` estimates the memory of this one.
+  /// Returns false if the calls would need too much memory; the caller then repeats its request.
+  /// `size_bytes` estimates the memory of this one.
   bool try_add_call(const Caller& caller, size_t size_bytes);
   /// An empty `result` fails the call.
   void finish_call(const Caller& caller, std::optional<catalog_pb::Response> result, bool is_synced,
