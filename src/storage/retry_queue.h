@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstddef>
+
 #include "base/ids.h"
 #include "storage/timer_queue.h"
 

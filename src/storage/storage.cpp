@@ -257,11 +257,12 @@ bool Storage::has_pending_segments() const {
 }
 
 bool Storage::can_accept_segment() const {
-  return components_->replicator.can_accept_segment();
+  return components_->replicator.can_accept_segment() && !components_->spool.is_full();
 }
 
 void Storage::abandon_pending_segments() {
   components_->recorder.abandon_pending_segments();
+  components_->spool.flush_writes();
 }
 
 void Storage::list_segments(const ListSegments& request, TimePoint now) {

@@ -12,7 +12,7 @@ TEST(CommitBacklogTest, LoadDoesNotGrowWithTheBacklogWhichDrainsAfterTheStall) {
   constexpr uint32_t segment_count = 2000;
   const StreamName name = make_stream_name("r2.show");
   StorageCluster cluster;
-  const HolderSet members = storage::ShardMap(cluster.topology).get_members(name);
+  const storage::HolderSet members = storage::ShardMap(cluster.topology).get_members(name);
   const auto set_members_stalled = [&](bool is_stalled) {
     for (const NodeId member : members) {
       cluster.get_node(std::to_underlying(member.site)).is_disk_stalled = is_stalled;

@@ -26,8 +26,9 @@ class SpoolDirectoryTest : public DiskFixture {
 
   Result<void> write_file(const SpoolFile& file, const SharedBytes& bytes) {
     std::optional<Result<void>> outcome;
-    spool->write_file(file, bytes,
-                      [&](const Result<void>& result, TimePoint) { outcome = result; });
+    spool->write_files({{file, bytes}}, [&](const std::vector<Result<void>>& results, TimePoint) {
+      outcome = results.at(0);
+    });
     wait_until([&] { return outcome.has_value(); });
     return outcome.value();
   }
@@ -50,6 +51,34 @@ class SpoolDirectoryTest : public DiskFixture {
   const SharedBytes bytes{Bytes(1000, 1)};
   std::optional<SpoolDirectory> spool;
 };
+
+TEST_F(SpoolDirectoryTest, WritesEachFileOfAGroupUnderItsOwnName) {
+  constexpr uint8_t file_count = 200;
+  open_spool();
+  std::vector<SpoolDisk::FileContent> files;
+  for (uint8_t generation = 1; generation <= file_count; ++generation) {
+    files.push_back(
+        {describe_file(generation, generation % 10 == 0 ? SpoolState::recovered : SpoolState::held),
+         SharedBytes(Bytes(generation, generation))});
+  }
+  std::vector<Result<void>> results;
+  spool->write_files(files,
+                     [&](const std::vector<Result<void>>& group, TimePoint) { results = group; });
+  wait_until([&] { return !results.empty(); });
+  EXPECT_EQ(std::ranges::count_if(results, &Result<void>::has_value), file_count);
+
+  // As after a crash during a write.
+  std::ofstream(directory / "spool/incoming-3") << "part of a segment";
+  open_spool();
+  EXPECT_FALSE(std::filesystem::exists(directory / "spool/incoming-3"));
+  EXPECT_EQ(list_recovered_ids().size(), file_count / 10);
+  for (const auto& [file, content] : files) {
+    if (file.state == SpoolState::held) {
+      EXPECT_EQ(read_spool_file(directory / "spool" / format_spool_file_name(file)).value(),
+                content);
+    }
+  }
+}
 
 TEST_F(SpoolDirectoryTest, RestoresTheLastVersionAndStateOfEachFile) {
   open_spool();

@@ -125,6 +125,62 @@ TEST_F(SpoolTest, SpoolsSegmentsThatAreAbandonedBeforeTheirFirstTimeout) {
   expect_all_segments_stored();
 }
 
+TEST_F(SpoolTest, SlowDiskHoldsBackNewSegmentsAndLosesNone) {
+  set_stores_full(true);
+  cluster.set_hung(0, true);
+  for (uint32_t index = 0; index < upload_count && get_storage().can_accept_segment(); ++index) {
+    ids.push_back(cluster.upload_segment(0, name, index, upload_payload_bytes));
+    cluster.run_for(200ms);
+  }
+  EXPECT_LT(ids.size(), 15);
+  cluster.run_for(20s);
+  cluster.set_hung(0, false);
+  set_stores_full(false);
+  expect_all_segments_stored();
+  EXPECT_TRUE(get_storage().can_accept_segment());
+}
+
+TEST_F(SpoolTest, HungDiskKeepsNoSegmentFromTheOtherStores) {
+  set_stores_full(true);
+  cluster.set_hung(0, true);
+  upload_segments();
+  set_stores_full(false);
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.acknowledged_ids.size(), upload_count);
+  EXPECT_TRUE(get_storage().can_accept_segment());
+}
+
+TEST_F(SpoolTest, SlowDiskKeepsNoMemoryOfStoredSegments) {
+  set_stores_full(true);
+  cluster.set_hung(0, true);
+  get_storage().start_recording({}, name, {1, 7}, {.has_client_segments = true});
+  std::vector<std::weak_ptr<uint8_t[]>> buffers;
+  for (uint32_t index = 0; index < 4; ++index) {
+    const SharedBytes bytes = make_segment({name.get_id(), 1, 7, index}, upload_payload_bytes, 0);
+    const auto buffer = std::make_shared<uint8_t[]>(bytes.size());
+    std::ranges::copy(bytes.get_span(), buffer.get());
+    buffers.push_back(buffer);
+    ASSERT_TRUE(get_storage().upload_segment({{}, index, {buffer, {buffer.get(), bytes.size()}}},
+                                             cluster.now));
+    cluster.run_for(200ms);
+  }
+  set_stores_full(false);
+  cluster.run_for(10s);
+  ASSERT_EQ(cluster.acknowledged_ids.size(), buffers.size());
+  // The write of the first segment is in progress.
+  EXPECT_EQ(std::ranges::count_if(buffers, &std::weak_ptr<uint8_t[]>::expired), buffers.size() - 1);
+}
+
+TEST_F(SpoolTest, SlowDiskGetsEveryWriteBeforeTheProcessEnds) {
+  set_stores_full(true);
+  cluster.set_hung(0, true);
+  upload_segments();
+  get_storage().abandon_pending_segments();
+  cluster.run_for(100ms);
+  cluster.get_node(0).spool.complete_operations(cluster.now);
+  EXPECT_EQ(get_spool().files.size(), upload_count);
+}
+
 TEST_F(SpoolTest, CountsEachLostSegmentOnceAcrossRestarts) {
   set_stores_full(true, /*is_spool_full=*/true);
   upload_segments();

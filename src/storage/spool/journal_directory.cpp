@@ -215,7 +215,7 @@ Result<void> JournalDirectory::erase_frames(const StreamName& name, uint64_t fir
       return make_file_error("sync", path);
     }
   }
-  return sync_directory(directory_);
+  return {};
 }
 
 void JournalDirectory::delete_unused_files() {

@@ -30,7 +30,8 @@ class JournalDirectory {
   /// A power failure can undo the release, and so restore a prefix of the segment.
   void release_segment(const SegmentId& id);
   /// Overwrites the frames of `name` in the inclusive range of generations, whose segments must be
-  /// released. Succeeds once no file has them, also after a power failure.
+  /// released. Succeeds once no file has them. The caller syncs the directory, or a power failure
+  /// can restore a deleted file.
   Result<void> erase_frames(const StreamName& name, uint64_t first_generation,
                             uint64_t last_generation);
 

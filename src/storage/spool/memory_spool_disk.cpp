@@ -20,15 +20,17 @@ void MemorySpoolDisk::store_file(const SpoolFile& file, const SharedBytes& bytes
   }
 }
 
-void MemorySpoolDisk::write_file(const SpoolFile& file, SharedBytes bytes, WriteCallback callback) {
+void MemorySpoolDisk::write_files(std::vector<FileContent> files, GroupCallback callback) {
   pending_.emplace_back(
-      [this, file, bytes = std::move(bytes), callback = std::move(callback)](TimePoint now) {
+      [this, files = std::move(files), callback = std::move(callback)](TimePoint now) {
         if (is_full_) {
-          callback(make_error("the simulated disk is full"), now);
+          callback({files.size(), make_error("the simulated disk is full")}, now);
           return;
         }
-        store_file(file, bytes);
-        callback({}, now);
+        for (const auto& [file, bytes] : files) {
+          store_file(file, bytes);
+        }
+        callback(std::vector<Result<void>>(files.size()), now);
       });
 }
 

@@ -24,7 +24,7 @@ class MemorySpoolDisk final : public SpoolDisk {
   [[nodiscard]] std::vector<SpoolFile> list_files() override;
   [[nodiscard]] LedgerSlots read_ledger() override { return state_.ledger; }
   [[nodiscard]] JournaledSegments read_journal() override { return state_.journal; }
-  void write_file(const SpoolFile& file, SharedBytes bytes, WriteCallback callback) override;
+  void write_files(std::vector<FileContent> files, GroupCallback callback) override;
   void read_file(const SpoolKey& key, ReadCallback callback) override;
   void change_state(const SpoolFile& file) override;
   void remove_file(const SpoolKey& key) override;
@@ -40,7 +40,7 @@ class MemorySpoolDisk final : public SpoolDisk {
   void complete_operations(TimePoint now);
   /// Drops the pending operations and their callbacks. Call it when the simulated process ends.
   void simulate_crash() { pending_.clear(); }
-  /// While full, `write_file` and `append_journal` fail.
+  /// While full, `write_files` and `append_journal` fail.
   void set_full(bool is_full) { is_full_ = is_full; }
 
   [[nodiscard]] const Snapshot& get_snapshot() const { return state_; }

@@ -77,8 +77,12 @@ Result<fs::path> RecoveredDirectory::prepare_path(const SpoolFile& file) {
       fmt::format("{}@{}-{:x}", file.name.get_text(), segment.generation, segment.start_nonce);
   try {
     if (!fs::exists(directory_ / id)) {
-      create_private_directory(directory_);
-      create_private_directory(directory_ / id);
+      if (!fs::exists(directory_)) {
+        create_private_directory(directory_);
+      }
+      fs::create_directory(directory_ / id);
+      restrict_to_owner(directory_);
+      restrict_to_owner(directory_ / id);
       spdlog::warn(
           "media of stream {} cannot be proven to belong to an accepted session; it is kept as the "
           "recovered recording {}",
@@ -140,7 +144,7 @@ Result<void> RecoveredDirectory::delete_recordings(const StreamName& name,
   } catch (const fs::filesystem_error& error) {
     return make_error("{}", error.what());
   }
-  return sync_directory(directory_);
+  return {};
 }
 
 RecoveredDirectory::Status RecoveredDirectory::update_recordings(Duration elapsed) {

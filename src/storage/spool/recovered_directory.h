@@ -46,13 +46,15 @@ class RecoveredDirectory {
 
   RecoveredDirectory(std::filesystem::path directory, const Limits& limits);
 
-  /// Creates the directory of the recording of `file`, and returns the path for `file`.
+  /// Creates the directory of the recording of `file`, and returns the path for `file`. The caller
+  /// syncs that directory and its parent.
   Result<std::filesystem::path> prepare_path(const SpoolFile& file);
   /// Adds `elapsed` to the ages, notices new files and deleted recordings, and applies the limits.
   Status update_recordings(Duration elapsed);
   /// The name and the generation of each recording, as of the last update or write.
   [[nodiscard]] std::vector<std::pair<StreamName, uint64_t>> list_broadcasts() const;
-  /// Durably deletes the recordings of `name` in the inclusive range of generations.
+  /// Deletes the recordings of `name` in the inclusive range of generations. The caller syncs the
+  /// directory.
   Result<void> delete_recordings(const StreamName& name, uint64_t first_generation,
                                  uint64_t last_generation);
 

@@ -8,6 +8,9 @@ namespace zephyr::storage {
 namespace {
 
 constexpr Duration spool_retry_delay = 1s;
+/// These two bound the delay of the journal, whose writes wait for the group in progress.
+constexpr size_t max_spool_group_file_count = 1024;
+constexpr uint64_t max_spool_group_bytes = uint64_t{64} << 20;
 
 bool is_part_of_broadcast(const SpoolKey& key) {
   return !key.is_context && key.id.generation != 0;
@@ -32,7 +35,7 @@ Spool::Spool(const StorageConfig& config, SpoolDisk& disk, TimerQueue& timers,
 void Spool::insert_entry(const EntryPtr& entry) {
   const SpoolKey& key = entry->file.key;
   if (const EntryPtr previous = std::exchange(entries_[key], entry)) {
-    release_bytes(*previous, Location::removed);
+    set_location(*previous, Location::removed);
   } else if (is_part_of_broadcast(key)) {
     broadcasts_.add_pending_segment(key.id);
   }
@@ -66,6 +69,14 @@ std::vector<uint64_t> Spool::list_generations(const StreamName& name) const {
       generations.push_back(file.key.id.generation);
     }
   }
+  // A recovered segment has left `entries_` before the disk has it.
+  for (const auto* entries : {&write_queue_, &written_entries_}) {
+    for (const EntryPtr& entry : *entries) {
+      if (entry->file.state == SpoolState::recovered && entry->file.name == name) {
+        generations.push_back(entry->file.key.id.generation);
+      }
+    }
+  }
   return generations;
 }
 
@@ -81,7 +92,7 @@ bool Spool::is_refused(const SpoolKey& key) const {
 
 bool Spool::is_writing(const SpoolKey& key) const {
   const EntryPtr entry = find_entry(key);
-  return entry && entry->location == Location::writing;
+  return entry && (entry->location == Location::queued || entry->location == Location::writing);
 }
 
 void Spool::save_segment(const SpoolFile& file, SharedBytes bytes, TimePoint now,
@@ -93,68 +104,139 @@ void Spool::save_segment(const SpoolFile& file, SharedBytes bytes, TimePoint now
     return;
   }
   const SegmentHeader header = verify_segment(bytes.get_span()).value();
-  const auto entry = std::make_shared<Entry>(
-      Entry{file, {file.name, file.key.id, header.duration}, Location::dropped});
-  insert_entry(entry);
-  // One segment of any size can wait for the disk.
-  if (memory_bytes_ >= config_.max_pending_bytes) {
-    record_risk(*entry, now);
-    if (callback) {
-      callback(/*is_synced=*/false, now);
-    }
+  Entry version{
+      file, {file.name, file.key.id, header.duration}, Location::dropped, std::move(bytes)};
+  const EntryPtr previous = find_entry(file.key);
+  if (!previous || previous->location != Location::queued) {
+    const auto entry = std::make_shared<Entry>(std::move(version));
+    insert_entry(entry);
+    queue_write(entry, std::move(callback));
     return;
   }
-  memory_bytes_ += bytes.size();
-  entry->bytes = std::move(bytes);
-  write_entry(entry, std::move(callback));
+  // The new version keeps the position in the queue.
+  set_location(*previous, Location::removed);
+  version.callbacks = std::move(previous->callbacks);
+  if (callback) {
+    version.callbacks.push_back(std::move(callback));
+  }
+  *previous = std::move(version);
+  set_location(*previous, Location::queued);
 }
 
 void Spool::write_recovered_segment(const SpoolFile& file, SharedBytes bytes,
                                     std::function<void()> handle_sync) {
   if (is_deleted(file.name, file.key.id)) {
     handle_sync();
-  } else if (const size_t size_bytes = bytes.size(); memory_bytes_ < config_.max_pending_bytes) {
-    memory_bytes_ += size_bytes;
-    disk_.write_file(file, std::move(bytes),
-                     [this, size_bytes, handle_sync = std::move(handle_sync)](
-                         const Result<void>& result, TimePoint) {
-                       memory_bytes_ -= size_bytes;
-                       if (result) {
-                         handle_sync();
-                       }
-                     });
+  } else if (queued_bytes_ < config_.max_pending_bytes / 2) {
+    queue_recovered_write(file, std::move(bytes),
+                          [handle_sync = std::move(handle_sync)](bool is_synced, TimePoint) {
+                            if (is_synced) {
+                              handle_sync();
+                            }
+                          });
   }
 }
 
-void Spool::write_entry(const EntryPtr& entry, SaveCallback callback) {
-  ++write_count_;
-  entry->location = Location::writing;
-  auto handle_result = [this, entry, callback = std::move(callback)](const Result<void>& result,
-                                                                     TimePoint now) {
-    --write_count_;
-    // The file or the ledger has taken over. A prefix from the journal must not fill a stated gap.
-    if (entry->file.state == SpoolState::proven) {
-      journal_.release_segment(entry->file.key.id);
+void Spool::queue_recovered_write(SpoolFile file, SharedBytes bytes, SaveCallback callback) {
+  file.state = SpoolState::recovered;
+  queue_write(std::make_shared<Entry>(
+                  Entry{.file = std::move(file), .bytes = std::move(bytes), .is_retried = false}),
+              std::move(callback));
+}
+
+void Spool::queue_write(const EntryPtr& entry, SaveCallback callback) {
+  if (callback) {
+    entry->callbacks.push_back(std::move(callback));
+  }
+  set_location(*entry, Location::queued);
+  write_queue_.push_back(entry);
+  schedule_group();
+}
+
+void Spool::flush_writes() {
+  is_flushing_ = true;
+  while (!write_queue_.empty()) {
+    write_group();
+  }
+}
+
+// Deferred, so that all segments of one iteration share a group.
+void Spool::schedule_group() {
+  if (!write_queue_.empty() && (written_entries_.empty() || is_flushing_) &&
+      !std::exchange(is_group_scheduled_, true)) {
+    timers_.schedule_timer(TimePoint::min(), [this](TimePoint) {
+      is_group_scheduled_ = false;
+      write_group();
+      schedule_group();
+    });
+  }
+}
+
+void Spool::write_group() {
+  std::vector<SpoolDisk::FileContent> files;
+  uint64_t size_bytes = 0;
+  while (!write_queue_.empty() && files.size() < max_spool_group_file_count &&
+         size_bytes < max_spool_group_bytes) {
+    const EntryPtr entry = std::move(write_queue_.front());
+    write_queue_.pop_front();
+    // `remove_deleted_segments` finds no recovered segment.
+    if (entry->location == Location::queued && is_deleted(entry->file.name, entry->file.key.id)) {
+      set_location(*entry, Location::removed);
     }
-    if (entry->location == Location::writing && result) {
-      release_bytes(*entry, Location::disk);
-      if (!entry->file.key.is_context) {
-        ledger_.clear_risk(entry->file.key.id, now);
-      }
-    } else if (entry->location == Location::writing) {
-      handle_write_failure(entry, result.error(), now);
+    if (entry->location != Location::queued) {
+      timers_.schedule_timer(TimePoint::min(),
+                             std::bind_front(&Spool::finish_write, this, entry, Result<void>()));
+      continue;
     }
-    if (callback) {
-      callback(result.has_value(), now);
+    set_location(*entry, Location::writing);
+    files.push_back({entry->file, entry->bytes});
+    size_bytes += entry->bytes.size();
+    written_entries_.push_back(entry);
+  }
+  if (!files.empty()) {
+    group_bytes_ += size_bytes;
+    disk_.write_files(std::move(files),
+                      [this, size_bytes](const std::vector<Result<void>>& results, TimePoint time) {
+                        group_bytes_ -= size_bytes;
+                        for (const Result<void>& result : results) {
+                          finish_write(written_entries_.front(), result, time);
+                          written_entries_.pop_front();
+                        }
+                        schedule_group();
+                      });
+  }
+}
+
+void Spool::finish_write(const EntryPtr& entry, const Result<void>& result, TimePoint now) {
+  // The file or the ledger has taken over. A prefix from the journal must not fill a stated gap.
+  if (entry->file.state == SpoolState::proven) {
+    journal_.release_segment(entry->file.key.id);
+  }
+  if (entry->location == Location::writing && entry->is_retried && !result) {
+    handle_write_failure(entry, result.error(), now);
+  } else if (entry->location == Location::writing) {
+    set_location(*entry, Location::disk);
+    if (entry->is_retried && !entry->file.key.is_context) {
+      ledger_.clear_risk(entry->file.key.id, now);
     }
-  };
-  disk_.write_file(entry->file, entry->bytes, std::move(handle_result));
+  }
+  for (const SaveCallback& callback : std::exchange(entry->callbacks, {})) {
+    callback(result.has_value(), now);
+  }
 }
 
 void Spool::handle_write_failure(const EntryPtr& entry, const Error& error, TimePoint now) {
-  entry->location = Location::memory;
+  // One segment of any size can wait for room.
+  set_location(*entry,
+               refused_bytes_ < config_.max_pending_bytes ? Location::memory : Location::dropped);
   entry->has_failed_write = true;
   record_risk(*entry, now);
+  if (entry->location == Location::dropped) {
+    if (entry->file.state == SpoolState::recovered && !entry->file.key.is_context) {
+      ledger_.record_loss(entry->summary, /*is_proven=*/false, now);
+    }
+    return;
+  }
   failed_entries_.push_back(entry);
   if (!std::exchange(is_retrying_, true)) {
     spdlog::error("the spool refuses segment {} of stream {}: {}",
@@ -174,15 +256,24 @@ void Spool::retry_writes(TimePoint /*now*/) {
   }
   const EntryPtr entry = std::move(failed_entries_.front());
   failed_entries_.pop_front();
-  write_entry(entry, [this](bool is_synced, TimePoint now) {
+  queue_write(entry, [this](bool is_synced, TimePoint now) {
     timers_.schedule_timer(is_synced ? now : now + spool_retry_delay,
                            std::bind_front(&Spool::retry_writes, this));
   });
 }
 
-void Spool::release_bytes(Entry& entry, Location location) {
-  memory_bytes_ -= std::exchange(entry.bytes, {}).size();
+void Spool::set_location(Entry& entry, Location location) {
+  const size_t size_bytes = entry.bytes.size();
+  queued_bytes_ -= entry.location == Location::queued ? size_bytes : 0;
+  refused_bytes_ -= entry.location == Location::memory ? size_bytes : 0;
   entry.location = location;
+  if (location == Location::queued) {
+    queued_bytes_ += size_bytes;
+  } else if (location == Location::memory) {
+    refused_bytes_ += size_bytes;
+  } else if (location != Location::writing) {
+    entry.bytes = {};
+  }
 }
 
 void Spool::record_risk(const Entry& entry, TimePoint now) {
@@ -216,7 +307,10 @@ void Spool::prove_segment(const SpoolKey& key, TimePoint now) {
   if (!entry || std::exchange(entry->file.state, SpoolState::proven) == SpoolState::proven) {
     return;
   }
-  disk_.change_state(entry->file);
+  // The file of an earlier version has only a prefix of the segment.
+  if (entry->location != Location::queued) {
+    disk_.change_state(entry->file);
+  }
   if (entry->location == Location::memory || entry->location == Location::dropped) {
     record_risk(*entry, now);
   }
@@ -244,7 +338,7 @@ void Spool::recover_segment(const SpoolKey& key, TimePoint now) {
 
 void Spool::remove_segment(const SpoolKey& key, TimePoint now) {
   if (const EntryPtr entry = find_entry(key)) {
-    release_bytes(*entry, Location::removed);
+    set_location(*entry, Location::removed);
     disk_.remove_file(key);
     if (!key.is_context) {
       ledger_.clear_risk(key.id, now);
@@ -256,7 +350,7 @@ void Spool::remove_segment(const SpoolKey& key, TimePoint now) {
 void Spool::abandon_segment(const SpoolKey& key, TimePoint now) {
   journal_.release_segment(key.id);
   if (const EntryPtr entry = find_entry(key)) {
-    release_bytes(*entry, Location::removed);
+    set_location(*entry, Location::removed);
     ledger_.record_loss(entry->summary, /*is_proven=*/true, now);
     // Whatever the file still has is left to the operator.
     recover_segment(key, now);
@@ -264,18 +358,20 @@ void Spool::abandon_segment(const SpoolKey& key, TimePoint now) {
 }
 
 void Spool::abandon_journaled_segment(const JournaledSegment& segment, TimePoint now) {
-  SpoolFile file = segment.file;
+  const SpoolFile& file = segment.file;
   const SegmentId& id = file.key.id;
   spdlog::error("segment {} of stream {} is lost: the journal has only {} of its frames",
                 format_segment_id(id), file.name.get_text(), segment.builder.get_frames().size());
-  if (!segment.builder.get_frames().empty()) {
-    file.state = SpoolState::held;
-    save_segment(file, segment.builder.encode_segment(id), now);
-    release_bytes(*entries_.at(file.key), Location::removed);
-  }
   ledger_.record_loss({file.name, id, segment.duration}, /*is_proven=*/true, now);
   recover_segment(file.key, now);
-  ledger_.call_when_synced([this, id] { journal_.release_segment(id); });
+  const auto release_segment = [this, id](bool /*is_synced*/, TimePoint /*time*/) {
+    ledger_.call_when_synced([this, id] { journal_.release_segment(id); });
+  };
+  if (segment.builder.get_frames().empty()) {
+    release_segment(/*is_synced=*/true, now);
+  } else {
+    queue_recovered_write(file, segment.builder.encode_segment(id), release_segment);
+  }
 }
 
 void Spool::remove_deleted_segments(StreamId stream, TimePoint now) {
@@ -291,7 +387,7 @@ void Spool::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("storage_spooled_segments", "Segments that wait for a proof or a store.",
                  entries_.size());
   sink.add_gauge("storage_spool_memory_bytes", "Bytes that the spool's disk has not synced.",
-                 memory_bytes_);
+                 queued_bytes_ + group_bytes_ + refused_bytes_);
   ledger_.collect_metrics(sink);
   journal_.collect_metrics(sink);
 }

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 #include <fstream>
 
 #include "storage/file_system.h"
@@ -16,8 +17,10 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view ledger_file_name = "loss-ledger";
 constexpr std::string_view journal_directory_name = "journal";
-/// A segment is written under this name and then renamed.
-constexpr std::string_view incoming_file_name = "incoming";
+/// A segment is written under a name with this prefix and then renamed.
+constexpr std::string_view incoming_file_prefix = "incoming";
+/// The file system commits concurrent syncs together, in one transaction and one cache flush.
+constexpr size_t max_concurrent_sync_count = 64;
 constexpr Duration spool_status_interval = 1s;
 
 Result<void> write_and_sync(const FileDescriptor& file, const fs::path& path, ByteSpan bytes,
@@ -28,10 +31,32 @@ Result<void> write_and_sync(const FileDescriptor& file, const fs::path& path, By
   return fdatasync(file.get_value()) == 0 ? Result<void>() : make_file_error("sync", path);
 }
 
-Result<void> rename_durably(const fs::path& source, const fs::path& destination) {
-  return rename(source.c_str(), destination.c_str()) == 0
-             ? sync_directory(destination.parent_path())
-             : make_file_error("rename", source);
+Result<void> create_synced_file(const fs::path& path, ByteSpan bytes) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  return file.is_open() ? write_and_sync(file, path, bytes, 0) : make_file_error("create", path);
+}
+
+/// Returns the result of `operation` for each index below `count`.
+std::vector<Result<void>> run_concurrently(size_t count,
+                                           const std::function<Result<void>(size_t)>& operation) {
+  std::vector<Result<void>> results(count);
+  std::atomic<size_t> next_index = 0;
+  const auto run_operations = [&] {
+    for (size_t index = next_index++; index < count; index = next_index++) {
+      results[index] = operation(index);
+    }
+  };
+  std::vector<std::jthread> threads;
+  try {
+    while (threads.size() + 1 < std::min(count, max_concurrent_sync_count) && next_index < count) {
+      threads.emplace_back(run_operations);
+    }
+  } catch (const std::system_error& error) {
+    spdlog::debug("the spool syncs with {} threads: {}", threads.size() + 1, error.what());
+  }
+  run_operations();
+  threads.clear();
+  return results;
 }
 
 }  // namespace
@@ -89,8 +114,9 @@ void SpoolDirectory::restore_files() {
         unlink((directory_ / format_spool_file_name(known->second)).c_str());
         known->second.state = SpoolState::proven;
       }
-    } else if (name != ledger_file_name && name != incoming_file_name &&
-               !name.starts_with(journal_directory_name)) {
+    } else if (name.starts_with(incoming_file_prefix)) {
+      unlink(entry.path().c_str());
+    } else if (name != ledger_file_name && !name.starts_with(journal_directory_name)) {
       spdlog::warn("ignoring a file in {}: {}", directory_.string(), file.error().message);
     }
   }
@@ -114,13 +140,16 @@ void SpoolDirectory::run_thread(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     condition_.wait_until(lock, stop_token, update_time + spool_status_interval,
                           [this] { return !operations_.empty(); });
-    const auto operations = std::exchange(operations_, {});
+    auto operations = std::exchange(operations_, {});
     lock.unlock();
     if (operations.empty() && stop_token.stop_requested()) {
       return;
     }
-    for (const std::function<void()>& operation : operations) {
-      operation();
+    for (std::function<void()>& operation : operations) {
+      std::exchange(operation, {})();
+    }
+    if (const Result<void> result = sync_directories(); !result) {
+      spdlog::error("a power failure can undo changes of the spool: {}", result.error().message);
     }
     if (const auto now = steady_clock::now(); now >= update_time + spool_status_interval) {
       update_status(std::chrono::floor<Duration>(now - std::exchange(update_time, now)));
@@ -157,8 +186,14 @@ void SpoolDirectory::collect_metrics(MetricsSink& sink) const {
 }
 
 Result<fs::path> SpoolDirectory::prepare_path(const SpoolFile& file) {
-  return file.state == SpoolState::recovered ? recovered_.prepare_path(file)
-                                             : directory_ / format_spool_file_name(file);
+  if (file.state != SpoolState::recovered) {
+    return directory_ / format_spool_file_name(file);
+  }
+  Result<fs::path> path = recovered_.prepare_path(file);
+  if (path) {
+    unsynced_directories_.insert({path->parent_path(), path->parent_path().parent_path()});
+  }
+  return path;
 }
 
 Result<void> SpoolDirectory::check_free_space(size_t size_bytes) const {
@@ -171,26 +206,63 @@ Result<void> SpoolDirectory::check_free_space(size_t size_bytes) const {
   return {};
 }
 
-Result<void> SpoolDirectory::store_file(const SpoolFile& file, ByteSpan bytes) {
-  if (const Result<void> result = check_free_space(bytes.size()); !result) {
-    return result;
+std::vector<Result<void>> SpoolDirectory::store_files(const std::vector<FileContent>& files) {
+  const auto get_incoming_path = [this](size_t index) {
+    return directory_ / fmt::format("{}-{}", incoming_file_prefix, index);
+  };
+  std::vector<Result<void>> results;
+  results.reserve(files.size());
+  for (size_t reserved_bytes = 0; const FileContent& content : files) {
+    results.push_back(check_free_space(reserved_bytes + content.bytes.size()));
+    reserved_bytes += results.back() ? content.bytes.size() : 0;
   }
-  const fs::path temporary_path = directory_ / incoming_file_name;
-  const FileDescriptor descriptor(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!descriptor.is_open()) {
-    return make_file_error("create", temporary_path);
-  }
-  Result<void> result = write_and_sync(descriptor, temporary_path, bytes, 0);
-  const Result<fs::path> path = result ? prepare_path(file) : std::unexpected(result.error());
-  result = path ? rename_durably(temporary_path, *path) : std::unexpected(path.error());
-  if (!result) {
-    unlink(temporary_path.c_str());
-  } else if (file.state != SpoolState::recovered) {
-    if (const fs::path previous = std::exchange(paths_[file.key], *path);
-        !previous.empty() && previous != *path) {
-      unlink(previous.c_str());
+  results = run_concurrently(files.size(), [&](size_t index) {
+    return results[index]
+               ? create_synced_file(get_incoming_path(index), files[index].bytes.get_span())
+               : results[index];
+  });
+  std::vector<fs::path> outdated_paths;
+  for (size_t index = 0; index < files.size(); ++index) {
+    const SpoolFile& file = files[index].file;
+    const fs::path incoming_path = get_incoming_path(index);
+    Result<fs::path> path =
+        results[index] ? prepare_path(file) : std::unexpected(results[index].error());
+    if (path && rename(incoming_path.c_str(), path->c_str()) != 0) {
+      path = make_file_error("rename", incoming_path);
     }
+    if (!path) {
+      results[index] = std::unexpected(path.error());
+      unlink(incoming_path.c_str());
+    } else if (file.state != SpoolState::recovered) {
+      unsynced_directories_.insert(directory_);
+      if (fs::path previous = std::exchange(paths_[file.key], *path);
+          !previous.empty() && previous != *path) {
+        outdated_paths.push_back(std::move(previous));
+      }
+    }
+  }
+  const Result<void> sync_result = sync_directories();
+  for (const fs::path& path : outdated_paths) {
+    unlink(path.c_str());
+  }
+  for (Result<void>& result : results) {
+    result = result ? sync_result : result;
+  }
+  return results;
+}
+
+Result<void> SpoolDirectory::sync_directories() {
+  const std::vector<fs::path> paths(unsynced_directories_.begin(), unsynced_directories_.end());
+  unsynced_directories_.clear();
+  const std::vector<Result<void>> results = run_concurrently(paths.size(), [&](size_t index) {
+    // A deletion, or the operator, can have removed a recovered recording.
+    std::error_code error;
+    return fs::exists(paths[index], error) || error ? sync_directory(paths[index]) : Result<void>();
+  });
+  const auto failure = std::ranges::find(results, false, &Result<void>::has_value);
+  const Result<void> result = failure == results.end() ? Result<void>() : *failure;
+  for (const auto& waiter : std::exchange(sync_waiters_, {})) {
+    waiter(result);
   }
   return result;
 }
@@ -208,11 +280,10 @@ Result<void> SpoolDirectory::move_file(const SpoolFile& file) {
     return make_file_error("rename", entry->second);
   }
   entry->second = *path;
-  if (file.state != SpoolState::recovered) {
-    return {};
+  if (file.state == SpoolState::recovered) {
+    paths_.erase(entry);
   }
-  paths_.erase(entry);
-  return sync_directory(path->parent_path());
+  return {};
 }
 
 Result<void> SpoolDirectory::store_ledger(size_t slot_index, ByteSpan bytes) {
@@ -227,9 +298,9 @@ Result<void> SpoolDirectory::store_ledger(size_t slot_index, ByteSpan bytes) {
   return result ? sync_directory(directory_) : result;
 }
 
-void SpoolDirectory::write_file(const SpoolFile& file, SharedBytes bytes, WriteCallback callback) {
-  queue_operation([this, file, bytes = std::move(bytes), callback = std::move(callback)]() mutable {
-    post_(std::bind_front(std::move(callback), store_file(file, bytes.get_span())));
+void SpoolDirectory::write_files(std::vector<FileContent> files, GroupCallback callback) {
+  queue_operation([this, files = std::move(files), callback = std::move(callback)]() mutable {
+    post_(std::bind_front(std::move(callback), store_files(files)));
   });
 }
 
@@ -268,11 +339,14 @@ void SpoolDirectory::list_recovered(RecoveredCallback callback) {
 void SpoolDirectory::erase_broadcasts(const StreamName& name, uint64_t first_generation,
                                       uint64_t last_generation, WriteCallback callback) {
   queue_operation([=, this, callback = std::move(callback)]() mutable {
-    // A crash can have left any stream's segment in it.
-    unlink((directory_ / incoming_file_name).c_str());
     Result<void> result = recovered_.delete_recordings(name, first_generation, last_generation);
     result = result ? journal_.erase_frames(name, first_generation, last_generation) : result;
-    post_(std::bind_front(std::move(callback), result ? sync_directory(directory_) : result));
+    unsynced_directories_.insert({directory_, directory_ / journal_directory_name,
+                                  directory_.parent_path() / recovered_directory_name});
+    sync_waiters_.emplace_back(
+        [this, result, callback = std::move(callback)](const Result<void>& sync_result) {
+          post_(std::bind_front(callback, result ? sync_result : result));
+        });
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/metrics.h"
@@ -29,7 +30,7 @@ class SpoolDirectory final : public SpoolDisk {
   [[nodiscard]] std::vector<SpoolFile> list_files() override { return std::move(restored_files_); }
   [[nodiscard]] LedgerSlots read_ledger() override { return std::move(restored_ledger_); }
   [[nodiscard]] JournaledSegments read_journal() override { return std::move(restored_journal_); }
-  void write_file(const SpoolFile& file, SharedBytes bytes, WriteCallback callback) override;
+  void write_files(std::vector<FileContent> files, GroupCallback callback) override;
   void read_file(const SpoolKey& key, ReadCallback callback) override;
   void change_state(const SpoolFile& file) override;
   void remove_file(const SpoolKey& key) override;
@@ -52,7 +53,9 @@ class SpoolDirectory final : public SpoolDisk {
   void update_status(Duration elapsed);
   [[nodiscard]] Result<std::filesystem::path> prepare_path(const SpoolFile& file);
   [[nodiscard]] Result<void> check_free_space(size_t size_bytes) const;
-  Result<void> store_file(const SpoolFile& file, ByteSpan bytes);
+  std::vector<Result<void>> store_files(const std::vector<FileContent>& files);
+  /// Syncs `unsynced_directories_`, and runs the operations that await them.
+  Result<void> sync_directories();
   Result<void> move_file(const SpoolFile& file);
   Result<void> store_ledger(size_t slot_index, ByteSpan bytes);
 
@@ -63,10 +66,13 @@ class SpoolDirectory final : public SpoolDisk {
   LedgerSlots restored_ledger_;
   JournaledSegments restored_journal_;
 
-  /// After the constructor, only `thread_` uses these three.
+  /// After the constructor, only `thread_` uses these five.
   JournalDirectory journal_;
   RecoveredDirectory recovered_;
   std::map<SpoolKey, std::filesystem::path> paths_;
+  /// All operations of a batch share one sync of each.
+  std::set<std::filesystem::path> unsynced_directories_;
+  std::vector<std::function<void(const Result<void>&)>> sync_waiters_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any condition_;

@@ -16,6 +16,13 @@ class SpoolDisk {
  public:
   using WriteCallback = std::function<void(const Result<void>& result, TimePoint now)>;
   using ReadCallback = std::function<void(const Result<SharedBytes>& bytes, TimePoint now)>;
+  struct FileContent {
+    SpoolFile file;
+    SharedBytes bytes;
+  };
+  /// Gets one result for each file, in order.
+  using GroupCallback =
+      std::function<void(const std::vector<Result<void>>& results, TimePoint now)>;
   /// The name and the generation of a recovered recording.
   using RecoveredBroadcast = std::pair<StreamName, uint64_t>;
   using RecoveredCallback = std::function<void(std::vector<RecoveredBroadcast>, TimePoint now)>;
@@ -32,8 +39,9 @@ class SpoolDisk {
   [[nodiscard]] virtual LedgerSlots read_ledger() = 0;
   [[nodiscard]] virtual JournaledSegments read_journal() = 0;
 
-  /// Succeeds after the sync. A held or proven file atomically replaces the one with its key.
-  virtual void write_file(const SpoolFile& file, SharedBytes bytes, WriteCallback callback) = 0;
+  /// A group commit: each file succeeds after its sync. A held or proven one atomically replaces
+  /// the file with its key.
+  virtual void write_files(std::vector<FileContent> files, GroupCallback callback) = 0;
   /// The caller verifies the bytes.
   virtual void read_file(const SpoolKey& key, ReadCallback callback) = 0;
   /// Gives the file with `file.key`, if any, the state `file.state`. A failure keeps the old state.

@@ -88,14 +88,7 @@ void SpoolingSegmenter::handle_segment(uint32_t index, const SegmentBuilder& seg
 void SpoolingSegmenter::save_open_segment(TimePoint now) {
   spool_timer_ = {};
   start_spooling(now);
-  const SpoolKey key = get_key(segmenter_.get_open_index());
-  // A slow disk gets fewer versions.
-  if (spool_.is_writing(key)) {
-    spool_timer_ = timers_.schedule_timer(
-        now + spool_delay, std::bind_front(&SpoolingSegmenter::save_open_segment, this));
-  } else {
-    save_segment(key, segmenter_.get_open_segment(), now);
-  }
+  save_segment(get_key(segmenter_.get_open_index()), segmenter_.get_open_segment(), now);
 }
 
 void SpoolingSegmenter::save_segment(const SpoolKey& key, const SegmentBuilder& segment,

@@ -7,7 +7,10 @@
 namespace zephyr::storage {
 namespace {
 
-constexpr size_t max_loaded_segment_count = 32;
+constexpr size_t max_loading_segment_count = 32;
+/// No segment is loaded while this many, or this many bytes, wait for a store.
+constexpr size_t max_loaded_segment_count = 512;
+constexpr size_t max_loaded_bytes = size_t{64} << 20;
 constexpr Duration resubmission_delay = 1s;
 /// Shorter than the time that a stopping relay has for its last webhooks.
 constexpr Duration stop_write_timeout = 500ms;
@@ -82,15 +85,26 @@ void SubmissionQueue::handle_outcome(Attempt& attempt, SegmentOutcome outcome, T
     }
   }
   attempt.bytes = {};
-  if (loaded_ids_.erase(attempt.id) != 0) {
+  if (const auto loaded = loaded_sizes_.extract(attempt.id)) {
+    loaded_bytes_ -= loaded.mapped();
     load_segments(now);
   }
 }
 
 void SubmissionQueue::requeue_segment(const Attempt& attempt, TimePoint now) {
   const SegmentId& id = attempt.id;
-  if (attempt.is_spooled && (spool_.is_synced({id}) || spool_.is_refused({id}))) {
-    handle_spool_result(id, attempt.submission, spool_.is_synced({id}), now);
+  if (attempt.is_spooled && spool_.is_refused({id})) {
+    abandon_segment(id, attempt.submission, now);
+    return;
+  }
+  // Also while the write is in progress, so that a hung disk keeps no segment from the other
+  // stores.
+  if (waiting_.try_emplace(id, WaitingSegment{attempt.submission}).second) {
+    loadable_ids_.insert(id);
+    resume_time_ = now + resubmission_delay;
+    timers_.schedule_timer(resume_time_, std::bind_front(&SubmissionQueue::load_segments, this));
+  }
+  if (attempt.is_spooled && (spool_.is_synced({id}) || (spool_.is_writing({id}) && !is_stopped_))) {
     return;
   }
   const auto timeout = std::make_shared<TimerQueue::TimerId>();
@@ -106,22 +120,19 @@ void SubmissionQueue::requeue_segment(const Attempt& attempt, TimePoint now) {
   const auto handle_result = [this, id, submission = attempt.submission, timeout](bool is_synced,
                                                                                   TimePoint time) {
     timers_.cancel_timer(*timeout);
-    handle_spool_result(id, submission, is_synced, time);
+    if (!is_synced && loadable_ids_.erase(id) != 0) {
+      waiting_.erase(id);
+      abandon_segment(id, submission, time);
+    }
   };
   spool_.save_segment(describe_proven_file(id, attempt.submission), attempt.bytes, now,
                       handle_result);
 }
 
-void SubmissionQueue::handle_spool_result(const SegmentId& id, const Submission& submission,
-                                          bool is_synced, TimePoint now) {
-  if (!is_synced) {
-    spool_.abandon_segment({id}, now);
-    submission.callback(id.index, SegmentOutcome::lost);
-  } else if (waiting_.try_emplace(id, WaitingSegment{submission}).second) {
-    loadable_ids_.insert(id);
-    resume_time_ = now + resubmission_delay;
-    timers_.schedule_timer(resume_time_, std::bind_front(&SubmissionQueue::load_segments, this));
-  }
+void SubmissionQueue::abandon_segment(const SegmentId& id, const Submission& submission,
+                                      TimePoint now) {
+  spool_.abandon_segment({id}, now);
+  submission.callback(id.index, SegmentOutcome::lost);
 }
 
 void SubmissionQueue::submit_spooled_segment(const SegmentId& id,
@@ -138,7 +149,9 @@ void SubmissionQueue::submit_spooled_segment(const SegmentId& id,
 
 void SubmissionQueue::load_segments(TimePoint now) {
   while (!is_stopped_ && now >= resume_time_ && !loadable_ids_.empty() &&
-         loading_count_ + loaded_ids_.size() < max_loaded_segment_count) {
+         loading_count_ < max_loading_segment_count &&
+         loading_count_ + loaded_sizes_.size() < max_loaded_segment_count &&
+         loaded_bytes_ < max_loaded_bytes) {
     const SegmentId id = loadable_ids_.extract(loadable_ids_.begin()).value();
     ++loading_count_;
     spool_.load_segment({id}, std::bind_front(&SubmissionQueue::handle_loaded_segment, this, id),
@@ -158,25 +171,24 @@ void SubmissionQueue::handle_loaded_segment(const SegmentId& id, Result<SharedBy
   }
   if (spool_.is_deleted(submission.name, id)) {
     submission.callback(id.index, SegmentOutcome::deleted);
-    load_segments(now);
   } else if (bytes) {
     // Keeps the broadcast open between the spool and the `Replicator`.
     broadcasts_.add_pending_segment(id);
     if (proven_frame_count) {
       spool_.recover_segment({id}, now);
     }
-    loaded_ids_.insert(id);
+    loaded_bytes_ += loaded_sizes_.try_emplace(id, bytes->size()).second ? bytes->size() : 0;
     start_attempt(std::make_shared<Attempt>(Attempt{id, std::move(submission), std::move(*bytes),
                                                     /*is_spooled=*/!proven_frame_count}),
                   now);
     broadcasts_.remove_pending_segment(id, now);
-  } else {
+  } else if (spool_.contains({id})) {
+    // Otherwise a repeated upload has stored the segment.
     spdlog::error("spooled segment {} of stream {} is lost: {}", format_segment_id(id),
                   submission.name.get_text(), bytes.error().message);
-    spool_.abandon_segment({id}, now);
-    submission.callback(id.index, SegmentOutcome::lost);
-    load_segments(now);
+    abandon_segment(id, submission, now);
   }
+  load_segments(now);
 }
 
 }  // namespace zephyr::storage

@@ -50,8 +50,7 @@ class SubmissionQueue {
   void handle_outcome(Attempt& attempt, SegmentOutcome outcome, TimePoint now);
   /// The `Replicator` has given up the bytes.
   void requeue_segment(const Attempt& attempt, TimePoint now);
-  void handle_spool_result(const SegmentId& id, const Submission& submission, bool is_synced,
-                           TimePoint now);
+  void abandon_segment(const SegmentId& id, const Submission& submission, TimePoint now);
   void load_segments(TimePoint now);
   void handle_loaded_segment(const SegmentId& id, Result<SharedBytes> bytes, TimePoint now);
 
@@ -64,8 +63,9 @@ class SubmissionQueue {
   /// The keys of `waiting_` that are not being loaded.
   absl::btree_set<SegmentId> loadable_ids_;
   size_t loading_count_ = 0;
-  /// Read from the spool, and not synced by a store yet.
-  absl::btree_set<SegmentId> loaded_ids_;
+  /// Read from the spool, and not synced by a store yet, with their sizes.
+  absl::btree_map<SegmentId, size_t> loaded_sizes_;
+  size_t loaded_bytes_ = 0;
   /// No segment is loaded before this time, because the `Replicator` has had no room.
   TimePoint resume_time_ = TimePoint::min();
   bool is_stopped_ = false;
