@@ -145,10 +145,8 @@ HttpResponse EdgeSelection::list_edges(const HttpExchange& exchange,
                      {"rtmp_url", addresses.rtmp_url},
                      {"http_url", addresses.http_url}});
   }
-  HttpResponse response = make_text_response(
-      HttpStatus::ok, nlohmann::json{{"edges", std::move(edges)}}.dump(), "application/json");
-  response.headers.emplace_back("Cache-Control", "no-store");
-  return response;
+  return make_text_response(HttpStatus::ok, nlohmann::json{{"edges", std::move(edges)}}.dump(),
+                            "application/json");
 }
 
 }  // namespace zephyr

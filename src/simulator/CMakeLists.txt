@@ -1,1 +1,1 @@
-zephyr_add_module(simulator DEPENDS zephyr_node_core zephyr_testbed)
+zephyr_add_module(simulator DEPENDS zephyr_node_core zephyr_testbed TEST_DEPENDS zephyr_protocols)

@@ -42,6 +42,11 @@ void ListingChecker::check_acknowledged_segments(const SegmentsListed& listing,
   for (const TimelineEntry& entry : listing.timeline) {
     positioned_ids.insert(entry.info.id);
   }
+  if (std::ranges::any_of(listing.broadcasts, &BroadcastInfo::is_awaiting_seal)) {
+    for (const TimelineEntry& entry : listing.waiting_entries) {
+      positioned_ids.insert(entry.info.id);
+    }
+  }
   for (const auto& [id, acknowledgement] : acknowledgements_) {
     if (acknowledgement.time >= request_time) {
       continue;
@@ -113,25 +118,44 @@ void ListingChecker::check_positions(std::span<const TimelineEntry> timeline, Du
 
 void ListingChecker::check_seals(const SegmentsListed& listing, Duration request_time,
                                  Duration time) {
-  for (const BroadcastInfo& broadcast : listing.broadcasts) {
-    if (broadcast.is_finished && !listing.timeline.empty()) {
-      const uint64_t end_position = listing.timeline.back().position + 1;
-      Seal& seal = seals_.try_emplace(broadcast.generation, Seal{time, end_position}).first->second;
-      seal.end_position = std::min(seal.end_position, end_position);
-    } else if (const auto seal = seals_.find(broadcast.generation);
-               !broadcast.is_finished && seal != seals_.end() && seal->second.time < request_time) {
-      throw_error("seal: broadcast {}, finished at {} s, runs in a listing requested at {} s",
-                  broadcast.generation, to_seconds(seal->second.time), to_seconds(request_time));
+  // By generation: the position of the last late entry, which can reopen a broadcast.
+  std::map<uint64_t, uint64_t> late_positions;
+  for (const auto& [position, entry] : entries_) {
+    if (entry.is_late) {
+      late_positions[entry.info.id.generation] = position;
     }
   }
-  for (const auto& [position, entry] : entries_) {
-    if (const auto seal = seals_.find(entry.info.id.generation);
-        seal != seals_.end() && position >= seal->second.end_position && !entry.is_late) {
-      throw_error(
-          "seal: segment {} at position {} extends a broadcast that was finished at {} s with {} "
-          "positions",
-          format_segment_id(entry.info.id), position, to_seconds(seal->second.time),
-          seal->second.end_position);
+  for (const BroadcastInfo& broadcast : listing.broadcasts) {
+    std::map<uint64_t, Duration>& seals = seal_times_[broadcast.generation];
+    const auto late = late_positions.find(broadcast.generation);
+    if (broadcast.is_closed() && !listing.timeline.empty()) {
+      const uint64_t end_position = listing.timeline.back().position + 1;
+      // An earlier seal implies this one unless a late entry lies between them.
+      if (seals.empty() || end_position < seals.rbegin()->first ||
+          (late != late_positions.end() && late->second >= seals.rbegin()->first)) {
+        seals.try_emplace(end_position, time);
+      }
+    }
+    for (const auto& [end_position, seal_time] : seals) {
+      if (!broadcast.is_closed() && seal_time < request_time &&
+          (late == late_positions.end() || late->second < end_position)) {
+        throw_error("seal: broadcast {}, finished at {} s, runs in a listing requested at {} s",
+                    broadcast.generation, to_seconds(seal_time), to_seconds(request_time));
+      }
+    }
+  }
+  for (const auto& [generation, seals] : seal_times_) {
+    for (const auto& [end_position, seal_time] : seals) {
+      const auto next = std::find_if(
+          entries_.lower_bound(end_position), entries_.end(),
+          [&](const auto& entry) { return entry.second.info.id.generation == generation; });
+      if (next != entries_.end() && !next->second.is_late) {
+        throw_error(
+            "seal: segment {} at position {} extends a broadcast that was finished at {} s with {} "
+            "positions",
+            format_segment_id(next->second.info.id), next->first, to_seconds(seal_time),
+            end_position);
+      }
     }
   }
 }

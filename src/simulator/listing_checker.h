@@ -43,13 +43,6 @@ class ListingChecker {
     uint64_t end_position = 0;
   };
 
-  struct Seal {
-    /// Of the first listing that had the broadcast as finished.
-    Duration time{};
-    /// Only late entries of the broadcast have this position or a higher one.
-    uint64_t end_position = 0;
-  };
-
   void check_acknowledged_segments(const SegmentsListed& listing, Duration request_time,
                                    Duration time, bool allows_missing);
   void check_positions(std::span<const TimelineEntry> timeline, Duration request_time,
@@ -62,8 +55,9 @@ class ListingChecker {
   /// Every entry that any listing has had, by position.
   std::map<uint64_t, TimelineEntry> entries_;
   std::vector<Observation> observations_;
-  /// By generation.
-  std::map<uint64_t, Seal> seals_;
+  /// By generation, and then by the end position of a listing that had the broadcast as closed. The
+  /// broadcast's next entry must be late.
+  std::map<uint64_t, std::map<uint64_t, Duration>> seal_times_;
 };
 
 }  // namespace zephyr

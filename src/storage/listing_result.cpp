@@ -30,16 +30,21 @@ bool is_being_recorded(const ListingState& listing, uint64_t generation) {
          std::ranges::any_of(answers.pending_ids, is_uncommitted);
 }
 
-/// Whether a session runs whose broadcast the catalog has not finished, or does not know yet.
-bool has_running_session(const ListingState& listing) {
-  const CatalogRecord& record = listing.catalog.record;
-  const auto is_running = [&](uint64_t generation) {
-    const auto broadcast = record.broadcasts.find(generation);
-    return generation != 0 &&
-           (broadcast == record.broadcasts.end() || !broadcast->second.is_sealed);
+/// Whether a session runs whose broadcast the catalog does not know yet.
+bool has_unknown_session(const ListingState& listing) {
+  const auto is_unknown = [&](uint64_t generation) {
+    return generation != 0 && !listing.catalog.record.broadcasts.contains(generation);
   };
-  return is_running(listing.session.live_generation) ||
-         std::ranges::any_of(listing.answers.recording_generations, is_running);
+  return is_unknown(listing.session.live_generation) ||
+         std::ranges::any_of(listing.answers.recording_generations, is_unknown);
+}
+
+/// Release 0.4.0 seals a broadcast at the first listing after its end, and reopens none.
+bool has_node_before_release_0_5(const StorageContext& context) {
+  return std::ranges::any_of(context.view.get_topology().list_nodes(), [&](NodeId node) {
+    const std::optional<ProtocolVersion> version = context.view.find_protocol_version(node);
+    return version && *version < ProtocolVersion::release_0_5;
+  });
 }
 
 class ResultBuilder {
@@ -52,12 +57,13 @@ class ResultBuilder {
     event_.is_partial = listing_.is_partial;
     event_.trim_cursor = record_.order.trim_cursor;
     event_.timeline = build_timeline(record_);
-    finished_generation_end_ =
-        std::min(find_finished_generation_end(), listing_.sealed_generation_end);
+    event_.trim_point = record_.order.trim_point;
     add_broadcasts();
+    event_.waiting_entries = list_waiting_entries(record_, finished_generation_end_);
     add_segments();
     add_uncommitted_gaps();
-    add_timeline();
+    mark_lost_entries(event_.timeline);
+    mark_lost_entries(event_.waiting_entries);
     const StreamName& name = listing_.request.name;
     // Not even a segment with one copy may be reported as "no recording".
     if (event_.segments->empty() && listing_.answers.copies.empty() && hiding_stores_.empty()) {
@@ -74,13 +80,9 @@ class ResultBuilder {
   }
 
  private:
-  [[nodiscard]] bool is_finished(uint64_t generation) const {
-    return generation < finished_generation_end_;
-  }
-
   /// Another listing's order can have positions whose entries this one has not read. The timeline
-  /// ends before them, so their broadcasts are not finished.
-  [[nodiscard]] uint64_t find_finished_generation_end() const {
+  /// ends before them. Returns the first generation of which it lacks one.
+  [[nodiscard]] uint64_t find_unread_generation() const {
     size_t position_count = 0;
     for (const SegmentOrder::Run& run : record_.order.runs) {
       position_count += run.count;
@@ -88,18 +90,31 @@ class ResultBuilder {
         return run.first.generation;
       }
     }
-    return record_.order.next_id.generation;
+    return UINT64_MAX;
   }
 
   void add_broadcasts() {
-    event_.is_finished = !has_running_session(listing_);
+    const uint64_t end = std::min(find_unread_generation(), listing_.sealed_generation_end);
+    event_.is_finished = !has_unknown_session(listing_);
+    bool follows_finished_broadcasts = true;
     for (auto broadcast = record_.broadcasts.lower_bound(record_.trim_point.generation);
          broadcast != record_.broadcasts.end(); ++broadcast) {
-      if (!broadcast->second.is_deleted) {
-        event_.broadcasts.push_back({broadcast->first, broadcast->second.start_time,
-                                     broadcast->second.end_time, is_finished(broadcast->first)});
+      const uint64_t generation = broadcast->first;
+      BroadcastInfo info{generation, broadcast->second.start_time, broadcast->second.end_time};
+      if (generation < std::min(end, record_.order.next_id.generation)) {
+        info.is_resuming = generation == listing_.hints.live_generation;
+        info.is_finished = !info.is_resuming;
+      } else if (generation < end && follows_finished_broadcasts &&
+                 listing_.hints.ended_generations.contains(generation)) {
+        info.is_finished = info.is_awaiting_seal = true;
+        finished_generation_end_ = generation + 1;
+      } else {
+        follows_finished_broadcasts = false;
       }
-      event_.is_finished &= is_finished(broadcast->first);
+      if (!broadcast->second.is_deleted) {
+        event_.broadcasts.push_back(info);
+      }
+      event_.is_finished &= info.is_finished;
     }
   }
 
@@ -180,8 +195,8 @@ class ResultBuilder {
     }
   }
 
-  void add_timeline() {
-    for (TimelineEntry& entry : event_.timeline) {
+  void mark_lost_entries(std::vector<TimelineEntry>& entries) const {
+    for (TimelineEntry& entry : entries) {
       SegmentId id = entry.info.id;
       id.index = entry.info.is_incomplete ? find_incomplete_index(id.index).value_or(0) : id.index;
       if (entry.state != SegmentState::deleted && lost_ids_.contains(id)) {
@@ -195,6 +210,7 @@ class ResultBuilder {
   const CatalogRecord& record_;
   TimePoint now_;
   SegmentsListed event_{listing_.request.request};
+  /// After the last broadcast that is finished but not closed.
   uint64_t finished_generation_end_ = 0;
   /// By stored id.
   absl::btree_set<SegmentId> lost_ids_;
@@ -210,21 +226,36 @@ OrderHints derive_order_hints(const StorageContext& context, const ListingState&
   OrderHints hints{.pending_ids = listing.answers.pending_ids,
                    .first_unstored_id = listing.answers.first_unstored_id,
                    .hole_timeout = listing.is_partial ? 0s : context.config.replacement_delay};
-  // Between two sessions, the publisher will either resume and state its uploads, or be ended.
+  // Between two sessions, the publisher will either resume and state its uploads, or be sealed.
   if (listing.session.has_quorum && listing.answers.recording_generations.empty() &&
       !listing.is_partial) {
     hints.hole_timeout = Duration::max();
   }
+  const SessionLookup& session = listing.session;
+  const bool has_older_node = has_node_before_release_0_5(context);
+  // Without a quorum, or beside an older release, no monitor can be expected to seal a broadcast.
+  const bool needs_seal =
+      !has_older_node && !listing.is_provisional && !listing.catalog.has_older_release;
   const auto& broadcasts = listing.catalog.record.broadcasts;
   for (const auto& [generation, broadcast] : broadcasts) {
-    const bool is_denied = generation != listing.session.live_generation &&
-                           (listing.session.has_quorum || generation != broadcasts.rbegin()->first);
+    const bool is_live = generation == session.live_generation;
+    const bool is_last = generation == broadcasts.rbegin()->first;
+    if (is_live && is_last && session.has_quorum && !broadcast.has_final_seal() &&
+        !has_older_node) {
+      hints.live_generation = generation;
+      continue;
+    }
+    const bool is_denied = !is_live && (session.has_quorum || !is_last);
     // An f418d12 node reports segments that it cannot register as being recorded until its upgrade.
-    const bool is_superseded =
-        listing.catalog.has_older_release && generation != broadcasts.rbegin()->first;
+    const bool is_superseded = listing.catalog.has_older_release && !is_last;
     if ((broadcast.is_sealed || is_denied) &&
         (is_superseded || !is_being_recorded(listing, generation))) {
       hints.ended_generations.insert(generation);
+      // An imported broadcast has no nodes, and no monitor knows it.
+      if (broadcast.is_sealed || broadcast.nodes.empty() || !is_last ||
+          session.live_generation > generation || !needs_seal) {
+        hints.sealed_generations.insert(generation);
+      }
     }
   }
   return hints;

@@ -12,6 +12,7 @@ struct ListingState {
   CatalogRead catalog;
   SessionLookup session;
   StoreAnswers answers;
+  OrderHints hints;
   /// The entries that were read after `answers`, which may therefore lack their copies.
   absl::btree_set<SegmentId> later_ids;
   /// The catalog is not the only source, because it has no quorum or because a store has copies
@@ -23,8 +24,9 @@ struct ListingState {
   uint64_t sealed_generation_end = UINT64_MAX;
 };
 
-/// A broadcast has ended once no ingest node records it and it is sealed, has a successor, or is
-/// denied by a quorum of the registrars.
+/// The registrars say whether a broadcast runs. It has ended if a quorum of them has no session for
+/// it, or if it has a seal or a successor, and no reachable ingest node has segments of it to
+/// store.
 OrderHints derive_order_hints(const StorageContext& context, const ListingState& listing);
 
 /// Turns `listing.catalog.record` and its order into the answer, after raising the record's trim

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "storage/broadcast_writer.h"
-
 namespace zephyr::storage {
 namespace {
 
@@ -31,14 +29,18 @@ std::vector<SegmentId> list_absent_ids(const ListingState& listing) {
   return ids;
 }
 
-HolderSet list_known_nodes(const CatalogRecord& record) {
+HolderSet list_known_nodes(const ListingState& listing) {
+  const CatalogRecord& record = listing.catalog.record;
+  const absl::btree_set<uint64_t> unpositioned_generations = list_unpositioned_generations(record);
   HolderSet nodes;
   for (const auto& [id, entry] : record.entries) {
     nodes.insert_all(entry.holders);
   }
   for (const auto& [generation, broadcast] : record.broadcasts) {
     nodes.insert_all(broadcast.unverified_holders);
-    if (generation >= record.order.next_id.generation) {
+    if (generation >= record.order.next_id.generation ||
+        generation == listing.session.live_generation ||
+        unpositioned_generations.contains(generation)) {
       nodes.insert_all(broadcast.nodes);
     }
   }
@@ -82,16 +84,17 @@ CatalogRecord list_unregistered_copies(const ListingState& listing) {
   return copies;
 }
 
-/// The seals that `record` lacks for the broadcasts that have ended.
-CatalogRecord list_missing_seals(const CatalogRecord& record, const OrderHints& hints) {
-  CatalogRecord seals;
-  for (const uint64_t generation : hints.ended_generations) {
-    if (!record.broadcasts.at(generation).is_sealed &&
-        seals.broadcasts.size() < max_page_value_count) {
-      seals.broadcasts[generation].is_sealed = true;
+/// A copy whose commit has failed is no hole: its broadcast waits for it as for a pending segment.
+void await_uncommitted_copies(ListingState& listing) {
+  const CatalogRecord& record = listing.catalog.record;
+  for (const auto& [id, copy] : listing.answers.uncommitted_copies) {
+    if (!listing.answers.unverified_ids.contains(id) && !record.has_bytes(id) &&
+        !record.is_trimmed(id)) {
+      listing.hints.pending_ids.insert(get_complete_id(id));
+      listing.hints.ended_generations.erase(id.generation);
+      listing.hints.sealed_generations.erase(id.generation);
     }
   }
-  return seals;
 }
 
 /// Whether the members know `generation` only from the data of an older release, which has no
@@ -214,7 +217,7 @@ void SegmentLister::start_probe(const ListingPtr& listing, TimePoint now) {
     send_result({listing->request.request, std::unexpected(describe_missing_quorum(*listing))});
     return;
   }
-  HolderSet nodes = list_known_nodes(catalog.record);
+  HolderSet nodes = list_known_nodes(*listing);
   if (listing->is_provisional || catalog.has_older_release) {
     nodes.insert_all(context_.view.get_topology().list_nodes());
   }
@@ -255,7 +258,7 @@ void SegmentLister::handle_answers(const ListingPtr& listing, StoreAnswers answe
     listing->is_partial = listing->is_provisional = true;
   }
   if (listing->is_provisional) {
-    finish_provisional_listing(listing, now);
+    finish_provisional_listing(*listing, now);
     return;
   }
   listing->hints = derive_order_hints(context_, *listing);
@@ -268,69 +271,61 @@ void SegmentLister::handle_answers(const ListingPtr& listing, StoreAnswers answe
       extend_order(name.get_id(), record, listing->hints).first_excluded_id;
   // An f418d12 ingest node commits no entries.
   if (const CatalogEntries& copies = listing->answers.uncommitted_copies;
-      listing->catalog.has_older_release && !copies.empty()) {
+      (first_id || listing->catalog.has_older_release) && !copies.empty()) {
     first_id = std::min(first_id.value_or(copies.begin()->first), copies.begin()->first);
   }
   if (first_id) {
     listing->first_excluded_id = *first_id;
-    recover_broadcasts(listing, now);
+    commit_copies(listing, now);
   } else {
     commit_order(listing, now);
   }
 }
 
-void SegmentLister::finish_provisional_listing(const ListingPtr& listing, TimePoint now) {
-  CatalogRecord& record = listing->catalog.record;
+void SegmentLister::finish_provisional_listing(Listing& listing, TimePoint now) {
+  CatalogRecord& record = listing.catalog.record;
   CatalogRecord values;
-  values.entries = listing->answers.uncommitted_copies;
-  for (const SegmentId& id : listing->answers.suspect_ids) {
+  values.entries = listing.answers.uncommitted_copies;
+  for (const SegmentId& id : listing.answers.suspect_ids) {
     values.entries.try_emplace(id);
   }
-  for (const uint64_t generation : listing->answers.sealed_generations) {
+  for (const uint64_t generation : listing.answers.sealed_generations) {
     values.broadcasts[generation].is_sealed = true;
   }
   // No relay of that release runs, so the upgrade has ended those broadcasts.
   for (const auto& [generation, broadcast] : record.broadcasts) {
-    if (listing->is_partial && !listing->catalog.has_quorum &&
-        generation != listing->session.live_generation &&
-        is_imported_broadcast(record, listing->request.name.get_id(), generation)) {
+    if (listing.is_partial && !listing.catalog.has_quorum &&
+        generation != listing.session.live_generation &&
+        is_imported_broadcast(record, listing.request.name.get_id(), generation)) {
       values.broadcasts[generation].is_sealed = true;
     }
   }
   record.merge_record(values);
-  listing->hints = derive_order_hints(context_, *listing);
-  const CatalogRecord seals = list_missing_seals(record, listing->hints);
-  if (!listing->catalog.has_quorum || seals.broadcasts.empty()) {
-    finish_without_commit(*listing, now);
-    return;
-  }
-  const auto finish = [this, seals](const ListingPtr& current, const CatalogWrite& result,
-                                    TimePoint time) {
-    if (result.is_visible) {
-      current->catalog.record.merge_record(seals);
-    }
-    finish_without_commit(*current, time);
-  };
-  commit_seals(context_, listing->request.name, seals, guard_callback(listing, finish), now);
+  listing.hints = derive_order_hints(context_, listing);
+  finish_without_commit(listing, now);
 }
 
 void SegmentLister::finish_without_proposer(Listing& listing, TimePoint now) {
   const CatalogRecord& record = listing.catalog.record;
-  const SegmentOrder order =
-      extend_order(listing.request.name.get_id(), record, listing.hints).order;
-  const bool is_current = order == record.order;
+  await_uncommitted_copies(listing);
+  const OrderExtension extension =
+      extend_order(listing.request.name.get_id(), record, listing.hints);
+  const bool is_current = extension.order == record.order && extension.missing_gaps.empty();
   if (!list_unread_entries(record).empty() ||
       (!is_current && (listing.request.allows_partial || record.order.runs.empty()))) {
     finish_without_commit(listing, now);
     return;
   }
+  // A gap entry decides nothing, so this listing states it without a commit.
+  CatalogRecord gaps;
+  gaps.entries = extension.missing_gaps;
+  listing.catalog.record.merge_record(gaps);
   SegmentsListed event = build_listing_result(context_, listing, now);
   event.is_order_stale = true;
-  event.is_finished &= is_current;
   send_result(std::move(event));
 }
 
-void SegmentLister::recover_broadcasts(const ListingPtr& listing, TimePoint now) {
+void SegmentLister::commit_copies(const ListingPtr& listing, TimePoint now) {
   const StreamName& name = listing->request.name;
   // After a failure, repair commits the copies.
   const auto finish_step = guard_callback(
@@ -339,11 +334,6 @@ void SegmentLister::recover_broadcasts(const ListingPtr& listing, TimePoint now)
           reread_catalog(current, time);
         }
       });
-  if (const CatalogRecord seals = list_missing_seals(listing->catalog.record, listing->hints);
-      !seals.broadcasts.empty()) {
-    // The order implies these seals, so the listing does not wait for them.
-    commit_seals(context_, name, seals, [](const CatalogWrite&, TimePoint) {}, now);
-  }
   std::vector<CatalogEntries> batches;
   for (const auto& [id, copy] : listing->answers.uncommitted_copies) {
     if (!listing->answers.unverified_ids.contains(id)) {
@@ -378,6 +368,7 @@ void SegmentLister::reread_catalog(const ListingPtr& listing, TimePoint now) {
     catalog.record.merge_record(values);
     const CatalogRecord copies = list_unregistered_copies(*current);
     if (read.has_quorum && copies.entries.empty()) {
+      await_uncommitted_copies(*current);
       commit_order(current, time);
     } else {
       catalog.record.merge_record(copies);
@@ -393,6 +384,7 @@ void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
   CatalogRead& catalog = listing->catalog;
   OrderExtension extension = extend_order(name.get_id(), catalog.record, listing->hints);
   const bool is_current = extension.order == catalog.record.order &&
+                          extension.missing_gaps.empty() &&
                           (catalog.is_order_committed || extension.order == SegmentOrder());
   if (is_current) {
     if (!try_read_positions(listing, now)) {
@@ -487,8 +479,8 @@ void SegmentLister::finish_without_commit(Listing& listing, TimePoint now) {
   const StreamName& name = listing.request.name;
   CatalogRecord& record = listing.catalog.record;
   ++uncommitted_order_count_;
-  // The registrars can have a quorum while the catalog has none. They then have committed the end.
-  if (listing.catalog.has_quorum || !listing.session.has_quorum) {
+  // The registrars can have a quorum while the catalog has none.
+  if (!listing.session.has_quorum) {
     listing.sealed_generation_end = find_sealed_generation_end(record);
   }
   CatalogRecord gaps;

@@ -6,8 +6,8 @@
 namespace zephyr::storage {
 
 /// Lists a stream's segments for this node's clients. A listing reads the catalog, asks the holders
-/// which copies are available, seals the broadcasts whose ingest nodes could not, and commits the
-/// positions of new entries before it serves them.
+/// which copies are available, and commits the positions of new entries before it serves them. The
+/// positions order only the playlists that players reload; see `replay_order.h`.
 class SegmentLister {
  public:
   /// Gets the result of each request that is not cancelled.
@@ -31,7 +31,6 @@ class SegmentLister {
   struct Listing : ListingState {
     /// Of the shard, at the start.
     HolderSet members;
-    OrderHints hints;
     /// See `OrderExtension`.
     SegmentId first_excluded_id;
     /// Of the steps that run in parallel.
@@ -75,8 +74,8 @@ class SegmentLister {
   void try_finish_lookup(const StreamName& name, Lookup& lookup, TimePoint now);
   void start_probe(const ListingPtr& listing, TimePoint now);
   void handle_answers(const ListingPtr& listing, StoreAnswers answers, TimePoint now);
-  /// Commits the uncommitted copies and the seals, before the order excludes any segment.
-  void recover_broadcasts(const ListingPtr& listing, TimePoint now);
+  /// Commits the uncommitted copies, before the order excludes any segment.
+  void commit_copies(const ListingPtr& listing, TimePoint now);
   /// Returns false if the listing has an entry for each position. Otherwise it reads those that are
   /// newer than its record, and commits gaps for those that a lone member has lost with its disk.
   bool try_read_positions(const ListingPtr& listing, TimePoint now);
@@ -85,8 +84,8 @@ class SegmentLister {
   void reread_catalog(const ListingPtr& listing, TimePoint now);
   void commit_order(const ListingPtr& listing, TimePoint now);
 
-  /// Takes the stores' answers for entries and seals, and commits only further seals.
-  void finish_provisional_listing(const ListingPtr& listing, TimePoint now);
+  /// Takes the stores' answers for entries and seals, and commits nothing.
+  void finish_provisional_listing(Listing& listing, TimePoint now);
   /// Serves the order of the member of two that cannot propose, which is a prefix of the other's.
   void finish_without_proposer(Listing& listing, TimePoint now);
   /// Serves positions that are not committed.

@@ -1,6 +1,7 @@
 #include "wire/replay_cursor.h"
 
 #include "base/byte_codec.h"
+#include "wire/replay_order.h"
 
 namespace zephyr {
 namespace {
@@ -41,11 +42,30 @@ class StateTransfer {
  public:
   explicit StateTransfer(Coder& coder) : coder_(coder) {}
 
-  void transfer_cursor(ReplayCursor& cursor) {
+  /// The part that release 0.4.0 reads and writes.
+  void transfer_first_states(ReplayCursor& cursor) {
     uint64_t version = cursor_version;
     transfer_value(version);
     coder_.require_condition(version == cursor_version);
     transfer_values(cursor.joined_state, cursor.stored_state);
+  }
+
+  void transfer_other_values(ReplayCursors& cursors) {
+    size_t count = cursors.size();
+    transfer_value(count);
+    coder_.require_condition(count >= 1 && count <= max_replay_cursor_count);
+    cursors.resize(std::clamp<size_t>(count, 1, max_replay_cursor_count));
+    for (size_t index = 0; index < cursors.size(); ++index) {
+      ReplayCursor& cursor = cursors[index];
+      if (index != 0) {
+        transfer_values(cursor.joined_state, cursor.stored_state, cursor.first_sorted_end);
+        coder_.require_condition(cursor.first_sorted_end > cursors[index - 1].last_sorted_end);
+      }
+      transfer_values(cursor.last_sorted_end, cursor.joined_state.broadcast_duration,
+                      cursor.stored_state.broadcast_duration);
+      coder_.require_condition(cursor.first_sorted_end <= cursor.last_sorted_end);
+    }
+    coder_.require_condition(cursors.back().last_sorted_end == UINT64_MAX);
   }
 
  private:
@@ -128,33 +148,96 @@ class StateTransfer {
   Coder& coder_;
 };
 
-}  // namespace
-
-void advance_replay_cursor(std::string& cursor, const TimelineEntry& trimmed) {
-  ReplayCursor states =
-      parse_replay_cursor(trimmed.info.id.stream, cursor).value_or(ReplayCursor());
-  append_to_timeline(states.joined_state, trimmed);
-  TimelineEntry stored = trimmed;
-  stored.info.media_info.reset();
-  append_to_timeline(states.stored_state, stored);
-  cursor = encode_replay_cursor(std::move(states));
+/// A playlist that sorts a late entry below `trim_point` loses other entries than one that does
+/// not.
+ReplayCursors split_cursors(const ReplayCursors& cursors, std::span<const TimelineEntry> timeline,
+                            const SegmentId& trim_point) {
+  struct Range {
+    uint64_t first = 0;
+    uint64_t last = 0;
+    const ReplayCursor* cursor = nullptr;
+  };
+  std::vector<Range> ranges;
+  for (const ReplayCursor& cursor : cursors) {
+    ranges.push_back({cursor.first_sorted_end, cursor.last_sorted_end, &cursor});
+    for (const TimelineEntry& entry : timeline) {
+      if (entry.is_late && entry.info.id < trim_point && entry.position >= ranges.back().first &&
+          entry.position < cursor.last_sorted_end) {
+        ranges.back().last = entry.position;
+        ranges.push_back({entry.position + 1, cursor.last_sorted_end, &cursor});
+      }
+    }
+  }
+  if (ranges.size() > max_replay_cursor_count) {
+    // A range of one value is between two late entries, where few playlists are opened.
+    std::ranges::sort(ranges.begin() + 1, ranges.end(), std::greater(), [](const Range& range) {
+      return std::pair(range.first != range.last || range.last == UINT64_MAX, range.first);
+    });
+    ranges.resize(max_replay_cursor_count);
+    std::ranges::sort(ranges, {}, &Range::first);
+  }
+  ReplayCursors parts;
+  for (const Range& range : ranges) {
+    parts.push_back(
+        {range.cursor->joined_state, range.cursor->stored_state, range.first, range.last});
+  }
+  return parts;
 }
 
-std::string encode_replay_cursor(ReplayCursor cursor) {
+}  // namespace
+
+void advance_replay_cursor(std::string& cursor, std::span<const TimelineEntry> timeline,
+                           const SegmentId& previous_trim_point, const SegmentId& trim_point) {
+  if (std::ranges::none_of(
+          timeline, [&](const TimelineEntry& entry) { return entry.info.id < trim_point; })) {
+    return;
+  }
+  ReplayCursors cursors =
+      split_cursors(parse_replay_cursors(trim_point.stream, cursor).value_or(ReplayCursors(1)),
+                    timeline, trim_point);
+  for (ReplayCursor& states : cursors) {
+    std::vector<TimelineEntry> entries(timeline.begin(), timeline.end());
+    sort_timeline(entries, states.first_sorted_end, previous_trim_point);
+    for (TimelineEntry& entry : entries) {
+      if (entry.info.id >= trim_point) {
+        break;
+      }
+      append_to_timeline(states.joined_state, entry);
+      entry.info.media_info.reset();
+      append_to_timeline(states.stored_state, entry);
+    }
+  }
+  cursor = encode_replay_cursors(std::move(cursors));
+}
+
+std::string encode_replay_cursors(ReplayCursors cursors) {
   Bytes bytes;
   CursorEncoder encoder{ByteWriter(bytes)};
-  StateTransfer(encoder).transfer_cursor(cursor);
+  StateTransfer(encoder).transfer_first_states(cursors.front());
+  if (cursors.size() > 1 || cursors.front().joined_state.broadcast_duration != 0s ||
+      cursors.front().stored_state.broadcast_duration != 0s) {
+    StateTransfer(encoder).transfer_other_values(cursors);
+  }
   return std::string(to_string_view(bytes));
 }
 
-std::optional<ReplayCursor> parse_replay_cursor(StreamId stream, std::string_view cursor) {
-  ReplayCursor states;
+std::optional<ReplayCursors> parse_replay_cursors(StreamId stream, std::string_view cursor) {
+  ReplayCursors cursors(1);
   if (cursor.empty()) {
-    return states;
+    return cursors;
   }
   CursorDecoder decoder{ByteReader(to_byte_span(cursor)), stream};
-  StateTransfer(decoder).transfer_cursor(states);
-  return decoder.reader.is_valid() ? std::optional(std::move(states)) : std::nullopt;
+  StateTransfer(decoder).transfer_first_states(cursors.front());
+  if (!decoder.reader.get_remaining().empty()) {
+    StateTransfer(decoder).transfer_other_values(cursors);
+  }
+  return decoder.reader.is_valid() ? std::optional(std::move(cursors)) : std::nullopt;
+}
+
+const ReplayCursor* find_replay_cursor(const ReplayCursors& cursors, uint64_t sorted_end) {
+  const auto cursor =
+      std::ranges::lower_bound(cursors, sorted_end, {}, &ReplayCursor::last_sorted_end);
+  return cursor->first_sorted_end <= sorted_end ? &*cursor : nullptr;
 }
 
 }  // namespace zephyr

@@ -266,6 +266,7 @@ JoinedEntry close_entry(TimelineState& state, const SegmentGroup& group,
   assign_sources(state, group, selection, entry);
   assign_intervals(state, group, next, entry);
   entry.numbered_duration = entry.duration;
+  state.broadcast_duration += entry.duration;
   for (size_t index = 0; index < target_durations.size(); ++index) {
     state.sequence_numbers[index] += count_slices(entry.duration, target_durations[index]);
   }
@@ -313,8 +314,8 @@ bool starts_next_part(const TimelineState& state, const TimelineEntry& segment) 
     return false;
   }
   const SegmentId& previous_id = state.open_segments.back().id;
-  return previous_id.generation != segment.info.id.generation || segment.is_late != state.is_late ||
-         (segment.is_late && !is_consecutive(previous_id, segment.info.id));
+  return previous_id.generation != segment.info.id.generation ||
+         (segment.is_late && !(state.is_late && is_consecutive(previous_id, segment.info.id)));
 }
 
 JoinedEntry close_part(TimelineState& state, AudioSelection selection) {
@@ -332,6 +333,9 @@ std::optional<JoinedEntry> append_to_timeline(TimelineState& state, const Timeli
   std::optional<JoinedEntry> entry;
   if (starts_next_part(state, segment)) {
     entry = close_part(state, selection);
+    if (entry->first_id.generation != segment.info.id.generation) {
+      state.broadcast_duration = 0s;
+    }
   }
   state.is_late = segment.is_late;
   const TimelineSegment placed = place_segment(state, segment.info);

@@ -134,9 +134,12 @@ struct TimelineState {
   std::vector<ReferenceSegment> references;
   uint64_t reference_bytes = 0;
   SequenceNumbers sequence_numbers{};
+  /// Of the entries since the broadcast of `open_segments` has followed another.
+  Duration broadcast_duration{};
 };
 
-/// A part is a broadcast, or a run of late segments. False if `state` has no open segment.
+/// A part starts with a broadcast, or with a run of late segments. False if `state` has no open
+/// segment.
 bool starts_next_part(const TimelineState& state, const TimelineEntry& segment);
 
 /// Closes the entry of `state.open_segments`, which is not empty, as any next part does.

@@ -6,12 +6,14 @@ namespace zephyr {
 /// Replay cursors, which the catalog stores and sends to other nodes.
 void run_fuzz_input(ByteSpan input) {
   std::string cursor(to_string_view(input));
-  if (const auto state = parse_replay_cursor({}, cursor)) {
-    require_property(parse_replay_cursor({}, encode_replay_cursor(*state)).has_value(),
+  if (const auto state = parse_replay_cursors({}, cursor)) {
+    require_property(parse_replay_cursors({}, encode_replay_cursors(*state)).has_value(),
                      "an encoded cursor parses");
   }
   const MediaInfo info{{.video = {0s, 2'000'000, 0, Codec::h264, KeyframePosition::first}}};
-  advance_replay_cursor(cursor, {.info = {.id = {.index = 1}, .media_info = info}});
+  const TimelineEntry entry{
+      .position = 3, .is_late = true, .info = {.id = {.index = 1}, .media_info = info}};
+  advance_replay_cursor(cursor, {&entry, 1}, {}, {.index = 2});
 }
 
 }  // namespace zephyr

@@ -305,6 +305,22 @@ TEST_F(BroadcastEventTest, RecordingCompletesOnlyOnceItsEdgeHasStoredEverySegmen
   EXPECT_EQ(receiver_.segment_count, 4);
 }
 
+TEST_F(BroadcastEventTest, ListingDoesNotCompleteTheRecordingOfAnAbsentEdge) {
+  record_with_full_stores();
+  simulation_.run_for(1s);
+  simulation_.set_node_isolated(edge, true);
+  for (int count = 0; count < 12; ++count) {
+    simulation_.submit_command(members[0], ListSegments{{}, StreamName::parse("a").value()});
+    simulation_.run_for(1s);
+  }
+  simulation_.set_node_isolated(edge, false);
+  set_stores_full(false);
+  simulation_.run_for(60s);
+  expected_["a"].emplace_back("completed 1");
+  expect_all_events();
+  EXPECT_EQ(receiver_.segment_count, 4);
+}
+
 TEST_F(BroadcastEventTest, KnownIssueCompletionCountsTheSegmentsOfACutOffEdge) {
   record_with_full_stores();
   simulation_.run_for(1s);

@@ -358,7 +358,10 @@ TEST_F(TakeoverTest, RecoversFramesThatWaitForATicketOnlyWithoutAnAcceptance) {
   EXPECT_TRUE(simulation_.get_spool_disk(get_node("bkk")).get_snapshot().files.empty());
 }
 
-TEST_F(TakeoverTest, FinishedBroadcastGainsOnlyALatePartWhenItsEdgeReturns) {
+/// The parameter says whether the edge is absent until its broadcast is sealed.
+class ReturningEdgeTest : public TakeoverTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(ReturningEdgeTest, FinishedBroadcastGainsALatePartOnlyAfterItsSeal) {
   const NodeId edge = get_node("sin");
   media_.is_keyframe = true;
   start_watched_sessions("sin", "sin");
@@ -366,7 +369,7 @@ TEST_F(TakeoverTest, FinishedBroadcastGainsOnlyALatePartWhenItsEdgeReturns) {
   send_frames_for(1s);
   simulation_.set_node_isolated(edge, true);
   send_frames_for(2s);
-  simulation_.run_for(20s);
+  simulation_.run_for(GetParam() ? 50s : 20s);
   const uint64_t finished_count = count_recorded_frames();
   ASSERT_TRUE(is_listing_finished_ && !listed_segments_.empty());
   const std::vector<TimelineEntry> sealed_timeline = listed_timeline_;
@@ -377,13 +380,15 @@ TEST_F(TakeoverTest, FinishedBroadcastGainsOnlyALatePartWhenItsEdgeReturns) {
   ASSERT_GT(listed_timeline_.size(), sealed_timeline.size());
   for (size_t index = 0; index < listed_timeline_.size(); ++index) {
     const TimelineEntry& entry = listed_timeline_[index];
-    EXPECT_EQ(entry.is_late, index >= sealed_timeline.size());
-    if (!entry.is_late) {
+    EXPECT_EQ(entry.is_late, GetParam() && index >= sealed_timeline.size());
+    if (index < sealed_timeline.size()) {
       EXPECT_EQ(entry.info.id, sealed_timeline.at(index).info.id);
       EXPECT_EQ(entry.info.size_bytes, sealed_timeline.at(index).info.size_bytes);
     }
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Absences, ReturningEdgeTest, testing::Bool());
 
 /// The parameter says whether the publisher leaves during the lapse.
 class LongLapseTest : public TakeoverTest, public testing::WithParamInterface<bool> {};

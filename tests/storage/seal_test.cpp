@@ -1,7 +1,8 @@
 #include "known_issue.h"
 #include "storage/listing_fixture.h"
+#include "wire/replay_order.h"
 
-// A recording is finished only by a committed seal, which no fault revokes.
+// The registrars say whether a broadcast runs. Only a seal or a successor closes its positions.
 namespace zephyr {
 namespace {
 
@@ -170,13 +171,71 @@ TEST_F(SealTest, SkippedIndexesBecomeGapsOnceNoUploadCanFillThem) {
     EXPECT_THAT(listing.missing_segments, testing::IsEmpty());
   }
   set_live_generation(std::nullopt);
-  const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  EXPECT_THAT(listing.timeline, testing::IsEmpty()) << "the publisher can still resume";
+  sort_recording(listing);
   const auto has_index = [](uint32_t index) { return testing::Field(&SegmentId::index, index); };
   EXPECT_THAT(listing.missing_segments,
               ElementsAre(has_index(0), has_index(3), has_index(4), has_index(6)));
   EXPECT_EQ(std::ranges::count(listing.timeline, SegmentState::lost, &TimelineEntry::state), 4);
   EXPECT_EQ(listing.timeline.size(), 8);
   EXPECT_TRUE(listing.is_finished);
+}
+
+std::vector<std::pair<uint32_t, bool>> list_late_flags(const std::vector<TimelineEntry>& entries) {
+  std::vector<std::pair<uint32_t, bool>> flags;
+  flags.reserve(entries.size());
+  for (const TimelineEntry& entry : entries) {
+    flags.emplace_back(entry.info.id.index, entry.is_late);
+  }
+  return flags;
+}
+
+TEST_F(SealTest, ListingDuringAnOutageOfThePublisherDecidesNothing) {
+  start_resumable_session(0);
+  record_segment(0, 0);
+  record_segment(0, 2);
+  stop_session(0);
+  SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  EXPECT_TRUE(listing.is_finished);
+  EXPECT_THAT(listing.missing_segments, testing::SizeIs(1));
+  set_live_generation(1);
+  EXPECT_TRUE(is_broadcast_running());
+  start_resumable_session(2, /*attempt=*/2);
+  for (const uint32_t index : {4, 1, 3}) {
+    record_segment(2, index);
+    listing = cluster.request_listing(1, {.name = name});
+    EXPECT_FALSE(listing.is_finished);
+  }
+  EXPECT_THAT(list_late_flags(listing.timeline),
+              ElementsAre(std::pair(0, false), std::pair(1, false), std::pair(2, false),
+                          std::pair(3, false), std::pair(4, false)));
+  EXPECT_THAT(listing.missing_segments, testing::IsEmpty());
+}
+
+TEST_F(SealTest, CopyWhoseCommitFailsIsNoGap) {
+  record_segment(0, 0);
+  bool has_second_entry = false;
+  cluster.edit_envelope = [&](proto::storage::Envelope& envelope) {
+    const auto& promises = envelope.request().catalog().merge().promises();
+    has_second_entry = !promises.empty() && promises[0].id().index() == 1;
+  };
+  record_segment(0, 2);
+  cluster.filter = [&](size_t, size_t) {
+    return has_second_entry ? std::nullopt : std::optional<Duration>(0ms);
+  };
+  // The stores get the segment, and its ingest node fails before the commit.
+  const auto filter = std::exchange(cluster.filter, nullptr);
+  const SegmentId id = cluster.upload_segment(0, name, 1, 100);
+  while (cluster.find_holders(id).empty()) {
+    cluster.run_for(1ms);
+  }
+  cluster.filter = filter;
+  restart_node(0);
+  set_live_generation(2);
+  const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  EXPECT_THAT(list_late_flags(listing.timeline), ElementsAre(std::pair(0, false)));
+  EXPECT_THAT(listing.missing_segments, testing::IsEmpty());
 }
 
 TEST_F(SealTest, UploadAtAnotherEdgeFillsACommittedGapInPlace) {
@@ -202,6 +261,7 @@ TEST_F(SealTest, SegmentAfterTheSealIsAppendedAsLate) {
   record_segment(0, 0);
   record_segment(0, 2);
   stop_session(0);
+  cluster.run_for(1s);
   ASSERT_FALSE(is_broadcast_running());
   start_resumable_session(2, /*attempt=*/2);
   record_segment(2, 1);

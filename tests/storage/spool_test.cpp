@@ -274,7 +274,7 @@ TEST_F(RefusedUploadTest, LaterUploadTakesBackOnlyItsOwnLoss) {
 }
 
 TEST_F(RefusedUploadTest, GapsWithoutUploadAreLostOnceTheBroadcastEnds) {
-  set_live_generation(std::nullopt);
+  set_live_generation(2);
   EXPECT_THAT(list_positions(),
               ElementsAre(Pair(0, SegmentState::complete), Pair(1, SegmentState::lost),
                           Pair(2, SegmentState::lost)));

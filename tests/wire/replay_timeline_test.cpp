@@ -67,10 +67,12 @@ TEST(ReplayCursorTest, ContinuesTheTimelineAtAnyTrimPoint) {
     const std::vector<JoinedEntry> all_entries = join_segments({}, timeline);
     std::string cursor;
     for (size_t count = 1; count <= timeline.size(); ++count) {
-      advance_replay_cursor(cursor, timeline[count - 1]);
-      ASSERT_LE(cursor.size(), 4096);
-      const std::vector<JoinedEntry> entries = join_segments(
-          parse_replay_cursor({}, cursor).value().joined_state, std::span(timeline).subspan(count));
+      advance_replay_cursor(cursor, std::span(timeline).subspan(count - 1, 1), {},
+                            {.generation = UINT64_MAX});
+      ASSERT_LE(cursor.size(), 4096 * parse_replay_cursors({}, cursor).value().size());
+      const std::vector<JoinedEntry> entries =
+          join_segments(parse_replay_cursors({}, cursor).value().front().joined_state,
+                        std::span(timeline).subspan(count));
       ASSERT_TRUE(std::ranges::equal(entries, std::span(all_entries).last(entries.size())))
           << "seed " << seed << ", " << count << " trimmed segments";
     }
@@ -79,12 +81,12 @@ TEST(ReplayCursorTest, ContinuesTheTimelineAtAnyTrimPoint) {
 
 TEST(ReplayCursorTest, RefusesTruncatedCursorAndUnknownVersion) {
   std::string cursor;
-  advance_replay_cursor(cursor, create_random_timeline(0, 1).front());
+  advance_replay_cursor(cursor, create_random_timeline(0, 1), {}, {.generation = UINT64_MAX});
   for (size_t size = 1; size < cursor.size(); ++size) {
-    EXPECT_FALSE(parse_replay_cursor({}, cursor.substr(0, size))) << size;
+    EXPECT_FALSE(parse_replay_cursors({}, cursor.substr(0, size))) << size;
   }
   ++cursor.front();
-  EXPECT_FALSE(parse_replay_cursor({}, cursor));
+  EXPECT_FALSE(parse_replay_cursors({}, cursor));
 }
 
 }  // namespace

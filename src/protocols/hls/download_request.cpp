@@ -5,6 +5,7 @@
 #include "protocols/hls/mp4_download.h"
 #include "protocols/hls/replay_selection.h"
 #include "wire/replay_cursor.h"
+#include "wire/replay_order.h"
 
 namespace zephyr {
 namespace {
@@ -31,22 +32,25 @@ class DownloadRequest final : public HlsRequest {
 
  private:
   void handle_listing(SegmentsListed listing) {
-    const std::optional<ReplayCursor> cursor =
-        parse_replay_cursor(name_.get_id(), listing.trim_cursor);
+    const std::optional<ReplayCursors> cursors =
+        parse_replay_cursors(name_.get_id(), listing.trim_cursor);
     if (const std::optional<Error> error = find_listing_error(listing, selection_.generations);
-        error || !cursor) {
+        error || !cursors) {
       send_response(make_error_response(HttpStatus::service_unavailable,
                                         error.value_or(describe_unreadable_cursor())));
       return;
     }
     is_listing_partial_ = listing.is_partial || listing.is_order_provisional;
+    sort_recording(listing);
     remove_deleted_broadcasts(listing);
     const auto plan_download = [download = download_, timeline = std::move(listing.timeline),
-                                state = cursor->joined_state, selection = selection_] {
-      Result<Mp4Download> result = Mp4Download::plan_download({.timeline = timeline,
-                                                               .trimmed_state = state,
-                                                               .generations = selection.generations,
-                                                               .clip = selection.clip});
+                                state = cursors->back().joined_state, selection = selection_] {
+      Result<Mp4Download> result =
+          Mp4Download::plan_download({.timeline = timeline,
+                                      .trimmed_state = state,
+                                      .generations = selection.generations,
+                                      .clip = selection.clip,
+                                      .counts_trimmed_entries = selection.generation.has_value()});
       if (!result) {
         return make_error_response(HttpStatus::unprocessable_entity, result.error());
       }

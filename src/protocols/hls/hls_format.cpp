@@ -137,13 +137,21 @@ std::string encode_hls_format(const HlsFormat& format) {
                           std::to_underlying(source->codec), source->record_checksum);
     }
   }
+  // Release 0.4.0, which would list another order, refuses these fields.
+  if (format.sorted_end != 0 || format.resumption_position) {
+    text += fmt::format(",{}", format.sorted_end);
+  }
+  if (format.resumption_position) {
+    text += fmt::format(",{}", *format.resumption_position);
+  }
   return text;
 }
 
 std::optional<HlsFormat> parse_hls_format(StreamId stream, std::string_view text) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(text), ',');
   int64_t target_s = 0;
-  if (fields.size() != 4 || (fields[0] != "ts" && fields[0] != "mp4" && fields[0] != "stored") ||
+  if (fields.size() < 4 || fields.size() > 6 ||
+      (fields[0] != "ts" && fields[0] != "mp4" && fields[0] != "stored") ||
       !absl::SimpleAtoi(fields[1], &target_s)) {
     return std::nullopt;
   }
@@ -157,6 +165,9 @@ std::optional<HlsFormat> parse_hls_format(StreamId stream, std::string_view text
     format.first_sources[track] = parse_source(stream, track, field);
     is_valid &= field.empty() || format.first_sources[track];
   }
+  is_valid &= fields.size() <= 4 || absl::SimpleAtoi(fields[4], &format.sorted_end);
+  is_valid &=
+      fields.size() <= 5 || absl::SimpleAtoi(fields[5], &format.resumption_position.emplace());
   return is_valid ? std::optional(format) : std::nullopt;
 }
 

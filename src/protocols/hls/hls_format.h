@@ -15,6 +15,10 @@ struct HlsFormat {
   TrackMap<std::optional<TrackSource>> first_sources;
   /// A segment had no `MediaInfo`. Its store may still supply that, so the playlist ignores all.
   bool lists_stored_segments = false;
+  /// See `replay_order.h`.
+  uint64_t sorted_end = 0;
+  /// Set if a closed broadcast was resuming: the next position, whose late entry is no end.
+  std::optional<uint64_t> resumption_position;
 
   /// Returns the audio codecs that `player` can play in this format.
   [[nodiscard]] AudioSelection select_audio(const HlsPlayer& player) const;

@@ -8,6 +8,7 @@
 #include "protocols/hls/hls_recording.h"
 #include "protocols/hls/hls_transport_stream.h"
 #include "protocols/http/user_agent.h"
+#include "wire/replay_order.h"
 #include "wire/segment_format.h"
 
 namespace zephyr {
@@ -199,7 +200,8 @@ class MediaRequest final : public HlsRequest {
   }
 
   /// Only a complete listing can tell a segment that does not exist from one that is unreachable.
-  void handle_failed_fetch(const SegmentId& id, const Error& error, const SegmentsListed& listing) {
+  void handle_failed_fetch(const SegmentId& id, const Error& error, SegmentsListed listing) {
+    sort_recording(listing);
     HttpStatus status = HttpStatus::service_unavailable;
     if (listing.segments &&
         !std::ranges::binary_search(*listing.segments, id, {}, &SegmentInfo::id)) {

@@ -73,7 +73,7 @@ class PlaylistWriter {
   }
 
   void append_entry(const HlsEntry& entry, std::span<const TimelineEntry> segments) {
-    if (entry.is_open && recording_.is_running) {
+    if (entry.is_open && recording_.is_running && !recording_.is_last_part_closed) {
       return;
     }
     const TrackSources sources = select_sources(entry, recording_.generations, options_);
@@ -254,14 +254,11 @@ HlsSegmentPlan create_segment_plan(const JoinedEntry& entry, const GenerationRan
 }
 
 std::string format_hls_playlist(HlsRecording recording, const HlsPlaylistOptions& options) {
-  // A late part must not continue a playlist that players have reloaded up to its end.
-  const auto is_in_first_part = [&](const TimelineEntry& entry) {
-    return !entry.is_late && recording.generations.contains(entry.info.id.generation);
-  };
   if (options.is_reloaded) {
-    recording.timeline = {
-        recording.timeline.begin(),
-        std::ranges::find_if(std::views::reverse(recording.timeline), is_in_first_part).base()};
+    recording.timeline =
+        recording.timeline.first(select_reloaded_entries(recording.timeline, recording.generations,
+                                                         options.format.resumption_position)
+                                     .count);
   }
   PlaylistWriter writer(recording, options);
   visit_hls_entries(recording, options.format.select_audio(options.player),

@@ -9,8 +9,8 @@
 #include "protocols/hls/hls_playlist.h"
 #include "protocols/hls/hls_segment_builder.h"
 #include "protocols/hls/hls_transport_stream.h"
+#include "protocols/hls/playlist_order.h"
 #include "protocols/hls/replay_selection.h"
-#include "wire/replay_cursor.h"
 
 namespace zephyr {
 namespace {
@@ -34,6 +34,9 @@ struct PlaylistInput {
   /// The parameters of the URL.
   std::string selection_query;
   std::optional<HlsFormat> format;
+  /// See `HlsFormat`.
+  uint64_t sorted_end = 0;
+  std::optional<uint64_t> resumption_position;
   bool allows_partial = false;
   bool has_older_pin = false;
 };
@@ -52,11 +55,13 @@ HttpResponse create_playlist_response(const PlaylistInput& input) {
   HlsRecording recording = input.recording;
   recording.timeline = input.timeline;
   recording.is_running = recording.is_running && !has_clip_ended(recording);
-  const Result<HlsFormat> format =
+  Result<HlsFormat> format =
       input.format ? *input.format : select_hls_format(recording, input.player);
   if (!format) {
     return make_error_response(HttpStatus::unprocessable_entity, format.error());
   }
+  format->sorted_end = input.sorted_end;
+  format->resumption_position = input.resumption_position;
   const HlsPlaylistOptions options{*format,     input.player,         input.format.has_value(),
                                    input.grant, input.allows_partial, input.has_older_pin};
   const auto text = std::make_shared<const std::string>(format_hls_playlist(recording, options));
@@ -129,7 +134,24 @@ class PlaylistRequest final : public HlsRequest {
   void handle_listing(SegmentsListed listing) {
     if (const auto error =
             find_listing_error(listing, selection_.generations, format_.has_value())) {
-      send_uncached(make_error_response(HttpStatus::service_unavailable, *error));
+      send_playlist_response(make_error_response(HttpStatus::service_unavailable, *error));
+      return;
+    }
+    const std::optional<ReplayCursors> cursors =
+        parse_replay_cursors(name_.get_id(), listing.trim_cursor);
+    if (!cursors) {
+      send_playlist_response(
+          make_error_response(HttpStatus::service_unavailable, describe_unreadable_cursor()));
+      return;
+    }
+    const PlaylistOrder order = order_playlist(listing, *cursors, selection_.generations, format_);
+    const ReplayCursor* cursor = find_replay_cursor(*cursors, order.sorted_end);
+    if (cursor == nullptr) {
+      send_playlist_response(make_error_response(
+          HttpStatus::gone,
+          {fmt::format("this playlist of stream {} is too old to continue; open the URL without "
+                       "format_pin=",
+                       name_.get_text())}));
       return;
     }
     const auto is_selected = [this](const SegmentId& id) {
@@ -145,7 +167,7 @@ class PlaylistRequest final : public HlsRequest {
     });
     if (!has_entry) {
       const bool is_lost = lost_segment_count_ > 0;
-      send_uncached(make_error_response(
+      send_playlist_response(make_error_response(
           is_lost ? HttpStatus::gone : HttpStatus::not_found,
           is_lost ? Error{fmt::format("the recording of stream {} has been lost", name_.get_text())}
                   : describe_absence(selection_.generation)));
@@ -153,7 +175,7 @@ class PlaylistRequest final : public HlsRequest {
                select_probed_segments(listing.timeline)) {
       probe_next_segment();
     } else {
-      send_playlist(std::move(listing));
+      send_playlist(std::move(listing), order, *cursor);
     }
   }
 
@@ -202,16 +224,6 @@ class PlaylistRequest final : public HlsRequest {
         });
   }
 
-  /// Only a playlist that selects no generations continues with a later broadcast.
-  [[nodiscard]] bool has_running_broadcast(const SegmentsListed& listing) const {
-    if (selection_.generations.last == GenerationRange().last) {
-      return !listing.is_finished;
-    }
-    return std::ranges::any_of(listing.broadcasts, [this](const BroadcastInfo& broadcast) {
-      return selection_.generations.contains(broadcast.generation) && !broadcast.is_finished;
-    });
-  }
-
   [[nodiscard]] std::string create_grant(std::span<const TimelineEntry> timeline) const {
     GenerationRange generations{UINT64_MAX, 0};
     Duration duration{};
@@ -226,16 +238,10 @@ class PlaylistRequest final : public HlsRequest {
     return worker_.get_authorizer().create_replay_grant(name_, credential_, generations, duration);
   }
 
-  void send_playlist(SegmentsListed listing) {
-    std::optional<ReplayCursor> cursor = parse_replay_cursor(name_.get_id(), listing.trim_cursor);
-    if (!cursor) {
-      send_uncached(
-          make_error_response(HttpStatus::service_unavailable, describe_unreadable_cursor()));
-      return;
-    }
-    const bool is_running = has_running_broadcast(listing);
+  void send_playlist(SegmentsListed listing, const PlaylistOrder& order,
+                     const ReplayCursor& cursor) {
     GenerationRange listed_generations = selection_.generations;
-    if (format_ || is_running) {
+    if (format_ || order.is_running) {
       // Entries can leave such a playlist only from the front.
       listed_generations.first = std::max(listed_generations.first, find_first_generation(listing));
     } else {
@@ -245,9 +251,9 @@ class PlaylistRequest final : public HlsRequest {
     const bool has_grant = find_grant_generations().has_value();
     std::string grant = has_grant ? credential_ : create_grant(listing.timeline);
     const bool is_grant_new = !has_grant && !grant.empty();
-    TimelineState trimmed_state = std::move(cursor->joined_state);
+    TimelineState trimmed_state = cursor.joined_state;
     if (format_ && format_->lists_stored_segments) {
-      trimmed_state = std::move(cursor->stored_state);
+      trimmed_state = cursor.stored_state;
       for (TimelineEntry& entry : listing.timeline) {
         entry.info.media_info.reset();
       }
@@ -258,24 +264,28 @@ class PlaylistRequest final : public HlsRequest {
                       .timeline = std::move(listing.timeline),
                       .recording = {.trimmed_state = std::move(trimmed_state),
                                     .generations = listed_generations,
-                                    .is_running = is_running,
-                                    .clip = selection_.clip},
+                                    .is_running = order.is_running,
+                                    .clip = selection_.clip,
+                                    .is_last_part_closed = order.is_last_part_closed,
+                                    .counts_trimmed_entries = selection_.generation.has_value()},
                       .player = player_,
                       .grant = std::move(grant),
                       .is_grant_new = is_grant_new,
                       .selection_query = selection_.format_query(),
                       .format = format_,
+                      .sorted_end = order.sorted_end,
+                      .resumption_position = order.resumption_position,
                       .allows_partial = allows_partial_,
                       .has_older_pin = find_parameter("pin").has_value()});
     if (segment_count <= max_inline_segment_count) {
-      send_uncached(create_playlist_response(*input));
+      send_playlist_response(create_playlist_response(*input));
     } else {
       run_in_background([input] { return create_playlist_response(*input); },
-                        std::bind_front(&PlaylistRequest::send_uncached, this));
+                        std::bind_front(&PlaylistRequest::send_playlist_response, this));
     }
   }
 
-  void send_uncached(HttpResponse response) {
+  void send_playlist_response(HttpResponse response) {
     response.headers.emplace_back("Cache-Control", "no-cache");
     add_loss_headers(lost_segment_count_, is_listing_partial_, response.headers);
     send_response(response);

@@ -13,8 +13,11 @@ bool is_in_clip(const ClipRange& clip, Duration start_offset, Duration end_offse
                                      end_offset > clip.start + clip_start_tolerance);
 }
 
+/// The last one of `id`, which replaces a gap or a truncated version.
 auto find_entry(std::span<const TimelineEntry> timeline, const SegmentId& id) {
-  return std::ranges::find(timeline, id, [](const TimelineEntry& entry) { return entry.info.id; });
+  const auto entry = std::ranges::find(timeline.rbegin(), timeline.rend(), id,
+                                       [](const TimelineEntry& other) { return other.info.id; });
+  return entry == timeline.rend() ? timeline.end() : std::prev(entry.base());
 }
 
 std::optional<SegmentId> find_nearest_source(const HlsRecording& recording, Track track,
@@ -41,13 +44,40 @@ bool has_media(const TimelineEntry& entry) {
   return entry.state == SegmentState::complete || entry.state == SegmentState::truncated;
 }
 
+ReloadedEntries select_reloaded_entries(std::span<const TimelineEntry> timeline,
+                                        const GenerationRange& generations,
+                                        std::optional<uint64_t> resumption_position) {
+  ReloadedEntries selection{.awaits_resumption = resumption_position.has_value()};
+  bool is_after_end = false;
+  SegmentId highest_id;
+  for (size_t index = 0; index < timeline.size(); ++index) {
+    const TimelineEntry& entry = timeline[index];
+    const SegmentId& id = entry.info.id;
+    if (selection.awaits_resumption && entry.position >= resumption_position) {
+      // Entries that fill gaps precede the one that reopens the broadcast.
+      selection.awaits_resumption = entry.is_late && id <= highest_id;
+    } else if (entry.is_late ||
+               (index > 0 && id.generation != timeline[index - 1].info.id.generation)) {
+      is_after_end = entry.is_late;
+    }
+    highest_id = std::max(highest_id, id);
+    if (!is_after_end && generations.contains(id.generation)) {
+      selection.count = index + 1;
+    }
+  }
+  return selection;
+}
+
 void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
                        const HlsEntryVisitor& visit, PartSpacing spacing) {
   TimelineState state = recording.trimmed_state;
   const uint64_t trimmed_count = state.segment_count;
   // The previous entry as it was visited, and as the timeline has ended it.
   std::optional<std::pair<JoinedEntry, JoinedEntry>> unspaced_entry;
-  Duration next_offset{};
+  bool was_selected = !state.open_segments.empty() &&
+                      recording.generations.contains(state.open_segments.back().id.generation);
+  Duration next_offset =
+      was_selected && recording.counts_trimmed_entries ? state.broadcast_duration : 0s;
   const auto visit_if_selected = [&](JoinedEntry joined_entry) {
     HlsEntry entry{std::move(joined_entry)};
     if (const auto previous = std::exchange(unspaced_entry, std::nullopt);
@@ -55,8 +85,11 @@ void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
       entry.start_times.audio = std::min(entry.start_times.audio, previous->first.end_times.audio);
       entry.duration += std::max(previous->second.duration - previous->first.duration, Duration());
     }
-    if (entry.first_position < trimmed_count ||
-        !recording.generations.contains(entry.first_id.generation)) {
+    if (!recording.generations.contains(entry.first_id.generation)) {
+      return;
+    }
+    if (entry.first_position < trimmed_count) {
+      next_offset += recording.counts_trimmed_entries ? entry.duration : 0s;
       return;
     }
     entry.start_offset = std::exchange(next_offset, next_offset + entry.duration);
@@ -73,8 +106,6 @@ void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
                                        std::max<size_t>(entry.segment_start_times.size(), 1)));
     }
   };
-  bool was_selected = !state.open_segments.empty() &&
-                      recording.generations.contains(state.open_segments.back().id.generation);
   for (const TimelineEntry& segment : recording.timeline) {
     const bool is_selected = recording.generations.contains(segment.info.id.generation);
     const bool omits_spacing = spacing == PartSpacing::leading ||

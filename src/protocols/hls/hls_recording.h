@@ -8,7 +8,8 @@
 
 namespace zephyr {
 
-/// Times since the start of the first entry of the selected broadcasts.
+/// Times since the start of the first entry of the selected broadcasts, which is a remaining one
+/// unless `HlsRecording::counts_trimmed_entries`.
 struct ClipRange {
   Duration start{};
   Duration end = Duration::max();
@@ -24,10 +25,27 @@ struct HlsRecording {
   TimelineState trimmed_state;
   /// The broadcasts of the playlist.
   GenerationRange generations;
-  /// One of those broadcasts has no seal.
+  /// Further entries of those broadcasts are expected.
   bool is_running = false;
   ClipRange clip;
+  /// The last entry is complete although `is_running`, because only a later broadcast can follow.
+  bool is_last_part_closed = false;
+  /// `generations` is one broadcast, and `clip` counts its trimmed entries too.
+  bool counts_trimmed_entries = false;
 };
+
+/// The part of a timeline that a reloaded playlist has.
+struct ReloadedEntries {
+  size_t count = 0;
+  /// The broadcast that was resuming when the playlist was opened still has not been reopened.
+  bool awaits_resumption = false;
+};
+
+/// A late entry follows an end that players may have seen, so only a later broadcast of
+/// `generations` continues the playlist beyond it. See `HlsFormat::resumption_position`.
+ReloadedEntries select_reloaded_entries(std::span<const TimelineEntry> timeline,
+                                        const GenerationRange& generations,
+                                        std::optional<uint64_t> resumption_position);
 
 /// False for a segment that is lost or deleted.
 bool has_media(const TimelineEntry& entry);

@@ -130,7 +130,6 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
   void start_streaming(const std::string& content_type, const HttpHeaders& headers) override {
     http::response<http::empty_body> header(HttpStatus::ok, request_.version());
     header.keep_alive(false);
-    header.set(http::field::cache_control, "no-store");
     // Otherwise nginx forwards the body only in full buffers.
     header.set("X-Accel-Buffering", "no");
     for (const auto& [name, value] : headers) {
@@ -162,7 +161,12 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     if (!content_type.empty()) {
       header.set(http::field::content_type, content_type);
     }
+    // Caches may otherwise keep a 404 or a 410 (RFC 9110, 15.1), although each is temporary here.
+    if (header.count(http::field::cache_control) == 0) {
+      header.set(http::field::cache_control, "no-store");
+    }
     header.set(http::field::access_control_allow_origin, "*");
+    header.set(http::field::access_control_expose_headers, "*");
     header.set("X-Content-Type-Options", "nosniff");
     std::ostringstream text;
     text << header.base();

@@ -113,7 +113,6 @@ HttpResponse inspect_session(WebrtcSession* session, std::string_view resource_n
     return {};
   }
   HttpResponse response = make_text_response(HttpStatus::ok, session->describe_status());
-  response.headers = {{"Cache-Control", "no-store"}};
   session->add_grant_header(response);
   return response;
 }

@@ -42,7 +42,6 @@ void WebrtcSession::start_session() {
 }
 
 void WebrtcSession::add_grant_header(HttpResponse& response) {
-  response.headers.emplace_back("Access-Control-Expose-Headers", "Location, Zephyr-Grant");
   const std::string grant =
       get_worker().get_authorizer().create_play_grant(request_.name, request_.viewer_credential);
   if (!is_closed() && !grant.empty()) {

@@ -58,13 +58,15 @@ struct Broadcast {
   HolderSet unverified_holders;
   /// A promise for every id of the generation.
   Ballot fence{};
-  /// No session of the generation runs or can resume.
+  /// The broadcast has ended. The ingest node seals one that cannot resume, with `end_time`.
+  /// `BroadcastMonitor` seals any other without, and a native publisher can still resume that.
   bool is_sealed = false;
   /// On request, with all its segments, also later ones. Its entries stay until a trim.
   bool is_deleted = false;
   /// The highest id of an entry, apart from incomplete ids.
   SegmentId last_id;
 
+  [[nodiscard]] bool has_final_seal() const { return is_sealed && end_time != 0s; }
   void merge_broadcast(const Broadcast& other);
 
   bool operator==(const Broadcast&) const = default;
@@ -91,7 +93,7 @@ struct SegmentOrder {
   /// See `SegmentsListed::trim_cursor`.
   std::string trim_cursor;
   std::vector<Run> runs;
-  /// An entry below this id that has no position is late. Lower generations are finished.
+  /// An entry below this id that has no position is late. Lower generations are closed.
   SegmentId next_id;
   /// No entry below this id gains a position. It rises before the record's trim point.
   SegmentId trim_point;

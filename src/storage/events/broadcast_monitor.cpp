@@ -1,7 +1,8 @@
 #include "storage/events/broadcast_monitor.h"
 
+#include "storage/broadcast_writer.h"
+#include "storage/catalog/segment_order.h"
 #include "storage/session_lookup.h"
-#include "wire/segment_format.h"
 
 namespace zephyr::storage {
 namespace {
@@ -176,10 +177,23 @@ void BroadcastMonitor::check_recording(const std::string& key,
   const uint64_t generation = pending.end().epoch().generation();
   const CatalogRange range{get_first_id(name.get_id(), generation),
                            get_first_id(name.get_id(), generation + 1)};
-  const auto finish_check = [this, key, pending](const CatalogRead& read, TimePoint time) {
-    --active_read_count_;
-    if (read.has_quorum) {
-      complete_recording(key, pending.end(), read.record, time);
+  const auto finish_check = [this, name, generation, key, pending](const CatalogRead& read,
+                                                                   TimePoint time) {
+    const auto handle_seal = [this, key, pending, record = read.record](const CatalogWrite& result,
+                                                                        TimePoint end_time) {
+      --active_read_count_;
+      if (result.is_visible) {
+        complete_recording(key, pending.end(), record, end_time);
+      }
+    };
+    if (const auto broadcast = read.record.broadcasts.find(generation);
+        !read.has_quorum || broadcast == read.record.broadcasts.end() ||
+        broadcast->second.is_sealed) {
+      handle_seal({.is_visible = read.has_quorum}, time);
+    } else {
+      CatalogRecord delta;
+      delta.broadcasts[generation].is_sealed = true;
+      commit_seals(context_, name, delta, handle_seal, time);
     }
   };
   const auto handle_ingest_state = [this, name, range, finish_check](bool is_recording,
@@ -196,7 +210,7 @@ void BroadcastMonitor::check_recording(const std::string& key,
                                const CatalogRead& read, TimePoint time) {
     const auto broadcast = read.record.broadcasts.find(generation);
     const bool is_known = broadcast != read.record.broadcasts.end();
-    if (is_known && broadcast->second.is_sealed) {
+    if (is_known && broadcast->second.has_final_seal()) {
       finish_check(read, time);
     } else if (needs_seal || !read.has_quorum) {
       --active_read_count_;
@@ -214,11 +228,11 @@ void BroadcastMonitor::complete_recording(const std::string& key, event_pb::Even
                                           const CatalogRecord& record, TimePoint now) {
   fact.set_type(event_pb::RECORDING_COMPLETED);
   fact.set_time_us(get_wall_time_us(context_, now));
-  for (const auto& [id, entry] : record.entries) {
-    if (entry.has_bytes() && id.generation == fact.epoch().generation() && !record.is_trimmed(id) &&
-        !(is_incomplete_id(id) && record.entries.contains(get_complete_id(id)))) {
+  for (const auto* version : list_current_versions(record)) {
+    if (const auto& [id, entry] = *version;
+        entry.has_bytes() && id.generation == fact.epoch().generation()) {
       fact.set_segment_count(fact.segment_count() + 1);
-      fact.set_duration_us(fact.duration_us() + entry.duration.count());
+      fact.set_duration_us(fact.duration_us() + describe_entry(id, entry).duration.count());
     }
   }
   if (fact.segment_count() > 0) {

@@ -238,10 +238,16 @@ TEST_F(HlsListingTest, LatePartFetchesTheStartOfItsGroupOfPicturesUntilThatIsTri
   timeline[1].info.media_info->video.keyframe_position = KeyframePosition::later;
   const SegmentId first_id = timeline[0].info.id;
   const SegmentId late_id = timeline[1].info.id;
+  // Only a reloaded playlist that a later broadcast continues has a late part.
+  core_.set_listing(create_listing(make_timeline(2), /*is_running=*/true));
+  const std::string query = request_redirect();
+  timeline.push_back(timeline[0]);
+  timeline[2].position = 2;
+  timeline[2].info.id.generation = 2;
   core_.set_listing(create_listing(timeline));
   core_.set_segment_bytes(late_id, encode_keyframe_segment(late_id));
   core_.set_segment_bytes(first_id, make_error("unreachable"));
-  const std::string url = find_url(read_body(""), format_segment_id(late_id) + ".m4s");
+  const std::string url = find_url(read_body(query), format_segment_id(late_id) + ".m4s");
   EXPECT_THAT(read_response(request_file(url)), StartsWith("HTTP/1.0 503"));
 
   core_.set_segment_bytes(first_id, encode_keyframe_segment(first_id));
@@ -275,9 +281,8 @@ TEST_F(HlsListingTest, ReloadedPlaylistContinuesItsNumbersAfterATrim) {
     core_.set_listing(create_listing(make_timeline(3), /*is_running=*/true));
     const std::string query = request_redirect();
     SegmentsListed listing = create_listing({timeline.begin() + 5, timeline.end()}, true);
-    for (const TimelineEntry& entry : std::span(timeline).first(5)) {
-      advance_replay_cursor(listing.trim_cursor, entry);
-    }
+    advance_replay_cursor(listing.trim_cursor, std::span(timeline).first(5), {},
+                          {stream, UINT64_MAX});
     core_.set_listing(listing);
     EXPECT_THAT(read_body(query), HasSubstr("MEDIA-SEQUENCE:5\n"));
     listing.trim_cursor = "\x7f";
@@ -316,9 +321,8 @@ TEST_F(HlsListingTest, PlaylistOfStoredSegmentsContinuesItsNumbersAfterATrim) {
   const std::string query = request_redirect();
   const std::string before = read_body(query);
   SegmentsListed listing = create_listing({timeline.begin() + 6, timeline.end()}, true);
-  for (const TimelineEntry& entry : std::span(timeline).first(6)) {
-    advance_replay_cursor(listing.trim_cursor, entry);
-  }
+  advance_replay_cursor(listing.trim_cursor, std::span(timeline).first(6), {},
+                        {stream, UINT64_MAX});
   core_.set_listing(listing);
   const std::string after = read_body(query);
   EXPECT_THAT(after, HasSubstr("MEDIA-SEQUENCE:6\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n"));
@@ -340,6 +344,152 @@ TEST_F(HlsListingTest, OnlyASealEndsAPlaylist) {
   EXPECT_TRUE(has_end("&generation=1"));
   listing.is_finished = true;
   EXPECT_TRUE(has_end(""));
+}
+
+/// The timeline with `indexes` at its positions. A negative one is a gap, and those from position
+/// `first_late_position` on are late.
+std::vector<TimelineEntry> arrange_timeline(const std::vector<int>& indexes,
+                                            uint64_t first_late_position) {
+  const std::vector<TimelineEntry> entries = make_timeline(20);
+  std::vector<TimelineEntry> timeline;
+  for (const int index : indexes) {
+    TimelineEntry entry = entries.at(std::abs(index));
+    if (index < 0) {
+      entry = {.state = SegmentState::lost, .info = {entry.info.id}};
+    }
+    entry.position = timeline.size();
+    entry.is_late = entry.position >= first_late_position;
+    timeline.push_back(entry);
+  }
+  return timeline;
+}
+
+TEST_F(HlsListingTest, NewRequestsGetAMisorderedRecordingInOrder) {
+  for (const TimelineEntry& entry : make_timeline(8)) {
+    core_.set_segment_bytes(entry.info.id, encode_keyframe_segment(entry.info.id));
+  }
+  const auto read_responses = [&](const SegmentsListed& listing) {
+    core_.set_listing(listing);
+    return std::array{read_response(request_playlist()),
+                      read_response(request_file("recording.mp4"))};
+  };
+  const auto expected = read_responses(create_listing(make_timeline(8)));
+  ASSERT_THAT(expected, testing::Each(StartsWith("HTTP/1.0 200")));
+  // As release 0.4.0 has committed it.
+  SegmentsListed listing = create_listing(arrange_timeline({0, -1, 2, 6, 1, 3, 7, 4, 5}, 3));
+  EXPECT_EQ(read_responses(listing), expected);
+  listing.waiting_entries = {listing.timeline.back()};
+  listing.timeline.pop_back();
+  EXPECT_EQ(read_responses(listing), expected);
+}
+
+TEST_F(HlsListingTest, EachReloadedPlaylistKeepsItsOrderAndItsNumbersAfterATrim) {
+  std::vector<TimelineEntry> timeline = arrange_timeline({0, -1, 2, 5, 1, 3, 4, 6, 7, 8, 9}, 3);
+  for (TimelineEntry& entry : std::span(timeline).subspan(7)) {
+    entry.is_late = false;
+    entry.info.id.generation = 2;
+  }
+  std::vector<std::string> queries;
+  for (const int count : {3, 5, 9}) {
+    core_.set_listing(create_listing({timeline.begin(), timeline.begin() + count}, true));
+    queries.push_back(request_redirect());
+  }
+  SegmentsListed listing = create_listing(timeline, /*is_running=*/true);
+  core_.set_listing(listing);
+  const std::array playlists{read_body(queries[0]), read_body(queries[1]), read_body(queries[2])};
+  EXPECT_THAT(playlists[0], testing::ContainsRegex("-1.m4s.gap=1.*-5.m4s.*-1.m4s.*-3.m4s"));
+  EXPECT_THAT(playlists[2],
+              AllOf(testing::ContainsRegex("-1.m4s.*-3.m4s.*-5.m4s"), Not(HasSubstr("GAP"))));
+  const auto count_entries = [](const std::string& playlist) {
+    const size_t offset = playlist.find("MEDIA-SEQUENCE:") + std::strlen("MEDIA-SEQUENCE:");
+    return std::stoul(playlist.substr(offset)) + std::ranges::count(playlist, '?') -
+           (playlist.contains("EXT-X-MAP") ? 1 : 0);
+  };
+  for (const SegmentId& point :
+       {SegmentId{stream, 1, 2, 2}, {stream, 1, 2, 4}, {stream, 2, 2, 7}}) {
+    advance_replay_cursor(listing.trim_cursor, listing.timeline, listing.trim_point, point);
+    listing.trim_point = point;
+    listing.timeline.erase(listing.timeline.begin(),
+                           std::ranges::find_if(listing.timeline, [&](const TimelineEntry& entry) {
+                             return entry.info.id >= point;
+                           }));
+    core_.set_listing(listing);
+    for (size_t index = 0; index < queries.size(); ++index) {
+      const std::string playlist = read_body(queries[index]);
+      EXPECT_THAT(playlists[index], testing::EndsWith(playlist.substr(playlist.find("#EXTINF"))));
+      EXPECT_EQ(count_entries(playlist), count_entries(playlists[index])) << index;
+    }
+  }
+}
+
+TEST_F(HlsListingTest, ResumptionContinuesOnlyThePlaylistsThatHaveNotEnded) {
+  std::vector<TimelineEntry> timeline = arrange_timeline({0, -1, 2, 1, 3, 4, 5}, 3);
+  timeline[5].is_late = timeline[6].is_late = false;
+  SegmentsListed listing = create_listing({timeline.begin(), timeline.begin() + 3}, true);
+  core_.set_listing(listing);
+  const std::string first_query = request_redirect();
+  listing.is_finished = true;
+  listing.broadcasts[0] = {.generation = 1, .is_finished = true, .is_awaiting_seal = true};
+  core_.set_listing(listing);
+  EXPECT_THAT(read_body(""), HasSubstr("ENDLIST"));
+  EXPECT_THAT(read_body(first_query), Not(HasSubstr("ENDLIST")));
+  listing.broadcasts[0].is_awaiting_seal = false;
+  core_.set_listing(listing);
+  const std::string ended_playlist = read_body(first_query);
+  EXPECT_THAT(ended_playlist, HasSubstr("ENDLIST"));
+
+  listing.is_finished = false;
+  listing.broadcasts[0] = {.generation = 1, .is_resuming = true};
+  core_.set_listing(listing);
+  const std::string second_query = request_redirect();
+  EXPECT_EQ(read_body(first_query), ended_playlist);
+  EXPECT_THAT(read_body(second_query), Not(HasSubstr("ENDLIST")));
+  core_.set_listing(create_listing(timeline, /*is_running=*/true));
+  EXPECT_EQ(read_body(first_query), ended_playlist);
+  EXPECT_THAT(read_body(second_query), AllOf(HasSubstr("-4.m4s"), Not(HasSubstr("ENDLIST"))));
+  EXPECT_THAT(read_body(request_redirect()),
+              AllOf(HasSubstr("-4.m4s"), Not(HasSubstr("#EXT-X-DISCONTINUITY\n"))));
+}
+
+TEST_F(HlsListingTest, NextBroadcastRemovesNoEntryOfAnEndedPlaylist) {
+  core_.set_listing(create_listing(make_timeline(3), /*is_running=*/true));
+  const std::string query = request_redirect();
+  SegmentsListed listing = create_listing(make_timeline(3));
+  core_.set_listing(listing);
+  const std::string ended_playlist = read_body(query);
+  listing.is_finished = false;
+  core_.set_listing(listing);
+  EXPECT_EQ(read_body(query) + "#EXT-X-ENDLIST\n", ended_playlist);
+  EXPECT_EQ(read_body(request_redirect()), read_body(query));
+}
+
+TEST_F(HlsListingTest, TrimMovesNoClipOfASelectedBroadcast) {
+  std::vector<TimelineEntry> timeline = make_timeline(20);
+  for (TimelineEntry& entry : std::span(timeline).subspan(3)) {
+    entry.info.id.generation = 2;
+  }
+  const std::string query = "?generation=2&start=14&end=18";
+  core_.set_listing(create_listing(timeline));
+  const std::string expected = read_body(query);
+  for (const int count : {2, 3, 4, 9}) {
+    SegmentsListed listing = create_listing({timeline.begin() + count, timeline.end()});
+    advance_replay_cursor(listing.trim_cursor, timeline, {}, timeline[count].info.id);
+    core_.set_listing(listing);
+    EXPECT_EQ(read_body(query), expected) << count;
+  }
+}
+
+TEST_F(HlsListingTest, ErrorsAreNotCachedAndPagesCanReadTheLossHeaders) {
+  std::vector<TimelineEntry> timeline = make_timeline(1);
+  timeline[0].state = SegmentState::lost;
+  core_.set_listing(create_listing(timeline));
+  core_.set_segment_bytes(timeline[0].info.id, make_error("lost"));
+  for (const std::string& url : {std::string("index.m3u8"), std::string("recording.mp4"),
+                                 format_segment_id(timeline[0].info.id) + ".ts"}) {
+    EXPECT_THAT(read_response(request_file(url)),
+                AllOf(StartsWith("HTTP/1.0 410"), HasSubstr("Cache-Control: no-"),
+                      HasSubstr("Access-Control-Expose-Headers: *\r\n")));
+  }
 }
 
 TEST_F(HlsListingTest, RefusesInvalidFormatAndIgnoresUnknownParameters) {

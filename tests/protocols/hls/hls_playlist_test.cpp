@@ -58,11 +58,9 @@ HlsPlaylistOptions open_playlist(std::span<const TimelineEntry> timeline,
 /// Returns the running recording once the first `trimmed_count` entries have been trimmed.
 HlsRecording trim_recording(std::span<const TimelineEntry> timeline, size_t trimmed_count) {
   std::string cursor;
-  for (const TimelineEntry& entry : timeline.first(trimmed_count)) {
-    advance_replay_cursor(cursor, entry);
-  }
+  advance_replay_cursor(cursor, timeline.first(trimmed_count), {}, {.generation = UINT64_MAX});
   return {timeline.subspan(trimmed_count),
-          parse_replay_cursor({}, cursor).value().joined_state,
+          parse_replay_cursors({}, cursor).value().front().joined_state,
           {},
           true};
 }

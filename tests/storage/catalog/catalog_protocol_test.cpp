@@ -302,7 +302,7 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
                 earlier.end_position);
     }
     for (const BroadcastInfo& broadcast : listing.broadcasts) {
-      if (broadcast.is_finished) {
+      if (broadcast.is_closed()) {
         knowledge.finished_generations.insert(broadcast.generation);
       } else {
         ASSERT_FALSE(earlier.finished_generations.contains(broadcast.generation));
@@ -390,6 +390,10 @@ TEST_P(CatalogProtocolTest, ListsEveryAcknowledgedSegmentAtOnePosition) {
   }
   EXPECT_TRUE(listing.is_finished);
   if (deletion == Deletion::none) {
+    // No monitor runs here that would seal a resumable broadcast.
+    if (std::ranges::any_of(listing.broadcasts, &BroadcastInfo::is_awaiting_seal)) {
+      std::ranges::copy(listing.waiting_entries, std::back_inserter(listing.timeline));
+    }
     std::set<SegmentId> positioned_ids;
     for (const TimelineEntry& entry : listing.timeline) {
       positioned_ids.insert(entry.info.id);

@@ -1,0 +1,70 @@
+#include "protocols/hls/playlist_order.h"
+
+#include "wire/replay_order.h"
+
+namespace zephyr {
+namespace {
+
+bool has_open_end(const GenerationRange& generations) {
+  return generations.last == GenerationRange().last;
+}
+
+bool has_selected_broadcast(const SegmentsListed& listing, const GenerationRange& generations,
+                            const auto& predicate) {
+  return std::ranges::any_of(listing.broadcasts, [&](const BroadcastInfo& broadcast) {
+    return generations.contains(broadcast.generation) && std::invoke(predicate, broadcast);
+  });
+}
+
+/// Only a playlist that selects no generations continues with a broadcast that is not listed yet.
+bool awaits_unlisted_broadcast(const SegmentsListed& listing, const GenerationRange& generations) {
+  return has_open_end(generations) && !listing.is_finished &&
+         std::ranges::all_of(listing.broadcasts, &BroadcastInfo::is_finished);
+}
+
+}  // namespace
+
+PlaylistOrder order_playlist(SegmentsListed& listing, const ReplayCursors& cursors,
+                             const GenerationRange& generations,
+                             const std::optional<HlsFormat>& pinned_format) {
+  PlaylistOrder order;
+  if (pinned_format) {
+    order.sorted_end = pinned_format->sorted_end;
+    order.resumption_position = pinned_format->resumption_position;
+  } else if (awaits_unlisted_broadcast(listing, generations) ||
+             has_selected_broadcast(listing, generations,
+                                    std::not_fn(&BroadcastInfo::is_finished))) {
+    order.sorted_end = std::max(find_sorted_end(listing.timeline), cursors.back().first_sorted_end);
+    if (has_selected_broadcast(listing, generations, &BroadcastInfo::is_resuming) &&
+        !listing.timeline.empty()) {
+      order.resumption_position = listing.timeline.back().position + 1;
+    }
+  } else {
+    sort_recording(listing);
+    return order;
+  }
+  sort_timeline(listing.timeline, order.sorted_end, listing.trim_point);
+  const std::span<const TimelineEntry> timeline = listing.timeline;
+  const ReloadedEntries entries =
+      select_reloaded_entries(timeline, generations, order.resumption_position);
+  const auto can_add_entries = [&](const BroadcastInfo& broadcast) {
+    if (broadcast.is_closed()) {
+      return broadcast.is_resuming && entries.awaits_resumption;
+    }
+    // A broadcast that was reopened after the end of this playlist does not continue it.
+    return timeline.size() == entries.count ||
+           timeline.back().info.id.generation != broadcast.generation;
+  };
+  order.is_running = awaits_unlisted_broadcast(listing, generations) ||
+                     has_selected_broadcast(listing, generations, can_add_entries);
+  if (entries.count != 0 && has_open_end(generations)) {
+    const uint64_t generation = timeline[entries.count - 1].info.id.generation;
+    const auto broadcast =
+        std::ranges::find(listing.broadcasts, generation, &BroadcastInfo::generation);
+    order.is_last_part_closed =
+        broadcast != listing.broadcasts.end() && !can_add_entries(*broadcast);
+  }
+  return order;
+}
+
+}  // namespace zephyr
