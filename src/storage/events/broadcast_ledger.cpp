@@ -11,8 +11,10 @@ using event_pb::Event;
 using Table = EventLog::Table;
 
 constexpr size_t event_id_bytes = 16;
-/// Below the retention, so that no member restores an event whose id the others have erased.
-constexpr Duration max_copied_event_age = 36h;
+/// No log has trimmed a younger event. Below the retention, because the members' ages differ.
+constexpr Duration min_trimmed_event_age = 36h;
+/// Bounds the duration of a transaction.
+constexpr size_t max_page_open_stream_count = 5000;
 
 bool is_opening_event(const Event& event) {
   return event.type() == event_pb::BROADCAST_STARTED || event.type() == event_pb::BROADCAST_RESUMED;
@@ -165,8 +167,39 @@ void copy_event(EventLog& log, const Event& event) {
 
 void copy_events(EventLog& log, const event_pb::Page& page) {
   for (const Event& event : page.events()) {
-    if (event.age_s() <= max_copied_event_age / 1s && is_valid_shard_event(event)) {
+    const bool is_expired = event.age_s() > min_trimmed_event_age / 1s &&
+                            event.time_us() <= log.get_head().trimmed_time_us();
+    if (!is_expired && is_valid_shard_event(event)) {
       copy_event(log, event);
+    }
+  }
+  for (const Event& opening : page.open_broadcasts()) {
+    if (is_opening_event(opening) && is_valid_shard_event(opening) &&
+        !find_last_event(log, opening.stream())) {
+      log.write_value(Table::open_broadcasts, opening.stream(), opening);
+    }
+  }
+}
+
+void read_trimmed_openings(EventLog& log, const std::string& first_stream, event_pb::Page& page) {
+  if (log.get_head().trimmed_sequence() == 0 && !log.get_head().lacks_expired_events()) {
+    return;
+  }
+  std::vector<Event> openings;
+  log.scan_values<Event>(Table::open_broadcasts, first_stream,
+                         [&](std::string_view, Event& opening) {
+                           openings.push_back(std::move(opening));
+                           return openings.size() <= max_page_open_stream_count;
+                         });
+  size_t size_bytes = page.ByteSizeLong();
+  for (size_t index = 0; index < openings.size(); ++index) {
+    if (index == max_page_open_stream_count || size_bytes >= EventLog::max_page_bytes) {
+      page.set_next_open_stream(openings[index].stream());
+      return;
+    }
+    if (!log.find_value<Event>(Table::ids, openings[index].id())) {
+      size_bytes += openings[index].ByteSizeLong();
+      *page.add_open_broadcasts() = std::move(openings[index]);
     }
   }
 }

@@ -20,8 +20,11 @@ bool is_valid_shard_event(const event_pb::Event& event);
 void apply_fact(EventLog& log, const event_pb::Event& fact);
 /// Appends `event`, which is of another member's log, unless `log` has it.
 void copy_event(EventLog& log, const event_pb::Event& event);
-/// The same for the valid events of `page`, except those that other logs may have trimmed.
+/// The same for the valid events of `page`, except those as old as the ones that `log` has trimmed.
+/// The `open_broadcasts` of `page` only enter the index, so that they get their ends.
 void copy_events(EventLog& log, const event_pb::Page& page);
+/// Sets `open_broadcasts` and `next_open_stream` of `page`.
+void read_trimmed_openings(EventLog& log, const std::string& first_stream, event_pb::Page& page);
 /// Erases the index entries of `event`, which has been trimmed.
 void erase_event_indexes(EventLog& log, const event_pb::Event& event);
 

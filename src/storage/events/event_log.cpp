@@ -67,7 +67,8 @@ std::optional<uint64_t> EventLog::resolve_position(const event_pb::Position& pos
 
 event_pb::Page EventLog::read_page(uint64_t sequence, size_t limit) {
   event_pb::Page page;
-  page.set_has_expired_events(sequence < head_.trimmed_sequence());
+  page.set_has_expired_events(sequence < head_.trimmed_sequence() ||
+                              (sequence == 0 && head_.lacks_expired_events()));
   sequence = std::max(sequence, head_.trimmed_sequence());
   const uint64_t end_sequence =
       std::min(head_.last_sequence(), sequence + std::min(limit, max_page_event_count));
@@ -108,6 +109,7 @@ std::vector<event_pb::Event> EventLog::trim_events(
                                });
   for (size_t index = 0; index < events.size(); ++index) {
     erase_value(Table::events, format_sequence_key(first_sequence + index));
+    head_.set_trimmed_time_us(std::max(head_.trimmed_time_us(), events[index].time_us()));
   }
   head_.set_trimmed_sequence(head_.trimmed_sequence() + events.size());
   return events;

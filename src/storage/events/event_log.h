@@ -43,6 +43,7 @@ class EventLog {
   void save_head();
 
   [[nodiscard]] event_pb::Head& get_head() { return head_; }
+  [[nodiscard]] NodeId get_node() const { return identity_.node; }
   [[nodiscard]] Duration get_uptime() const { return identity_.uptime; }
   [[nodiscard]] uint64_t count_events() const {
     return head_.last_sequence() - head_.trimmed_sequence();

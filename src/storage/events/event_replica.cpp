@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include "storage/catalog/declared_loss.h"
+
 namespace zephyr::storage {
 namespace {
 
@@ -20,7 +22,11 @@ constexpr size_t max_round_fact_count = 600;
 constexpr size_t max_unlogged_fact_count = 1'000'000;
 
 void copy_page(EventLog& log, const event_pb::Page& page, const HolderSet& members) {
+  if (page.has_expired_events() && log.get_head().last_sequence() == 0) {
+    log.get_head().set_lacks_expired_events(true);
+  }
   copy_events(log, page);
+  bound_skipped_position(log, page);
   log.get_head().set_is_imported(page.is_imported() || log.get_head().is_imported());
   EventPositions& positions = *log.get_head().mutable_peer_positions();
   positions.erase(std::remove_if(positions.begin(), positions.end(),
@@ -62,6 +68,22 @@ bool EventReplica::is_recovered() const {
   return is_recovered_ && run_id_ == table_.get_run_id() && !get_members().empty();
 }
 
+bool EventReplica::is_catching_up() const {
+  return !is_recovered() && std::ranges::any_of(get_members(), [&](NodeId node) {
+    const auto peer = peers_.find(node);
+    return node != context_.view.get_local_node() &&
+           context_.view.supports_protocol_version(node, ProtocolVersion::release_0_4) &&
+           (peer == peers_.end() || peer->second.completed_round == 0 ||
+            run_id_ != table_.get_run_id());
+  });
+}
+
+void EventReplica::set_webhook(std::optional<WebhookTarget> target, TimePoint now) {
+  webhooks_.set_target(std::move(target), now);
+  activity_time_ = now;
+  schedule_tick(now);
+}
+
 void EventReplica::add_fact(const event_pb::Event& fact, TimePoint now) {
   if (facts_.size() >= max_unlogged_fact_count) {
     ++overflow_count_;
@@ -75,6 +97,8 @@ void EventReplica::add_fact(const event_pb::Event& fact, TimePoint now) {
 }
 
 void EventReplica::handle_network_change(TimePoint now) {
+  is_loss_declared_ =
+      !is_recovered() && (is_loss_declared_ || is_loss_declared(context_, table_.get_name()));
   std::vector<BootId> boot_ids;
   for (const NodeId node : get_members()) {
     boot_ids.push_back(context_.view.find_node_status(node).value_or(NodeStatus{}).boot_id);
@@ -107,6 +131,7 @@ void EventReplica::handle_tick(TimePoint now) {
     webhooks_.set_enabled(false);
     for (auto& [node, peer] : peers_) {
       peer.completed_round = 0;
+      peer.next_open_stream = "";
     }
   }
   for (const auto& [node, peer] : peers_) {
@@ -193,6 +218,9 @@ void EventReplica::send_pull(NodeId node, const event_pb::Position& position, Ti
   *pull.mutable_position() = position;
   pull.set_limit(EventLog::max_page_event_count);
   pull.set_is_from_member(true);
+  if (const std::optional<std::string>& stream = peers_.at(node).next_open_stream) {
+    pull.set_first_open_stream(*stream);
+  }
   for (const auto& [key, fact] : round_facts_) {
     *pull.add_facts() = fact;
   }
@@ -230,7 +258,14 @@ void EventReplica::handle_pull_reply(NodeId node, uint64_t round, const Reply& r
     if (!result) {
       return;
     }
-    if (response->page().is_last()) {
+    const event_pb::Page& page = response->page();
+    if (page.has_next_open_stream()) {
+      peer.next_open_stream = page.next_open_stream();
+    } else if (page.is_last()) {
+      peer.next_open_stream.reset();
+    }
+    const bool is_complete = page.is_last() && !peer.next_open_stream;
+    if (is_complete) {
       peer.completed_round = round;
       peer.is_recovered = response->is_recovered();
     }
@@ -239,7 +274,7 @@ void EventReplica::handle_pull_reply(NodeId node, uint64_t round, const Reply& r
         earlier_facts_.try_emplace(get_fact_key(fact), fact);
       }
     }
-    if (peer.completed_round != round_ || !response->page().is_last()) {
+    if (peer.completed_round != round_ || !is_complete) {
       start_pull(node, time);
     }
     try_finish_round(time);
@@ -266,13 +301,15 @@ void EventReplica::try_finish_round(TimePoint now) {
       vote_count += peer.is_recovered ? 1 : 0;
     }
   }
-  if (vote_count < get_read_quorum_size(members.size()) && answer_count + 1 < members.size()) {
+  if (vote_count < get_read_quorum_size(members.size()) && answer_count + 1 < members.size() &&
+      !(is_loss_declared_ && has_surviving_majority(context_, members, answer_count))) {
     return;
   }
   if (!round_facts_.empty() && answer_count + 1 < members.size() && now < all_peer_deadline_) {
     schedule_tick(all_peer_deadline_);
     return;
   }
+  is_loss_declared_ = false;
   if (!std::exchange(is_recovered_, true)) {
     all_peer_deadline_ = now + all_peer_wait_time;
     import_.advance_import(!facts_.empty(), now);
@@ -345,13 +382,20 @@ void EventReplica::handle_request(const Caller& caller, const event_pb::Request&
     }
   }
   const auto read_log = [position = request.position(), limit = request.limit(), prefix,
-                         requires_position = request.requires_position()](EventLog& log) {
+                         requires_position = request.requires_position(),
+                         first_open_stream = request.has_first_open_stream()
+                                                 ? std::optional(request.first_open_stream())
+                                                 : std::nullopt](EventLog& log) {
     const std::optional<uint64_t> sequence = log.resolve_position(position);
     if (!sequence && requires_position) {
       return event_pb::Page();
     }
-    return prefix.empty() ? log.read_page(sequence.value_or(0), limit)
-                          : read_moved_events(log, sequence.value_or(0), prefix);
+    event_pb::Page page = prefix.empty() ? log.read_page(sequence.value_or(0), limit)
+                                         : read_moved_events(log, sequence.value_or(0), prefix);
+    if (first_open_stream && page.is_last()) {
+      read_trimmed_openings(log, *first_open_stream, page);
+    }
+    return page;
   };
   auto send_page = [this, caller, response = std::move(response)](
                        std::optional<event_pb::Page> page, TimePoint time) mutable {

@@ -17,13 +17,15 @@ class EventReplica {
   EventReplica(StorageContext& context, EventTable table, TimePoint now);
 
   void add_fact(const event_pb::Event& fact, TimePoint now);
+  void set_webhook(std::optional<WebhookTarget> target, TimePoint now);
   void handle_request(const Caller& caller, const event_pb::Request& request, TimePoint now);
   void handle_network_change(TimePoint now);
 
   /// The node is a member, and its log has caught up since the boot.
   [[nodiscard]] bool is_recovered() const;
+  /// The log has not recovered, and has not copied all that a reachable member has.
+  [[nodiscard]] bool is_catching_up() const;
   [[nodiscard]] const EventTable& get_table() const { return table_; }
-  [[nodiscard]] WebhookQueue& get_webhooks() { return webhooks_; }
   [[nodiscard]] const WebhookQueue& get_webhooks() const { return webhooks_; }
   [[nodiscard]] size_t get_fact_count() const { return facts_.size(); }
   [[nodiscard]] uint64_t get_overflow_count() const { return overflow_count_; }
@@ -37,6 +39,8 @@ class EventReplica {
     uint64_t completed_round = 0;
     /// As of that read.
     bool is_recovered = false;
+    /// Until its running broadcasts with trimmed starts have been copied, once for each run.
+    std::optional<std::string> next_open_stream = "";
     /// A fact of the last round, until a request has carried it. It makes the peer pull too.
     std::optional<event_pb::Event> unsent_fact;
   };
@@ -72,6 +76,8 @@ class EventReplica {
   /// `is_recovered_` and `peers_` are of this run of the log.
   uint64_t run_id_ = table_.get_run_id();
   bool is_recovered_ = false;
+  /// During the recovery.
+  bool is_loss_declared_ = false;
   /// Of the members, as of the last network change.
   std::vector<BootId> boot_ids_;
   /// Of the last fact, copied event, failed pull or change of a member.

@@ -56,7 +56,7 @@ void EventService::handle_network_change(TimePoint now) {
       const auto [shard, is_new] =
           shards_.try_emplace(region, context_, create_table(region), listener_, now);
       if (is_new && target_) {
-        shard->second.replica.get_webhooks().set_target(get_shard_target(), now);
+        shard->second.replica.set_webhook(get_shard_target(), now);
       }
     }
   }
@@ -90,6 +90,11 @@ void EventService::handle_request(const storage::Caller& caller, const event_pb:
   }
 }
 
+bool EventService::is_catching_up() const {
+  return std::ranges::any_of(
+      shards_, [](const auto& shard) { return shard.second.replica.is_catching_up(); });
+}
+
 std::optional<WebhookTarget> EventService::get_shard_target() const {
   const EventTypeSet types = match_event_types("broadcast.*") | match_event_types("recording.*");
   return target_ && (target_->types & types).any() ? target_ : std::nullopt;
@@ -100,7 +105,7 @@ void EventService::set_webhook(const std::optional<WebhookTarget>& target, TimeP
   dropped_count_ += target ? 0 : node_webhooks_.get_backlog_count();
   node_webhooks_.set_target(target, now);
   for (auto& [region, shard] : shards_) {
-    shard.replica.get_webhooks().set_target(get_shard_target(), now);
+    shard.replica.set_webhook(get_shard_target(), now);
   }
 }
 

@@ -27,6 +27,8 @@ class EventService {
                       TimePoint now);
   void handle_network_change(TimePoint now);
 
+  /// See `EventReplica::is_catching_up`.
+  [[nodiscard]] bool is_catching_up() const;
   /// The webhook has not taken all of this node's own events. For any thread.
   [[nodiscard]] bool has_undelivered_events() const {
     return unlogged_count_ > 0 || node_webhooks_.is_busy();

@@ -18,7 +18,11 @@ struct WebhookTarget {
 
 namespace storage {
 
-/// Delivers the events of one log in order, a page at a time, and repeats a page until it succeeds.
+/// Call it for each `page` that `log` copies from another member. It fixes how far a new webhook
+/// has skipped that member's log.
+void bound_skipped_position(EventLog& log, const event_pb::Page& page);
+
+/// Delivers the events of one log in order, a batch at a time, and halves a batch that fails.
 /// The position is on disk. Of the members of a shard with the same target, one delivers; the
 /// others follow its position, and take over when it fails or is absent.
 class WebhookQueue {
@@ -29,7 +33,8 @@ class WebhookQueue {
         table_(std::move(table)),
         erases_delivered_events_(erases_delivered_events) {}
 
-  /// A log that has had no target is delivered from its current end.
+  /// A log that has had no target is delivered from its current end, or from the position of a
+  /// member that has had the target for longer.
   void set_target(std::optional<WebhookTarget> target, TimePoint now);
   /// A disabled queue delivers nothing, as while its member catches up.
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
@@ -47,10 +52,9 @@ class WebhookQueue {
 
  private:
   [[nodiscard]] bool should_post() const;
-  /// Stores that the events up to `delivered_position` need no delivery, and reads the next page.
-  void read_page(const event_pb::Position& delivered_position, TimePoint now);
+  /// Stores that the events up to `delivered_page` need no delivery, and reads the next page.
+  void read_page(const event_pb::Page& delivered_page, TimePoint now);
   void post_page(event_pb::Page page, TimePoint now);
-  void finish_page(const event_pb::Page& page, TimePoint now);
   void schedule_retry(TimePoint now);
 
   StorageContext& context_;
@@ -58,7 +62,9 @@ class WebhookQueue {
   bool erases_delivered_events_;
   std::optional<WebhookTarget> target_;
   std::map<NodeId, event_pb::WebhookStatus> peers_;
-  EventPositions delivered_positions_;
+  /// The fields of `get_status` that come from the log, as of its last read.
+  event_pb::WebhookStatus positions_;
+  size_t batch_limit_ = EventLog::max_page_event_count;
   bool is_enabled_ = true;
   bool is_posting_ = false;
   std::atomic<bool> is_busy_ = false;
