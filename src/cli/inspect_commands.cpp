@@ -64,6 +64,18 @@ void print_storage_status(const json& storage) {
     fmt::print("{} of these have NO REACHABLE COPY; start the absent nodes before removing any\n",
                count);
   }
+  if (const auto count = storage.value<uint64_t>("missing_segments", 0); count != 0) {
+    fmt::print(
+        "{} acknowledged segments have NO COPY IN THE TOPOLOGY; discard no disk, and add the "
+        "removed nodes again\n",
+        count);
+  }
+  if (const auto count = storage.value<uint64_t>("unrecovered_shards", 0); count != 0) {
+    fmt::print(
+        "catalog shards that DO NOT VOTE here: {}; without a majority of voting members, their "
+        "streams get no acknowledgement and no replay\n",
+        count);
+  }
   if (const auto count = storage.value<uint64_t>("unreachable_cells", 0); count != 0) {
     fmt::print(
         "cells without a reachable member: {}; their segments on absent nodes are NOT COUNTED\n",
@@ -92,6 +104,17 @@ void print_configuration_status(const json& configuration) {
   }
   for (const json& step : configuration.at("pending_steps")) {
     fmt::print("{}\n", get_text(step));
+  }
+  for (const json& region : configuration.value("cells_without_quorum", json::array())) {
+    fmt::print(
+        "cell {} has NO QUORUM that this node reaches, so its names accept no publisher here\n",
+        region.dump());
+  }
+  for (const json& region : configuration.value("small_cells", json::array())) {
+    fmt::print(
+        "cell {} has fewer than three members, so the loss of one stops its streams; list three in "
+        "[[cells]]\n",
+        region.dump());
   }
   if (configuration.at("file_outdated")) {
     fmt::print("its topology file is outdated; `zephyr topology show` prints the current one\n");

@@ -44,6 +44,33 @@ std::optional<NodeId> find_unready_node(const Configuration& current, SiteId sit
   return std::nullopt;
 }
 
+/// An absent member of `next_shard`, other than a registrar, without which the step from `shard`
+/// would leave the shard with fewer copies, or without a quorum.
+std::optional<NodeId> find_absent_member(const std::vector<NodeId>& shard,
+                                         const std::vector<NodeId>& next_shard,
+                                         const CellSpec& next, const NetworkView& view) {
+  const auto is_running = [&](NodeId node) { return view.find_node_status(node).has_value(); };
+  const auto is_retained = [&](NodeId node) {
+    return std::ranges::count(shard, node) != 0 && std::ranges::count(next_shard, node) != 0;
+  };
+  const auto count_nodes = [](const std::vector<NodeId>& nodes, const auto& predicate) {
+    return static_cast<size_t>(std::ranges::count_if(nodes, predicate));
+  };
+  const size_t running_count = count_nodes(shard, is_running);
+  const size_t next_running_count = count_nodes(next_shard, is_running);
+  const size_t source_count =
+      count_nodes(shard, [&](NodeId node) { return is_running(node) && is_retained(node); });
+  const bool adds_absence = next_shard.size() - next_running_count > shard.size() - running_count;
+  const bool loses_quorum =
+      source_count < running_count &&
+      (next_running_count < get_quorum_size(next) || source_count < get_recovery_quorum_size(next));
+  const auto member = std::ranges::find_if(next_shard, [&](NodeId node) {
+    return !is_running(node) && !is_cell_member(next, node) &&
+           (loses_quorum || (adds_absence && !is_retained(node)));
+  });
+  return member == next_shard.end() ? std::nullopt : std::optional(*member);
+}
+
 }  // namespace
 
 std::optional<CatalogStep> plan_catalog_step(const Configuration& current,
@@ -74,6 +101,16 @@ std::optional<NodeId> find_busy_catalog_node(const Topology& topology, const Cel
         status && next_nodes.contains(node) &&
         (is_cell_member(cell, node) ? status->is_catalog_catching_up
                                     : !has_caught_up(*status, topology))) {
+      return node;
+    }
+  }
+  const std::vector<std::vector<NodeId>> shards = place_catalog_shards(topology, cell);
+  const std::vector<std::vector<NodeId>> next_shards = place_catalog_shards(topology, next);
+  const size_t count = std::max(shards.size(), next_shards.size());
+  for (size_t index = 0; index < count; ++index) {
+    if (const std::optional<NodeId> node =
+            find_absent_member(shards[index * shards.size() / count],
+                               next_shards[index * next_shards.size() / count], next, view)) {
       return node;
     }
   }

@@ -20,7 +20,8 @@ struct CatalogStep {
 /// Empty while a cell changes, and once every site has its width.
 std::optional<CatalogStep> plan_catalog_step(const Configuration& current, const NetworkView& view);
 
-/// A running node that is still catching up with a shard of `cell`, and stays a member in `next`.
+/// A running node that is still catching up with a shard of `cell`, and stays a member in `next`,
+/// or an absent one that a shard of `next` needs.
 std::optional<NodeId> find_busy_catalog_node(const Topology& topology, const CellSpec& cell,
                                              const CellSpec& next, const NetworkView& view);
 

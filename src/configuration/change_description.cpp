@@ -66,17 +66,20 @@ std::vector<std::string> describe_steps(const Topology& current, const Configura
   std::vector<std::string> lines;
   for (size_t index = 0; index < target.cells.size(); ++index) {
     const CellSpec& target_cell = target.cells[index];
-    if (index >= current.cells.size()) {
+    const bool is_added = index >= current.cells.size();
+    if (is_added) {
       lines.push_back(
           fmt::format("cell {0}: import the names {0}.* from the other cells", target_cell.region));
-      continue;
-    }
-    if (next.topology.cells[index].term != current.cells[index].term) {
+    } else if (next.topology.cells[index].term != current.cells[index].term) {
       lines.push_back(
           fmt::format("cell {}: rebuild it, which ends its broadcasts", target_cell.region));
       continue;
     }
-    for (CellSpec cell = current.cells[index];
+    // An announced change has not added its cells yet.
+    if (index >= next.topology.cells.size()) {
+      continue;
+    }
+    for (CellSpec cell = next.topology.cells[index];
          !std::ranges::is_permutation(cell.members, target_cell.members);) {
       const CellSpec step = select_cell_step(cell, target_cell, /*do_all_members_vote=*/true);
       std::vector<std::string> changes;

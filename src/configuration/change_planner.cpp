@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "configuration/catalog_steps.h"
+#include "configuration/change_validation.h"
 #include "configuration/configuration_codec.h"
+#include "topology/catalog_placement.h"
 #include "topology/cell_map.h"
 
 namespace zephyr {
@@ -75,22 +77,11 @@ void keep_leaving_nodes(const Topology& previous, Configuration& next) {
   }
 }
 
-/// A running node that the target lacks. It moves its clients and its transit to other nodes.
-std::optional<NodeId> find_draining_node(const Configuration& configuration,
-                                         const NetworkView& view) {
-  for (const NodeId node : configuration.topology.list_nodes()) {
-    if (!configuration.target.find_node(node) && view.find_node_status(node)) {
-      return node;
-    }
-  }
-  return std::nullopt;
-}
-
-/// Sets the sites and links of `next.topology` to those of the target. With `awaits_drain`, and
+/// Sets the sites and links of `next.topology` to those of the target. With `keeps_nodes`, and
 /// while a cell or a catalog shard has a member that the target lacks, every leaving node stays,
 /// because it may be on the only path to another. Of the sites with a replica, only `resized_site`
 /// changes its catalog width.
-void apply_target_network(Configuration& next, bool awaits_drain,
+void apply_target_network(Configuration& next, bool keeps_nodes,
                           std::optional<SiteId> resized_site = {}) {
   Topology& topology = next.topology;
   const Topology previous = topology;
@@ -103,7 +94,7 @@ void apply_target_network(Configuration& next, bool awaits_drain,
   const auto has_leaving_replica = [&](const SiteSpec& site) {
     return widths.contains(site.id) && widths.at(site.id) > site.nodes.size();
   };
-  if (awaits_drain || std::ranges::any_of(topology.cells, has_leaving_member) ||
+  if (keeps_nodes || std::ranges::any_of(topology.cells, has_leaving_member) ||
       std::ranges::any_of(topology.sites, has_leaving_replica)) {
     keep_leaving_nodes(previous, next);
   }
@@ -124,140 +115,10 @@ void set_recovering_members(Configuration& next, const std::string& region,
   }
 }
 
-/// Node indexes are positions, so the removal of one entry renumbers the later ones.
-Result<void> validate_live_addresses(const Topology& target, const NetworkView& view) {
-  const Topology& current = view.get_topology();
-  std::map<std::string_view, NodeId> target_nodes;
-  for (const NodeId node : target.list_nodes()) {
-    target_nodes.emplace(target.find_node(node)->backbone_address, node);
-  }
-  for (const NodeId node : current.list_nodes()) {
-    const std::string& address = current.find_node(node)->backbone_address;
-    const NodeSpec* spec = target.find_node(node);
-    const auto successor = target_nodes.find(address);
-    if (!address.empty() && successor != target_nodes.end() && view.find_node_status(node) &&
-        (spec == nullptr || spec->backbone_address != address)) {
-      return make_error(
-          "{0} runs at {1}, which the new topology gives to {2}; stop {0} before the reload, and "
-          "start it again as {2}",
-          current.format_node(node), address, target.format_node(successor->second));
-    }
-  }
-  return {};
-}
-
-/// A segment has one copy in each of two regions, and repair replaces a copy only after its node
-/// has left.
-Result<void> validate_removed_stores(const Configuration& current, const Topology& target,
-                                     const NetworkView& view) {
-  std::set<std::string> regions;
-  bool has_running_node = false;
-  for (const NodeId node : current.topology.list_nodes()) {
-    if (!target.find_node(node)) {
-      regions.insert(current.topology.find_site(node.site)->region);
-      has_running_node |= view.find_node_status(node).has_value();
-    }
-  }
-  if (has_running_node && regions.size() > 1) {
-    return make_error(
-        "the new topology removes nodes of the regions {}, which can have both copies of a "
-        "segment; remove those of one region, and the next once `zephyr status` shows "
-        "`0 only in this region` on every node",
-        fmt::join(regions, ", "));
-  }
-  return {};
-}
-
-/// Fails if a node that `target` is the first to remove may have the last copy of a segment. A
-/// deployment that has always had one region, and therefore one cell, has acknowledged none.
-Result<void> validate_repair_progress(const Configuration& current, const Topology& target,
-                                      const NetworkView& view) {
-  if (current.topology.cells.size() == 1) {
-    return {};
-  }
-  const auto has_any_node = [&](bool NodeStatus::* flag) {
-    return std::ranges::any_of(current.topology.list_nodes(), [&](NodeId node) {
-      return view.find_node_status(node).value_or(NodeStatus{}).*flag;
-    });
-  };
-  const bool has_unreachable_segments = has_any_node(&NodeStatus::has_unreachable_segments);
-  const bool is_counting_segments = has_any_node(&NodeStatus::is_counting_segments);
-  for (const NodeId node : current.target.list_nodes()) {
-    if (target.find_node(node)) {
-      continue;
-    }
-    const std::optional<NodeStatus> status = view.find_node_status(node);
-    const std::string label = current.target.format_node(node);
-    if (!status && has_unreachable_segments) {
-      return make_error(
-          "{} is not running, and some segments have no reachable copy; start it, or if it is lost "
-          "for good, use `zephyr topology apply --force`",
-          label);
-    }
-    if (!status && is_counting_segments) {
-      return make_error(
-          "{} is not running, and the catalog is still counting the segments that have no "
-          "reachable copy; retry later",
-          label);
-    }
-    if (status && status->is_repair_pending) {
-      return make_error(
-          "{} has segments without a copy in another region; remove it once its `zephyr status` "
-          "shows `0 only in this region`, or to discard them, stop it and use `zephyr topology "
-          "apply --force`",
-          label);
-    }
-    if (status && status->configuration_version < current.topology.version &&
-        current.topology.version > 1) {
-      return make_error("{} has not yet applied version {}; remove it once it has", label,
-                        current.topology.version);
-    }
-  }
-  return {};
-}
-
-Result<void> validate_nodes(const Topology& target, bool is_forced, const NetworkView& view) {
-  const Topology& current = view.get_topology();
-  for (const NodeId node : current.list_nodes()) {
-    const std::optional<ProtocolVersion> version = view.find_protocol_version(node);
-    if (version && *version < ProtocolVersion::release_0_4) {
-      return make_error(
-          "{} runs release 0.3.1, or is reached only through it; finish the upgrade before "
-          "changing the topology",
-          current.format_node(node));
-    }
-    if (version && !target.find_node(node) && (is_forced || node == view.get_local_node())) {
-      return is_forced ? make_error("{} is running; --force only removes nodes that have stopped",
-                                    current.format_node(node))
-                       : make_error("the new topology lacks this node, {}; apply it at another",
-                                    current.format_node(node));
-    }
-  }
-  return validate_live_addresses(target, view);
-}
-
-bool changes_two_sites(const Topology& current, const Topology& target) {
-  return current.sites.size() == 2 && !std::ranges::is_permutation(current.sites, target.sites, {},
-                                                                   &SiteSpec::id, &SiteSpec::id);
-}
-
-/// Either of two sites lists recordings alone, so one that misses a change of the sites would omit
-/// every later segment.
-Result<void> validate_second_site(const Topology& current, const Topology& target, bool is_forced,
-                                  const NetworkView& view) {
-  if (!changes_two_sites(current, target)) {
-    return {};
-  }
-  for (const SiteSpec& site : current.sites) {
-    if (!view.find_node_status({site.id, 0}) && (!is_forced || target.find_site(site.id))) {
-      return make_error(
-          "{} is not running or is cut off, and would list incomplete recordings if it missed this "
-          "change; start it, or if it will never run again, remove its site with `zephyr topology "
-          "apply --force`",
-          current.format_node({site.id, 0}));
-    }
-  }
-  return {};
+bool is_member_ready(const Configuration& current, const CellSpec& cell, NodeId member,
+                     const CellMap& cells, const NetworkView& view) {
+  return cells.is_member_recovered(cell, member, view) &&
+         view.find_node_status(member).value().configuration_version == current.topology.version;
 }
 
 struct CellStep {
@@ -276,7 +137,7 @@ CellStep plan_cell_step(const Configuration& current, size_t index, const CellMa
     return status && status->configuration_version == current.topology.version;
   };
   const auto is_ready = [&](NodeId member) {
-    return has_current_version(member) && cells.is_member_recovered(cell, member, view);
+    return is_member_ready(current, cell, member, cells, view);
   };
   std::vector<NodeId> unready_members;
   std::optional<NodeId> recovering_member;
@@ -346,6 +207,35 @@ CellStep plan_cell_step(const Configuration& current, size_t index, const CellMa
   return {.awaited_node = *absent_member};
 }
 
+/// The first members of the added `cell`. They cannot start without each other, so running members
+/// of the other cells stand in for those of `cell` that are not running.
+std::vector<NodeId> select_first_members(const Configuration& next, const CellSpec& cell,
+                                         const NetworkView& view) {
+  const auto is_running = [&](NodeId node) {
+    return next.target.find_node(node) != nullptr && view.find_node_status(node).has_value();
+  };
+  std::vector<NodeId> members;
+  const std::vector<std::vector<NodeId>> shards = place_catalog_shards(next.target, cell);
+  for (size_t index = 0; index < cell.members.size(); ++index) {
+    if (is_running(cell.members[index]) &&
+        std::ranges::all_of(shards, [&](const auto& shard) { return is_running(shard[index]); })) {
+      members.push_back(cell.members[index]);
+    }
+  }
+  std::vector<NodeId> substitutes;
+  for (const CellSpec& other : next.topology.cells) {
+    std::ranges::copy_if(other.members, std::back_inserter(substitutes), is_running);
+  }
+  substitutes.push_back(view.get_local_node());
+  for (const NodeId node : substitutes) {
+    if (members.size() < cell.members.size() &&
+        std::ranges::count(members, node.site, &NodeId::site) == 0) {
+      members.push_back(node);
+    }
+  }
+  return members;
+}
+
 /// Applies the parts of `next.target` that need no further step.
 Result<Configuration> begin_change(Configuration next, bool is_forced, const NetworkView& view) {
   const Topology& target = next.target;
@@ -353,15 +243,21 @@ Result<Configuration> begin_change(Configuration next, bool is_forced, const Net
   for (size_t index = 0; index < target.cells.size(); ++index) {
     const CellSpec& target_cell = target.cells[index];
     if (index == next.topology.cells.size()) {
-      next.topology.cells.emplace_back(target_cell).phase = CellPhase::importing;
-      set_recovering_members(next, target_cell.region, target_cell.members);
+      CellSpec cell = target_cell;
+      cell.members = select_first_members(next, target_cell, view);
+      cell.phase = CellPhase::importing;
+      set_recovering_members(next, cell.region, cell.members);
+      next.topology.cells.push_back(std::move(cell));
       continue;
     }
     CellSpec& cell = next.topology.cells[index];
     const size_t available_count = std::ranges::count_if(cell.members, [&](NodeId member) {
       return target.find_node(member) || view.find_node_status(member);
     });
-    if (available_count >= get_recovery_quorum_size(cell)) {
+    // The first members of a cell recover only together.
+    const bool is_start_blocked =
+        is_forced && cell.phase != CellPhase::active && available_count < cell.members.size();
+    if (available_count >= get_recovery_quorum_size(cell) && !is_start_blocked) {
       continue;
     }
     if (!is_forced) {
@@ -371,13 +267,19 @@ Result<Configuration> begin_change(Configuration next, bool is_forced, const Net
           "`zephyr topology apply --force`",
           cell.region, format_cell(cell, next.topology));
     }
+    const bool is_importing =
+        cell.phase == CellPhase::importing && available_count >= get_recovery_quorum_size(cell);
     cell.members = target_cell.members;
     cell.version = std::max(cell.version + 1, target_cell.version);
     ++cell.term;
-    cell.phase = CellPhase::rebuilding;
+    cell.phase = is_importing ? CellPhase::importing : CellPhase::rebuilding;
     set_recovering_members(next, cell.region, cell.members);
   }
-  apply_target_network(next, !is_forced && find_draining_node(next, view));
+  const Topology previous = next.topology;
+  apply_target_network(next, /*keeps_nodes=*/!is_forced);
+  if (const Result<void> result = validate_running_paths(previous, next.topology, view); !result) {
+    return std::unexpected(result.error());
+  }
   add_site_ids(next.topology, next.site_ids);
   next.voters = select_voters(next, &view);
   return next;
@@ -409,11 +311,14 @@ Result<Topology> resolve_target(const Configuration& current, Topology file) {
   }
   const std::vector<CellSpec> listed_cells = std::exchange(file.cells, {});
   const CellMap default_cells(file);
+  // The default cells of fewer sites have one member.
+  const bool adds_third_site = current.target.sites.size() < 3 && file.sites.size() >= 3;
   for (CellSpec cell : current.target.cells) {
     if (const CellSpec* listed = find_cell(listed_cells, cell.region)) {
       cell.members = listed->members;
       cell.version = listed->version;
-    } else if (count_remaining_members(cell, file) < cell.members.size()) {
+    } else if (count_remaining_members(cell, file) < cell.members.size() ||
+               (adds_third_site && cell.members.size() < 3)) {
       const CellSpec* own = find_cell(default_cells.get_cells(), cell.region);
       const SiteSpec& origin = *current.target.find_site(cell.members.front().site);
       cell.members =
@@ -439,21 +344,11 @@ Result<Topology> resolve_target(const Configuration& current, Topology file) {
 
 Result<Configuration> start_change(const Configuration& current, const Topology& target,
                                    bool is_forced, const NetworkView& view) {
-  if (const Result<void> result = validate_nodes(target, is_forced, view); !result) {
-    return std::unexpected(result.error());
-  }
-  if (const Result<void> result = validate_removed_stores(current, target, view); !result) {
-    return std::unexpected(result.error());
-  }
-  if (const Result<void> result = validate_repair_progress(current, target, view);
-      !result && !is_forced) {
-    return std::unexpected(result.error());
-  }
-  if (const Result<void> result = validate_second_site(current.topology, target, is_forced, view);
-      !result) {
+  if (const Result<void> result = validate_change(current, target, is_forced, view); !result) {
     return std::unexpected(result.error());
   }
   Configuration next = current;
+  next.is_forced = is_forced;
   next.target = target;
   next.target.version = ++next.topology.version;
   if (next.deployment_id == 0) {
@@ -483,10 +378,10 @@ CellSpec select_cell_step(const CellSpec& cell, const CellSpec& target, bool do_
   const auto added = std::ranges::find_if(
       target.members, [&](NodeId member) { return !is_cell_member(cell, member); });
   const bool adds_member = added != target.members.end();
-  // The successor of a sole member needs it to recover from. In a cell of three, a newcomer and one
-  // lost disk would be a lost quorum.
+  // The successor of a sole member needs it to recover from. The quorum of two would wait for the
+  // newcomer's first vote. In a cell of three, a newcomer and one lost disk would be a lost quorum.
   const bool defers_removal = adds_member && (cell.members.size() == 1 ||
-                                              (cell.members.size() == 3 && do_all_members_vote));
+                                              (cell.members.size() <= 3 && do_all_members_vote));
   CellSpec next = cell;
   if (removed != candidates.end() && !defers_removal) {
     std::erase(next.members, *removed);
@@ -502,7 +397,9 @@ CellSpec select_cell_step(const CellSpec& cell, const CellSpec& target, bool do_
 }
 
 std::optional<Configuration> plan_next_step(const Configuration& current, const NetworkView& view,
-                                            bool have_leases_expired) {
+                                            bool have_leases_expired,
+                                            const std::set<NodeId>& unsettled_nodes) {
+  const auto is_unsettled = [&](NodeId node) { return unsettled_nodes.contains(node); };
   const CellMap cells(current.topology);
   Configuration next = current;
   if (current.topology.is_site_change_announced) {
@@ -513,10 +410,19 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
   }
   for (size_t index = 0; index < current.topology.cells.size(); ++index) {
     CellStep step = plan_cell_step(current, index, cells, view);
-    if (step.awaited_node) {
+    CellSpec& cell = next.topology.cells[index];
+    // The first members of a cell complete its start, also while their successors are absent.
+    const bool has_started =
+        cell.phase != CellPhase::active && std::ranges::all_of(cell.members, [&](NodeId member) {
+          return is_member_ready(current, cell, member, cells, view);
+        });
+    if (step.awaited_node && !has_started) {
       continue;
     }
-    CellSpec& cell = next.topology.cells[index];
+    // The quorum of two needs the newcomer, whose registrar is silent after its boot.
+    if (step.cell && cell.members.size() == 1 && is_unsettled(step.cell->members.back())) {
+      continue;
+    }
     // A smaller quorum need not intersect one from before the last addition, which may have granted
     // leases until the newcomer recovered.
     if (step.cell && step.cell->members.size() < cell.members.size()) {
@@ -547,8 +453,11 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
       step && !step->awaited_node) {
     resized_site = step->site;
   }
-  apply_target_network(next, !have_leases_expired && find_draining_node(current, view),
-                       resized_site);
+  // The catalog's counts follow the stop of a node only once every member has detected it.
+  const bool keeps_nodes = !have_leases_expired ||
+                           std::ranges::any_of(list_leaving_nodes(current), is_unsettled) ||
+                           !validate_departure(current, view);
+  apply_target_network(next, keeps_nodes, resized_site);
   if (!has_member_step && !resized_site &&
       next.topology.list_nodes().size() == current.topology.list_nodes().size()) {
     return std::nullopt;
@@ -590,8 +499,10 @@ std::vector<std::string> describe_pending_steps(const Configuration& current,
                            view.find_node_status(*node) ? "has caught up" : "is running")
              : "for the next commit"));
   }
-  if (lines.empty() && topology.list_nodes().size() > current.target.list_nodes().size()) {
-    lines.emplace_back("the removed nodes are moving their clients");
+  if (lines.empty() && !list_leaving_nodes(current).empty()) {
+    const Result<void> result = validate_departure(current, view);
+    lines.push_back(result ? "the removed nodes are moving their clients"
+                           : "the removed nodes stay: " + result.error().message);
   }
   return lines;
 }

@@ -16,6 +16,13 @@ Configuration create_configuration(Topology topology, uint64_t deployment_id, Si
   return configuration;
 }
 
+std::vector<NodeId> list_leaving_nodes(const Configuration& configuration) {
+  std::vector<NodeId> nodes = configuration.topology.list_nodes();
+  std::erase_if(nodes,
+                [&](NodeId node) { return configuration.target.find_node(node) != nullptr; });
+  return nodes;
+}
+
 Topology normalize_topology(Topology topology) {
   std::ranges::sort(topology.sites, {}, &SiteSpec::id);
   for (LinkSpec& link : topology.links) {
@@ -31,6 +38,7 @@ Topology normalize_topology(Topology topology) {
   }
   std::ranges::sort(topology.cells, {}, &CellSpec::region);
   topology.version = 1;
+  topology.leaving_nodes.clear();
   return topology;
 }
 

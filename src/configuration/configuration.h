@@ -42,6 +42,9 @@ struct Configuration {
 Configuration create_configuration(Topology topology, uint64_t deployment_id,
                                    SiteIds known_ids = {});
 
+/// The nodes of `configuration.topology` that its target lacks.
+std::vector<NodeId> list_leaving_nodes(const Configuration& configuration);
+
 /// Sorts the sites, links and members, and clears what a topology file does not determine.
 Topology normalize_topology(Topology topology);
 /// Whether `normalize_topology` gives equal results.

@@ -136,6 +136,7 @@ bool is_valid_configuration(const Configuration& configuration) {
 Bytes encode_configuration(const Configuration& configuration) {
   configuration_proto::Document document;
   document.set_deployment_id(configuration.deployment_id);
+  document.set_is_forced(configuration.is_forced);
   to_proto(configuration.topology, document.mutable_topology());
   to_proto(configuration.target, document.mutable_target());
   if (configuration.target.sites == configuration.topology.sites &&
@@ -186,6 +187,7 @@ Result<Configuration> decode_configuration(ByteSpan bytes) {
   Configuration configuration{
       document->deployment_id(), from_proto(document->topology(), document->topology()),
       from_proto(target, target.sites().empty() ? document->topology() : target)};
+  configuration.is_forced = document->is_forced();
   for (const configuration_proto::SiteId& site : document->site_ids()) {
     configuration.site_ids[site.name()] = static_cast<SiteId>(site.id());
   }

@@ -304,6 +304,7 @@ void ConfigurationService::activate_configuration(TimePoint now) {
     exchange_.notify_peers();
     store_state();
     idle_view_version_.reset();
+    tracked_view_version_.reset();
     next_poll_ = next_submission_ = now;
   }
 }
@@ -374,6 +375,26 @@ void ConfigurationService::finish_change(std::optional<PendingChange>& change, T
   std::exchange(change, std::nullopt).value().callback(result);
 }
 
+void ConfigurationService::track_node_boots(TimePoint now) {
+  if (std::ranges::count(local_.find_configuration()->voters, view_.get_local_node(),
+                         &Voter::node) == 0) {
+    node_boots_.clear();
+    return;
+  }
+  if (std::exchange(tracked_view_version_, view_.get_version()) == view_.get_version()) {
+    return;
+  }
+  for (const NodeId node : applied_topology_.list_nodes()) {
+    const NodeBoot boot{
+        view_.find_node_status(node).transform([](const auto& status) { return status.boot_id; }),
+        now};
+    if (NodeBoot& known = node_boots_.try_emplace(node, boot).first->second;
+        known.boot_id != boot.boot_id) {
+      known = boot;
+    }
+  }
+}
+
 void ConfigurationService::propose_change(TimePoint now) {
   if (applied_change_) {
     if (const auto next = check_file(applied_change_->file, applied_change_->is_forced); !next) {
@@ -399,10 +420,16 @@ void ConfigurationService::propose_change(TimePoint now) {
   if (applied_topology_.version > 1 && idle_view_version_ != view_.get_version() &&
       consensus_.find_proposer() == view_.get_local_node()) {
     const bool have_leases_expired = now >= activation_time_ + lease_timeout_;
-    if (const auto next =
-            plan_next_step(*local_.find_configuration(), view_, have_leases_expired)) {
+    std::set<NodeId> unsettled_nodes;
+    for (const auto& [node, boot] : node_boots_) {
+      if (now < boot.change_time + lease_timeout_) {
+        unsettled_nodes.insert(node);
+      }
+    }
+    if (const auto next = plan_next_step(*local_.find_configuration(), view_, have_leases_expired,
+                                         unsettled_nodes)) {
       submit_document(*next, /*is_forced=*/false, now);
-    } else if (have_leases_expired) {
+    } else if (have_leases_expired && unsettled_nodes.empty()) {
       idle_view_version_ = view_.get_version();
     }
   }
@@ -421,6 +448,9 @@ void ConfigurationService::submit_document(const Configuration& next, bool is_fo
 }
 
 void ConfigurationService::advance_time(TimePoint now) {
+  if (!std::exchange(has_started_, true)) {
+    boot_time_ = activation_time_ = now;
+  }
   for (const auto& [source, message] : std::exchange(inbox_, {})) {
     if (message.has_exchange_datagram()) {
       handle_datagram(to_byte_span(message.exchange_datagram()), now);
@@ -466,6 +496,7 @@ void ConfigurationService::poll_state(TimePoint now) {
     return;
   }
   consensus_.recover_voter_state(now);
+  track_node_boots(now);
   // The view is empty at first, so it cannot show that a change is unsafe.
   if (std::max(next_submission_, boot_time_ + VersionConsensus::boot_silence) <= now) {
     propose_change(now);

@@ -99,6 +99,12 @@ class ConfigurationService final : DatagramSink {
     TimePoint deadline;
   };
 
+  struct NodeBoot {
+    /// Empty while the node is absent.
+    std::optional<BootId> boot_id;
+    TimePoint change_time;
+  };
+
   MutableByteSpan allocate_datagram(NodeId destination, size_t size) override {
     return outbox_.emplace_back(destination, Bytes(size)).second;
   }
@@ -118,6 +124,8 @@ class ConfigurationService final : DatagramSink {
   void store_state(std::function<void(TimePoint)> handle_success = {});
   /// Reports the outcome of `change` and resets it, once there is one.
   void finish_change(std::optional<PendingChange>& change, TimePoint now);
+  /// Records the nodes that have started or stopped since the last call.
+  void track_node_boots(TimePoint now);
   void propose_change(TimePoint now);
   [[nodiscard]] Result<Configuration> build_change(const Topology& target, bool is_forced) const;
   /// Fails if `target` changes the cells, and a node would run the former ones alone after losing
@@ -131,7 +139,8 @@ class ConfigurationService final : DatagramSink {
   ConfigurationHost& host_;
   std::function<void(const Topology&, TimePoint)> apply_topology_;
   LocalConfiguration local_;
-  const TimePoint boot_time_;
+  /// The first `advance_time` moves it, because the constructor precedes the loading of the disks.
+  TimePoint boot_time_;
   const Duration lease_timeout_;
   /// When this boot got its document.
   TimePoint activation_time_ = boot_time_;
@@ -154,10 +163,14 @@ class ConfigurationService final : DatagramSink {
   TimePoint next_poll_;
   TimePoint next_submission_ = TimePoint::min();
   TimePoint next_store_retry_ = never;
+  /// Only at a voter, as of the view's version `tracked_view_version_`.
+  std::map<NodeId, NodeBoot> node_boots_;
+  std::optional<uint64_t> tracked_view_version_;
   /// The view's version at which the planner last found no step.
   std::optional<uint64_t> idle_view_version_;
   /// The last reason for which the node waits, so that each is logged once.
   std::string logged_problem_;
+  bool has_started_ = false;
   bool is_restarting_ = false;
 };
 

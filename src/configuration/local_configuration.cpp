@@ -130,6 +130,15 @@ Topology LocalConfiguration::build_topology() const {
   if (file_ && (has_local_addresses_ || requested_target_)) {
     copy_backbone_addresses(file_->topology, topology);
   }
+  if (requested_target_) {
+    for (const LinkSpec& link : requested_target_->links) {
+      if (topology.find_site(link.first) && topology.find_site(link.second) &&
+          !topology.find_link(link.first, link.second)) {
+        topology.links.push_back(link);
+      }
+    }
+  }
+  topology.leaving_nodes = list_leaving_nodes(*configuration_);
   return topology;
 }
 

@@ -63,8 +63,8 @@ class LocalConfiguration {
 
   /// What the node runs with: the document's topology, or else a provisional one from the file.
   /// It is also provisional while the document `awaits_confirmation`.
-  /// Backbone addresses come from a file that asks for a change, because the quorum may be
-  /// unreachable without them.
+  /// Backbone addresses and added links come from a file that asks for a change, because the quorum
+  /// may be unreachable without them.
   [[nodiscard]] Topology build_topology() const;
 
  private:

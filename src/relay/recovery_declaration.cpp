@@ -14,8 +14,10 @@ constexpr std::string_view declaration_file_name = "declared-incarnation";
 }  // namespace
 
 void write_recovery_declaration(const std::filesystem::path& data_directory, uint64_t incarnation) {
-  // Readable by a relay that runs as another user than the command.
-  write_file_atomically(data_directory / declaration_file_name, fmt::format("{}\n", incarnation));
+  const std::filesystem::path path = data_directory / declaration_file_name;
+  write_file_atomically(path, fmt::format("{}\n", incarnation));
+  // Whatever the command's umask, a relay that runs as another user must read the file.
+  std::filesystem::permissions(path, std::filesystem::perms{0644});
   get_value_or_throw(sync_directory(data_directory));
 }
 

@@ -150,6 +150,18 @@ void Repairer::schedule_all_verifications(TimePoint time) {
   }
 }
 
+void Repairer::recount_copies(TimePoint now) {
+  for (auto& [id, state] : states_) {
+    if (state.has_new_segments || scheduler_.is_active(id)) {
+      state.counted_segments = store_.get_segments(id);
+    }
+    update_single_region_count(state);
+    if (state.single_region_count + state.refused_count != 0) {
+      scheduler_.schedule_task(id, now);
+    }
+  }
+}
+
 void Repairer::schedule_verification(const ExtentId& id, TimePoint time) {
   if (store_.find_extent(id) != nullptr) {
     states_.try_emplace(id, ExtentState{.first_id = id.first_segment, .first_due_time = time});
@@ -244,7 +256,7 @@ void Repairer::start_repair(Pass pass, const ExtentStatus& status,
   const NodeId local_node = context_.view.get_local_node();
   // A catalog without a quorum is awaited like an absent holder, because it may know one.
   const bool awaits_holder =
-      status.has_unanswered_holder ||
+      (status.has_unanswered_holder && !context_.is_leaving(local_node)) ||
       (!status.has_quorum && now < state.first_due_time + context_.config.replacement_delay &&
        std::ranges::none_of(
            state.holders,

@@ -33,6 +33,9 @@ class Repairer {
   void schedule_verification(const ExtentId& id, TimePoint time);
   /// Verifies every local extent, as a change of the cells or of a site's region requires.
   void schedule_all_verifications(TimePoint time);
+  /// Counts every segment without a known independent copy, new ones included, and verifies those.
+  /// A node that a change removes leaves once there is none.
+  void recount_copies(TimePoint now);
 
   /// The local segments without a known copy at a reachable store in another region. A new segment
   /// is excluded until its extent is verified, or until any node departs or restarts.

@@ -88,11 +88,17 @@ struct Storage::Components {
       return next != nullptr && next->region != site.region;
     });
     const bool had_two_regions = has_two_regions(topology);
+    const std::vector<NodeId> previous_leaving_nodes = topology.leaving_nodes;
+    const bool was_leaving = topology.is_leaving(context.view.get_local_node());
     topology = context.view.get_topology();
     context.catalog.reload_topology();
     catalog.reload_topology(now);
     const CellMap previous = std::exchange(context.cells, CellMap(topology));
     replayer.handle_topology_change(now);
+    if (previous_leaving_nodes != topology.leaving_nodes &&
+        (was_leaving || topology.is_leaving(context.view.get_local_node()))) {
+      repairer.recount_copies(now);
+    }
     if (has_moved_site || had_two_regions != context.has_two_regions() ||
         !std::ranges::equal(previous.get_cells(), context.cells.get_cells())) {
       repairer.schedule_all_verifications(now);
@@ -329,7 +335,7 @@ bool Storage::is_recovered() const {
 }
 
 bool Storage::is_catching_up() const {
-  return components_->catalog.is_catching_up();
+  return components_->catalog.is_catching_up() || components_->events.is_catching_up();
 }
 
 StorageStatus Storage::get_status() const {
@@ -343,7 +349,9 @@ StorageStatus Storage::get_status() const {
           .unreachable_segment_count = unreachable_count,
           .is_counting_segments = components_->unreachable_segments.is_counting(),
           .unreachable_cell_count = components_->unreachable_cell_count,
-          .unrepairable_segment_count = components_->repairer.get_refused_count()};
+          .unrepairable_segment_count = components_->repairer.get_refused_count(),
+          .missing_segment_count = components_->unreachable_segments.get_missing_count(),
+          .unrecovered_shard_count = components_->catalog.count_unrecovered_shards()};
 }
 
 void Storage::collect_metrics(MetricsSink& sink) const {
@@ -367,6 +375,10 @@ void Storage::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("storage_unreachable_segments",
                  "Segments in this node's catalog shards that only absent stores can have.",
                  status.unreachable_segment_count);
+  sink.add_gauge(
+      "storage_missing_segments",
+      "Acknowledged segments in this node's catalog shards that no node of the topology has.",
+      status.missing_segment_count);
 }
 
 }  // namespace zephyr

@@ -172,8 +172,9 @@ class Storage {
 
   /// Every catalog shard of this node votes.
   [[nodiscard]] bool is_recovered() const;
-  /// For the health check: a rolling restart keeps the catalog's quorums if it waits until this is
-  /// false. It is also false while a shard waits for an absent member, since live video needs none.
+  /// For the health check: a rolling restart keeps the quorums of the catalog and the event logs if
+  /// it waits until this is false. It is also false while a shard waits for an absent member, since
+  /// live video needs none.
   [[nodiscard]] bool is_catching_up() const;
 
   [[nodiscard]] StorageStatus get_status() const;

@@ -19,7 +19,7 @@ std::optional<NodeId> StoreSelector::select_store(const SegmentId& id,
   const auto store = find_store(id.stream, preferred, [&](NodeId node) {
     const auto end_time = avoidance_end_times_.find(node);
     return (end_time == avoidance_end_times_.end() || end_time->second <= now) &&
-           is_candidate(node);
+           !context_.is_leaving(node) && is_candidate(node);
   });
   return store ? store : find_store(id.stream, preferred, is_candidate);
 }

@@ -8,6 +8,8 @@ constexpr Duration scan_retry_delay = 1s;
 constexpr size_t max_check_count = 64;
 /// While an extent is counted.
 constexpr Duration check_interval = 10s;
+/// Missing segments stay until they are trimmed, and the return of a holder starts a check.
+constexpr Duration missing_check_interval = 5min;
 constexpr Duration recovery_poll_interval = 250ms;
 
 }  // namespace
@@ -28,6 +30,7 @@ void UnreachableSegmentCounter::await_recovery(TimePoint now) {
         now + recovery_poll_interval,
         std::bind_front(&UnreachableSegmentCounter::await_recovery, this));
   } else {
+    needs_full_scan_ = true;
     std::erase_if(boot_ids_, [](const auto& node) { return !node.second; });
     handle_network_change(now);
   }
@@ -54,15 +57,32 @@ void UnreachableSegmentCounter::handle_network_change(TimePoint now) {
   for (const auto& [removed_node, boot_id] : previous_boot_ids) {
     changed_nodes_.insert(removed_node);
   }
+  selects_unknown_holders_ = !is_awaiting_recovery_ && std::exchange(needs_full_scan_, false);
+  if (selects_unknown_holders_) {
+    changed_nodes_.insert(context_.view.get_local_node());
+  }
   if (!changed_nodes_.empty()) {
     scan_batch({}, now);
   }
 }
 
 void UnreachableSegmentCounter::scan_batch(const ScanCursor& first, TimePoint now) {
-  const auto read_batch = [first, nodes = changed_nodes_](RecordStore& records,
-                                                          const ShardFilter& filter) {
-    return scan_held_extents(records, filter, nodes, first);
+  HolderSet unchanged_nodes;
+  for (const auto& [node, boot_id] : boot_ids_) {
+    if (!changed_nodes_.contains(node)) {
+      unchanged_nodes.insert(node);
+    }
+  }
+  const auto read_batch = [first, changed_nodes = changed_nodes_,
+                           unchanged_nodes = std::move(unchanged_nodes),
+                           selects_unknown_holders = selects_unknown_holders_](
+                              RecordStore& records, const ShardFilter& filter) {
+    // Only the entries name the holders that were removed before this boot.
+    const auto is_selected = [&](NodeId holder) {
+      return selects_unknown_holders ? !unchanged_nodes.contains(holder)
+                                     : changed_nodes.contains(holder);
+    };
+    return scan_held_extents(records, filter, is_selected, first);
   };
   const auto handle_batch = [this, first](const std::optional<ExtentBatch>& batch, bool,
                                           TimePoint time) {
@@ -88,7 +108,7 @@ void UnreachableSegmentCounter::scan_batch(const ScanCursor& first, TimePoint no
 void UnreachableSegmentCounter::count_extent(const ScannedExtent& scanned, TimePoint now) {
   const Candidates candidates = find_candidates(scanned.record, scanned.id);
   const SegmentSet segments = candidates.unreachable_segments | candidates.unconfirmed_segments;
-  if (segments.any() || extents_.contains(scanned.id)) {
+  if (segments.any() || candidates.doubtful_segments.any() || extents_.contains(scanned.id)) {
     Extent& extent = extents_.try_emplace(scanned.id, Extent{scanned.name}).first->second;
     // The previous count stands for the unconfirmed segments until the check.
     set_count(extent,
@@ -104,21 +124,30 @@ UnreachableSegmentCounter::Candidates UnreachableSegmentCounter::find_candidates
        entry != record.entries.end() && get_extent_id(entry->first) == id; ++entry) {
     HolderSet reachable_holders;
     bool has_absent_holder = false;
+    bool has_continuous_holder = false;
     for (const NodeId holder : entry->second.holders) {
       if (!context_.find_region(holder)) {
         continue;
       }
       if (holder == context_.view.get_local_node() || context_.view.find_node_status(holder)) {
         reachable_holders.insert(holder);
+        has_continuous_holder |= holder != context_.view.get_local_node() &&
+                                 context_.peers.get_restart_time(holder) == TimePoint::min();
       } else {
         has_absent_holder = true;
       }
     }
-    if (!has_absent_holder || record.is_trimmed(entry->first)) {
+    if (record.is_trimmed(entry->first)) {
       continue;
     }
     const uint32_t offset = get_segment_offset(entry->first.index);
-    if (reachable_holders.empty()) {
+    if (!has_absent_holder) {
+      // A holder that has kept running refills the others, which may have lost their disks.
+      if (entry->second.is_durable && (!has_continuous_holder || reachable_holders.size() < 2)) {
+        candidates.doubtful_segments.set(offset);
+        candidates.reachable_holders.insert_all(reachable_holders);
+      }
+    } else if (reachable_holders.empty()) {
       candidates.unreachable_segments.set(offset);
     } else if (entry->second.is_durable) {
       candidates.unconfirmed_segments.set(offset);
@@ -137,11 +166,14 @@ void UnreachableSegmentCounter::start_check(const ExtentId& id, TimePoint now) {
 void UnreachableSegmentCounter::query_holders(const ExtentId& id, const CatalogRead& read,
                                               TimePoint now) {
   const auto check = std::make_shared<Check>(id, find_candidates(read.record, id));
+  check->is_complete = read.has_quorum;
   check->pending_count = check->candidates.reachable_holders.size();
   const auto handle_reply = [this, check](const Reply& reply, TimePoint time) {
     for (const uint32_t index : reply.response.segment_indexes()) {
       check->candidates.unconfirmed_segments.reset(get_segment_offset(index));
+      check->candidates.doubtful_segments.reset(get_segment_offset(index));
     }
+    check->is_complete &= reply.is_ok() || reply.response.status() == pb::STATUS_EXPIRED;
     if (--check->pending_count == 0) {
       finish_check(*check, time);
     }
@@ -164,11 +196,19 @@ void UnreachableSegmentCounter::finish_check(const Check& check, TimePoint now) 
   }
   const size_t count =
       (check.candidates.unreachable_segments | check.candidates.unconfirmed_segments).count();
-  set_count(extents_.at(check.id), count);
-  if (count == 0) {
+  Extent& extent = extents_.at(check.id);
+  set_count(extent, count);
+  const size_t doubtful_count = check.candidates.doubtful_segments.count();
+  const size_t missing_count =
+      check.is_complete ? doubtful_count : std::min(doubtful_count, extent.missing_count);
+  missing_count_ += missing_count;
+  missing_count_ -= std::exchange(extent.missing_count, missing_count);
+  if (count == 0 && doubtful_count == 0) {
     extents_.erase(check.id);
   } else {
-    scheduler_.schedule_task(check.id, now + check_interval);
+    scheduler_.schedule_task(
+        check.id,
+        now + (count == 0 && check.is_complete ? missing_check_interval : check_interval));
   }
 }
 

@@ -8,7 +8,7 @@ namespace zephyr::storage {
 
 /// Counts the segments in the local catalog replica that only absent holders can have, and that no
 /// store's `Repairer` therefore counts. A holder that has been removed from the topology is not
-/// absent.
+/// absent; acknowledged segments that no remaining holder has are counted as *missing*.
 class UnreachableSegmentCounter {
  public:
   UnreachableSegmentCounter(StorageContext& context, CatalogReplica& replica, TimePoint now);
@@ -17,30 +17,36 @@ class UnreachableSegmentCounter {
   void handle_network_change(TimePoint now);
 
   [[nodiscard]] uint64_t get_count() const { return total_count_; }
+  [[nodiscard]] uint64_t get_missing_count() const { return missing_count_; }
   /// The count may lack extents that the running scan has not reached.
   [[nodiscard]] bool is_counting() const {
     return !changed_nodes_.empty() && replica_.get_entry_count() > 0;
   }
 
  private:
-  /// The entries of one extent that have an absent holder.
+  /// The entries of one extent that may have no reachable copy.
   struct Candidates {
     /// No holder is reachable.
     SegmentSet unreachable_segments;
     /// Durable, and the `reachable_holders` may have lost them.
     SegmentSet unconfirmed_segments;
+    /// The same without an absent holder.
+    SegmentSet doubtful_segments;
     HolderSet reachable_holders;
   };
 
   struct Extent {
     StreamName name;
     size_t count = 0;
+    size_t missing_count = 0;
   };
 
   struct Check {
     ExtentId id;
     Candidates candidates;
     size_t pending_count = 0;
+    /// The catalog had a quorum, and every holder has answered.
+    bool is_complete = false;
   };
 
   /// A replica that recovers gains entries, so every extent is counted again afterward.
@@ -64,6 +70,10 @@ class UnreachableSegmentCounter {
   /// Those with a nonzero count or a pending check.
   absl::btree_map<ExtentId, Extent> extents_;
   uint64_t total_count_ = 0;
+  uint64_t missing_count_ = 0;
+  /// After a recovery, one scan also selects the holders that the topology lacks.
+  bool needs_full_scan_ = true;
+  bool selects_unknown_holders_ = false;
   bool is_awaiting_recovery_ = false;
 };
 

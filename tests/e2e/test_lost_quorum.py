@@ -179,3 +179,24 @@ def test_publisher_with_a_void_ticket_uploads_a_recovered_recording(
     start, end = frames.index(recovered[0]), frames.index(recovered[-1]) + 1
     assert recovered == frames[start:end] and end - len(replayed) >= 25
     assert replayed == frames[:len(replayed)] and start <= len(replayed)
+
+
+def test_declaration_restarts_the_catalog_without_an_absent_member(deployment, clip):  # noqa: F811
+    deployment.write_topology({"europe": ["a", "b"], "asia": ["c", "d"]})
+    deployment.start_relays()
+    deployment.publish_clip("a", [STREAM], clip)
+    deployment.kill_relays()
+    assert run_recover_command(deployment, "a", 7).returncode == 0
+    deployment.launch_relays(["a", "c", "d"])
+    deployment.wait_until(lambda: deployment.is_healthy("a"), 60, "a is healthy")
+    deployment.publish_clip("a", [STREAM], clip)
+
+
+def test_declaration_is_readable_despite_a_strict_umask(deployment):  # noqa: F811
+    deployment.write_topology({"europe": ["a"]})
+    deployment.start_relays()
+    deployment.kill_relays()
+    directory = deployment.get_data_directory("a")
+    command = [deployment.binary, "recover", "--data-dir", directory, "--incarnation=7"]
+    subprocess.run(command, check=True, umask=0o077)
+    assert (directory / "declared-incarnation").stat().st_mode & 0o777 == 0o644

@@ -96,7 +96,7 @@ TEST_F(TopologyChangeTest, AddsARegion) {
     ASSERT_TRUE(workload_->get_simulation().reload_topology(get_node(label), topology_));
     workload_->get_simulation().restart_node(get_node(label));
   }
-  workload_->get_simulation().run_for(8s);
+  workload_->get_simulation().run_for(15s);
   expect_complete_change();
   EXPECT_EQ(get_document("s2").topology, get_document().topology);
   EXPECT_TRUE(workload_->get_simulation().find_core(get_node("s2"))->is_healthy());

@@ -60,6 +60,23 @@ TEST_F(CellChangeTest, MovesASoleMemberWithinTheFrameDeadline) {
   expect_takeover(second_edge);
 }
 
+TEST_F(CellChangeTest, AddsASecondMemberOnlyAfterTheSilenceOfItsBoot) {
+  ASSERT_EQ(apply_topology(first_edge, build_topology(first_edge, {registrar_a})), "");
+  cluster_.run_for(12s);
+  const PublisherId publisher = establish_session(first_edge, 0);
+  cluster_.stop_node(third_edge);
+  ASSERT_EQ(apply_topology(first_edge, build_topology(first_edge, {third_edge})), "");
+  cluster_.run_for(3s);
+  cluster_.restart_node(third_edge);
+  Duration lapse{};
+  for (Duration time{}; time < 9s; time += 1ms) {
+    cluster_.run_for(1ms);
+    lapse += cluster_.has_lease(publisher) ? 0ms : 1ms;
+  }
+  EXPECT_LT(lapse, 200ms);
+  expect_members({third_edge});
+}
+
 class LongLeaseTest : public ConfiguredFixture {
  protected:
   LongLeaseTest() : ConfiguredFixture({.lease_margin = 900ms}) {}

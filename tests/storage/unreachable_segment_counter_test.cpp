@@ -119,6 +119,38 @@ TEST_F(UnreachableSegmentTest, CountsNoHolderThatHasLeftTheTopology) {
   EXPECT_EQ(get_member_count(), 0);
 }
 
+TEST_F(UnreachableSegmentTest, CountsSegmentsOfRemovedHoldersAsMissingUntilOneReturns) {
+  const size_t remote_site = record_segments(0, 3);
+  const Topology full_topology = cluster.topology;
+  cluster.kill_node(0);
+  cluster.kill_node(remote_site);
+  std::erase_if(cluster.topology.sites, [&](const SiteSpec& site) {
+    return site.id == SiteId{0} || site.id == static_cast<SiteId>(remote_site);
+  });
+  cluster.announce_change();
+  cluster.run_for(1s);
+  EXPECT_EQ(get_status(member_site).missing_segment_count, 3);
+  cluster.kill_node(member_site);
+  cluster.start_node(member_site);
+  cluster.run_for(5s);
+  EXPECT_EQ(get_status(member_site).missing_segment_count, 3);
+  cluster.topology = full_topology;
+  cluster.start_node(0);
+  cluster.run_for(1s);
+  EXPECT_EQ(get_status(member_site).missing_segment_count, 0);
+}
+
+TEST_F(UnreachableSegmentTest, CountsSegmentsOfEmptiedHoldersAsMissingUntilTheyExpire) {
+  const size_t remote_site = record_segments(0, 3);
+  cluster.wipe_node(0);
+  cluster.wipe_node(remote_site);
+  cluster.run_for(5s);
+  EXPECT_EQ(get_status(member_site).missing_segment_count, 3);
+  EXPECT_EQ(get_status(member_site).unreachable_segment_count, 0);
+  cluster.run_for(1h);
+  EXPECT_EQ(get_status(member_site).missing_segment_count, 0);
+}
+
 TEST(MovedStreamTest, FormerCellCountsNoExpiredSegmentAfterARegionIsAdded) {
   // With 1 s, the extents expire before the members read the catalogs.
   for (const Duration retention_age : {30s, 1s}) {

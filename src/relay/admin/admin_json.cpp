@@ -58,6 +58,8 @@ json describe_storage(const StorageStatus& status) {
           {"unreachable_segments", status.unreachable_segment_count},
           {"is_counting_segments", status.is_counting_segments},
           {"unreachable_cells", status.unreachable_cell_count},
+          {"missing_segments", status.missing_segment_count},
+          {"unrecovered_shards", status.unrecovered_shard_count},
           {"unrepairable_segments", status.unrepairable_segment_count}};
 }
 

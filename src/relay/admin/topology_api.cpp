@@ -3,6 +3,7 @@
 #include "configuration/change_description.h"
 #include "configuration/change_planner.h"
 #include "relay/relay.h"
+#include "topology/cell_map.h"
 
 namespace zephyr {
 namespace {
@@ -43,7 +44,22 @@ json describe_configuration(const NodeCore& core) {
   for (const Voter& voter : configuration->voters) {
     voters.push_back(topology.format_node(voter.node));
   }
+  json small_cells = json::array();
+  for (const CellSpec& cell : configuration->target.cells) {
+    if (cell.members.size() < 3 && configuration->target.sites.size() >= 3) {
+      small_cells.push_back(cell.region);
+    }
+  }
+  json stopped_cells = json::array();
+  const CellMap cells(view.get_topology());
+  for (const CellSpec& cell : cells.get_cells()) {
+    if (!cells.has_quorum(cell, view)) {
+      stopped_cells.push_back(cell.region);
+    }
+  }
   return {{"version", topology.version},
+          {"small_cells", small_cells},
+          {"cells_without_quorum", stopped_cells},
           {"deployment", fmt::format("{:016x}", configuration->deployment_id)},
           {"voters", voters},
           {"pending_steps", describe_pending_steps(*configuration, view)},
@@ -77,11 +93,19 @@ void TopologyApi::handle_file(bool is_applied, const AdminRequest& request,
     file = parse_topology_file(request.get_field<std::string>("text"),
                                request.get_field<std::string>("name"),
                                configuration ? configuration->site_ids : SiteIds());
+    // The request must not revert a change that is committed while it waits for the control thread.
+    if (configuration != nullptr && !file.version) {
+      file.version = configuration->topology.version;
+    }
   } catch (const std::exception& error) {
     respond(make_json_response({{"error", error.what()}, {"field", "text"}}, 400));
     return;
   }
   relay_.post_core_task([=](NodeCore& core, TimePoint now) {
+    if (const std::optional<AdminResponse> error = find_stale_request_error(request)) {
+      respond(*error);
+      return;
+    }
     ConfigurationService& service = core.get_configuration();
     const auto next = service.check_file(file, is_forced);
     if (!next) {

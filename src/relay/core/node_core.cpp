@@ -2,6 +2,12 @@
 
 // Connects the modules to each other; edge_commands.cpp connects them to the edge workers.
 namespace zephyr {
+namespace {
+
+/// After the registrars have recovered, so that the advertisement reaches every catalog member.
+constexpr Duration declaration_hold_time = 10s;
+
+}  // namespace
 
 NodeCore::NodeCore(const NodeCoreConfig& config, LocalConfiguration local,
                    const NodeIdentity& identity, const NodeDevices& devices, TimePoint now)
@@ -31,6 +37,7 @@ NodeCore::NodeCore(const NodeCoreConfig& config, LocalConfiguration local,
            }},
           now) {
   unqueried_sessions_ = storage_.get_actor().get_restored_sessions();
+  status_.has_declared_loss = config.session.declared_incarnation != 0;
 }
 
 void NodeCore::advance_time(TimePoint now) {
@@ -56,13 +63,19 @@ void NodeCore::advance_time(TimePoint now) {
   status_.is_registrar_recovered = sessions_.is_recovered();
   status_.recovered_cell_mask =
       status_.is_registrar_recovered ? 0 : sessions_.get_recovered_cell_mask();
+  if (status_.has_declared_loss && status_.is_registrar_recovered &&
+      status_.configuration_version != 0) {
+    declaration_end_time_ = std::min(declaration_end_time_, now + declaration_hold_time);
+  }
+  status_.has_declared_loss &= now < declaration_end_time_;
   const StorageStatus& storage = storage_.get_status();
   status_.is_store_writable = storage.is_store_writable;
   const uint64_t version = sessions_.is_merging() ? status_.configuration_version
                                                   : std::min(configuration_.get_stored_version(),
                                                              storage_.get_topology_version());
-  // Only a new version sets the flag, so that the failure of a store floods no advertisements.
-  status_.is_repair_pending |= version > std::max<uint64_t>(status_.configuration_version, 1);
+  // Only a change sets the flag, so that the failure of a store floods no advertisements.
+  status_.is_repair_pending |=
+      is_leaving_ || version > std::max<uint64_t>(status_.configuration_version, 1);
   status_.is_repair_pending &=
       storage.single_region_segment_count + storage.unrepairable_segment_count >
       storage.unreachable_segment_count;

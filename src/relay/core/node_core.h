@@ -261,6 +261,8 @@ class NodeCore final : BackboneListener,
   absl::flat_hash_map<RequestId, WorkerIndex> request_workers_;
   NodeStatus status_{.is_accepting_clients = true};
   std::optional<NodeStatus> advertised_status_;
+  /// Of `NodeStatus::has_declared_loss`.
+  TimePoint declaration_end_time_ = never;
   uint64_t unleased_frame_count_ = 0;
 
   Backbone backbone_;

@@ -29,6 +29,9 @@ class CatalogReplica {
 
   /// Every shard of this node votes.
   [[nodiscard]] bool is_recovered() const { return recovery_.is_recovered(); }
+  [[nodiscard]] size_t count_unrecovered_shards() const {
+    return recovery_.count_unrecovered_shards();
+  }
   /// A shard does not vote yet, and needs no absent member to get there.
   [[nodiscard]] bool is_catching_up() const { return recovery_.is_catching_up(); }
   [[nodiscard]] uint64_t get_entry_count() const { return table_.get_entry_count(); }

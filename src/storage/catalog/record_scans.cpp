@@ -53,7 +53,8 @@ ExtentBatch scan_first_extents(RecordStore& records, const ShardFilter& filter,
 }
 
 ExtentBatch scan_held_extents(RecordStore& records, const ShardFilter& filter,
-                              const HolderSet& holders, const ScanCursor& first) {
+                              absl::FunctionRef<bool(NodeId)> is_selected,
+                              const ScanCursor& first) {
   ExtentBatch batch;
   size_t summary_count = 0;
   const auto try_add_summary = [&](const RecordKey& key, const PartId& id) {
@@ -69,8 +70,7 @@ ExtentBatch scan_held_extents(RecordStore& records, const ShardFilter& filter,
     const auto name = filter.find_name(key);
     if (try_add_summary(key, start) && name) {
       records.scan_parts(key, start, [&](const PartId& id, const PartSummary& part) {
-        if (try_add_summary(key, id) &&
-            std::ranges::find_first_of(part.holders, holders) != part.holders.end()) {
+        if (try_add_summary(key, id) && std::ranges::any_of(part.holders, is_selected)) {
           batch.extents.push_back(read_scanned_extent(records, *name, summary.head, id));
           // It says whether the entries are deleted.
           records.read_part(key,

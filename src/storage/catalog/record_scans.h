@@ -28,9 +28,9 @@ std::optional<ScannedExtent> read_first_extent(RecordStore& records, const Strea
 /// `read_first_extent` of the streams of `filter`.
 ExtentBatch scan_first_extents(RecordStore& records, const ShardFilter& filter,
                                const ScanCursor& first);
-/// The extents of the streams of `filter` that have one of `holders`.
+/// The extents of the streams of `filter` that have a holder for which `is_selected` holds.
 ExtentBatch scan_held_extents(RecordStore& records, const ShardFilter& filter,
-                              const HolderSet& holders, const ScanCursor& first);
+                              absl::FunctionRef<bool(NodeId)> is_selected, const ScanCursor& first);
 
 /// Erases the records outside `filter`, and the nameless ones, whose entries all have `min_age`.
 /// Returns the start of the next batch, if any.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "storage/catalog/declared_loss.h"
 #include "storage/catalog/quorum_read.h"
 #include "wire/common_codec.h"
 
@@ -244,6 +245,9 @@ void ShardRecovery::update_shard(const ShardId& id, Shard& shard) {
   }
   const size_t quorum_size = get_read_quorum_size(shard.members.size());
   shard.is_recovered |= recovered_count >= quorum_size || answer_count + 1 == shard.members.size();
+  shard.is_loss_declared |= is_loss_declared(context_, id.region);
+  shard.is_recovered |= shard.is_loss_declared && !is_discovering_ &&
+                        has_surviving_majority(context_, shard.members, answer_count);
   shard.is_settled =
       shard.is_recovered &&
       (settled_count >= quorum_size ||
@@ -373,6 +377,11 @@ void ShardRecovery::describe_state(NodeId caller, BootId caller_boot_id, catalog
     }
   }
   recent_boots_.write_boots(members, page, now);
+}
+
+size_t ShardRecovery::count_unrecovered_shards() const {
+  return std::ranges::count_if(shards_,
+                               [](const auto& shard) { return !shard.second.is_recovered; });
 }
 
 size_t ShardRecovery::count_unsettled_shards() const {

@@ -10,8 +10,9 @@ namespace zephyr::storage {
 /// a change of their members.
 ///
 /// A shard is *recovered*, and votes, once it has the records of a read quorum of recovered other
-/// members, or of all other members. It is *settled* once it also has the catalog's history: from a
-/// read quorum of settled members, or else from the records and the store of every node.
+/// members, or of all other members, or after `zephyr recover` of a majority. It is *settled* once
+/// it also has the catalog's history: from a read quorum of settled members, or else from the
+/// records and the store of every node.
 class ShardRecovery {
  public:
   /// `has_index` is the result of `migrate_extent_index`.
@@ -37,6 +38,7 @@ class ShardRecovery {
   void describe_state(NodeId caller, BootId caller_boot_id, catalog_pb::Response& page,
                       TimePoint now);
   void describe_vote(const ShardId& id, catalog_pb::Response& response, TimePoint now);
+  [[nodiscard]] size_t count_unrecovered_shards() const;
   [[nodiscard]] size_t count_unsettled_shards() const;
 
  private:
@@ -46,6 +48,8 @@ class ShardRecovery {
     bool is_settled = false;
     /// At the boot, the disk had the history of this shard with these members.
     bool is_intact = false;
+    /// Since the start of the recovery.
+    bool is_loss_declared = false;
   };
 
   /// What this node has pulled from another, or from its own store.

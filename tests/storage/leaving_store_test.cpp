@@ -1,0 +1,72 @@
+// A store that a topology change removes counts and copies what no remaining store has.
+
+#include "storage/storage_cluster.h"
+
+namespace zephyr {
+namespace {
+
+class LeavingStoreTest : public testing::Test {
+ protected:
+  /// Returns the sites of the two copies.
+  std::vector<size_t> record_segment() {
+    id_ = cluster_.upload_segment(0, name_, 0, 100);
+    cluster_.run_for(1s);
+    return cluster_.find_holders(id_);
+  }
+
+  void set_leaving_sites(const std::vector<size_t>& sites) {
+    cluster_.topology.leaving_nodes.clear();
+    for (const size_t site : sites) {
+      cluster_.topology.leaving_nodes.push_back(StorageCluster::get_node_id(site));
+    }
+    cluster_.announce_change();
+  }
+
+  uint64_t get_single_count(size_t site) {
+    return cluster_.get_node(site).storage->get_status().single_region_segment_count;
+  }
+
+  StorageCluster cluster_;
+  StreamName name_ = make_stream_name("r2.show");
+  SegmentId id_;
+};
+
+TEST_F(LeavingStoreTest, CopiesASegmentWhoseOtherHolderLeavesToo) {
+  const std::vector<size_t> holders = record_segment();
+  ASSERT_EQ(holders.size(), 2);
+  set_leaving_sites(holders);
+  EXPECT_EQ(get_single_count(holders[0]), 1);
+  EXPECT_EQ(get_single_count(holders[1]), 1);
+  cluster_.run_for(5s);
+  EXPECT_EQ(get_single_count(holders[0]) + get_single_count(holders[1]), 0);
+  cluster_.kill_node(holders[0]);
+  cluster_.kill_node(holders[1]);
+  EXPECT_TRUE(cluster_.check_replay(8, name_));
+}
+
+TEST_F(LeavingStoreTest, CopiesASegmentOfAFailedHolderBeforeTheReplacementDelay) {
+  const std::vector<size_t> holders = record_segment();
+  cluster_.run_for(20s);
+  cluster_.kill_node(holders.at(1));
+  cluster_.run_for(1s);
+  set_leaving_sites({holders[0]});
+  EXPECT_EQ(get_single_count(holders[0]), 1);
+  cluster_.run_for(3s);
+  EXPECT_EQ(get_single_count(holders[0]), 0);
+  cluster_.kill_node(holders[0]);
+  EXPECT_TRUE(cluster_.check_replay(8, name_));
+}
+
+TEST_F(LeavingStoreTest, GetsNewSegmentsOnlyIfNoOtherStoreCan) {
+  set_leaving_sites({0, 3, 4, 5});
+  for (const size_t site : record_segment()) {
+    EXPECT_FALSE(cluster_.topology.is_leaving(StorageCluster::get_node_id(site)));
+  }
+  set_leaving_sites({3, 4, 5, 6, 7, 8});
+  const SegmentId id = cluster_.upload_segment(0, name_, 1, 100);
+  cluster_.run_for(1s);
+  EXPECT_TRUE(cluster_.acknowledged_ids.contains(id));
+}
+
+}  // namespace
+}  // namespace zephyr
