@@ -4,25 +4,27 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <array>
+#include <cstdio>
 #include <cstring>
-#include <fstream>
-#include <sstream>
 
 #include "base/error.h"
 
 namespace zephyr {
 
 std::string read_file(const std::filesystem::path& path) {
-  if (std::filesystem::is_directory(path)) {
-    throw_error("cannot read {}: {}", path.string(), std::strerror(EISDIR));
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string content;
+  std::array<char, 16384> buffer{};
+  ssize_t count = -1;
+  while (file.is_open() &&
+         (count = TEMP_FAILURE_RETRY(read(file.get_value(), buffer.data(), buffer.size()))) > 0) {
+    content.append(buffer.data(), count);
   }
-  const std::ifstream file(path, std::ios::binary);
-  if (!file) {
+  if (count < 0) {
     throw_error("cannot read {}: {}", path.string(), std::strerror(errno));
   }
-  std::ostringstream content;
-  content << file.rdbuf();
-  return std::move(content).str();
+  return content;
 }
 
 void write_file_atomically(const std::filesystem::path& path, std::string_view content,

@@ -4,6 +4,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+
+#include "base/file_io.h"
+#include "storage/damage_report.h"
+
 namespace zephyr {
 namespace {
 
@@ -19,18 +25,45 @@ void create_synced_directory(const std::filesystem::path& directory) {
 
 }  // namespace
 
-SharedBytes read_available_bytes(const std::filesystem::path& path) {
+bool is_environment_error(int error) {
+  constexpr std::array errors{ENOSPC, EDQUOT, EROFS, EACCES, EPERM, EMFILE, ENFILE, ENOMEM};
+  return std::ranges::count(errors, error) != 0;
+}
+
+SharedBytes read_available_bytes(const std::filesystem::path& path, DamageReport* damage_report) {
   constexpr size_t block_bytes = 4096;
+  const auto report_error = [&] {
+    if (const int error = errno;
+        damage_report != nullptr && error != ENOENT && !is_environment_error(error)) {
+      damage_report->add_file(path, "a read failed: " + std::generic_category().message(error));
+    }
+  };
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat status{};
-  Bytes bytes(fstat(file.get_value(), &status) == 0 && S_ISREG(status.st_mode) ? status.st_size
-                                                                               : 0);
+  if (!file.is_open() || fstat(file.get_value(), &status) != 0) {
+    report_error();
+    return {};
+  }
+  Bytes bytes(status.st_size);
   for (size_t offset = 0; offset < bytes.size();) {
     const ssize_t count =
         pread(file.get_value(), &bytes[offset], bytes.size() - offset, static_cast<off_t>(offset));
+    if (count < 0) {
+      report_error();
+    }
     offset += count > 0 ? count : block_bytes;
   }
   return SharedBytes(std::move(bytes));
+}
+
+Result<void> replace_private_file(const std::filesystem::path& path, ByteSpan bytes) {
+  try {
+    write_file_atomically(path, to_string_view(bytes),
+                          std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+  } catch (const std::runtime_error& error) {
+    return make_error("{}", error.what());
+  }
+  return sync_directory(path.parent_path());
 }
 
 void restrict_to_owner(const std::filesystem::path& path) {

@@ -10,6 +10,7 @@
 
 #include "base/byte_codec.h"
 #include "base/ids.h"
+#include "storage/file_system.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -21,8 +22,6 @@ constexpr std::string_view integrity_key = "metadata/2/integrity";
 /// Follows the two numbers of that entry. Release 0.3.0 ignores it, and its commits remove it.
 constexpr uint8_t release_marker = 1;
 constexpr std::string_view commit_count_file_name = "commit-count";
-/// The errors that no content of the file can cause.
-constexpr std::array environment_errors{ENOSPC, EDQUOT, EROFS, EACCES, EPERM, EMFILE, ENFILE};
 
 class DatabaseException : public std::runtime_error {
  public:
@@ -47,7 +46,8 @@ bool is_caused_by_damage(int code) {
     // Without a limit, only a damaged page number reaches the file system's largest offset.
     return limit.rlim_cur == RLIM_INFINITY;
   }
-  return std::ranges::count(environment_errors, code) == 0;
+  // A damaged size makes an allocation or a mapping fail.
+  return code == ENOMEM || !is_environment_error(code);
 }
 
 void check_lmdb_code(int code) {
@@ -85,7 +85,24 @@ Bytes encode_pair(uint64_t first, uint64_t second) {
   return bytes;
 }
 
+std::optional<uint64_t> parse_commit_count_file(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  const uint64_t count = reader.read_uint<8>();
+  return reader.read_uint<8>() == mix_bits(count) && reader.is_valid() ? std::optional(count)
+                                                                       : std::nullopt;
+}
+
 }  // namespace
+
+void check_commit_count_file(const std::filesystem::path& directory, DamageReport& damage_report) {
+  const std::filesystem::path path = directory / commit_count_file_name;
+  const SharedBytes bytes = read_available_bytes(path, &damage_report);
+  // The file is never synced, so a power failure can leave it empty, or with zeros.
+  if (std::ranges::any_of(bytes.get_span(), std::identity()) &&
+      !parse_commit_count_file(bytes.get_span())) {
+    damage_report.add_file(path, "its checksum is wrong; it is written anew");
+  }
+}
 
 DatabaseResult<> LmdbDatabase::open_database(const std::filesystem::path& directory) {
   return catch_errors([&] {
@@ -243,9 +260,7 @@ void LmdbDatabase::apply_write(MDB_txn* transaction, const KeyValueWrite& write)
 uint64_t LmdbDatabase::read_commit_count() const {
   std::array<uint8_t, 2 * sizeof(uint64_t)> bytes{};
   std::ignore = pread(commit_count_file_.get_value(), bytes.data(), bytes.size(), 0);
-  ByteReader reader(bytes);
-  const uint64_t count = reader.read_uint<8>();
-  return reader.read_uint<8>() == mix_bits(count) ? count : 0;
+  return parse_commit_count_file(bytes).value_or(0);
 }
 
 // The count is a lower bound, so it needs neither a sync nor a successful write.

@@ -6,6 +6,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/key_value_store.h"
+#include "storage/damage_report.h"
 
 struct MDB_env;
 struct MDB_txn;
@@ -22,6 +23,9 @@ struct DatabaseError {
 
 template <typename Value = void>
 using DatabaseResult = std::expected<Value, DatabaseError>;
+
+/// Reports the file that repeats the commit count of the database in `directory` if it is damaged.
+void check_commit_count_file(const std::filesystem::path& directory, DamageReport& damage_report);
 
 /// An LMDB database with the integrity checks that LMDB lacks. One entry holds a checksum of all
 /// the others and the number of commits. A second file repeats that number, which reveals a

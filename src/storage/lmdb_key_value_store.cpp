@@ -49,7 +49,14 @@ LmdbKeyValueStore::LmdbKeyValueStore(std::filesystem::path directory,
       thread_("metadata", [this](std::vector<Commit>& batch) { commit_batch(batch); }) {
   create_private_directory(directory_);
   damage_report_.add_set_aside_files(directory_);
+  storage::check_commit_count_file(directory_, damage_report_);
   detect_restore();
+  if (const std::filesystem::path path = mirror_directory_ / floor_mirror_name;
+      !storage::read_mirror_file(path, damage_report_)) {
+    scan_prefix(generation_floor_key, [&](std::string_view, ByteSpan value) {
+      std::ignore = storage::write_mirror_file(path, value);
+    });
+  }
 }
 
 void LmdbKeyValueStore::detect_restore() {
@@ -57,7 +64,8 @@ void LmdbKeyValueStore::detect_restore() {
     commit_count_ = parse_commit_count(value);
   });
   const uint64_t mirrored_count = parse_commit_count(
-      storage::read_mirror_file(mirror_directory_ / commit_count_mirror_name).value_or(Bytes()));
+      storage::read_mirror_file(mirror_directory_ / commit_count_mirror_name, damage_report_)
+          .value_or(Bytes()));
   if (commit_count_ < mirrored_count) {
     spdlog::warn(
         "the metadata database in {} has {} of at least {} commits; it has been restored or "
@@ -70,7 +78,8 @@ void LmdbKeyValueStore::detect_restore() {
 
 std::vector<KeyValueWrite> LmdbKeyValueStore::create_loss_writes() const {
   std::vector<KeyValueWrite> writes{{std::string(metadata_loss_key), Bytes()}};
-  if (auto floor = storage::read_mirror_file(mirror_directory_ / floor_mirror_name)) {
+  if (auto floor =
+          storage::read_mirror_file(mirror_directory_ / floor_mirror_name, damage_report_)) {
     writes.push_back({std::string(generation_floor_key), std::move(floor)});
   }
   return writes;

@@ -6,6 +6,7 @@
 #include <deque>
 #include <future>
 
+#include "storage/log_file.h"
 #include "storage/log_index.h"
 #include "storage/log_manifest.h"
 
@@ -65,17 +66,26 @@ class DirectoryScanner {
   };
 
   void list_files() {
+    std::vector<uint64_t> summary_numbers;
     for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
       const std::string name = entry.path().filename();
-      if (uint64_t number = 0; name.ends_with(".summary") ||
-                               !absl::SimpleAtoi(name.substr(0, name.find('.')), &number)) {
+      if (uint64_t number = 0; !absl::SimpleAtoi(name.substr(0, name.find('.')), &number)) {
         continue;
+      } else if (name.ends_with(".summary")) {
+        summary_numbers.push_back(number);
       } else if (entry.path() == get_log_path(directory_, number)) {
         unread_numbers_.insert(number);
         result_.last_file_number = std::max(result_.last_file_number, number);
       } else if (entry.path() == get_index_path(directory_, number) &&
                  number % config_.files_per_index == 0) {
         index_numbers_.push_back(number);
+      }
+    }
+    // The relay removes a summary before its log file.
+    for (const uint64_t number : summary_numbers) {
+      if (!unread_numbers_.contains(number)) {
+        damage_report_.add_file(get_log_path(directory_, number), "the file is missing");
+        LogFile::remove_file(get_log_path(directory_, number));
       }
     }
     std::ranges::sort(index_numbers_);
@@ -124,9 +134,10 @@ class DirectoryScanner {
   }
 
   [[nodiscard]] IndexScan read_index(uint64_t first_number) const {
-    const std::optional<LogIndex> index =
-        LogIndex::read_index(get_index_path(directory_, first_number));
+    const std::filesystem::path path = get_index_path(directory_, first_number);
+    const std::optional<LogIndex> index = LogIndex::read_index(path);
     if (!index) {
+      damage_report_.add_file(path, "the summaries of its log files are read instead");
       return {};
     }
     // By the file number's distance from `first_number`. Empty for a file that needs its own scan.

@@ -3,11 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <array>
-#include <fstream>
-
 #include "base/byte_codec.h"
-#include "base/file_descriptor.h"
+#include "storage/file_system.h"
 
 namespace zephyr::storage {
 
@@ -25,11 +22,12 @@ void append_erasure(const std::filesystem::path& log_path, uint64_t offset, uint
   std::ignore = write(file.get_value(), entry.data(), entry.size());
 }
 
-std::map<uint64_t, uint64_t> read_erasures(const std::filesystem::path& log_path) {
+std::map<uint64_t, uint64_t> read_erasures(const std::filesystem::path& log_path,
+                                           DamageReport& damage_report) {
   std::map<uint64_t, uint64_t> erasures;
-  std::ifstream file(get_erasures_path(log_path), std::ios::binary);
-  for (std::array<char, 2 * sizeof(uint64_t)> entry{}; file.read(entry.data(), entry.size());) {
-    ByteReader reader(to_byte_span({entry.data(), entry.size()}));
+  const SharedBytes bytes = read_available_bytes(get_erasures_path(log_path), &damage_report);
+  for (ByteReader reader(bytes.get_span());
+       reader.get_remaining().size() >= 2 * sizeof(uint64_t);) {
     const uint64_t offset = reader.read_uint<8>();
     erasures[offset] = reader.read_uint<8>();
   }

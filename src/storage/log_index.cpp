@@ -1,6 +1,6 @@
 #include "storage/log_index.h"
 
-#include <fcntl.h>
+#include <unistd.h>
 
 #include "storage/file_system.h"
 #include "storage/log_record.h"
@@ -106,10 +106,8 @@ void update_log_index(const std::filesystem::path& path,
     unlink(path.c_str());
     return;
   }
-  // The checksum reveals a torn write.
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   std::ignore =
-      write_at_offset(file, path, encode_log_index(files, group_records(std::move(records))), 0);
+      replace_private_file(path, encode_log_index(files, group_records(std::move(records))));
 }
 
 }  // namespace zephyr::storage

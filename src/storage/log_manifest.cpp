@@ -3,11 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <array>
-#include <fstream>
-
 #include "base/byte_codec.h"
-#include "base/file_descriptor.h"
+#include "storage/file_system.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -21,26 +18,28 @@ constexpr off_t entry_bytes = pair_bytes + sizeof(uint32_t);
 
 std::optional<Manifest> read_manifest(const std::filesystem::path& directory,
                                       DamageReport& damage_report) {
-  std::ifstream file(directory / manifest_name, std::ios::binary);
+  const std::filesystem::path path = directory / manifest_name;
+  const SharedBytes content = read_available_bytes(path, &damage_report);
   Manifest salts;
   bool is_damaged = false;
-  for (std::array<char, entry_bytes> entry{}; file.read(entry.data(), entry.size());) {
-    const ByteSpan bytes = to_byte_span({entry.data(), entry.size()});
+  for (ByteSpan remaining = content.get_span(); !remaining.empty();) {
+    const ByteSpan bytes = take_front(remaining, entry_bytes);
     ByteReader reader(bytes);
     const uint64_t number = reader.read_uint<8>();
     const uint64_t salt = reader.read_uint<8>();
-    if (reader.read_uint<4>() == compute_crc32c(bytes.first(pair_bytes))) {
+    if (const uint64_t checksum = reader.read_uint<4>();
+        reader.is_valid() && checksum == compute_crc32c(bytes.first(pair_bytes))) {
       salts[number] = salt;
     } else {
       is_damaged = true;
     }
   }
-  if (is_damaged && damage_report.try_set_aside_file(
-                        directory / manifest_name,
-                        "the log files of its invalid entries count their age from this boot")) {
+  if (is_damaged &&
+      damage_report.try_set_aside_file(
+          path, "the log files of its invalid entries count their age from this boot")) {
     append_to_manifest(directory, salts);
   }
-  return file.is_open() ? std::optional(salts) : std::nullopt;
+  return is_damaged || access(path.c_str(), R_OK) == 0 ? std::optional(salts) : std::nullopt;
 }
 
 void append_to_manifest(const std::filesystem::path& directory, const Manifest& salts) {
@@ -56,6 +55,8 @@ void append_to_manifest(const std::filesystem::path& directory, const Manifest& 
   // Overwrites an incomplete last entry.
   const off_t size = lseek(file.get_value(), 0, SEEK_END);
   std::ignore = pwrite(file.get_value(), entries.data(), entries.size(), size - size % entry_bytes);
+  // A power failure could otherwise leave zeros, which count as damage.
+  fdatasync(file.get_value());
 }
 
 }  // namespace zephyr::storage

@@ -265,7 +265,7 @@ class LogScanner {
   LogFile file_;
   const uint64_t file_bytes_;
   DamageReport& report_;
-  const std::map<uint64_t, uint64_t> erasures_ = read_erasures(path_);
+  const std::map<uint64_t, uint64_t> erasures_ = read_erasures(path_, report_);
   LogFileHeader header_;
   bool is_salt_known_ = false;
   bool is_salt_replaced_ = false;

@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "base/byte_codec.h"
-#include "base/file_descriptor.h"
+#include "storage/file_system.h"
 #include "storage/log_record.h"
 #include "wire/segment_format.h"
 
@@ -118,18 +118,23 @@ void LogSummaryWriter::add_entry(uint64_t offset, ByteSpan header) {
 
 void LogSummaryWriter::finish_summary(uint64_t salt) {
   flush_entries();
-  write_bytes(0, encode_summary_header(salt, flushed_crc_, flushed_bytes_));
+  // The header must not reach the disk before the entries.
+  const FileDescriptor file(open(path_.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!has_failed_ && fdatasync(file.get_value()) == 0) {
+    write_bytes(0, encode_summary_header(salt, flushed_crc_, flushed_bytes_));
+  }
 }
 
-void LogSummaryWriter::write_bytes(int open_flags, ByteSpan bytes) const {
-  const FileDescriptor file(open(path_.c_str(), open_flags | O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  std::ignore = write(file.get_value(), bytes.data(), bytes.size());
+void LogSummaryWriter::write_bytes(int open_flags, ByteSpan bytes) {
+  const FileDescriptor file(open(path_.c_str(), open_flags | O_WRONLY | O_CLOEXEC));
+  has_failed_ |=
+      std::cmp_not_equal(write(file.get_value(), bytes.data(), bytes.size()), bytes.size());
 }
 
 void LogSummaryWriter::flush_entries() {
-  if (flushed_bytes_ == 0) {
+  if (!std::exchange(is_created_, true)) {
     // The size in this placeholder header exceeds the file, so readers reject it.
-    write_bytes(O_TRUNC, Bytes(summary_header_bytes, 0xff));
+    has_failed_ = !replace_private_file(path_, Bytes(summary_header_bytes, 0xff));
   }
   write_bytes(O_APPEND, buffered_entries_);
   flushed_crc_ = compute_crc32c(buffered_entries_, flushed_crc_);

@@ -26,8 +26,9 @@ std::vector<std::pair<SegmentRecord, uint64_t>> parse_summary_entries(ByteSpan e
 /// Returns the end of each synced record by its offset, as far as an unfinished summary tells.
 std::map<uint64_t, uint64_t> read_synced_ranges(const std::filesystem::path& log_path);
 
-/// Writes a summary incrementally, in constant memory. Write errors are ignored: they leave an
-/// invalid summary, which only costs time at the next start.
+/// Writes a summary incrementally, in constant memory. After a write error or a power
+/// failure it is missing or unfinished, which only costs time at the next start. Only damage makes
+/// it invalid.
 class LogSummaryWriter {
  public:
   explicit LogSummaryWriter(const std::filesystem::path& log_path)
@@ -43,12 +44,14 @@ class LogSummaryWriter {
 
  private:
   void flush_entries();
-  void write_bytes(int open_flags, ByteSpan bytes) const;
+  void write_bytes(int open_flags, ByteSpan bytes);
 
   std::filesystem::path path_;
   Bytes buffered_entries_;
   uint64_t flushed_bytes_ = 0;
   uint32_t flushed_crc_ = 0;
+  bool is_created_ = false;
+  bool has_failed_ = false;
 };
 
 }  // namespace zephyr::storage

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include "base/byte_codec.h"
-#include "base/file_io.h"
 #include "storage/file_system.h"
 #include "wire/crc32c.h"
 
@@ -22,33 +21,33 @@ Bytes encode_mirror_content(ByteSpan value) {
 }  // namespace
 
 Result<void> write_mirror_file(const std::filesystem::path& path, ByteSpan value) {
-  const Bytes content = encode_mirror_content(value);
-  try {
-    write_file_atomically(path, std::string(content.begin(), content.end()),
-                          std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
-  } catch (const std::runtime_error& error) {
-    return make_error("{}", error.what());
-  }
-  return sync_directory(path.parent_path());
+  return replace_private_file(path, encode_mirror_content(value));
 }
 
 void update_mirror_file(const std::filesystem::path& path, ByteSpan value) {
   const Bytes content = encode_mirror_content(value);
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  std::ignore = pwrite(file.get_value(), content.data(), content.size(), 0);
+  if (const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC)); file.is_open()) {
+    std::ignore = pwrite(file.get_value(), content.data(), content.size(), 0);
+  } else {
+    std::ignore = replace_private_file(path, content);
+  }
 }
 
-std::optional<Bytes> read_mirror_file(const std::filesystem::path& path) {
-  try {
-    const std::string content = read_file(path);
-    ByteReader reader(to_byte_span(content));
-    const uint64_t checksum = reader.read_uint<4>();
-    const ByteSpan value = reader.get_remaining();
-    return reader.is_valid() && checksum == compute_crc32c(value) ? std::optional(to_bytes(value))
-                                                                  : std::nullopt;
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
+std::optional<Bytes> read_mirror_file(const std::filesystem::path& path,
+                                      DamageReport& damage_report) {
+  const SharedBytes content = read_available_bytes(path, &damage_report);
+  ByteReader reader(content.get_span());
+  const uint64_t checksum = reader.read_uint<4>();
+  const ByteSpan value = reader.get_remaining();
+  if (!value.empty() && checksum == compute_crc32c(value)) {
+    return to_bytes(value);
   }
+  // A file that could not be opened has other bytes than `content`.
+  if (std::error_code error; !content.empty() || std::filesystem::file_size(path, error) == 0) {
+    damage_report.add_file(path, "its checksum is wrong; it is written anew");
+    std::filesystem::remove(path, error);
+  }
+  return std::nullopt;
 }
 
 }  // namespace zephyr::storage

@@ -11,6 +11,12 @@
 
 namespace zephyr {
 
+/// `file` can then be opened, but each read fails with `EISDIR`, which counts like `EIO`.
+inline void make_file_unreadable(const std::filesystem::path& file) {
+  std::filesystem::remove(file);
+  std::filesystem::create_directory(file);
+}
+
 /// A temporary directory, and a completion queue that the test's thread runs.
 class DiskFixture : public testing::Test {
  protected:

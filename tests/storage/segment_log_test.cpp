@@ -396,6 +396,29 @@ TEST_F(SegmentLogTest, SetsADamagedManifestAsideAndKeepsItsValidEntries) {
   }
 }
 
+TEST_F(SegmentLogTest, ReportsEachUnreadableFile) {
+  write_three_segments();
+  log->erase_segments({ranges.at(0)});
+  reopen_log();
+  size_t expected_count = 0;
+  for (const auto& file : {summary_file, directory / "0000000001.erased", directory / "manifest",
+                           directory / "0000000000.index"}) {
+    log.reset();
+    make_file_unreadable(file);
+    reopen_log();
+    EXPECT_THAT(ranges, ElementsAre(Key(1), Key(2))) << file;
+    EXPECT_EQ(damage_report.get_descriptions().size(), ++expected_count) << file;
+  }
+}
+
+TEST_F(SegmentLogTest, ReportsALogFileThatIsDeletedBetweenTwoBoots) {
+  write_three_segments();
+  log.reset();
+  std::filesystem::remove(first_file);
+  reopen_log();
+  EXPECT_THAT(damage_report.get_descriptions(), ElementsAre(Key(first_file)));
+}
+
 TEST_F(SegmentLogTest, ChecksTheFreeSpaceWithoutAWrite) {
   reopen_log();
   ASSERT_TRUE(log->is_writable());

@@ -6,8 +6,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/batch_thread.h"
+#include "base/byte_codec.h"
+#include "storage/catalog/checked_file_system.h"
 #include "storage/catalog/transaction_runner.h"
 #include "storage/file_system.h"
+#include "storage/mirror_file.h"
 
 namespace zephyr {
 namespace {
@@ -24,6 +27,17 @@ constexpr int max_open_file_count = 64;
 constexpr double filter_bits_per_key = 10;
 /// Between attempts to open a database that is not writable.
 constexpr Duration reopen_interval = 1s;
+/// RocksDB takes a damaged length in its log or its manifest for a torn write, and silently drops
+/// the later records of that file. So each commit replaces the key with the previous commit's
+/// number by its own, and the first leaves the key of number 0. Lost commits then leave a further
+/// key, or no key 0, or a lower number than the file beside the directory has.
+constexpr std::string_view commit_key_prefix = "~commit/";
+
+std::string format_commit_key(uint64_t number) {
+  Bytes key = to_bytes(to_byte_span(commit_key_prefix));
+  ByteWriter(key).write_uint<8>(number);
+  return std::string(to_string_view(key));
+}
 
 /// `RocksStore` logs the failures itself.
 class NullLogger final : public rocksdb::Logger {
@@ -32,8 +46,9 @@ class NullLogger final : public rocksdb::Logger {
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-rocksdb::Options create_database_options() {
+rocksdb::Options create_database_options(rocksdb::Env* environment) {
   rocksdb::Options options;
+  options.env = environment;
   options.create_if_missing = true;
   options.info_log = std::make_shared<NullLogger>();
   options.stats_dump_period_sec = 0;
@@ -69,6 +84,14 @@ class RocksStore final : public storage::SortedStore {
  public:
   RocksStore(std::filesystem::path directory, DamageReport& damage_report)
       : directory_(std::move(directory)), damage_report_(damage_report) {
+    synced_commit_count_ =
+        ByteReader(storage::read_mirror_file(commit_count_path_, damage_report_).value_or(Bytes()))
+            .read_uint<8>();
+    if (std::error_code error;
+        synced_commit_count_ != 0 && !std::filesystem::exists(directory_, error)) {
+      damage_report_.add_file(directory_, "the database is missing; an empty one replaces it");
+      reset_commit_count();
+    }
     open_database();
     discard_if_damaged();
     if (!database_ && !is_empty_) {
@@ -131,20 +154,32 @@ class RocksStore final : public storage::SortedStore {
         return false;
       }
     }
+    const std::string previous_key = format_commit_key(commit_count_);
+    const std::string key = format_commit_key(commit_count_ + 1);
     rocksdb::WriteOptions options;
     options.sync = true;
-    is_writable_ = check_status(database_->Write(options, &batch));
+    is_writable_ = check_status(commit_count_ == 0 ? batch.Put(previous_key, {})
+                                                   : batch.SingleDelete(previous_key)) &&
+                   check_status(batch.Put(key, {})) &&
+                   check_status(database_->Write(options, &batch));
+    if (is_writable_) {
+      synced_commit_count_ = ++commit_count_;
+      storage::update_mirror_file(commit_count_path_,
+                                  to_byte_span(key).subspan(commit_key_prefix.size()));
+    }
     return is_writable_;
   }
 
   bool discard_if_damaged() override {
-    if (!std::exchange(is_damaged_, false)) {
+    if (!is_damaged_) {
       return false;
     }
     database_.reset();
+    is_damaged_ = false;
     is_writable_ = false;
     is_empty_ = true;
     if (damage_report_.try_set_aside_file(directory_, error_)) {
+      reset_commit_count();
       open_database();
     } else {
       reopen_time_ = std::chrono::steady_clock::time_point::max();
@@ -156,24 +191,60 @@ class RocksStore final : public storage::SortedStore {
   void open_database() {
     database_.reset();
     reopen_time_ = std::chrono::steady_clock::now() + reopen_interval;
+    is_writable_ = false;
+    is_empty_ = is_empty_ && synced_commit_count_ == 0 &&
+                options_.env->FileExists(directory_ / "CURRENT").IsNotFound();
     rocksdb::DB* database = nullptr;
-    is_writable_ = check_status(rocksdb::DB::Open(options_, directory_, &database));
-    if (is_writable_) {
+    // Opening for writes fails on a full disk, and deletes what damage has made unreachable.
+    if (!is_empty_) {
+      check_status(rocksdb::DB::OpenForReadOnly(options_, directory_, &database));
+      database_.reset(database);
+      if (!database_ || !check_status(verify_commits())) {
+        return;
+      }
+    }
+    if (!is_damaged_ && check_status(rocksdb::DB::Open(options_, directory_, &database))) {
+      database_.reset(database);
+      is_empty_ = false;
+      is_writable_ = true;
       restrict_to_owner(directory_);
       std::error_code error;
       for (std::filesystem::directory_iterator file(directory_, error), end; file != end;
            file.increment(error)) {
         restrict_to_owner(file->path());
       }
-      error_.clear();
+      const std::lock_guard lock(error_mutex_);
+      error_ = is_damaged_ ? error_ : "";
     }
-    is_empty_ =
-        is_empty_ && !is_writable_ && options_.env->FileExists(directory_ / "CURRENT").IsNotFound();
-    // Opening writes new files, so it fails on a full disk.
-    if (!is_writable_ && !is_damaged_ && !is_empty_) {
-      check_status(rocksdb::DB::OpenForReadOnly(options_, directory_, &database));
+  }
+
+  /// See `commit_key_prefix`. Sets `commit_count_`.
+  rocksdb::Status verify_commits() {
+    std::vector<uint64_t> numbers;
+    const std::unique_ptr<rocksdb::Iterator> entry(database_->NewIterator({}));
+    for (entry->Seek(commit_key_prefix); entry->Valid(); entry->Next()) {
+      numbers.push_back(
+          ByteReader(from_slice(entry->key()).subspan(commit_key_prefix.size())).read_uint<8>());
     }
-    database_.reset(database);
+    if (!entry->status().ok()) {
+      return entry->status();
+    }
+    const uint64_t count = numbers.empty() ? 0 : numbers.back();
+    if (count < synced_commit_count_) {
+      return rocksdb::Status::Corruption(
+          fmt::format("it has {} of at least {} commits", count, synced_commit_count_));
+    }
+    if (count != 0 && numbers != std::vector<uint64_t>{0, count}) {
+      return rocksdb::Status::Corruption(fmt::format("it lacks commits before number {}", count));
+    }
+    commit_count_ = count;
+    return rocksdb::Status::OK();
+  }
+
+  void reset_commit_count() {
+    synced_commit_count_ = commit_count_ = 0;
+    std::error_code error;
+    std::filesystem::remove(commit_count_path_, error);
   }
 
   rocksdb::DB& get_database() {
@@ -183,7 +254,8 @@ class RocksStore final : public storage::SortedStore {
     return *database_;
   }
 
-  /// Returns whether `status` is a success. An I/O error is no damage, unless a file is missing.
+  /// Returns whether `status` is a success. An I/O error is damage only if a file is missing;
+  /// `environment_` reports the unreadable ones.
   bool check_status(const rocksdb::Status& status) {
     if (status.ok()) {
       return true;
@@ -208,16 +280,25 @@ class RocksStore final : public storage::SortedStore {
 
   std::filesystem::path directory_;
   DamageReport& damage_report_;
-  rocksdb::Options options_ = create_database_options();
-  std::unique_ptr<rocksdb::DB> database_;
+  const std::filesystem::path commit_count_path_ = directory_.string() + "-commits";
+  uint64_t synced_commit_count_ = 0;
+  /// Can include a commit whose sync has failed.
+  uint64_t commit_count_ = 0;
   std::mutex error_mutex_;
   /// The last one since the database was opened for writing.
   std::string error_;
   std::chrono::steady_clock::time_point reopen_time_;
   bool is_writable_ = false;
-  bool is_damaged_ = false;
+  std::atomic<bool> is_damaged_ = false;
   /// There is no database yet, because the disk has not accepted one.
   bool is_empty_ = true;
+  // The threads of the database use the members above.
+  const std::unique_ptr<rocksdb::Env> environment_ =
+      storage::create_checked_environment([this](const std::string& description) {
+        check_status(rocksdb::Status::Corruption(description));
+      });
+  const rocksdb::Options options_ = create_database_options(environment_.get());
+  std::unique_ptr<rocksdb::DB> database_;
 };
 
 class RocksCatalogDatabase final : public CatalogDatabase {

@@ -1,11 +1,13 @@
 #include "storage/catalog/rocks_catalog_database.h"
 
+#include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <csignal>
 #include <fstream>
 #include <random>
 
+#include "base/file_io.h"
 #include "storage/catalog/sorted_store.h"
 #include "storage/disk_fixture.h"
 
@@ -104,6 +106,116 @@ TEST_F(RocksCatalogDatabaseTest, ChangedByteNeverChangesAValue) {
     }
   }
   EXPECT_GE(loss_count, 9);
+}
+
+/// Has a table, a write-ahead log of three commits, and a manifest whose last record adds the
+/// table.
+class DamagedCatalogTest : public RocksCatalogDatabaseTest {
+ protected:
+  DamagedCatalogTest() {
+    for (const std::string key : {"a", "b", "c", "d", "e"}) {
+      run_transaction(
+          [&](WriteBuffer& buffer) { buffer.write_value(key, expected[key] = Bytes(3)); });
+      if (key == "b") {
+        reopen_database();
+      }
+    }
+    database.reset();
+    original_files = read_files();
+  }
+
+  std::map<fs::path, std::string> read_files() const {
+    std::map<fs::path, std::string> files;
+    for (const auto& entry : fs::recursive_directory_iterator(directory)) {
+      if (entry.is_regular_file()) {
+        files[entry.path()] = read_file(entry.path());
+      }
+    }
+    return files;
+  }
+
+  fs::path find_file(std::string_view name_part) const {
+    return std::ranges::find_if(
+               original_files,
+               [&](const auto& file) { return file.first.filename().string().contains(name_part); })
+        ->first;
+  }
+
+  /// Opens the original files after `damage_files`. The values must be intact, or else be replaced
+  /// by an empty database and reported. Returns whether any file is reported.
+  bool check_damage(const std::function<void()>& damage_files) {
+    fs::remove_all(directory);
+    fs::create_directories(path);
+    for (const auto& [file, content] : original_files) {
+      std::ofstream(file, std::ios::binary) << content;
+    }
+    damage_files();
+    DamageReport report;
+    database = open_catalog_database(path, report, post);
+    auto result = read_values();
+    result = result.first == TransactionStatus::lost ? read_values() : result;
+    database.reset();
+    const bool is_reported = !report.get_descriptions().empty();
+    EXPECT_EQ(result.first, TransactionStatus::synced);
+    EXPECT_TRUE(result.second == expected || (is_reported && result.second.empty()));
+    return is_reported;
+  }
+
+  bool check_flipped_bit(const fs::path& file, size_t offset, size_t bit_index) {
+    SCOPED_TRACE(fmt::format("{}, offset {}, bit {}", file.string(), offset, bit_index));
+    std::string content = original_files.at(file);
+    content.at(offset) ^= static_cast<char>(1 << bit_index);
+    return check_damage([&] { std::ofstream(file, std::ios::binary) << content; });
+  }
+
+  std::map<fs::path, std::string> original_files;
+};
+
+TEST_F(DamagedCatalogTest, UnreadableFileIsReported) {
+  EXPECT_FALSE(check_damage([] {}));
+  for (const std::string_view name :
+       {".sst", ".log", "MANIFEST", "CURRENT", "IDENTITY", "commits"}) {
+    SCOPED_TRACE(name);
+    EXPECT_TRUE(check_damage([&] { make_file_unreadable(find_file(name)); }));
+  }
+}
+
+TEST_F(DamagedCatalogTest, TruncatedOrAbsentFileLosesNoValueUnreported) {
+  std::mt19937_64 random(testing::UnitTest::GetInstance()->random_seed() * GTEST_FLAG_GET(shuffle));
+  for (const auto& [file, content] : original_files) {
+    SCOPED_TRACE(file.string());
+    check_damage([&] { fs::remove(file); });
+    for (const size_t size_bytes : {size_t{0}, content.size() / 2, content.size() * 9 / 10,
+                                    random() % (content.size() + 1)}) {
+      SCOPED_TRACE(size_bytes);
+      check_damage([&] { fs::resize_file(file, size_bytes); });
+    }
+  }
+  EXPECT_TRUE(check_damage([&] { fs::remove_all(path); }));
+}
+
+TEST_F(DamagedCatalogTest, FlippedBitLosesNoValueUnreported) {
+  // The high byte of the length of a record.
+  EXPECT_TRUE(check_flipped_bit(find_file(".log"), 5, 6));
+  // `--gtest_shuffle` selects other bits.
+  std::mt19937_64 random(testing::UnitTest::GetInstance()->random_seed() * GTEST_FLAG_GET(shuffle));
+  for (const auto& [file, content] : original_files) {
+    for (int trial = 0; trial < 8 && !content.empty(); ++trial) {
+      check_flipped_bit(file, random() % content.size(), random() % 8);
+    }
+  }
+}
+
+TEST_F(DamagedCatalogTest, DamagedTableFooterIsReported) {
+  constexpr size_t footer_bytes = 53;
+  const fs::path file = find_file(".sst");
+  const std::string& original = original_files.at(file);
+  for (size_t offset = original.size() - footer_bytes; offset < original.size(); ++offset) {
+    SCOPED_TRACE(offset);
+    std::string content = original;
+    std::fill_n(&content[offset], std::min<size_t>(8, content.size() - offset), '\xff');
+    EXPECT_TRUE(check_damage([&] { std::ofstream(file, std::ios::binary) << content; }));
+  }
 }
 
 TEST_F(RocksCatalogDatabaseTest, MissingFileSetsTheDatabaseAside) {
