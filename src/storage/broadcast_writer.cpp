@@ -1,5 +1,6 @@
 #include "storage/broadcast_writer.h"
 
+#include "storage/deletion/recording_deleter.h"
 #include "storage/position_assigner.h"
 #include "wire/segment_format.h"
 #include "wire/segment_timeline.h"
@@ -68,13 +69,13 @@ void BroadcastWriter::commit_nodes(const StreamName& name, uint64_t generation,
   delta.broadcasts[generation] = {.start_time = start_time,
                                   .nodes = fence->announced_nodes,
                                   .regions = context_.region_limits.get_limit(id)};
-  const auto handle_result = [this, id, fence](const CatalogWrite& result, TimePoint) {
-    adopt_broadcast(id, result, *fence);
+  const auto handle_result = [fence](const CatalogWrite& result, TimePoint) {
     if (!result.is_visible) {
       fence->announced_nodes = {};
     }
   };
-  context_.catalog.merge_record(name, delta, handle_result, now);
+  context_.catalog.merge_record(name, delta,
+                                adopt_broadcast(name, generation, fence, handle_result), now);
 }
 
 void BroadcastWriter::admit_segment(const OutgoingSegment& segment, const FencePtr& fence,
@@ -117,7 +118,6 @@ void BroadcastWriter::fence_broadcast(const OutgoingSegment& segment, const Fenc
                                       TimePoint now) {
   const auto handle_result = [this, fence, id = segment.id](const CatalogWrite& result,
                                                             TimePoint time) {
-    adopt_broadcast(id, result, *fence);
     if (result.has_read_quorum && fence->first_unused_index == UINT64_MAX) {
       const auto broadcast = result.record.broadcasts.find(id.generation);
       const SegmentId last_id =
@@ -135,19 +135,38 @@ void BroadcastWriter::fence_broadcast(const OutgoingSegment& segment, const Fenc
       waiter(time);
     }
   };
+  auto callback = adopt_broadcast(segment.name, segment.id.generation, fence, handle_result);
   if (fence->first_unused_index == UINT64_MAX) {
-    context_.catalog.fence_broadcast(segment.name, segment.id.generation, handle_result, now);
+    context_.catalog.fence_broadcast(segment.name, segment.id.generation, std::move(callback), now);
     return;
   }
   CatalogRecord delta;
   delta.broadcasts[segment.id.generation] = {};
-  context_.catalog.merge_record(segment.name, delta, handle_result, now);
+  context_.catalog.merge_record(segment.name, delta, std::move(callback), now);
 }
 
-void BroadcastWriter::adopt_broadcast(const SegmentId& id, const CatalogWrite& result,
-                                      SessionFence& fence) {
-  context_.region_limits.merge_limit(id, result.record.get_region_limit(id.generation));
-  fence.awaits_broadcast &= !result.has_read_quorum;
+CatalogClient::WriteCallback BroadcastWriter::adopt_broadcast(
+    const StreamName& name, uint64_t generation, FencePtr fence,
+    CatalogClient::WriteCallback callback) {
+  return [=, this](const CatalogWrite& result, TimePoint now) {
+    const SegmentId id = get_first_id(name.get_id(), generation);
+    context_.region_limits.merge_limit(id, result.record.get_region_limit(generation));
+    const std::optional<Deletions> deletions = find_requested_deletion(result.record, generation);
+    if (!deletions || context_.deletion_fence.contains(name.get_text(), id)) {
+      fence->awaits_broadcast &= !result.has_read_quorum;
+      callback(result, now);
+      return;
+    }
+    const auto add_to_fence = [=, this](const CatalogWrite& write, TimePoint time) {
+      if (write.has_quorum) {
+        context_.deletion_fence.add_deletions(name, *deletions);
+        fence->awaits_broadcast &= !result.has_read_quorum;
+      }
+      callback(write.has_quorum ? result : CatalogWrite(), time);
+    };
+    // Only a minority of the members may have the deletion.
+    commit_deletions(context_, name, *deletions, add_to_fence, now);
+  };
 }
 
 bool BroadcastWriter::has_pending_segment(const SegmentId& first_id) const {

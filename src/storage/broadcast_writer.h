@@ -18,8 +18,8 @@ struct SessionFence {
   uint64_t first_unused_index = 0;
   /// The nodes that the session has added to its broadcast.
   HolderSet announced_nodes;
-  /// An earlier session may have had a region limit, and the catalog has not answered yet.
-  /// No segment is admitted meanwhile.
+  /// An earlier session may have had a region limit or been deleted, and the catalog has not
+  /// answered. No segment is admitted meanwhile.
   bool awaits_broadcast = false;
   /// The wall time of the session's acceptance; 0 for a session of an earlier boot.
   Duration start_time{};
@@ -86,8 +86,11 @@ class BroadcastWriter {
                     Duration start_time, TimePoint now);
   /// Reads the broadcast for a resumed session, and fences it if the session needs that.
   void fence_broadcast(const OutgoingSegment& segment, const FencePtr& fence, TimePoint now);
-  /// `result` is of a merge of the broadcast of `id`.
-  void adopt_broadcast(const SegmentId& id, const CatalogWrite& result, SessionFence& fence);
+  /// Returns the callback for a merge of the broadcast. It adopts the region limit and a deletion,
+  /// and then calls `callback`.
+  CatalogClient::WriteCallback adopt_broadcast(const StreamName& name, uint64_t generation,
+                                               FencePtr fence,
+                                               CatalogClient::WriteCallback callback);
   void try_commit_seal(const SegmentId& id, TimePoint now);
   [[nodiscard]] Duration get_wall_time(TimePoint now) const;
 

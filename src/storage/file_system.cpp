@@ -66,6 +66,11 @@ Result<void> replace_private_file(const std::filesystem::path& path, ByteSpan by
   return sync_directory(path.parent_path());
 }
 
+bool is_file_absent(const std::filesystem::path& path) {
+  std::error_code error;
+  return !std::filesystem::exists(path, error) && !error;
+}
+
 void restrict_to_owner(const std::filesystem::path& path) {
   using std::filesystem::perms;
   std::error_code error;

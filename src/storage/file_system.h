@@ -30,6 +30,9 @@ SharedBytes read_available_bytes(const std::filesystem::path& path,
 /// Replaces the file atomically and durably, so that no power failure leaves it damaged.
 Result<void> replace_private_file(const std::filesystem::path& path, ByteSpan bytes);
 
+/// False also if that is unknown.
+bool is_file_absent(const std::filesystem::path& path);
+
 /// Has no effect on a file of another owner.
 void restrict_to_owner(const std::filesystem::path& path);
 

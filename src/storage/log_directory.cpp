@@ -183,8 +183,8 @@ class DirectoryScanner {
   }
 
   void visit_file(uint64_t number, LogScan scan) {
-    LogFileContent& content =
-        result_.files[number] = {.remainder = scan.remainder, .salt = scan.salt};
+    LogFileContent& content = result_.files[number] = {
+        .remainder = scan.remainder, .salt = scan.salt, .fragments = scan.fragments};
     if (is_unlisted(number, scan) && !is_foreign(number, scan)) {
       adopted_salts_[number] = scan.salt.value();
     }
@@ -209,6 +209,8 @@ class DirectoryScanner {
       } else {
         LogFileContent& content = result_.files.at(get_file_number(location));
         --content.record_count;
+        content.fragments.push_back(
+            {get_file_offset(location), get_log_record_size(record.size_bytes), record.id.stream});
         content.remainder = std::max(content.remainder, LogRemainder::damaged);
       }
     }

@@ -21,6 +21,7 @@ struct LogFileContent {
   uint64_t last_record_size_bytes = 0;
   /// Empty if the file header was damaged at the scan.
   std::optional<uint64_t> salt;
+  std::vector<LogFragment> fragments;
 
   void add_record(uint64_t offset, uint32_t segment_bytes, bool is_suspect) {
     ++record_count;

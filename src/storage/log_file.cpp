@@ -222,11 +222,18 @@ FileRange LogFile::find_data(uint64_t offset) const {
 }
 
 Result<void> LogFile::erase_record(uint64_t offset, size_t segment_bytes) {
+  Result<void> result = punch_hole(offset, get_log_record_size(segment_bytes));
+  if (result) {
+    append_erasure(path_, offset, get_log_record_size(segment_bytes));
+  }
+  return result;
+}
+
+Result<void> LogFile::punch_hole(uint64_t offset, uint64_t size_bytes) {
   if (fallocate(file_.get_value(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
-                get_log_record_size(segment_bytes)) != 0) {
+                size_bytes) != 0) {
     return make_file_error("punch a hole in", path_);
   }
-  append_erasure(path_, offset, get_log_record_size(segment_bytes));
   return {};
 }
 

@@ -57,6 +57,7 @@ class LogFile {
   [[nodiscard]] FileRange find_data(uint64_t offset) const;
   /// Turns a record into a hole.
   Result<void> erase_record(uint64_t offset, size_t segment_bytes);
+  Result<void> punch_hole(uint64_t offset, uint64_t size_bytes);
   Result<void> truncate_file(uint64_t size_bytes);
 
   /// Of a file from `create_file`.

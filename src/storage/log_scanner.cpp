@@ -36,12 +36,23 @@ class LogScanner {
       is_salt_replaced_ = !header_.is_intact && manifest_salt && manifest_salt != header_.salt;
       header_.salt = is_salt_replaced_ ? *manifest_salt : header_.salt;
       scan_blocks();
+      finish_scan();
     }
     if (file_bytes_ < log_block_bytes) {
       scan_.remainder = std::max(scan_.remainder, LogRemainder::damaged);
     }
     report_damage();
     return std::move(scan_);
+  }
+
+  std::vector<LogFragment> list_fragments() && {
+    header_ = parse_file_header(read_bytes(0, log_header_bytes).get_span());
+    is_salt_known_ = header_.is_intact;
+    scan_blocks();
+    for (const auto& [record, offset] : scan_.records) {
+      scan_.fragments.push_back({offset, get_log_record_size(record.size_bytes), record.id.stream});
+    }
+    return std::move(scan_.fragments);
   }
 
   std::optional<ErasedRanges> check_indexed_file(uint64_t salt) && {
@@ -146,9 +157,22 @@ class LogScanner {
       } else {
         scan_.remainder = std::max(scan_.remainder, LogRemainder::damaged);
         ++unassigned_block_count_;
+        add_fragment(offset);
         offset += log_block_bytes;
       }
     }
+  }
+
+  void add_fragment(uint64_t offset) {
+    std::vector<LogFragment>& fragments = scan_.fragments;
+    if (fragments.empty() || fragments.back().offset + fragments.back().size_bytes != offset) {
+      fragments.push_back({offset});
+    }
+    fragments.back().size_bytes += log_block_bytes;
+    fragments.back().is_unreadable = scan_.remainder == LogRemainder::unreadable;
+  }
+
+  void finish_scan() {
     if (const auto synced = file_.sync_file(); !synced) {
       report_.add_file(path_, synced.error().message);
     } else if (scan_.remainder == LogRemainder::none && !is_salt_replaced_ &&
@@ -284,9 +308,20 @@ LogScan scan_log_file(const std::filesystem::path& path, std::optional<uint64_t>
   const uint64_t file_bytes = std::filesystem::file_size(path, error);
   if (!file || error) {
     damage_report.add_file(path, file ? error.message() : file.error().message);
-    return {.remainder = LogRemainder::unreadable};
+    return {.remainder = LogRemainder::unreadable, .fragments = {{.is_unreadable = true}}};
   }
   return LogScanner(path, std::move(*file), file_bytes, damage_report).scan_file(manifest_salt);
+}
+
+std::vector<LogFragment> scan_set_aside_file(const std::filesystem::path& path,
+                                             DamageReport& damage_report) {
+  auto file = LogFile::open_file(path);
+  std::error_code error;
+  const uint64_t file_bytes = std::filesystem::file_size(path, error);
+  if (!file || error) {
+    return {{.is_unreadable = true}};
+  }
+  return LogScanner(path, std::move(*file), file_bytes, damage_report).list_fragments();
 }
 
 std::optional<ErasedRanges> check_indexed_file(const std::filesystem::path& path, uint64_t salt,

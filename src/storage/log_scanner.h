@@ -4,6 +4,7 @@
 #include <map>
 
 #include "storage/damage_report.h"
+#include "storage/log_fragments.h"
 #include "storage/segment_disk.h"
 
 namespace zephyr::storage {
@@ -33,6 +34,7 @@ struct LogScan {
   LogRemainder remainder = LogRemainder::none;
   /// Empty if the file header is damaged.
   std::optional<uint64_t> salt;
+  std::vector<LogFragment> fragments;
 };
 
 /// Lists a log file's records from its summary. Without a valid summary it verifies and syncs the
@@ -41,6 +43,10 @@ struct LogScan {
 /// `manifest_salt` replaces the salt of a damaged file header.
 LogScan scan_log_file(const std::filesystem::path& path, std::optional<uint64_t> manifest_salt,
                       DamageReport& damage_report);
+
+/// Lists all that a log file which has been set aside holds besides its header.
+std::vector<LogFragment> scan_set_aside_file(const std::filesystem::path& path,
+                                             DamageReport& damage_report);
 
 /// For a file whose records are known from a `LogIndex`. Returns nothing unless it has an intact
 /// header with `salt`, and `min_bytes` in whole blocks; it then needs `scan_log_file`.

@@ -45,7 +45,7 @@ void MemorySegmentDisk::read_segment(DiskRange range, ReadCallback callback) {
   });
 }
 
-void MemorySegmentDisk::erase_segments(std::vector<DiskRange> ranges) {
+void MemorySegmentDisk::erase_segments(StreamId /*stream*/, std::vector<DiskRange> ranges) {
   pending_.emplace_back([this, ranges = std::move(ranges)](TimePoint) {
     for (const DiskRange& range : ranges) {
       entries_.erase(range.location);
@@ -53,7 +53,8 @@ void MemorySegmentDisk::erase_segments(std::vector<DiskRange> ranges) {
   });
 }
 
-void MemorySegmentDisk::sync_changes(SyncCallback callback) {
+void MemorySegmentDisk::sync_changes(StreamId /*stream*/, bool /*erases_fragments*/,
+                                     SyncCallback callback) {
   pending_.emplace_back(std::bind_front(std::move(callback), Result<void>()));
 }
 

@@ -22,8 +22,8 @@ class MemorySegmentDisk final : public SegmentDisk {
   void write_segment(SegmentRecord record, SharedBytes bytes, WriteCallback callback) override;
   void read_segment(DiskRange range, ReadCallback callback) override;
   void report_corruption(DiskRange /*range*/) override {}
-  void erase_segments(std::vector<DiskRange> ranges) override;
-  void sync_changes(SyncCallback callback) override;
+  void erase_segments(StreamId stream, std::vector<DiskRange> ranges) override;
+  void sync_changes(StreamId stream, bool erases_fragments, SyncCallback callback) override;
   [[nodiscard]] bool is_hung() const override { return is_hung_; }
   [[nodiscard]] bool is_writable() const override { return !is_full_ && !is_hung_; }
 

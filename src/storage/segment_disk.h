@@ -88,12 +88,13 @@ class SegmentDisk {
   /// Tells the operator where a read gave wrong bytes.
   virtual void report_corruption(DiskRange range) = 0;
 
-  /// Frees the space. A crash may undo it.
-  virtual void erase_segments(std::vector<DiskRange> ranges) = 0;
+  /// Frees the space of segments of `stream`. A failure is retried, and a crash may undo it.
+  virtual void erase_segments(StreamId stream, std::vector<DiskRange> ranges) = 0;
 
-  /// `callback` follows those of the earlier writes. Succeeds once all earlier erasures are
-  /// durable.
-  virtual void sync_changes(SyncCallback callback) = 0;
+  /// `callback` follows those of the earlier writes. Succeeds once all earlier erasures of
+  /// `stream` are durable. `erases_fragments` adds the damaged bytes that belong to no known
+  /// record, and so may be those of `stream`.
+  virtual void sync_changes(StreamId stream, bool erases_fragments, SyncCallback callback) = 0;
 
   /// True while a write, a read or a periodic check does not return.
   [[nodiscard]] virtual bool is_hung() const = 0;

@@ -72,8 +72,8 @@ class SegmentLog final : public SegmentDisk {
     update_writability(check_free_space(0));
     // From here on the writer thread owns the file table.
     writer_.enable_idle_batches();
-    if (auto ranges = std::exchange(scan_erasures_, std::nullopt); !ranges->empty()) {
-      erase_segments(std::move(*ranges));
+    if (auto erasures = std::exchange(scan_erasures_, std::nullopt); !erasures->empty()) {
+      writer_.submit_operation(std::move(*erasures));
     }
   }
 
@@ -95,16 +95,19 @@ class SegmentLog final : public SegmentDisk {
                                         get_file_offset(range.location)));
   }
 
-  void erase_segments(std::vector<DiskRange> ranges) override {
-    if (scan_erasures_) {
-      scan_erasures_->insert(scan_erasures_->end(), ranges.begin(), ranges.end());
-    } else {
-      writer_.submit_operation(std::move(ranges));
+  void erase_segments(StreamId stream, std::vector<DiskRange> ranges) override {
+    std::vector<Erasure> erasures;
+    for (const DiskRange& range : ranges) {
+      (scan_erasures_ ? *scan_erasures_ : erasures).emplace_back(RecordErasure{stream, range});
+    }
+    if (!erasures.empty()) {
+      writer_.submit_operation(std::move(erasures));
     }
   }
 
-  void sync_changes(SyncCallback callback) override {
-    writer_.submit_operation(std::move(callback));
+  void sync_changes(StreamId stream, bool erases_fragments, SyncCallback callback) override {
+    writer_.submit_operation(
+        std::vector<Erasure>{Sync{stream, erases_fragments, std::move(callback)}});
   }
 
   [[nodiscard]] bool is_hung() const override {
@@ -130,8 +133,6 @@ class SegmentLog final : public SegmentDisk {
     /// The file failed its last check, and that has been reported.
     bool has_failed = false;
     bool has_unsynced_erasure = false;
-    /// The file still has the bytes of an erased record.
-    bool has_failed_erasure = false;
   };
 
   struct Write {
@@ -139,7 +140,17 @@ class SegmentLog final : public SegmentDisk {
     SharedBytes bytes;
     WriteCallback callback;
   };
-  using Change = std::variant<Write, std::vector<DiskRange>, SyncCallback>;
+  struct RecordErasure {
+    StreamId stream{};
+    DiskRange range;
+  };
+  struct Sync {
+    StreamId stream{};
+    bool erases_fragments = false;
+    SyncCallback callback;
+  };
+  using Erasure = std::variant<RecordErasure, Sync>;
+  using Change = std::variant<Write, std::vector<Erasure>>;
 
   struct Read {
     DiskRange range;
@@ -187,10 +198,8 @@ class SegmentLog final : public SegmentDisk {
       }
     }
     for (const Change& change : batch) {
-      if (const auto* ranges = std::get_if<std::vector<DiskRange>>(&change)) {
-        erasures_.insert(erasures_.end(), ranges->begin(), ranges->end());
-      } else if (const auto* callback = std::get_if<SyncCallback>(&change)) {
-        erasures_.emplace_back(*callback);
+      if (const auto* erasures = std::get_if<std::vector<Erasure>>(&change)) {
+        erasures_.insert(erasures_.end(), erasures->begin(), erasures->end());
       }
     }
     apply_erasures(min_batch_erasure_count + 2 * batch.size());
@@ -203,6 +212,7 @@ class SegmentLog final : public SegmentDisk {
         update_writability(check_free_space(0));
       }
       check_next_file();
+      retry_erasures();
       damage_report_.remove_deleted_files();
     }
     operation_deadline_ = SteadyTime::max();
@@ -387,46 +397,119 @@ class SegmentLog final : public SegmentDisk {
     if (erasures_.empty()) {
       return;
     }
+    std::vector<Sync> syncs;
     for (; !erasures_.empty() && max_count > 0; --max_count, erasures_.pop_front()) {
-      if (const auto* range = std::get_if<DiskRange>(&erasures_.front())) {
-        erase_range(*range);
+      if (const auto* record = std::get_if<RecordErasure>(&erasures_.front())) {
+        erase_record(*record);
       } else {
-        remove_empty_files();
-        post_(std::bind_front(std::get<SyncCallback>(erasures_.front()), sync_erasures()));
+        syncs.push_back(std::get<Sync>(std::move(erasures_.front())));
       }
     }
     remove_empty_files();
+    std::vector<Result<void>> results;
+    results.reserve(syncs.size());
+    for (const Sync& sync : syncs) {
+      const Result<void> erased = repeat_erasures(sync.stream);
+      results.push_back(erased && sync.erases_fragments ? erase_fragments(sync.stream) : erased);
+    }
+    const Result<void> synced = syncs.empty() ? Result<void>() : sync_erasures();
+    for (size_t index = 0; index < syncs.size(); ++index) {
+      post_(std::bind_front(std::move(syncs[index].callback), synced ? results[index] : synced));
+    }
     if (!erasures_.empty()) {
-      writer_.submit_operation(std::vector<DiskRange>());
+      writer_.submit_operation(std::vector<Erasure>());
     }
   }
 
-  void erase_range(const DiskRange& range) {
-    const uint64_t number = get_file_number(range.location);
-    FileState& state = files_.at(number);
+  void erase_record(const RecordErasure& erasure) {
+    const DiskLocation location = erasure.range.location;
+    FileState& state = files_.at(get_file_number(location));
     --state.record_count;
-    state.is_last_record_valid &= get_file_offset(range.location) != state.last_record_offset;
+    state.is_last_record_valid &= get_file_offset(location) != state.last_record_offset;
+    if (const Result<void> result = erase_range(erasure.range); !result) {
+      std::vector<DiskRange>& ranges = failed_erasures_[erasure.stream];
+      ranges.push_back(erasure.range);
+      if (ranges.size() == 1) {
+        spdlog::warn("an erased segment stays on the disk until a retry succeeds: {}",
+                     result.error().message);
+      }
+    }
+  }
+
+  Result<void> erase_range(const DiskRange& range) {
+    const uint64_t number = get_file_number(range.location);
+    const auto state = files_.find(number);
+    // The file has been removed or set aside since a failed erasure.
+    if (state == files_.end()) {
+      return {};
+    }
     extend_operation_deadline();
     auto file = LogFile::open_file_for_erasure(get_path(number));
-    const auto result = file ? file->erase_record(get_file_offset(range.location), range.size_bytes)
-                             : std::unexpected(file.error());
-    state.has_unsynced_erasure |= result.has_value();
-    if (!result && !state.has_failed) {
-      state.has_failed_erasure = true;
-      spdlog::warn("an erased segment still occupies space: {}", result.error().message);
+    const Result<void> result =
+        file ? file->erase_record(get_file_offset(range.location), range.size_bytes)
+             : std::unexpected(file.error());
+    state->second.has_unsynced_erasure |= result.has_value();
+    return result || is_file_absent(get_path(number)) ? Result<void>() : result;
+  }
+
+  /// Repeats the failed erasures of `stream`, until one fails again.
+  Result<void> repeat_erasures(StreamId stream) {
+    const auto failed = failed_erasures_.find(stream);
+    if (failed == failed_erasures_.end()) {
+      return {};
     }
+    for (std::vector<DiskRange>& ranges = failed->second; !ranges.empty(); ranges.pop_back()) {
+      if (Result<void> result = erase_range(ranges.back()); !result) {
+        return result;
+      }
+    }
+    failed_erasures_.erase(failed);
+    return {};
+  }
+
+  /// Repeats the failed erasures of one stream, in turn.
+  void retry_erasures() {
+    if (failed_erasures_.empty() || !erasures_.empty()) {
+      return;
+    }
+    auto failed = failed_erasures_.upper_bound(retried_stream_);
+    failed = failed == failed_erasures_.end() ? failed_erasures_.begin() : failed;
+    retried_stream_ = failed->first;
+    std::ignore = repeat_erasures(retried_stream_);
+  }
+
+  Result<void> erase_fragments(StreamId stream) {
+    Result<void> result;
+    const auto erase_in_file = [&](const std::filesystem::path& path,
+                                   std::vector<storage::LogFragment>& fragments) {
+      extend_operation_deadline();
+      const Result<void> erased = storage::erase_log_fragments(path, stream, fragments);
+      result = result ? erased : result;
+    };
+    for (auto& [number, state] : files_) {
+      if (!state.fragments.empty()) {
+        erase_in_file(get_path(number), state.fragments);
+      }
+    }
+    for (const auto& [path, description] : damage_report_.get_descriptions()) {
+      if (path.parent_path() == directory_ && path.stem().stem().extension() == ".log") {
+        auto [entry, is_new] = set_aside_fragments_.try_emplace(path);
+        if (is_new || std::ranges::any_of(entry->second, &storage::LogFragment::is_unreadable)) {
+          entry->second = storage::scan_set_aside_file(path, damage_report_);
+        }
+        erase_in_file(path, entry->second);
+      }
+    }
+    return result;
   }
 
   Result<void> sync_erasures() {
     for (auto& [number, state] : files_) {
-      if (state.has_failed_erasure) {
-        return make_error("{} keeps the bytes of an erased segment", get_path(number).string());
-      }
-      if (state.has_unsynced_erasure && !state.has_failed) {
+      if (state.has_unsynced_erasure) {
         extend_operation_deadline();
         auto file = LogFile::open_file_for_erasure(get_path(number));
         if (Result<void> result = file ? file->sync_file() : std::unexpected(file.error());
-            !result) {
+            !result && !state.has_failed) {
           return result;
         }
         state.has_unsynced_erasure = false;
@@ -482,7 +565,7 @@ class SegmentLog final : public SegmentDisk {
   const PostCompletion post_;
   FailureCallback failure_callback_;
   /// Set during `scan_segments`: what its visitor has erased.
-  std::optional<std::vector<DiskRange>> scan_erasures_;
+  std::optional<std::vector<Erasure>> scan_erasures_;
   std::atomic<bool> is_writable_ = true;
   /// Of the writer thread's current operation.
   std::atomic<SteadyTime> operation_deadline_ = SteadyTime::max();
@@ -492,7 +575,13 @@ class SegmentLog final : public SegmentDisk {
 
   // Owned by the writer thread once `scan_segments` has read the directory.
   std::map<uint64_t, FileState> files_;
-  std::deque<std::variant<DiskRange, SyncCallback>> erasures_;
+  std::deque<Erasure> erasures_;
+  /// The records that are still on the disk after a failed erasure.
+  std::map<StreamId, std::vector<DiskRange>> failed_erasures_;
+  /// The stream whose failed erasures were repeated last.
+  StreamId retried_stream_{};
+  /// Of the log files that have been set aside, as far as a deletion has read them.
+  std::map<std::filesystem::path, std::vector<storage::LogFragment>> set_aside_fragments_;
   uint64_t file_number_ = 0;
   std::shared_ptr<uint8_t[]> write_buffers_ = LogFile::allocate_buffers();
   /// Each boot appends to a new file.

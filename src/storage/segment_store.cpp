@@ -57,10 +57,11 @@ void SegmentStore::scan_disk(TimePoint now) {
     // Repair has replaced the earlier, corrupt copy.
     if (extent.segments.contains(record.id.index)) {
       if (extent.segments.find_segment(record.id.index).value().range.location > location) {
-        disk_.erase_segments({{location, record.size_bytes}});
+        disk_.erase_segments(record.id.stream, {{location, record.size_bytes}});
         return;
       }
       disk_.erase_segments(
+          record.id.stream,
           remove_segments(extent, SegmentSet().set(get_segment_offset(record.id.index))));
     }
     add_segment(extent, record, location);
@@ -112,7 +113,7 @@ void SegmentStore::scan_disk(TimePoint now) {
       record.recorded_uptime = adoption_uptimes_.at(get_extent_id(record.id));
       add_record(record, location);
     } else {
-      disk_.erase_segments({{location, record.size_bytes}});
+      disk_.erase_segments(record.id.stream, {{location, record.size_bytes}});
     }
   }
   date_extents(stored_uptimes, now);
@@ -236,7 +237,7 @@ void SegmentStore::review_suspect(DiskLocation first, TimePoint now) {
   const DiskRange range{suspect->first, record.size_bytes};
   const auto next = static_cast<DiskLocation>(std::to_underlying(range.location) + 1);
   if (has_segment(record.id)) {
-    disk_.erase_segments({range});
+    disk_.erase_segments(record.id.stream, {range});
     remove_suspect(range.location);
     schedule_review(next, now + 1ms);
     return;
@@ -396,7 +397,7 @@ void SegmentStore::erase_segments(const ExtentId& id, const SegmentSet& segments
   } else if (ranges.empty()) {
     return;
   }
-  disk_.erase_segments(std::move(ranges));
+  disk_.erase_segments(id.first_segment.stream, std::move(ranges));
   report_change_(id, ExtentChange::segments_erased, now);
 }
 
@@ -419,6 +420,11 @@ void SegmentStore::erase_deleted_segments(const StreamName& name, const Deletion
   }
   if (!deleted_segments.empty()) {
     trim_points_.record_deletions(name, deletions);
+    if (deletions.is_requested() &&
+        !context_.deletion_fence.contains(name.get_text(),
+                                          deleted_segments.rbegin()->first.first_segment)) {
+      context_.deletion_fence.add_deletions(name, deletions);
+    }
   }
   for (const auto& [id, segments] : deleted_segments) {
     erase_segments(id, segments, now);

@@ -63,7 +63,11 @@ class SegmentStore {
   void erase_deleted_segments(const StreamName& name, const Deletions& deletions, TimePoint now);
   /// Adds the remembered deletions of the stream to `response`.
   void add_deletions(const std::string& stream_name, pb::Response& response) const;
-  void sync_disk(SegmentDisk::SyncCallback callback) { disk_.sync_changes(std::move(callback)); }
+  [[nodiscard]] const TrimPointCache& get_trim_points() const { return trim_points_; }
+  /// See `SegmentDisk::sync_changes`.
+  void sync_disk(StreamId stream, bool erases_fragments, SegmentDisk::SyncCallback callback) {
+    disk_.sync_changes(stream, erases_fragments, std::move(callback));
+  }
 
   /// Completes the entry of `id`, if there is one. The record header does not change.
   void set_media_info(const SegmentId& id, const MediaInfo& info);
@@ -112,7 +116,8 @@ class SegmentStore {
   /// Of all segments that this boot has seen, and of the trim points, below which no new
   /// broadcast may start.
   [[nodiscard]] uint64_t get_highest_generation() const {
-    return std::max(highest_generation_, trim_points_.get_highest_generation());
+    return std::max({highest_generation_, trim_points_.get_highest_generation(),
+                     context_.deletion_fence.get_highest_generation()});
   }
   void collect_metrics(MetricsSink& sink) const;
 

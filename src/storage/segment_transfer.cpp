@@ -109,6 +109,10 @@ std::vector<CallId> send_segment(StorageContext& context, NodeId store,
                                  const OutgoingSegment& segment, TransferPriority priority,
                                  std::function<void(pb::Status, TimePoint)> callback,
                                  TimePoint now) {
+  // The local store answers for a deleted segment without writing it; another may lack the fence.
+  if (context.deletion_fence.contains(segment.name.get_text(), segment.id)) {
+    store = context.view.get_local_node();
+  }
   const auto calls = std::make_shared<ChunkCalls>();
   const auto handle_reply = [&context, calls, callback = std::move(callback)](const Reply& reply,
                                                                               TimePoint time) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/catalog/catalog_client.h"
+#include "storage/deletion/deletion_fence.h"
 #include "storage/recording_mode.h"
 #include "storage/rpc_endpoint.h"
 #include "storage/seal_cache.h"
@@ -96,7 +97,7 @@ struct StorageContext {
   RpcEndpoint rpc;
   CatalogClient catalog;
   SealCache seals{metadata};
-  DeletionFence deletion_fence;
+  DeletionFence deletion_fence{metadata};
   RegionLimitTable region_limits{metadata};
 };
 

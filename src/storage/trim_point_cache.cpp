@@ -5,26 +5,25 @@
 namespace zephyr::storage {
 namespace {
 
-/// The name follows. A value has the serial number, the trim point and the deleted generations.
-constexpr std::string_view trim_point_key_prefix = "storage/1/trim_point/";
-
-std::string format_trim_point_key(std::string_view name) {
-  return std::string(trim_point_key_prefix).append(name);
+StreamId compute_name_id(std::string_view name) {
+  return StreamName::parse(name).value_or(StreamName()).get_id();
 }
 
 }  // namespace
 
-TrimPointCache::TrimPointCache(KeyValueStore& metadata, size_t max_stream_count)
-    : metadata_(metadata), max_stream_count_(max_stream_count) {
-  metadata_.scan_prefix(trim_point_key_prefix, [this](std::string_view key, ByteSpan value) {
+TrimPointCache::TrimPointCache(KeyValueStore& metadata, size_t max_stream_count,
+                               std::string key_prefix)
+    : metadata_(metadata), max_stream_count_(max_stream_count), key_prefix_(std::move(key_prefix)) {
+  metadata_.scan_prefix(key_prefix_, [this](std::string_view key, ByteSpan value) {
     ByteReader reader(value);
     Entry entry{reader.read_uint<8>(), {read_segment_id(reader)}};
     while (!reader.get_remaining().empty()) {
       entry.deletions.generations.insert(reader.read_varint());
     }
-    if (const std::string name(key.substr(trim_point_key_prefix.size()));
+    if (const std::string name(key.substr(key_prefix_.size()));
         reader.is_valid() && names_.try_emplace(entry.serial_number, name).second) {
       entries_[name] = entry;
+      streams_.emplace(compute_name_id(name), name);
       highest_generation_ = std::max(highest_generation_, entry.deletions.get_highest_generation());
     }
   });
@@ -35,6 +34,7 @@ void TrimPointCache::record_deletions(const StreamName& name, const Deletions& d
   Entry& entry = entries_[name.get_text()];
   names_.erase(std::exchange(entry.serial_number, serial_number));
   names_[serial_number] = name.get_text();
+  streams_.emplace(name.get_id(), name.get_text());
   entry.deletions.merge_deletions(deletions);
   highest_generation_ = std::max(highest_generation_, deletions.get_highest_generation());
   Bytes value;
@@ -44,11 +44,12 @@ void TrimPointCache::record_deletions(const StreamName& name, const Deletions& d
   for (const uint64_t generation : entry.deletions.generations) {
     writer.write_varint(generation);
   }
-  std::vector<KeyValueWrite> writes{{format_trim_point_key(name.get_text()), std::move(value)}};
+  std::vector<KeyValueWrite> writes{{key_prefix_ + name.get_text(), std::move(value)}};
   while (names_.size() > max_stream_count_) {
     const std::string oldest_name = names_.extract(names_.begin()).mapped();
     entries_.erase(oldest_name);
-    writes.push_back({format_trim_point_key(oldest_name), std::nullopt});
+    streams_.erase({compute_name_id(oldest_name), oldest_name});
+    writes.push_back({key_prefix_ + oldest_name, std::nullopt});
   }
   metadata_.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
 }

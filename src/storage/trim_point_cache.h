@@ -12,7 +12,10 @@ namespace zephyr::storage {
 /// catalog record is older, because of a race or a restored backup, takes no deletion for a loss.
 class TrimPointCache {
  public:
-  TrimPointCache(KeyValueStore& metadata, size_t max_stream_count);
+  /// The name follows `key_prefix`. A value has the serial number, the trim point and the deleted
+  /// generations.
+  TrimPointCache(KeyValueStore& metadata, size_t max_stream_count,
+                 std::string key_prefix = "storage/1/trim_point/");
 
   /// Keeps the earlier ones. Beyond `max_stream_count`, it forgets the least recently trimmed
   /// stream.
@@ -20,6 +23,10 @@ class TrimPointCache {
   /// Null for an unknown `name`.
   [[nodiscard]] const Deletions* find_deletions(const std::string& name) const;
   [[nodiscard]] uint64_t get_highest_generation() const { return highest_generation_; }
+  /// The names that have deletions, by their ids.
+  [[nodiscard]] const absl::btree_set<std::pair<StreamId, std::string>>& get_streams() const {
+    return streams_;
+  }
 
  private:
   struct Entry {
@@ -29,7 +36,9 @@ class TrimPointCache {
 
   KeyValueStore& metadata_;
   const size_t max_stream_count_;
+  const std::string key_prefix_;
   absl::btree_map<std::string, Entry> entries_;
+  absl::btree_set<std::pair<StreamId, std::string>> streams_;
   /// By serial number.
   absl::btree_map<uint64_t, std::string> names_;
   uint64_t highest_generation_ = 0;

@@ -43,6 +43,17 @@ class DeletionTest : public RetentionTest {
     return result.pending_nodes;
   }
 
+  RecordingsDeleted run_deletion(DeleteRecordings request) {
+    std::optional<RecordingsDeleted> result;
+    request.name = name;
+    request.callback = [&](const Result<RecordingsDeleted>& value) { result = value.value(); };
+    cluster->get_node(2).storage->delete_recordings(std::move(request), cluster->now);
+    while (!result) {
+      cluster->run_for(100ms);
+    }
+    return *result;
+  }
+
   void set_stores_full(bool is_full) {
     for (size_t site = 0; site < cluster->get_site_count(); ++site) {
       cluster->get_node(site).disk.set_full(is_full);
@@ -147,6 +158,94 @@ TEST_F(DeletionTest, OneHolderKeepsADeletedBroadcastThatAllOthersHaveRestored) {
   EXPECT_THAT(cluster->find_holders(ids[1]), IsEmpty());
   cluster->wipe_node(remote_site);
   EXPECT_THAT(list_ids(), ElementsAre(ids[0]));
+}
+
+TEST_F(DeletionTest, CoversABroadcastThatOnlyAnAbsentEdgeHas) {
+  // The generation 2 stands for a stop that follows the broadcast.
+  for (const auto& [first_generation, issued_generation] :
+       {std::pair{0U, 1U}, {0, 2}, {1, 1}, {1, 2}}) {
+    start_cluster();
+    cluster->set_isolated(0, true);
+    send_frames(1, 1);
+    cluster->kill_node(0);
+    const RecordingsDeleted first =
+        run_deletion({.first_generation = first_generation,
+                      .last_generation = first_generation == 0 ? UINT64_MAX : 1,
+                      .issued_generation = issued_generation});
+    EXPECT_GE(first.last_generation, 1);
+    EXPECT_THAT(first.pending_nodes, SizeIs(1));
+    cluster->get_node(0).is_isolated = false;
+    cluster->start_node(0);
+    for (int step = 0; step < 100; ++step) {
+      cluster->run_for(20ms);
+      ASSERT_THAT(cluster->find_holders({name.get_id(), 1, 7, 0}), IsEmpty());
+    }
+    EXPECT_THAT(list_ids(), IsEmpty());
+    EXPECT_THAT(get_spool().journal, IsEmpty());
+  }
+}
+
+TEST_F(DeletionTest, StopsAtAGenerationThatMayHaveStartedAfterTheRequest) {
+  const std::array ids{record_broadcast(1), record_broadcast(2)};
+  EXPECT_EQ(run_deletion({.issued_generation = 1, .max_generation = 1}).unconfirmed_generation, 2);
+  EXPECT_THAT(list_ids(), testing::Contains(ids[1]));
+  // Only a node has it.
+  cluster->get_node(0).spool.restore_snapshot({.recovered_segments = {{{name.get_id(), 3}, {}}},
+                                               .recovered_names = {{name.get_id(), name}}});
+  EXPECT_EQ(run_deletion({.issued_generation = 2, .max_generation = 2}).unconfirmed_generation, 3);
+  EXPECT_THAT(get_spool().recovered_segments, SizeIs(1));
+}
+
+TEST_F(DeletionTest, RestOfADeletedBroadcastReachesNoDiskAfterRestarts) {
+  for (const bool loses_disks : {false, true}) {
+    start_cluster();
+    send_frames(1, 3);
+    ASSERT_THAT(delete_recordings(2).value().pending_nodes, IsEmpty());
+    for (size_t site = 0; site < cluster->get_site_count(); ++site) {
+      loses_disks ? cluster->wipe_node(site) : restart_node(site, {});
+      cluster->run_for(3s);
+    }
+    get_ingest().start_recording(PublisherId{1}, name, {1, 7, 2}, {});
+    for (int step = 0; step < 200; ++step) {
+      if (step % 20 == 0) {
+        get_ingest().record_frame(
+            {.publisher = PublisherId{1}, .media = make_keyframe(media_time += 1s, 1000, 0)},
+            cluster->now);
+      }
+      cluster->run_for(10ms);
+      // A node without its disk must first ask the catalog.
+      ASSERT_TRUE(get_spool().journal.empty() || (loses_disks && step < 50)) << step;
+      for (size_t site = 0; site < cluster->get_site_count(); ++site) {
+        ASSERT_THAT(cluster->get_node(site).disk.get_snapshot(), IsEmpty()) << site;
+      }
+    }
+  }
+}
+
+TEST_F(DeletionTest, StoreThatTheRestoredCatalogDoesNotNameKeepsTheDeletion) {
+  for (const uint64_t first_generation : {0, 1}) {
+    start_cluster();
+    const SegmentId id = record_broadcast(1);
+    const std::vector<size_t> holders = cluster->find_holders(id);
+    std::map<size_t, Backup> backups;
+    for (const size_t site :
+         {holders[0], holders[1], member_sites[0], member_sites[1], member_sites[2]}) {
+      backups[site] = create_backup(site);
+    }
+    cluster->kill_node(holders[1]);
+    cluster->run_for(40s);
+    ASSERT_THAT(cluster->find_holders(id), SizeIs(3));
+    ASSERT_TRUE(delete_recordings(2, 1, first_generation));
+    for (const auto& [site, backup] : backups) {
+      restore_backup(site, backup);
+    }
+    for (const auto& [site, backup] : backups) {
+      cluster->start_node(site);
+    }
+    cluster->run_for(10s);
+    EXPECT_THAT(list_ids(0), IsEmpty());
+    EXPECT_THAT(cluster->find_holders(id), IsEmpty());
+  }
 }
 
 TEST_F(DeletionTest, DeletedSegmentsOfAnAbsentHolderAreNotUnreachable) {

@@ -84,11 +84,12 @@ class LogIndexTest : public DiskFixture {
   /// `first` and `end` are positions in `ranges`.
   void erase_segments(size_t first, size_t end) {
     for (size_t index = first; index < end; ++index) {
-      log->erase_segments({ranges.at(index)});
+      log->erase_segments(StreamId{}, {ranges.at(index)});
       written_records.erase(ranges.at(index).location);
     }
     bool is_synced = false;
-    log->sync_changes([&](const Result<void>&, TimePoint) { is_synced = true; });
+    log->sync_changes(StreamId{}, /*erases_fragments=*/false,
+                      [&](const Result<void>&, TimePoint) { is_synced = true; });
     wait_until([&] { return is_synced; });
   }
 

@@ -73,6 +73,14 @@ class SegmentLogTest : public DiskFixture {
     return *result;
   }
 
+  Result<void> sync_changes(StreamId stream) {
+    std::optional<Result<void>> result;
+    log->sync_changes(stream, /*erases_fragments=*/true,
+                      [&](const Result<void>& value, TimePoint) { result = value; });
+    wait_until([&] { return result.has_value(); });
+    return result.value();
+  }
+
   void write_three_segments() {
     reopen_log();
     for (uint32_t index = 0; index < 3; ++index) {
@@ -222,7 +230,7 @@ TEST_F(SegmentLogTest, MarksASegmentFromAPayloadAsSalvagedWithoutAnyCopyOfTheSal
 
 TEST_F(SegmentLogTest, TrustsAnUnbrokenChainOfRecordsWithoutAnyCopyOfTheSalt) {
   write_three_segments();
-  log->erase_segments({{ranges.at(1)}});
+  log->erase_segments(name.get_id(), {{ranges.at(1)}});
   log.reset();
   overwrite_bytes(0, std::string(storage::log_block_bytes, '\0'));
   std::filesystem::remove(summary_file);
@@ -398,7 +406,7 @@ TEST_F(SegmentLogTest, SetsADamagedManifestAsideAndKeepsItsValidEntries) {
 
 TEST_F(SegmentLogTest, ReportsEachUnreadableFile) {
   write_three_segments();
-  log->erase_segments({ranges.at(0)});
+  log->erase_segments(name.get_id(), {ranges.at(0)});
   reopen_log();
   size_t expected_count = 0;
   for (const auto& file : {summary_file, directory / "0000000001.erased", directory / "manifest",
@@ -432,11 +440,71 @@ TEST_F(SegmentLogTest, SetsAFileWithUnassignedBytesAsideInsteadOfRemovingIt) {
   overwrite_bytes(storage::log_block_bytes, std::string(1000, 'x'));
   reopen_log();
   ASSERT_THAT(ranges, ElementsAre(Key(1), Key(2)));
-  log->erase_segments({ranges.at(1), ranges.at(2)});
+  log->erase_segments(name.get_id(), {ranges.at(1), ranges.at(2)});
   log.reset();
   const std::filesystem::path kept_file = first_file.string() + ".1.damaged";
   EXPECT_THAT(read_file(kept_file), testing::HasSubstr(std::string(1000, 'x')));
   EXPECT_THAT(damage_report.get_descriptions(), ElementsAre(Key(kept_file)));
+}
+
+TEST_F(SegmentLogTest, RepeatsAFailedErasureAndMeanwhileConfirmsThoseOfOtherStreams) {
+  write_three_segments();
+  reopen_log();
+  const std::filesystem::path moved_file = directory / "moved";
+  std::filesystem::rename(first_file, moved_file);
+  std::filesystem::create_directory(first_file);
+  log->erase_segments(name.get_id(), {ranges.at(1)});
+  EXPECT_FALSE(sync_changes(name.get_id()));
+  EXPECT_TRUE(sync_changes(StreamId{1}));
+  ASSERT_EQ(renameat2(AT_FDCWD, moved_file.c_str(), AT_FDCWD, first_file.c_str(), RENAME_EXCHANGE),
+            0);
+  EXPECT_TRUE(sync_changes(name.get_id()));
+  reopen_log();
+  EXPECT_THAT(ranges, ElementsAre(Key(0), Key(2)));
+}
+
+TEST_F(SegmentLogTest, DeletionErasesTheBytesOfNoKnownRecord) {
+  const std::string fragment(1000, 'x');
+  for (const bool is_set_aside : {false, true}) {
+    log.reset();
+    std::filesystem::remove_all(directory);
+    write_three_segments();
+    overwrite_bytes(storage::log_block_bytes, fragment);
+    reopen_log();
+    if (is_set_aside) {
+      log->erase_segments(name.get_id(), {ranges.at(1), ranges.at(2)});
+      reopen_log();
+    }
+    const std::string file = first_file.string() + (is_set_aside ? ".1.damaged" : "");
+    ASSERT_THAT(read_file(file), testing::HasSubstr(fragment));
+    EXPECT_TRUE(sync_changes(name.get_id()));
+    EXPECT_EQ(read_file(file).substr(storage::log_block_bytes, record_bytes),
+              std::string(record_bytes, '\0'));
+    reopen_log();
+    EXPECT_EQ(ranges.size(), is_set_aside ? 0 : 2);
+  }
+}
+
+TEST_F(SegmentLogTest, DeletionErasesAnIntactSegmentWithoutANameOnlyForItsStream) {
+  reopen_log();
+  ASSERT_TRUE(write_segment(0));
+  overwrite_bytes(storage::log_block_bytes, std::string(storage::log_header_bytes, 'x'));
+  reopen_log();
+  for (const StreamId stream : {StreamId{1}, name.get_id()}) {
+    EXPECT_TRUE(sync_changes(stream));
+    EXPECT_EQ(read_file(first_file.string() + ".1.damaged").contains("ZSEG"),
+              stream != name.get_id());
+  }
+}
+
+TEST_F(SegmentLogTest, UnreadableLogFileConfirmsNoDeletionUntilItIsRemoved) {
+  write_three_segments();
+  log.reset();
+  make_file_unreadable(first_file);
+  reopen_log();
+  EXPECT_FALSE(sync_changes(name.get_id()));
+  std::filesystem::remove(first_file);
+  EXPECT_TRUE(sync_changes(name.get_id()));
 }
 
 TEST_F(SegmentLogTest, RandomDamageLosesOnlyTheSegmentsThatItTouches) {
@@ -471,10 +539,10 @@ TEST_F(SegmentLogTest, RandomDamageLosesOnlyTheSegmentsThatItTouches) {
 
 TEST_F(SegmentLogTest, ErasesRecordsAndRemovesEmptyFiles) {
   write_three_segments();
-  log->erase_segments({ranges.at(1)});
+  log->erase_segments(name.get_id(), {ranges.at(1)});
   reopen_log();
   EXPECT_THAT(ranges, ElementsAre(Key(0), Key(2)));
-  log->erase_segments({ranges.at(0), ranges.at(2)});
+  log->erase_segments(name.get_id(), {ranges.at(0), ranges.at(2)});
   log.reset();
   EXPECT_THAT(
       std::vector<std::filesystem::path>(std::filesystem::directory_iterator(directory), {}),
@@ -484,7 +552,7 @@ TEST_F(SegmentLogTest, ErasesRecordsAndRemovesEmptyFiles) {
 TEST_F(SegmentLogTest, SummaryReflectsErasuresAndIsOptional) {
   write_three_segments();
   reopen_log();
-  log->erase_segments({ranges.at(0), ranges.at(2)});
+  log->erase_segments(name.get_id(), {ranges.at(0), ranges.at(2)});
   reopen_log();
   EXPECT_THAT(ranges, ElementsAre(Key(1)));
   std::filesystem::resize_file(summary_file, 300);
@@ -504,7 +572,7 @@ TEST_F(SegmentLogTest, ErasedRecordStaysErasedInCopyThatFillsHoles) {
     if (has_summary) {
       reopen_log();
     }
-    log->erase_segments({ranges.at(1)});
+    log->erase_segments(name.get_id(), {ranges.at(1)});
     log.reset();
     write_file_atomically(first_file, read_file(first_file));
     reopen_log();
@@ -516,7 +584,7 @@ TEST_F(SegmentLogTest, ErasedRecordStaysErasedInCopyThatFillsHoles) {
 TEST_F(SegmentLogTest, ErasureListHidesNoRecordThatHasItsBytes) {
   write_three_segments();
   const std::string content = read_file(first_file);
-  log->erase_segments({ranges.at(1)});
+  log->erase_segments(name.get_id(), {ranges.at(1)});
   log.reset();
   write_file_atomically(first_file, content);
   reopen_log();

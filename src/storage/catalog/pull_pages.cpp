@@ -153,10 +153,35 @@ void add_inventory_page(const StorageContext& context, const SegmentStore& store
   const std::optional<DiskLocation> known_location = find_known_location(store, request);
   size_t value_count = 0;
   size_t extent_count = 0;
+  // The deletions of a stream precede its extents.
+  const auto& streams = store.get_trim_points().get_streams();
+  auto stream = streams.lower_bound({start.stream, ""});
+  while (start != SegmentId{start.stream} && stream != streams.end() &&
+         stream->first == start.stream) {
+    ++stream;
+  }
+  const auto try_add_deletions = [&](StreamId last_stream) {
+    last_stream = std::min(last_stream, StreamId{request.last_stream()});
+    for (; stream != streams.end() && stream->first <= last_stream; ++stream) {
+      if (stream->first > start.stream &&
+          (value_count >= max_page_value_count || ++extent_count > max_examined_extent_count)) {
+        encode_cursor({stream->first}, {}, *page.mutable_next_cursor());
+        return false;
+      }
+      if (const RecordKey key{stream->first, stream->second}; filter.find_name(key)) {
+        CatalogRecord record;
+        record.merge_deletions(*store.get_trim_points().find_deletions(key.name));
+        add_record(key, record, page);
+        value_count += name_cost + record.broadcasts.size();
+      }
+    }
+    return true;
+  };
   for (auto extent = store.get_extents().lower_bound({start}); extent != store.get_extents().end();
        ++extent) {
     const auto& [id, stored] = *extent;
-    if (id.first_segment.stream > StreamId{request.last_stream()}) {
+    if (!try_add_deletions(id.first_segment.stream) ||
+        id.first_segment.stream > StreamId{request.last_stream()}) {
       return;
     }
     if (value_count >= max_page_value_count || ++extent_count > max_examined_extent_count) {
@@ -182,6 +207,7 @@ void add_inventory_page(const StorageContext& context, const SegmentStore& store
     add_record(get_record_key(stored.name), record, page);
     value_count += name_cost + record.entries.size();
   }
+  try_add_deletions(StreamId{request.last_stream()});
 }
 
 }  // namespace zephyr::storage

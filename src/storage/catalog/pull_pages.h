@@ -19,6 +19,7 @@ void add_store_position(const SegmentStore& store, catalog_pb::Response& respons
 
 /// Adds an entry for each local segment of the requested shards and extents. A salvaged segment is
 /// left out: only an existing entry can prove that it is no part of another segment's payload.
+/// Also adds the deletions that the store has applied, which restored members lack.
 void add_inventory_page(const StorageContext& context, const SegmentStore& store,
                         const catalog_pb::Pull& request, catalog_pb::Response& page, TimePoint now);
 

@@ -6,7 +6,6 @@ namespace zephyr::storage {
 namespace {
 
 constexpr size_t max_deleted_generation_count = 1024;
-constexpr size_t max_fenced_stream_count = 65'536;
 
 }  // namespace
 
@@ -42,23 +41,6 @@ void to_proto(const Deletions& deletions, pb::Response* output) {
 Deletions read_deletions(const pb::Response& response) {
   return {from_proto(response.trim_point()),
           {response.deleted_generations().begin(), response.deleted_generations().end()}};
-}
-
-void DeletionFence::add_deletions(const StreamName& name, const Deletions& deletions) {
-  const auto [entry, is_new] = deletions_.try_emplace(name.get_text());
-  entry->second.merge_deletions(deletions);
-  if (is_new) {
-    names_.push_back(name.get_text());
-  }
-  if (names_.size() > max_fenced_stream_count) {
-    deletions_.erase(names_.front());
-    names_.pop_front();
-  }
-}
-
-bool DeletionFence::contains(std::string_view name, const SegmentId& id) const {
-  const auto entry = deletions_.find(absl::string_view(name.data(), name.size()));
-  return entry != deletions_.end() && id.generation != 0 && entry->second.contains(id);
 }
 
 }  // namespace zephyr::storage

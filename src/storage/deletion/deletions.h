@@ -1,9 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
-
-#include <deque>
 
 #include "base/stream_name.h"
 #include "storage/extent.h"
@@ -18,6 +15,12 @@ struct Deletions {
   absl::btree_set<uint64_t> generations;
 
   [[nodiscard]] bool contains(const SegmentId& id) const;
+  /// Retention trims behind a segment, and a request at the start of a generation.
+  [[nodiscard]] bool is_requested() const {
+    return !generations.empty() ||
+           (trim_point.generation != 0 &&
+            trim_point == SegmentId{trim_point.stream, trim_point.generation});
+  }
   [[nodiscard]] uint64_t get_highest_generation() const {
     return std::max(trim_point.generation, generations.empty() ? 0 : *generations.rbegin());
   }
@@ -33,20 +36,5 @@ Deletions create_deletions(StreamId stream, uint64_t first_generation, uint64_t 
 
 void to_proto(const Deletions& deletions, pb::Response* output);
 Deletions read_deletions(const pb::Response& response);
-
-/// The requested deletions that have reached this node since its boot. The node neither writes nor
-/// serves their segments, so no copy that was in transit appears after the node's confirmation.
-class DeletionFence {
- public:
-  /// Forgets the oldest stream beyond a limit.
-  void add_deletions(const StreamName& name, const Deletions& deletions);
-  /// False for generation 0, whose media belongs to no broadcast yet.
-  [[nodiscard]] bool contains(std::string_view name, const SegmentId& id) const;
-
- private:
-  absl::flat_hash_map<std::string, Deletions> deletions_;
-  /// The keys of `deletions_`, oldest first.
-  std::deque<std::string> names_;
-};
 
 }  // namespace zephyr::storage

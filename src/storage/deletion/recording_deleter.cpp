@@ -34,6 +34,9 @@ class RecordingDeletion : public std::enable_shared_from_this<RecordingDeletion>
     for (const auto& [generation, broadcast] : read.record.broadcasts) {
       add_generation(generation);
     }
+    add_generation(request_.first_generation == 0
+                       ? std::min(request_.issued_generation, request_.last_generation)
+                       : request_.issued_generation);
     commit_deletion(now);
   }
 
@@ -44,6 +47,11 @@ class RecordingDeletion : public std::enable_shared_from_this<RecordingDeletion>
   }
 
   void commit_deletion(TimePoint now) {
+    if (known_generation_ > request_.max_generation) {
+      result_.unconfirmed_generation = known_generation_;
+      report_result();
+      return;
+    }
     result_ = {known_generation_};
     if (known_generation_ == 0) {
       request_erasure(now);
@@ -89,12 +97,20 @@ class RecordingDeletion : public std::enable_shared_from_this<RecordingDeletion>
     if (--pending_call_count_ != 0) {
       return;
     }
+    // A pending node may have the only media of an earlier generation that no catalog knows.
+    if (!result_.pending_nodes.empty() && request_.first_generation <= request_.issued_generation) {
+      add_generation(request_.first_generation);
+    }
     if (known_generation_ > result_.last_generation && !std::exchange(is_repeated_, true)) {
       commit_deletion(now);
     } else {
-      std::ranges::sort(result_.pending_nodes);
-      request_.callback(result_);
+      report_result();
     }
+  }
+
+  void report_result() {
+    std::ranges::sort(result_.pending_nodes);
+    request_.callback(result_);
   }
 
   void report_missing_quorum() const {
@@ -115,6 +131,16 @@ class RecordingDeletion : public std::enable_shared_from_this<RecordingDeletion>
 
 void delete_recordings(StorageContext& context, DeleteRecordings request, TimePoint now) {
   std::make_shared<RecordingDeletion>(context, std::move(request))->read_catalog(now);
+}
+
+std::optional<Deletions> find_requested_deletion(const CatalogRecord& record, uint64_t generation) {
+  const Deletions deletions = record.is_broadcast_deleted(generation)
+                                  ? Deletions{.generations = {generation}}
+                                  : Deletions{record.trim_point};
+  return deletions.is_requested() &&
+                 deletions.contains(get_first_id(record.trim_point.stream, generation))
+             ? std::optional(deletions)
+             : std::nullopt;
 }
 
 void commit_deletions(StorageContext& context, const StreamName& name, const Deletions& deletions,

@@ -8,6 +8,9 @@ namespace zephyr::storage {
 /// Commits the deletion in the catalog, and then asks every node to erase what it has.
 void delete_recordings(StorageContext& context, DeleteRecordings request, TimePoint now);
 
+/// The deletion on request that covers `generation`, if `record` has one.
+std::optional<Deletions> find_requested_deletion(const CatalogRecord& record, uint64_t generation);
+
 /// With `CatalogWrite::has_quorum`, stores may erase the segments of `deletions`, which has either
 /// a trim point or generations.
 void commit_deletions(StorageContext& context, const StreamName& name, const Deletions& deletions,

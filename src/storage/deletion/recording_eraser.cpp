@@ -2,20 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/deletion/recording_deleter.h"
+
 namespace zephyr::storage {
 namespace {
 
 /// The catalog has settled by then.
 constexpr Duration first_review_delay = 5s;
 constexpr Duration recovered_review_interval = 30s;
-
-/// Retention trims behind a segment, and a request at the start of a generation. Recovered
-/// recordings have a retention of their own.
-bool is_deleted_on_request(const CatalogRecord& record, uint64_t generation) {
-  const SegmentId& point = record.trim_point;
-  return record.is_broadcast_deleted(generation) ||
-         (generation < point.generation && point == get_first_id(point.stream, point.generation));
-}
 
 }  // namespace
 
@@ -72,10 +66,11 @@ void RecordingEraser::erase_media(const StreamName& name, const pb::EraseRecordi
                                  });
   };
   // The first sync awaits the writes that have passed the fence.
-  store_.sync_disk([=, this](const Result<void>&, TimePoint time) {
-    store_.erase_deleted_segments(name, deletions, time);
-    store_.sync_disk(erase_spool);
-  });
+  store_.sync_disk(
+      name.get_id(), /*erases_fragments=*/false, [=, this](const Result<void>&, TimePoint time) {
+        store_.erase_deleted_segments(name, deletions, time);
+        store_.sync_disk(name.get_id(), /*erases_fragments=*/last_generation != 0, erase_spool);
+      });
 }
 
 uint64_t RecordingEraser::find_highest_generation(const StreamName& name, uint64_t last_generation,
@@ -121,7 +116,10 @@ void RecordingEraser::review_recovered(RecoveredList recovered, TimePoint now) {
   recovered.pop_back();
   auto handle_read = [this, name, generation, recovered = std::move(recovered)](
                          const CatalogRead& read, TimePoint time) mutable {
-    if (read.has_quorum && is_deleted_on_request(read.record, generation)) {
+    // Recovered recordings have a retention of their own.
+    if (context_.deletion_fence.contains(name.get_text(),
+                                         get_first_id(name.get_id(), generation)) ||
+        (read.has_quorum && find_requested_deletion(read.record, generation))) {
       spool_disk_.erase_broadcasts(name, generation, generation,
                                    [](const Result<void>&, TimePoint) {});
     }

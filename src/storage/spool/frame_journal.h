@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/metrics.h"
-#include "storage/deletion/deletions.h"
+#include "storage/deletion/deletion_fence.h"
 #include "storage/spool/spool_disk.h"
 #include "storage/timer_queue.h"
 
