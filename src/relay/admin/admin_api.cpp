@@ -60,7 +60,8 @@ void AdminApi::set_handlers(AdminRouter& router) {
     segment_lists_.handle_request(request.get_stream_name(), respond, now,
                                   request.fields.at("partial") == 1, describe_broadcasts);
   });
-  set_handler("deleteRecordings", std::bind_front(request_deletion, std::ref(core_)));
+  set_handler("deleteRecordings",
+              std::bind_front(request_deletion, std::ref(core_), std::ref(tasks_)));
 }
 
 json AdminApi::describe_node() const {

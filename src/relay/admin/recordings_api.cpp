@@ -40,6 +40,81 @@ AdminResponse describe_deletion(const DeleteRecordings& request,
   return make_json_response(reply, result->pending_nodes.empty() ? 200 : 202);
 }
 
+/// Deletes only the broadcasts that existed when the request arrived, however long its steps take.
+/// The registrars' last generation bounds them. A higher one that the catalog or a node has is
+/// either a later broadcast, or one that the registrars have forgotten; a second read tells which.
+class DeletionRequest : public std::enable_shared_from_this<DeletionRequest> {
+ public:
+  DeletionRequest(NodeCore& core, CoreTaskQueue& tasks, DeleteRecordings deletion,
+                  AdminResponder respond)
+      : core_(core), tasks_(tasks), deletion_(std::move(deletion)), respond_(std::move(respond)) {}
+
+  void start_request(TimePoint now) { read_generation(&DeletionRequest::set_first_bound, now); }
+
+ private:
+  using Step = void (DeletionRequest::*)(const Result<ModerationResult>&);
+
+  void read_generation(Step step, TimePoint now) {
+    core_.moderate_stream({.name = deletion_.name, .stops_stream = false, .reads_generation = true},
+                          std::bind_front(step, shared_from_this()), now);
+  }
+
+  void set_first_bound(const Result<ModerationResult>& result) {
+    if (result) {
+      deletion_.issued_generation = deletion_.max_generation = result->generation;
+    } else if (deletion_.last_generation == UINT64_MAX) {
+      report_error(result.error());
+      return;
+    } else {
+      // The request names its bound, which needs no registrar if the catalog has that generation.
+      registrar_error_ = result.error();
+    }
+    run_deletion();
+  }
+
+  void run_deletion() {
+    DeleteRecordings command = deletion_;
+    command.callback = [self = shared_from_this()](const Result<RecordingsDeleted>& result) {
+      self->tasks_.post_task(std::bind_front(&DeletionRequest::handle_result, self, result));
+    };
+    core_.delete_recordings(std::move(command));
+  }
+
+  void handle_result(const Result<RecordingsDeleted>& result, TimePoint now) {
+    if (result && result->unconfirmed_generation != 0) {
+      deletion_.max_generation = result->unconfirmed_generation;
+      read_generation(&DeletionRequest::confirm_bound, now);
+    } else if (result && registrar_error_ && result->last_generation < deletion_.last_generation) {
+      report_error(*registrar_error_);
+    } else {
+      respond_(describe_deletion(deletion_, result));
+    }
+  }
+
+  void confirm_bound(const Result<ModerationResult>& result) {
+    if (!result) {
+      report_error(result.error());
+    } else if (result->generation == deletion_.issued_generation) {
+      run_deletion();
+    } else if (deletion_.first_generation == 0 && deletion_.issued_generation != 0) {
+      deletion_.last_generation = std::min(deletion_.last_generation, deletion_.issued_generation);
+      run_deletion();
+    } else {
+      report_error(Error{"a broadcast has started since the request arrived"});
+    }
+  }
+
+  void report_error(const Error& error) const {
+    respond_(describe_deletion(deletion_, std::unexpected(error)));
+  }
+
+  NodeCore& core_;
+  CoreTaskQueue& tasks_;
+  DeleteRecordings deletion_;
+  const AdminResponder respond_;
+  std::optional<Error> registrar_error_;
+};
+
 }  // namespace
 
 AdminResponse describe_broadcasts(const SegmentsListed& listing, bool is_partial) {
@@ -75,8 +150,8 @@ AdminResponse describe_broadcasts(const SegmentsListed& listing, bool is_partial
   return make_json_response({{"broadcasts", std::move(broadcasts)}, {"is_partial", is_partial}});
 }
 
-void request_deletion(NodeCore& core, const AdminRequest& request, const AdminResponder& respond,
-                      TimePoint /*now*/) {
+void request_deletion(NodeCore& core, CoreTaskQueue& tasks, const AdminRequest& request,
+                      const AdminResponder& respond, TimePoint now) {
   const auto generation = request.find_field<uint64_t>("generation");
   const auto last_generation = request.find_field<uint64_t>("last_generation");
   if (generation && last_generation) {
@@ -85,10 +160,7 @@ void request_deletion(NodeCore& core, const AdminRequest& request, const AdminRe
   }
   DeleteRecordings deletion{request.get_stream_name(), generation.value_or(0),
                             generation.value_or(last_generation.value_or(UINT64_MAX))};
-  deletion.callback = [deletion, respond](const Result<RecordingsDeleted>& result) {
-    respond(describe_deletion(deletion, result));
-  };
-  core.delete_recordings(std::move(deletion));
+  std::make_shared<DeletionRequest>(core, tasks, std::move(deletion), respond)->start_request(now);
 }
 
 }  // namespace zephyr
