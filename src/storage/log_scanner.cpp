@@ -77,7 +77,9 @@ class LogScanner {
   /// Returns the size of the erased record at `offset` whose hole has become zeros, or else 0.
   uint64_t find_filled_hole(uint64_t offset) {
     const auto erasure = erasures_.find(offset);
-    if (erasure == erasures_.end() || erasure->second % log_block_bytes != 0 ||
+    // A power failure can leave zeros at the end of the erasure list.
+    if (erasure == erasures_.end() || erasure->second == 0 ||
+        erasure->second % log_block_bytes != 0 ||
         erasure->second > get_log_record_size(max_segment_bytes)) {
       return 0;
     }

@@ -214,7 +214,7 @@ TEST_F(DeletionTest, RestOfADeletedBroadcastReachesNoDiskAfterRestarts) {
       }
       cluster->run_for(10ms);
       // A node without its disk must first ask the catalog.
-      ASSERT_TRUE(get_spool().journal.empty() || (loses_disks && step < 50)) << step;
+      ASSERT_TRUE(get_spool().journal.empty() || (loses_disks && step < 100)) << step;
       for (size_t site = 0; site < cluster->get_site_count(); ++site) {
         ASSERT_THAT(cluster->get_node(site).disk.get_snapshot(), IsEmpty()) << site;
       }

@@ -581,6 +581,15 @@ TEST_F(SegmentLogTest, ErasedRecordStaysErasedInCopyThatFillsHoles) {
   }
 }
 
+TEST_F(SegmentLogTest, ZerosThatAPowerFailureLeavesInTheErasureListAreNoDamage) {
+  write_three_segments();
+  std::ofstream(directory / "0000000001.erased") << std::string(16, '\0');
+  for (int boot = 0; boot < 2; ++boot) {
+    reopen_log();
+    EXPECT_THAT(damage_report.get_descriptions(), testing::IsEmpty());
+  }
+}
+
 TEST_F(SegmentLogTest, ErasureListHidesNoRecordThatHasItsBytes) {
   write_three_segments();
   const std::string content = read_file(first_file);

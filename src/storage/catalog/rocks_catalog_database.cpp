@@ -11,6 +11,7 @@
 #include "storage/catalog/transaction_runner.h"
 #include "storage/file_system.h"
 #include "storage/mirror_file.h"
+#include "storage/space_reserve.h"
 
 namespace zephyr {
 namespace {
@@ -25,6 +26,9 @@ constexpr size_t max_manifest_bytes = size_t{4} << 20;
 /// Each open file keeps its index and its filter in memory.
 constexpr int max_open_file_count = 64;
 constexpr double filter_bits_per_key = 10;
+/// Retention and deletions free a full disk only after a commit, and so after a reopening, which
+/// writes a table of the log.
+constexpr size_t reserve_bytes = 2 * memtable_bytes;
 /// Between attempts to open a database that is not writable.
 constexpr Duration reopen_interval = 1s;
 /// RocksDB takes a damaged length in its log or its manifest for a torn write, and silently drops
@@ -103,10 +107,17 @@ class RocksStore final : public storage::SortedStore {
   /// RocksDB accepts no write after a failed one.
   void reopen_after_failure() {
     const auto now = std::chrono::steady_clock::now();
-    if (is_writable_ || is_damaged_ || now < reopen_time_) {
+    if (is_damaged_ || now < reopen_time_) {
       return;
     }
     reopen_time_ = now + reopen_interval;
+    if (is_writable_) {
+      reserve_.allocate_space();
+      return;
+    }
+    if (is_disk_full_.exchange(false)) {
+      reserve_.release_space();
+    }
     // On a failed disk the open database still has its buffers. A deleted one is
     // damaged, and must not come back empty unnoticed.
     if (std::string content; is_empty_ || check_status(rocksdb::ReadFileToString(
@@ -203,7 +214,14 @@ class RocksStore final : public storage::SortedStore {
         return;
       }
     }
-    if (!is_damaged_ && check_status(rocksdb::DB::Open(options_, directory_, &database))) {
+    if (is_damaged_) {
+      return;
+    }
+    const rocksdb::Status status = rocksdb::DB::Open(options_, directory_, &database);
+    // RocksDB reports any failure to open `CURRENT` here as an invalid argument.
+    if (check_status(status.IsInvalidArgument() && database_
+                         ? rocksdb::Status::IOError(status.ToString())
+                         : status)) {
       database_.reset(database);
       is_empty_ = false;
       is_writable_ = true;
@@ -261,6 +279,7 @@ class RocksStore final : public storage::SortedStore {
       return true;
     }
     const std::lock_guard lock(error_mutex_);
+    is_disk_full_ = is_disk_full_ || status.IsNoSpace();
     if (is_damaged_) {
       return false;
     }
@@ -290,6 +309,8 @@ class RocksStore final : public storage::SortedStore {
   std::chrono::steady_clock::time_point reopen_time_;
   bool is_writable_ = false;
   std::atomic<bool> is_damaged_ = false;
+  std::atomic<bool> is_disk_full_ = false;
+  storage::SpaceReserve reserve_{directory_.string() + "-reserve", reserve_bytes};
   /// There is no database yet, because the disk has not accepted one.
   bool is_empty_ = true;
   // The threads of the database use the members above.

@@ -1,6 +1,8 @@
 #include "storage/catalog/rocks_catalog_database.h"
 
 #include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/fsuid.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -178,6 +180,28 @@ TEST_F(DamagedCatalogTest, UnreadableFileIsReported) {
     SCOPED_TRACE(name);
     EXPECT_TRUE(check_damage([&] { make_file_unreadable(find_file(name)); }));
   }
+}
+
+TEST_F(DamagedCatalogTest, FileWithoutReadPermissionFailsTheStartAndStays) {
+  // Root can read every file, unless it accesses them as another user.
+  constexpr uid_t unprivileged_user = 65'534;
+  const uid_t user = geteuid() == 0 ? unprivileged_user : geteuid();
+  for (const auto& entry : fs::recursive_directory_iterator(directory)) {
+    ASSERT_EQ(chown(entry.path().c_str(), user, -1), 0);
+  }
+  ASSERT_EQ(chown(directory.c_str(), user, -1), 0);
+  for (const std::string_view name : {".sst", ".log", "MANIFEST", "CURRENT"}) {
+    fs::permissions(find_file(name), fs::perms::none);
+    setfsuid(user);
+    EXPECT_THAT([&] { reopen_database(); },
+                testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("Permission denied")))
+        << name;
+    setfsuid(geteuid());
+    ASSERT_THAT(damage_report.get_descriptions(), testing::IsEmpty()) << name;
+    fs::permissions(find_file(name), fs::perms::owner_read | fs::perms::owner_write);
+  }
+  reopen_database();
+  EXPECT_EQ(read_values().second, expected);
 }
 
 TEST_F(DamagedCatalogTest, TruncatedOrAbsentFileLosesNoValueUnreported) {
