@@ -102,7 +102,7 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
     recordings_[publisher] = {
         session, std::make_unique<ClientSegmenter>(
                      std::bind_front(&Recorder::schedule_encoding, this, session), discarded_count_,
-                     session.confirms_stored_segments ? create_incomplete_sink(session) : nullptr)};
+                     create_incomplete_sink(session))};
     open_sessions_.insert(session.get_key());
     set_first_unstored_id(recordings_.at(publisher), session.get_segment_id(0));
   } else {
@@ -135,10 +135,13 @@ void Recorder::add_edge_recording(const Session& session, const SegmentId& first
 
 Segmenter::Sink Recorder::create_incomplete_sink(Session session) {
   session.has_incomplete_segments = true;
-  session.placement = std::make_shared<SessionPlacement>();
+  const SessionFence fence{.awaits_broadcast = session.placement->awaits_broadcast};
+  session.placement = std::make_shared<SessionPlacement>(fence);
   return [this, session](uint32_t index, const SegmentBuilder& segment, TimePoint now) {
     const std::optional<uint32_t> incomplete_index = find_incomplete_index(index);
-    if (incomplete_index && recordings_.at(session.publisher).stored_index != index) {
+    const Recording& recording = recordings_.at(session.publisher);
+    if (incomplete_index && recording.stored_index != index &&
+        (session.confirms_stored_segments || recording.has_ended_stream)) {
       schedule_encoding(session, *incomplete_index, segment, now);
     }
   };
@@ -227,6 +230,7 @@ Result<void> Recorder::recover_upload(const StreamName& name, const Epoch& epoch
 void Recorder::stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames,
                               TimePoint now) {
   if (const auto recording = recordings_.find(publisher); recording != recordings_.end()) {
+    recording->second.has_ended_stream = ends_stream;
     recording->second.segmenter->finish_session(now);
     const Session& session = recording->second.session;
     if (has_held_frames) {
@@ -296,6 +300,10 @@ SubmissionQueue::Submission Recorder::create_submission(const Session& session) 
     if (outcome == SegmentOutcome::stored) {
       positions_.schedule_extent(session.name, get_extent_id(reported_id));
     }
+    // The journal can have had frames before the node learned of the deletion.
+    if (outcome == SegmentOutcome::deleted) {
+      spool_.get_journal().release_segment(reported_id);
+    }
     const auto recording = recordings_.find(session.publisher);
     if (outcome == SegmentOutcome::deleted ||
         (outcome == SegmentOutcome::acknowledged &&
@@ -309,6 +317,8 @@ SubmissionQueue::Submission Recorder::create_submission(const Session& session) 
       }
     } else if (outcome != SegmentOutcome::stored) {
       if (outcome == SegmentOutcome::acknowledged && recording != recordings_.end()) {
+        recording->second.stored_index =
+            std::max(recording->second.stored_index.value_or(0), index);
         listener_.handle_segment_acknowledged({session.publisher, reported_id});
       }
       listener_.handle_segment_outcome(session.name, session.epoch, index, outcome);

@@ -71,18 +71,22 @@ class Recorder {
     std::unique_ptr<Segmenter> segmenter;
     /// Equals `segmenter` if the edge chooses the boundaries.
     SpoolingSegmenter* spooling_segmenter = nullptr;
-    /// The highest index that has been confirmed as stored.
+    /// The highest index that has been confirmed as stored or acknowledged.
     std::optional<uint32_t> stored_index;
     /// This recording's element of `first_unstored_ids_`.
     std::optional<SegmentId> first_unstored_id;
     /// The session is not in `open_sessions_`, and only its held frames can follow.
     bool is_closed = false;
+    /// The publisher can upload no further segment.
+    bool has_ended_stream = false;
   };
 
   /// `first_id` has the start nonce and the first index of the session's segments.
   void add_edge_recording(const Session& session, const SegmentId& first_id);
   void restore_spooled_files(TimePoint now);
-  /// Stores the live frames of the segments that the publisher of `session` has yet to upload.
+  /// Stores the live frames of the segments that the publisher of `session` has yet to upload: of
+  /// all with `confirms_stored_segments`, and otherwise of the one that the end of the stream cuts
+  /// off.
   Segmenter::Sink create_incomplete_sink(Session session);
   void schedule_encoding(const Session& session, uint32_t index, const SegmentBuilder& segment,
                          TimePoint now);

@@ -79,5 +79,5 @@ def test_address_space_limit_sets_no_healthy_database_aside(launcher, wait_until
     relay = launcher.launch_relay(tmp_path, prefix=["prlimit", f"--as={16 << 30}"])
     assert "cannot use the metadata database" in relay.read_log()
     names = sorted(path.name for path in tmp_path.glob("metadata/*"))
-    assert names == ["catalog", "commit-count", "data.mdb"]
+    assert names == ["catalog", "catalog-commits", "catalog-reserve", "commit-count", "data.mdb"]
     assert (tmp_path / "metadata/data.mdb").read_bytes() == database

@@ -315,6 +315,43 @@ TEST_F(ReplicationTest, StoresSegmentsThatEndTogether) {
   EXPECT_EQ(cluster.list_segments(5, name)->size(), publisher_count);
 }
 
+TEST_F(ReplicationTest, StoresTheOpenSegmentOfAPublisherThatCanNoLongerUploadIt) {
+  uint64_t generation = 0;
+  // After a failover, a session starts inside a segment.
+  for (const uint32_t attempt : {1, 2}) {
+    for (const bool ends_stream : {true, false}) {
+      Storage& storage = *cluster.get_node(0).storage;
+      storage.start_recording({}, name, {++generation, 7, attempt}, {.has_client_segments = true});
+      storage.record_frame(
+          {.media = make_keyframe(0s, 100, 0), .segment = SegmentPosition{0, attempt == 1}},
+          cluster.now);
+      storage.stop_recording({}, cluster.now, ends_stream);
+      cluster.run_for(1s);
+      const SegmentId id{name.get_id(), generation, 7, find_incomplete_index(0).value()};
+      EXPECT_EQ(cluster.count_regions(id), ends_stream ? 2 : 0) << attempt;
+    }
+  }
+  const SegmentsListed listing = cluster.request_listing(5, {.name = name});
+  ASSERT_EQ(listing.segments.value().size(), 2);
+  EXPECT_TRUE(listing.segments->front().is_incomplete);
+  EXPECT_EQ(listing.timeline.at(0).state, SegmentState::truncated);
+}
+
+TEST_F(ReplicationTest, BroadcastStartsAtItsAcceptanceAlthoughItsEdgeFailsBeforeTheFirstSegment) {
+  const Duration start_time = cluster.now.time_since_epoch();
+  Storage& storage = *cluster.get_node(0).storage;
+  storage.start_recording({}, name, {1, 7}, {});
+  storage.record_frame({.media = make_keyframe(0s, 100, 0)}, cluster.now);
+  cluster.run_for(1s);
+  cluster.kill_node(0);
+  cluster.run_for(20s);
+  cluster.start_node(0);
+  cluster.run_for(5s);
+  const SegmentsListed listing = cluster.request_listing(5, {.name = name});
+  ASSERT_EQ(listing.segments.value().size(), 1);
+  EXPECT_LT(std::chrono::abs(listing.broadcasts.at(0).start_time - start_time), 100ms);
+}
+
 TEST_F(ReplicationTest, PacesChunksOfSegment) {
   cluster.upload_segment(0, name, 0);
   cluster.run_for(1s);

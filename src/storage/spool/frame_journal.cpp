@@ -12,8 +12,6 @@ FrameJournal::FrameJournal(SpoolDisk& disk, TimerQueue& timers, const DeletionFe
 void FrameJournal::append_frames(const SpoolFile& session, const SegmentId& id,
                                  const SegmentBuilder& segment, TimePoint now) {
   if (fence_.contains(session.name.get_text(), id)) {
-    // A resumed session can learn of the deletion after its first frames.
-    release_segment(id);
     return;
   }
   const auto [entry, is_new] = entries_.try_emplace(id);
