@@ -114,6 +114,8 @@ The proofs still cover an operator who restores the block device, or who install
 (`KnownIssueIsolatedBlockSnapshotOfAFormerSoleMemberWaits`). Both end when a peer's datagram arrives. Waiting for a peer at every boot would exclude the snapshot of a node that had peers, but release 0.3.1 documents that
 only a changed cell waits at a restart, so the survivor of two sites must still start alone.
 
+Release 0.5.0 gives that up: a sole member waits for a peer at every boot. The proofs then cover only a node whose disk and file know no peer (`KnownIssueIsolatedHostWithTheFileOfALoneRelayWaits`).
+
 ## Removing both holders
 
 Two consecutive changes could each remove one holder of a segment before repair had copied it.

@@ -70,6 +70,13 @@ disk replacement with two sites. A replacement ticket would change only the epoc
 
 A lone relay that loses its disk still refuses every ticket. There, A and B differ only in what that disk held, without any partition, and we refuse.
 
+### Why it was removed
+
+Release 0.5.0 refuses every ticket at a reset, and has no acceptance logs. One publisher at a time is the product's promise, and resuming without the disk was only 0.3.1's behavior.
+
+The remedy "keep the ticket only if no log is lost" keeps none. A lost quorum is itself a set of edges with lost logs, and it could have accepted P2 while it was cut off:
+`RefusesATicketThatTheLostMembersSupersededDuringAPartition`. Copying a session to another node before its acceptance would close that, but then the survivor of two sites could accept nobody.
+
 ## The segments of a void ticket
 
 A publisher whose ticket was refused ended with its backlog: everything since the outage began.
@@ -115,6 +122,10 @@ and a clock that may step tells nothing. A deterministic cell does the same in b
 disks. So it resumes T in B. For the same reason it opens the same incarnation in both, which repeats generations if B had a cold start after S. Only an input from outside,
 the declaration, separates the two. A witness writes its record within 1 s, so a power loss of every witness within that time has the same effect on the last commits.
 
+Release 0.5.0 makes two more inputs differ. A data directory whose stored configuration has another inode is a copy, and counts as a lost disk. A sole member waits for one other node's answer.
+That leaves a rollback of the block devices of every node that answers. Refusing all tickets whenever every node has restarted would stop P1 there too. It was not built: each plain restart of a lone relay, and each power loss,
+would end the native broadcasts and keep their backlog out of the replay.
+
 ## A restore of only the metadata
 
 The proof does not cover it: the later recording is still on a disk, and 0.3.1 found it. A review showed that the first version resumed a superseded ticket there.
@@ -130,6 +141,6 @@ a backup from the last seconds before that.
 
 ## Tests
 
-`ColdStartTest`, `SurvivorTest`, `LostQuorumTest` (stale, empty and damaged disks on two and on three members), `SoleMemberTest`,
+`ColdStartTest`, `CellResetTest`, `LostQuorumTest` (stale, empty and damaged disks on two and on three members), `SoleMemberTest`,
 `RandomFaultTest.KeepsOneLeaseHolderAfterLostQuorums`, the simulator's `ReplacedRegistrarDiskTest`, and `tests/e2e/test_lost_quorum.py`.
-`check_mutations.py` removes eight parts of this design and the import's wait for leases, and a test fails for each.
+`check_mutations.py` removes seven parts of this design and the import's wait for leases, and a test fails for each.

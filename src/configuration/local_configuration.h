@@ -35,6 +35,7 @@ class LocalConfiguration {
   /// The stored state is a copy, so the document may be one in which the node was a quorum alone.
   /// The mark is stored, and lasts until `confirm_document` or the next document.
   void mark_restored() { state_.set_is_restored(true); }
+  [[nodiscard]] bool is_restored() const { return state_.is_restored(); }
   void confirm_document() { state_.clear_is_restored(); }
   /// The document is restored, and it or the file has another node, which may know a later one.
   [[nodiscard]] bool awaits_confirmation() const;

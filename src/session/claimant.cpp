@@ -52,9 +52,8 @@ Digest derive_ticket_key(ByteSpan cluster_secret) {
 
 }  // namespace
 
-Claimant::Claimant(SessionContext& context, AcceptanceLog& acceptances, ByteSpan cluster_secret)
+Claimant::Claimant(SessionContext& context, ByteSpan cluster_secret)
     : context_(context),
-      acceptances_(acceptances),
       ticket_key_(derive_ticket_key(cluster_secret)),
       secondary_ticket_key_(context.config.secondary_secret.transform(derive_ticket_key)) {
   for (const CellSpec& spec : context.cell_map.get_cells()) {
@@ -213,7 +212,6 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
                                                      !request.moderation &&
                                                      std::ranges::max(request.levels) == 0);
     output.mutable_claim()->set_has_closed_earlier_attempts(request.has_closed_earlier_attempts);
-    output.mutable_claim()->set_survived_void_generation(request.survived_void_generation);
     if (request.stage == Stage::querying) {
       output.mutable_claim()->set_query_time_us(now.time_since_epoch().count());
     }
@@ -324,10 +322,6 @@ void Claimant::handle_answer(Cell& cell, size_t member_index, const session_prot
   }
   request.levels[member_index] = std::max(request.levels[member_index], answer.level());
   request.members_without_ticket.reset(member_index);
-  if (answer.survived_void_generation() > request.survived_void_generation) {
-    request.survived_void_generation = answer.survived_void_generation();
-    retry_members(request, request.members_without_ticket);
-  }
   if (answer.has_superseded_time_us()) {
     request.superseded_time =
         std::min(request.superseded_time, TimePoint(Duration(answer.superseded_time_us())));
@@ -342,11 +336,6 @@ void Claimant::handle_answer(Cell& cell, size_t member_index, const session_prot
   }
   if (request.stage == Stage::releasing) {
     const auto levels = std::span(request.levels).first(cell.channels.size());
-    const auto is_released = [](uint64_t level) { return level >= session_proto::PHASE_RELEASED; };
-    if (std::cmp_greater_equal(std::ranges::count_if(levels, is_released),
-                               get_quorum_size(cell.spec))) {
-      acceptances_.record_closure(request.name, request.epoch, now);
-    }
     if (std::ranges::min(levels) >= request.target_level) {
       erase_request(request);
     }
@@ -377,7 +366,6 @@ void Claimant::try_decide_request(Request& request, TimePoint now) {
     request.cell->undecided_request_ids.erase(request.id);
     set_target_level(request, session_proto::PHASE_LIVE);
     ++context_.counters.accepted_claims;
-    acceptances_.record_lease(request.name, request.epoch, now);
     context_.listener.handle_claim_accepted(request.publisher, request.epoch, now);
     return;
   }
@@ -414,19 +402,16 @@ void Claimant::advance_reservation(Request& request, TimePoint now) {
   }
 }
 
-void Claimant::retry_members(Request& request, std::bitset<max_cell_size>& members) {
+void Claimant::retry_abstaining_members(Request& request) {
+  if (std::ranges::max(request.levels) == 0) {
+    return;
+  }
   for (size_t index = 0; index < request.cell->channels.size(); ++index) {
-    if (members[index]) {
+    if (request.abstaining_members[index]) {
       request.cell->channels[index].enqueue_request(request.id);
     }
   }
-  members.reset();
-}
-
-void Claimant::retry_abstaining_members(Request& request) {
-  if (std::ranges::max(request.levels) > 0) {
-    retry_members(request, request.abstaining_members);
-  }
+  request.abstaining_members.reset();
 }
 
 void Claimant::handle_refusal(Cell& cell, size_t member_index,
@@ -458,17 +443,11 @@ void Claimant::handle_refusal(Cell& cell, size_t member_index,
     if ((has_ended || refusal.reason() == session_proto::REFUSAL_DELETED_NAME) &&
         found->second.members_without_ticket.set(member_index).count() <
             get_recovery_quorum_size(cell.spec)) {
-      // The refusal may precede the request that tells the member of the ticket's exemption.
-      if (has_ended || found->second.survived_void_generation == 0) {
-        cell.channels[member_index].remove_request(refusal.request_id());
-      }
+      cell.channels[member_index].remove_request(refusal.request_id());
       return;
     }
     const auto [reason, detail] = describe_refusal(refusal.reason());
     const PublisherId publisher = found->second.publisher;
-    if (reason == CloseReason::superseded || reason == CloseReason::stopped) {
-      acceptances_.record_closure(found->second.name, found->second.epoch, now);
-    }
     // An expired token permits no upload without a running broadcast.
     const bool permits_uploads =
         is_void_ticket_refusal(refusal.reason()) &&
@@ -505,9 +484,6 @@ void Claimant::handle_deadline(Request& request, TimePoint now) {
   if (request.stage == Stage::accepted) {
     request.cached_lease_expiry = std::max(
         request.cached_lease_expiry, compute_quorum_expiry(request, session_proto::PHASE_CLAIMED));
-    if (now < request.cached_lease_expiry) {
-      acceptances_.record_lease(request.name, request.epoch, now);
-    }
     const TimePoint deadline = request.cached_lease_expiry + context_.config.quorum_timeout;
     if (deadline > now) {
       set_deadline(request, deadline);
@@ -543,9 +519,6 @@ void Claimant::release_request(Request& request, bool ends_stream, TimePoint now
   } else if (request.is_resume_only) {
     // Registrars merge any ended epoch, and none has confirmed that this one may run.
     ends_stream = false;
-  }
-  if (ends_stream) {
-    acceptances_.record_closure(request.name, request.epoch, now);
   }
   request.stage = Stage::releasing;
   request.cell->undecided_request_ids.erase(request.id);

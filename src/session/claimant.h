@@ -8,7 +8,6 @@
 #include <map>
 
 #include "base/timer_queue.h"
-#include "session/acceptance_log.h"
 #include "session/registrar_channel.h"
 #include "session/ticket.h"
 
@@ -17,7 +16,7 @@ namespace zephyr {
 /// The edge's side of the protocol: collects quorums for tickets and claims, and checks leases.
 class Claimant {
  public:
-  Claimant(SessionContext& context, AcceptanceLog& acceptances, ByteSpan cluster_secret);
+  Claimant(SessionContext& context, ByteSpan cluster_secret);
 
   void request_ticket(const RequestTicket& command, TimePoint now);
   void claim_stream(const ClaimStream& command, TimePoint now);
@@ -89,8 +88,6 @@ class Claimant {
     TimePoint last_contention_time = TimePoint::min();
     /// While querying, the earliest that a member has reported.
     TimePoint superseded_time = never;
-    /// See `session_proto::Claim`.
-    uint64_t survived_void_generation = 0;
     /// Set at the release of an accepted claim.
     FrameSequence end_sequence;
     /// Until it is set, no registrar knows the request, and closing it needs no release.
@@ -137,7 +134,6 @@ class Claimant {
                      TimePoint now);
   void handle_refusal(Cell& cell, size_t member_index, const session_proto::Refusal& refusal,
                       bool is_revocation, TimePoint now);
-  static void retry_members(Request& request, std::bitset<max_cell_size>& members);
   static void retry_abstaining_members(Request& request);
   void handle_deadline(Request& request, TimePoint now);
   void try_decide_request(Request& request, TimePoint now);
@@ -166,7 +162,6 @@ class Claimant {
   bool try_close_banned_publisher(Request& request, TimePoint now);
 
   SessionContext& context_;
-  AcceptanceLog& acceptances_;
   Digest ticket_key_;
   std::optional<Digest> secondary_ticket_key_;
   std::map<std::string, Cell, std::less<>> cells_;

@@ -139,10 +139,6 @@ void Claimant::finish_moderation(Request& request, const Result<ModerationResult
                                  TimePoint now) {
   const std::shared_ptr<Moderation> moderation = std::move(request.moderation);
   const bool is_stopped = result && moderation->command.stops_stream;
-  if (is_stopped) {
-    // So the stopped session does not survive a lost quorum either.
-    acceptances_.record_lease(request.name, request.epoch, now);
-  }
   // The release of a stop is repeated until the other members have it too.
   release_request(request, /*ends_stream=*/is_stopped, now);
   moderation->callback(result);

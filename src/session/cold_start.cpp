@@ -36,6 +36,10 @@ bool ColdStart::has_lost_local_disk() const {
                                                        context_.boot_id);
 }
 
+bool ColdStart::awaits_first_answer() const {
+  return cell_.members.size() == 1 && !survey_.has_answer() && !survey_.has_all_answers();
+}
+
 void ColdStart::write_status(session_proto::ColdStartStatus& status) const {
   status.set_disk_counter(disk_.counter);
   status.set_has_lost_disk(has_lost_local_disk());
@@ -83,11 +87,7 @@ uint64_t ColdStart::get_declared_incarnation(const Recovery& recovery) const {
 
 bool ColdStart::try_reset_cell(const Recovery& recovery) {
   // A reachable member that has not replied may complete a recovered quorum.
-  const bool has_heard_members =
-      recovery.has_started() &&
-      std::ranges::all_of(recovery.get_peers(), [&](const Recovery::Peer& peer) {
-        return peer.has_sent_state || !context_.view.find_node_status(peer.node);
-      });
+  const bool has_heard_members = recovery.has_started() && recovery.has_heard_reachable_peers();
   const size_t reply_count =
       1 + std::ranges::count_if(recovery.get_peers(), &Recovery::Peer::has_sent_state);
   if (has_reset_cell_ || !has_heard_members || reply_count < get_quorum_size(cell_) ||
@@ -98,6 +98,9 @@ bool ColdStart::try_reset_cell(const Recovery& recovery) {
   declared_incarnation_ = get_declared_incarnation(recovery);
   if (declared_incarnation_ == 0) {
     if (lost_members.size() < get_quorum_size(cell_)) {
+      if (!std::exchange(is_blocked_, awaits_first_answer()) && is_blocked_) {
+        log_blockage(lost_members);
+      }
       return false;
     }
     // A silent node may be the only one that knows the latest incarnation.
@@ -133,15 +136,16 @@ void ColdStart::reset_cell() {
 
 void ColdStart::log_blockage(std::span<const NodeId> lost_members) const {
   const Topology& topology = context_.view.get_topology();
+  const std::string cause =
+      lost_members.empty()
+          ? "no other node has confirmed that this disk is current"
+          : fmt::format("{} lost their disk contents", format_nodes(lost_members, topology));
   spdlog::error(
-      "the registrars of region \"{}\" accept no publisher: {} lost their disk contents, and {} "
-      "did "
-      "not answer. Start those nodes. If they are gone, stop this relay, run `zephyr recover "
-      "--data-dir DIRECTORY --incarnation N` and start it again. N must exceed every incarnation "
-      "so "
-      "far; the reachable nodes know {}",
-      cell_.region, format_nodes(lost_members, topology),
-      format_nodes(survey_.list_silent_nodes(), topology),
+      "the registrars of region \"{}\" accept no publisher: {}, and {} did not answer. Start those "
+      "nodes. If they are gone, stop this relay, run `zephyr recover --data-dir DIRECTORY "
+      "--incarnation N` and start it again. N must exceed every incarnation so far; the reachable "
+      "nodes know {}",
+      cell_.region, cause, format_nodes(survey_.list_silent_nodes(), topology),
       get_incarnation(survey_.get_highest_generation()));
 }
 
@@ -149,7 +153,7 @@ bool ColdStart::is_complete(const Recovery& recovery) const {
   if (!has_reset_cell_) {
     return recovery.is_complete() && get_declared_incarnation(recovery) == 0 &&
            list_lost_members(recovery).size() < get_quorum_size(cell_) &&
-           !survey_.awaits_reachable_node();
+           !survey_.awaits_reachable_node() && !awaits_first_answer();
   }
   // A quorum refuses the void tickets, and none of its members is left waiting for a declaration.
   const auto follows_reset = [](const Recovery::Peer& peer) {
@@ -161,6 +165,7 @@ bool ColdStart::is_complete(const Recovery& recovery) const {
 }
 
 void ColdStart::open_incarnation(const Recovery& recovery) {
+  is_blocked_ = false;
   const auto has_voted = [](const Recovery::Peer& peer) {
     return peer.status && peer.status->disk_counter() > 0;
   };

@@ -8,8 +8,8 @@ namespace zephyr {
 /// Decides how a recovery ends if too few members have kept voting; see docs/internals/sessions.md.
 ///
 /// If the intact disks intersect every quorum, they have every entry, and the tickets stay valid.
-/// Otherwise the quorum is lost, and the cell is reset: its tickets become void, except those that
-/// a `SurvivorSurvey` finds. Both cases open a new incarnation. A reset needs the answer of every
+/// Otherwise the quorum is lost, and the cell is reset: its tickets become void.
+/// Both cases open a new incarnation. A reset needs the answer of every
 /// node, or else a declared incarnation.
 class ColdStart {
  public:
@@ -29,7 +29,7 @@ class ColdStart {
   /// Returns true if the tickets have just become void. The caller then repeats `recovery`, whose
   /// replies show that the members know it.
   bool try_reset_cell(const Recovery& recovery);
-  /// The quorum is lost, and only a silent node or a declaration can end the recovery.
+  /// The quorum is lost or may be, and only a silent node or a declaration can end the recovery.
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
 
   [[nodiscard]] bool is_complete(const Recovery& recovery) const;
@@ -41,6 +41,9 @@ class ColdStart {
 
  private:
   [[nodiscard]] bool has_lost_local_disk() const;
+  /// A sole member cannot tell its disk from a snapshot, after which its cell may have had other
+  /// tickets or other members. Any other node can.
+  [[nodiscard]] bool awaits_first_answer() const;
   [[nodiscard]] std::vector<NodeId> list_lost_members(const Recovery& recovery) const;
   [[nodiscard]] uint64_t get_declared_incarnation(const Recovery& recovery) const;
   void reset_cell();

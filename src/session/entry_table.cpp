@@ -24,8 +24,6 @@ void to_proto(const RegistrarEntry& entry, session_proto::Entry* output) {
   output->set_stream_name(entry.name.get_text());
   to_proto(entry.record, output->mutable_record());
   output->set_reserved_generation(entry.reserved_generation);
-  output->set_survived_void_generation(entry.exemption.void_generation);
-  output->set_surviving_generation(entry.exemption.first_generation);
   write_ban(entry.ban, *output);
   output->set_start_time_s(entry.start_time_s);
 }
@@ -35,12 +33,8 @@ Result<RegistrarEntry> parse_entry(const session_proto::Entry& input) {
   if (!name) {
     return std::unexpected(name.error());
   }
-  return RegistrarEntry{std::move(*name),
-                        from_proto(input.record()),
-                        input.reserved_generation(),
-                        {input.survived_void_generation(), input.surviving_generation()},
-                        from_proto(input.ban()),
-                        input.start_time_s()};
+  return RegistrarEntry{std::move(*name), from_proto(input.record()), input.reserved_generation(),
+                        from_proto(input.ban()), input.start_time_s()};
 }
 
 std::string format_entry_key_prefix(std::string_view region) {

@@ -5,6 +5,8 @@ namespace {
 
 /// Two boots of every possible node.
 constexpr size_t max_lease_count = 2 * max_site_count * max_nodes_per_site;
+/// Bounds one flush to an edge, to about 300 kB of revocations.
+constexpr size_t max_revocation_batch_count = 64;
 
 session_proto::Refusal make_refusal(uint64_t request_id, session_proto::RefusalReason reason) {
   session_proto::Refusal refusal;
@@ -196,16 +198,39 @@ void LeaseTable::expire_leases(TimePoint now) {
   }
 }
 
+std::pair<size_t, size_t> LeaseTable::select_revocations(const EdgeId& edge, Lease& lease) const {
+  const SessionConfig& config = context_.config;
+  const size_t batch_count =
+      context_.view.supports_protocol_version(edge.node, ProtocolVersion::release_0_5)
+          ? max_revocation_batch_count
+          : 1;
+  const size_t end = std::min(lease.revocations.size(), batch_count * config.max_batch_size);
+  const uint64_t sent_index =
+      std::exchange(lease.sent_revocation_index, lease.first_revocation_index + end);
+  // The edge extends the lease of all its sessions only once it has every revocation, so new ones
+  // wait for no acknowledgement. More than one batch is repeated once per heartbeat interval.
+  if (end <= config.max_batch_size || lease.heartbeat_time_us >= lease.retransmission_time_us) {
+    lease.retransmission_time_us = lease.heartbeat_time_us + config.heartbeat_interval.count();
+    return {0, end};
+  }
+  return {sent_index - std::min(sent_index, lease.first_revocation_index), end};
+}
+
 void LeaseTable::flush_renewals(const CellSpec& cell, TimePoint now) {
+  const size_t batch_size = context_.config.max_batch_size;
   for (const EdgeId& edge : std::exchange(changed_edges_, {})) {
     Lease& lease = leases_.at(edge);
+    auto [offset, end] = select_revocations(edge, lease);
+    for (; offset + batch_size < end; offset += batch_size) {
+      send_renewal(cell, edge, lease, offset, now);
+    }
     do {
-      send_renewal(cell, edge, lease, now);
+      send_renewal(cell, edge, lease, offset, now);
     } while (!lease.answers.empty() || !lease.refusals.empty());
   }
 }
 
-void LeaseTable::send_renewal(const CellSpec& cell, const EdgeId& edge, Lease& lease,
+void LeaseTable::send_renewal(const CellSpec& cell, const EdgeId& edge, Lease& lease, size_t offset,
                               TimePoint now) {
   const size_t batch_size = context_.config.max_batch_size;
   session_proto::Message message;
@@ -216,7 +241,9 @@ void LeaseTable::send_renewal(const CellSpec& cell, const EdgeId& edge, Lease& l
   renewal.set_lease_expiry_us(lease.edge_expiry_us);
   renewal.set_revocation_count(lease.first_revocation_index + lease.revocations.size());
   renewal.set_first_revocation_index(lease.first_revocation_index);
-  for (size_t index = 0; index < std::min(lease.revocations.size(), batch_size); ++index) {
+  renewal.set_revocation_offset(offset);
+  for (size_t index = offset; index < std::min(lease.revocations.size(), offset + batch_size);
+       ++index) {
     *renewal.add_revocations() = lease.revocations[index].refusal;
   }
   move_batch(lease.answers, batch_size, *renewal.mutable_answers());

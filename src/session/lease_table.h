@@ -108,6 +108,10 @@ class LeaseTable {
     uint64_t first_revocation_index = 0;
     /// The number of leading `revocations` whose deadline has passed.
     size_t expired_revocation_count = 0;
+    /// After the last revocation that has been sent.
+    uint64_t sent_revocation_index = 0;
+    /// The `heartbeat_time_us` from which more than one batch of `revocations` is sent again.
+    int64_t retransmission_time_us = std::numeric_limits<int64_t>::min();
     std::deque<session_proto::Answer> answers;
     std::deque<session_proto::Refusal> refusals;
   };
@@ -120,7 +124,11 @@ class LeaseTable {
   Lease& get_changed_lease(const EdgeId& edge);
   void acknowledge_revocations(Lease& lease, uint64_t applied_count);
   void remove_blocker(EntryKey key);
-  void send_renewal(const CellSpec& cell, const EdgeId& edge, Lease& lease, TimePoint now);
+  /// The positions in `lease.revocations` that the next flush sends.
+  std::pair<size_t, size_t> select_revocations(const EdgeId& edge, Lease& lease) const;
+  /// Sends one batch of the revocations from `offset` on.
+  void send_renewal(const CellSpec& cell, const EdgeId& edge, Lease& lease, size_t offset,
+                    TimePoint now);
 
   SessionContext& context_;
   Callbacks callbacks_;

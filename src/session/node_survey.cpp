@@ -20,6 +20,7 @@ NodeSurvey::NodeSurvey(SessionContext& context, KeyValueStore& store, const Gene
 
 void NodeSurvey::start_survey() {
   is_running_ = true;
+  has_answer_ = false;
   next_poll_ = immediately;
   highest_generation_ = context_.generation_floor;
   witnessed_counters_.clear();
@@ -116,6 +117,7 @@ void NodeSurvey::handle_reply(NodeId source, const session_proto::SurveyReply& r
   if (BootId{reply.request().boot_id()} == context_.boot_id &&
       pending_requests_.erase(source) > 0) {
     merge_reply(reply);
+    has_answer_ = true;
     next_poll_ = has_all_answers() ? immediately : next_poll_;
   }
 }

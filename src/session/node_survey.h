@@ -19,6 +19,8 @@ class NodeSurvey {
   void finish_survey();
   [[nodiscard]] bool is_running() const { return is_running_; }
 
+  /// Another node has answered.
+  [[nodiscard]] bool has_answer() const { return has_answer_; }
   [[nodiscard]] bool has_all_answers() const { return pending_requests_.empty(); }
   [[nodiscard]] bool awaits_answer(NodeId node) const { return pending_requests_.contains(node); }
   [[nodiscard]] std::vector<NodeId> list_silent_nodes() const;
@@ -56,6 +58,7 @@ class NodeSurvey {
   const GenerationFloor& floor_;
   const DiskWitness& witness_;
   bool is_running_ = false;
+  bool has_answer_ = false;
   uint64_t highest_generation_ = 0;
   /// By region and member: the highest counter of each boot. Each answer adds one boot at most.
   std::map<std::pair<std::string, NodeId>, std::map<BootId, uint64_t>> witnessed_counters_;

@@ -31,6 +31,19 @@ Recovery Recovery::create_merge(SessionContext& context, const CellSpec& cell,
   return merge;
 }
 
+Recovery Recovery::create_ban_restore(SessionContext& context, const CellSpec& cell,
+                                      TimePoint now) {
+  CellSpec sources{.members = context.view.get_topology().list_nodes()};
+  std::erase_if(sources.members, [&](NodeId node) {
+    return !context.view.find_node_status(node) ||
+           !context.view.supports_protocol_version(node, ProtocolVersion::release_0_5);
+  });
+  Recovery restore(context, std::move(sources), now);
+  restore.cell_ = cell;
+  restore.is_ban_restore_ = true;
+  return restore;
+}
+
 bool Recovery::accept_reply(NodeId source, const session_proto::StateReply& reply, TimePoint now) {
   const auto peer = std::ranges::find(peers_, source, &Peer::node);
   if (peer == peers_.end() || reply.request().nonce() != nonce_ ||
@@ -69,6 +82,12 @@ bool Recovery::is_complete() const {
   return has_started_ && (has_recovered_quorum() || std::ranges::all_of(peers_, is_finished));
 }
 
+bool Recovery::has_heard_reachable_peers() const {
+  return std::ranges::all_of(peers_, [&](const Peer& peer) {
+    return peer.has_sent_state || !context_.view.find_node_status(peer.node);
+  });
+}
+
 std::optional<StreamRecord> Recovery::add_epoch_holder(NodeId source, const StreamName& name,
                                                        const StreamRecord& record,
                                                        bool has_local_epoch) {
@@ -101,6 +120,7 @@ void Recovery::advance_time(TimePoint now) {
     message.mutable_state_request()->set_first_stream(peer.next_stream);
     message.mutable_state_request()->set_importing_region(importing_region_);
     message.mutable_state_request()->set_is_merge(is_merge_);
+    message.mutable_state_request()->set_is_ban_restore(is_ban_restore_);
     context_.send_message(peer.node, cell_, message, now);
   }
 }

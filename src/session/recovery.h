@@ -33,6 +33,9 @@ class Recovery {
   static Recovery create_merge(SessionContext& context, const CellSpec& cell,
                                const CellSpec& previous_cell, TimePoint now);
 
+  /// For the sole member of `cell`: fetches from the reachable nodes; see `BanBackup`.
+  static Recovery create_ban_restore(SessionContext& context, const CellSpec& cell, TimePoint now);
+
   [[nodiscard]] const CellSpec& get_cell() const { return cell_; }
 
   /// Returns true if `reply` is the page that `source` was asked for; the caller merges it.
@@ -43,6 +46,9 @@ class Recovery {
   /// The silence is over, and every page has arrived from those, or from all other members
   /// of the current cell.
   [[nodiscard]] bool is_complete() const;
+
+  /// Every page has arrived from each peer that is still reachable.
+  [[nodiscard]] bool has_heard_reachable_peers() const;
 
   /// The silence is over.
   [[nodiscard]] bool has_started() const { return has_started_; }
@@ -70,6 +76,7 @@ class Recovery {
   TimePoint start_time_;
   std::string importing_region_;
   bool is_merge_ = false;
+  bool is_ban_restore_ = false;
   bool has_started_ = false;
   uint64_t nonce_;
   std::vector<Peer> peers_;

@@ -8,24 +8,25 @@ Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFl
       floor_(floor),
       survey_(survey),
       orphans_(context.config.orphan_timeout),
-      table_(
-          context, store, cell.region,
-          [this](EntryKey key, TimePoint time) {
-            answer_reservations(key, time);
-            answer_requests(key);
-          },
-          [this, now](const RegistrarEntry& entry) {
-            if (entry.record.state == StreamState::claimed ||
-                entry.record.state == StreamState::live) {
-              orphans_.add_orphan(entry.key, now);
-            }
-          }),
+      table_(context, store, cell.region, std::bind_front(&Registrar::handle_sync, this),
+             [this, now](const RegistrarEntry& entry) {
+               if (entry.record.state == StreamState::claimed ||
+                   entry.record.state == StreamState::live) {
+                 orphans_.add_orphan(entry.key, now);
+               }
+               if (entry.ban.generation > 0) {
+                 ban_backup_.add_ban(entry.key);
+               }
+             }),
       leases_(context,
               {.handle_unblocked_stream = [this](EntryKey key) { answer_requests(key); },
                .handle_edge_removal = [this](const EdgeId& edge,
                                              TimePoint time) { remove_edge(edge, time); }}),
       deleter_(context, table_, floor, std::bind_front(&Registrar::is_unused, this),
-               [this](EntryKey key) { orphans_.remove_orphan(key); }) {
+               [this](EntryKey key) {
+                 orphans_.remove_orphan(key);
+                 ban_backup_.remove_ban(key);
+               }) {
   // Release 0.4.0 stored bans with the wrong name, and so above that name's generations. The other
   // members must reserve higher ones, or such a ban would override later requests.
   floor.raise_floor(table_.get_highest_loaded_ban_generation());
@@ -44,8 +45,8 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   // Every quorum before an addition intersects every quorum after it.
   silence_end_ = is_addition ? previous_lease_end : former_lease_end_;
   import_.reset();
-  survivors_.reset();
   cleanup_position_.reset();
+  ban_backup_.select_recipient(cell_, now);
   is_merge_source_ = keeps_voting && !is_member_;
   if (!keeps_voting) {
     merge_.reset();
@@ -91,11 +92,13 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
         }
       }
     }
-  } else if (message.has_acceptance_page() && survivors_) {
-    survivors_->handle_page(source, message.acceptance_page(), now);
   } else if (is_outdated) {
     session_proto::Message announcement;
     context_.send_message(source, cell_, announcement, now);
+  } else if (message.has_ban_copy() || message.has_ban_receipt() ||
+             message.state_request().is_ban_restore() ||
+             message.state_reply().request().is_ban_restore()) {
+    handle_ban_message(source, message, now);
   } else if (!message.state_request().importing_region().empty()) {
     send_moved_entries(source, message.state_request(), now);
   } else if (message.state_request().is_merge() || message.state_reply().request().is_merge()) {
@@ -139,6 +142,18 @@ void Registrar::advance_time(TimePoint now) {
   if (is_member_) {
     time_s_ = context_.get_time_s(now);
   }
+  if (ban_restore_) {
+    ban_restore_->advance_time(now);
+    if (ban_restore_->has_heard_reachable_peers()) {
+      ban_restore_.reset();
+    }
+  }
+  if (ban_receipt_ && table_.is_fully_synced()) {
+    session_proto::Message message;
+    message.set_ban_receipt(ban_receipt_->second);
+    context_.send_message(ban_receipt_->first, cell_, message, now);
+    ban_receipt_.reset();
+  }
   if (recovery_) {
     advance_recovery(now);
   }
@@ -154,6 +169,7 @@ void Registrar::advance_time(TimePoint now) {
     deleter_.advance_time(cell_, now);
     releases_.send_missed_entries(cell_, now);
     announcer_.advance_time(cell_, now);
+    ban_backup_.send_copies(cell_, table_, now);
   }
   leases_.expire_leases(now);
   // Before the votes for their successors leave.
@@ -164,17 +180,22 @@ void Registrar::advance_time(TimePoint now) {
 
 TimePoint Registrar::get_next_wakeup() const {
   TimePoint wakeup =
-      std::min({table_.get_next_wakeup(), leases_.get_next_wakeup(), next_readiness_check_});
+      std::min({table_.get_next_wakeup(), leases_.get_next_wakeup(), next_readiness_check_,
+                ban_receipt_ && table_.is_fully_synced() ? immediately : never});
+  if (ban_restore_) {
+    wakeup = std::min(wakeup, ban_restore_->has_heard_reachable_peers()
+                                  ? immediately
+                                  : ban_restore_->get_next_wakeup());
+  }
   if (cleanup_position_) {
     wakeup = std::min(wakeup, table_.is_fully_synced() ? next_cleanup_ : never);
   } else if (recovery_) {
     wakeup = std::min({wakeup, can_finish_recovery() ? immediately : recovery_->get_next_wakeup(),
-                       import_ ? import_->get_next_wakeup() : never,
-                       survivors_ ? survivors_->get_next_wakeup() : never});
+                       import_ ? import_->get_next_wakeup() : never});
   } else if (is_member_) {
     wakeup = std::min({wakeup, orphans_.get_next_wakeup(), deleter_.get_next_wakeup(),
                        releases_.get_next_wakeup(), announcer_.get_next_wakeup(),
-                       merge_ ? merge_->get_next_wakeup() : never});
+                       ban_backup_.get_next_wakeup(), merge_ ? merge_->get_next_wakeup() : never});
   }
   return wakeup;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "session/ban_backup.h"
 #include "session/ban_request_log.h"
 #include "session/cold_start.h"
 #include "session/disk_announcer.h"
@@ -14,7 +15,6 @@
 #include "session/orphan_tracker.h"
 #include "session/recovery.h"
 #include "session/release_log.h"
-#include "session/survivor_survey.h"
 
 namespace zephyr {
 
@@ -80,6 +80,7 @@ class Registrar {
     if (is_member_) {
       releases_.update_peers(cell_, now);
       announcer_.handle_network_change();
+      ban_backup_.select_recipient(cell_, now);
     }
   }
   void advance_time(TimePoint now);
@@ -91,6 +92,7 @@ class Registrar {
     uint64_t generation = 0;
     std::optional<TimePoint> conflict_time;
     uint64_t epoch_generation = 0;
+    bool lifts_ban = false;
   };
 
   static session_proto::RefusalReason get_supersession_reason(const Epoch& higher_epoch);
@@ -112,9 +114,12 @@ class Registrar {
 
   /// Handles the state requests and replies of an `EntryMerge`.
   void handle_merge_message(NodeId source, const session_proto::Message& message, TimePoint now);
+  /// Handles the messages of a `BanBackup`, at either end.
+  void handle_ban_message(NodeId source, const session_proto::Message& message, TimePoint now);
   void handle_request(const EdgeId& edge, const session_proto::Request& request, TimePoint now);
   void handle_reservation(const Requester& requester, RegistrarEntry& entry,
-                          const session_proto::Reservation& reservation, TimePoint now);
+                          const session_proto::Reservation& reservation, bool has_ban,
+                          TimePoint now);
   /// Returns the level of the answer to `reservation`.
   uint64_t reserve_generation(RegistrarEntry& entry, const session_proto::Reservation& reservation);
   void handle_claim(const Requester& requester, RegistrarEntry& entry,
@@ -129,6 +134,8 @@ class Registrar {
   void report_acceptance(const RegistrarEntry& entry, const Epoch& epoch, StreamState state);
   /// Reports those of `revoked_votes_` whose revocations no longer delay a successor.
   void report_revoked_votes();
+  /// Answers every request of `key` that has waited for a disk.
+  void handle_sync(EntryKey key, TimePoint now);
   /// Answers the reservations of `key` if its entry is synced.
   void answer_reservations(EntryKey key, TimePoint now);
   /// Sends the votes for `key` that no longer wait for anything.
@@ -139,10 +146,10 @@ class Registrar {
     return std::max({entry.get_generation(), entry.ban.generation, context_.generation_floor});
   }
   void merge_ban(RegistrarEntry& entry, const Ban& ban);
+  void merge_bans(const google::protobuf::RepeatedPtrField<session_proto::Entry>& entries);
   [[nodiscard]] bool is_banned(const RegistrarEntry& entry) const;
   /// Revokes the holder if `record` supersedes or ends its epoch.
   void merge_record(RegistrarEntry& entry, StreamRecord record, TimePoint now);
-  void merge_exemption(RegistrarEntry& entry, TicketExemption exemption);
   RegistrarEntry* merge_entry(const session_proto::Entry& input, TimePoint now);
   /// The same, without those parts of `input` that may be older than a deleted entry of its name.
   RegistrarEntry* merge_undeleted_entry(session_proto::Entry input, TimePoint now);
@@ -168,13 +175,10 @@ class Registrar {
   bool try_release_name(const RegistrarEntry& entry, TimePoint now);
   void send_moved_entries(NodeId destination, const session_proto::StateRequest& request,
                           TimePoint now);
-  /// Exempts the tickets of the broadcasts that `survivors_` has found, once it is complete.
-  void advance_survivor_survey(TimePoint now);
   void advance_recovery(TimePoint now);
   void finish_recovery(TimePoint now);
 
   [[nodiscard]] bool is_unused(const RegistrarEntry& entry, TimePoint now) const;
-  [[nodiscard]] bool is_exempt(const RegistrarEntry& entry, const Epoch& epoch) const;
   /// The ticket of `epoch` may be older than a deleted or lost entry of the name.
   [[nodiscard]] bool may_be_forgotten(const RegistrarEntry& entry, const Epoch& epoch) const;
   void confirm_deletion(NodeId source, const session_proto::DeletionRequest& request,
@@ -211,14 +215,17 @@ class Registrar {
   std::optional<EntryImport> import_;
   /// Set during a recovery, and after that of a sole member.
   std::optional<ColdStart> cold_start_;
-  /// Set from a reset until its result is in `table_`.
-  std::optional<SurvivorSurvey> survivors_;
+  /// Set from the reset of a sole member until it has read its bans back.
+  std::optional<Recovery> ban_restore_;
+  /// The sender and the nonce of a `session_proto::BanCopy` that awaits its commit.
+  std::optional<std::pair<NodeId, uint64_t>> ban_receipt_;
   TimePoint recovery_end_;
   /// As of the last message or `advance_time`; see `SessionContext::get_time_s`.
   uint64_t time_s_ = 0;
   TimePoint next_readiness_check_ = never;
   /// Has every entry whose session has not ended and has no holder.
   OrphanTracker orphans_;
+  BanBackup ban_backup_{context_, std::bind_front(&Registrar::handle_sync, this)};
   EntryTable table_;
   LeaseTable leases_;
   EntryDeleter deleter_;

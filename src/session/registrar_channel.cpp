@@ -28,6 +28,7 @@ void RegistrarChannel::apply_renewal(const session_proto::Renewal& renewal,
                                      RevocationHandler handle_revocation) {
   uint64_t index = renewal.first_revocation_index();
   applied_revocation_count_ = std::max(applied_revocation_count_, index);
+  index += renewal.revocation_offset();
   for (const session_proto::Refusal& revocation : renewal.revocations()) {
     if (index++ == applied_revocation_count_) {
       handle_revocation(revocation);

@@ -9,6 +9,17 @@ void Registrar::merge_ban(RegistrarEntry& entry, const Ban& ban) {
   if (ban > entry.ban) {
     entry.ban = ban;
     table_.mark_changed(entry);
+    ban_backup_.add_ban(entry.key);
+  }
+}
+
+void Registrar::merge_bans(
+    const google::protobuf::RepeatedPtrField<session_proto::Entry>& entries) {
+  for (const session_proto::Entry& input : entries) {
+    if (const Result<StreamName> name = StreamName::parse(input.stream_name());
+        name && input.has_ban()) {
+      merge_ban(table_.find_or_add_entry(*name), from_proto(input.ban()));
+    }
   }
 }
 
@@ -73,13 +84,6 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   context_.listener.handle_record_change(entry.name, record, now);
 }
 
-void Registrar::merge_exemption(RegistrarEntry& entry, TicketExemption exemption) {
-  if (exemption > entry.exemption) {
-    entry.exemption = exemption;
-    table_.mark_changed(entry);
-  }
-}
-
 RegistrarEntry* Registrar::merge_entry(const session_proto::Entry& input, TimePoint now) {
   const Result<RegistrarEntry> remote = parse_entry(input);
   if (!remote) {
@@ -92,7 +96,6 @@ RegistrarEntry* Registrar::merge_entry(const session_proto::Entry& input, TimePo
     entry->last_start_nonce = 0;
     table_.mark_changed(*entry);
   }
-  merge_exemption(*entry, remote->exemption);
   entry->ticket_generation = std::max(entry->ticket_generation, remote->ticket_generation);
   merge_ban(*entry, remote->ban);
   merge_record(*entry, remote->record, now);
@@ -127,15 +130,8 @@ bool Registrar::is_unused(const RegistrarEntry& entry, TimePoint now) const {
          table_.is_synced(entry.key) && !leases_.is_blocked(entry.key);
 }
 
-bool Registrar::is_exempt(const RegistrarEntry& entry, const Epoch& epoch) const {
-  return epoch.generation >= entry.exemption.first_generation &&
-         epoch.generation <= entry.exemption.void_generation &&
-         entry.exemption.void_generation >= context_.get_void_generation(cell_.region);
-}
-
 bool Registrar::may_be_forgotten(const RegistrarEntry& entry, const Epoch& epoch) const {
-  return (epoch.generation <= context_.get_void_generation(cell_.region) &&
-          !is_exempt(entry, epoch)) ||
+  return epoch.generation <= context_.get_void_generation(cell_.region) ||
          (epoch.generation <= context_.deleted_generation &&
           entry.record.state == StreamState::unknown &&
           epoch.generation != entry.reserved_generation);

@@ -36,7 +36,7 @@ TimePoint read_packed_time(ByteReader& reader) {
 
 PackedEntry::PackedEntry(const RegistrarEntry& entry) {
   // The bindings do not compile if a field is missing.
-  const auto& [name, record, reserved_generation, exemption, ban, start_time_s, ticket_generation,
+  const auto& [name, record, reserved_generation, ban, start_time_s, ticket_generation,
                last_start_nonce, last_request_time, contention_time, ticket_time, previous_epoch,
                epoch_change_time, is_previous_epoch_stopped, confirming_recovery, key] = entry;
   const auto& [epoch, state, ingest_node, end_sequence, stop_generation] = record;
@@ -48,10 +48,9 @@ PackedEntry::PackedEntry(const RegistrarEntry& entry) {
   write_packed_epoch(writer, previous_epoch);
   for (const uint64_t value : std::initializer_list<uint64_t>{
            std::to_underlying(state), pack_node_id(ingest_node), end_sequence.value,
-           stop_generation, reserved_generation ^ epoch.generation, exemption.void_generation,
-           exemption.first_generation, ban.generation, ban.end_time_s, start_time_s,
-           ticket_generation ^ reserved_generation, last_start_nonce ^ epoch.start_nonce,
-           is_previous_epoch_stopped, confirming_recovery}) {
+           stop_generation, reserved_generation ^ epoch.generation, ban.generation, ban.end_time_s,
+           start_time_s, ticket_generation ^ reserved_generation,
+           last_start_nonce ^ epoch.start_nonce, is_previous_epoch_stopped, confirming_recovery}) {
     writer.write_varint(value);
   }
   for (const TimePoint time :
@@ -77,7 +76,6 @@ RegistrarEntry PackedEntry::unpack_entry(EntryKey key) const {
   record.end_sequence = {reader.read_varint()};
   record.stop_generation = reader.read_varint();
   entry.reserved_generation = reader.read_varint() ^ record.epoch.generation;
-  entry.exemption = {reader.read_varint(), reader.read_varint()};
   entry.ban = {reader.read_varint(), reader.read_varint()};
   entry.start_time_s = reader.read_varint();
   entry.ticket_generation = reader.read_varint() ^ entry.reserved_generation;

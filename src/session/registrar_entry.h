@@ -7,22 +7,12 @@
 
 namespace zephyr {
 
-/// While `void_generation` is that of the cell, a name's tickets from `first_generation` on are
-/// valid nevertheless; see `SurvivorSurvey`.
-struct TicketExemption {
-  uint64_t void_generation = 0;
-  uint64_t first_generation = 0;
-
-  auto operator<=>(const TicketExemption&) const = default;
-};
-
 /// What a registrar remembers of one stream name. The stored values only rise.
 struct RegistrarEntry {
   StreamName name;
   StreamRecord record;
   /// The highest generation promised to a ticket request.
   uint64_t reserved_generation = 0;
-  TicketExemption exemption;
   Ban ban;
   /// Of the broadcast of `record`, in seconds since 1970; 0 if unknown.
   uint64_t start_time_s = 0;

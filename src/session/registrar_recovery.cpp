@@ -15,7 +15,7 @@ constexpr Duration recovery_cleanup_interval = 10ms;
 }  // namespace
 
 bool Registrar::can_finish_recovery() const {
-  if (!recovery_ || !cold_start_ || survivors_ || !table_.is_fully_synced()) {
+  if (!recovery_ || !cold_start_ || ban_restore_ || !table_.is_fully_synced()) {
     return false;
   }
   return recovery_->has_recovered_quorum()
@@ -28,6 +28,7 @@ void Registrar::handle_survey_reply(TimePoint now) {
   if (is_voting() && cold_start_) {
     if (cold_start_->try_reset_sole_member()) {
       revoke_void_tickets(now);
+      ban_restore_.emplace(Recovery::create_ban_restore(context_, cell_, now));
     }
     announcer_.handle_network_change();
   }
@@ -55,6 +56,20 @@ void Registrar::handle_merge_message(NodeId source, const session_proto::Message
         merge_->await_sync(entry->key);
       }
     }
+  }
+}
+
+void Registrar::handle_ban_message(NodeId source, const session_proto::Message& message,
+                                   TimePoint now) {
+  if (message.has_ban_copy()) {
+    merge_bans(message.ban_copy().entries());
+    ban_receipt_.emplace(source, message.ban_copy().nonce());
+  } else if (message.has_ban_receipt()) {
+    ban_backup_.handle_receipt(source, message.ban_receipt(), now);
+  } else if (message.has_state_request()) {
+    send_state(source, message.state_request(), now);
+  } else if (ban_restore_ && ban_restore_->accept_reply(source, message.state_reply(), now)) {
+    merge_bans(message.state_reply().entries());
   }
 }
 
@@ -173,28 +188,6 @@ void Registrar::send_moved_entries(NodeId destination, const session_proto::Stat
   }
 }
 
-void Registrar::advance_survivor_survey(TimePoint now) {
-  survivors_.value().advance_time(now);
-  if (!survivors_->is_complete()) {
-    return;
-  }
-  const uint64_t void_generation = context_.get_void_generation(cell_.region);
-  for (const auto& [name, record] : survivors_->take_survivors(recovery_batch_size)) {
-    // Another member may have finished its reset, and accepted a new ticket.
-    if (record.epoch.generation <= void_generation) {
-      RegistrarEntry& entry = table_.find_or_add_entry(name);
-      merge_record(entry, record, now);
-      merge_exemption(entry, {void_generation, record.epoch.generation});
-      entry.confirming_recovery = recovery_number_;
-    }
-  }
-  if (!survivors_->has_candidates()) {
-    spdlog::warn("{} running broadcasts of region \"{}\" keep their tickets; the others start anew",
-                 survivors_->get_survivor_count(), cell_.region);
-    survivors_.reset();
-  }
-}
-
 void Registrar::advance_recovery(TimePoint now) {
   if (!cleanup_position_) {
     recovery_.value().advance_time(now);
@@ -203,10 +196,9 @@ void Registrar::advance_recovery(TimePoint now) {
     }
     if (is_cell_committed() && cold_start_.value().try_reset_cell(*recovery_)) {
       recovery_.emplace(context_, cell_, now);
-      survivors_.emplace(context_, cell_, survey_.list_silent_nodes(), now);
-    }
-    if (survivors_) {
-      advance_survivor_survey(now);
+      if (cell_.members.size() == 1) {
+        ban_restore_.emplace(Recovery::create_ban_restore(context_, cell_, now));
+      }
     }
     if (!can_finish_recovery()) {
       return;

@@ -36,7 +36,7 @@ void Registrar::handle_request(const EdgeId& edge, const session_proto::Request&
   merge_ban(entry, from_proto(request.ban()));
   if (request.has_reservation()) {
     handle_reservation({edge, request.id(), request.reservation().is_for_moderation()}, entry,
-                       request.reservation(), now);
+                       request.reservation(), request.has_ban(), now);
   } else if (const Epoch epoch = from_proto(request.claim().epoch());
              is_stop_epoch(epoch) && request.claim().phase() < session_proto::PHASE_RELEASED) {
     handle_stop({edge, request.id()}, entry, epoch, request.has_ban(), now);
@@ -48,7 +48,8 @@ void Registrar::handle_request(const EdgeId& edge, const session_proto::Request&
 }
 
 void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& entry,
-                                   const session_proto::Reservation& reservation, TimePoint now) {
+                                   const session_proto::Reservation& reservation, bool has_ban,
+                                   TimePoint now) {
   if (reservations_.size() >= context_.config.max_request_count) {
     ++context_.counters.overflows;
     return;
@@ -63,6 +64,7 @@ void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& e
   if (!requester.is_for_moderation) {
     entry.ticket_time = now;
   } else {
+    pending.lifts_ban = has_ban;
     pending.epoch_generation = reservation.is_read_only() ? entry.record.epoch.generation : 0;
     // A ban also applies to later tickets. The requests before the recovery are unknown.
     pending.conflict_time = std::max(
@@ -134,8 +136,8 @@ void Registrar::handle_epoch_query(const Requester& requester, RegistrarEntry& e
     answer.set_superseded_time_us(query.query_time_us() - age.count());
     answer.set_is_superseded_by_stop(entry.is_previous_epoch_stopped);
   } else {
-    leases_.add_refusal(requester.edge, requester.request_id,
-                        get_supersession_reason(entry.record.epoch));
+    // Also after a stop: the edge cannot tell which of its frames preceded that.
+    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_SUPERSEDED);
   }
 }
 
@@ -181,10 +183,6 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
                         get_supersession_reason(entry.record.epoch));
     return;
   }
-  // Another member has learned that the broadcast survives, and has voted for it.
-  if (claim.survived_void_generation() > entry.exemption.void_generation) {
-    merge_exemption(entry, {claim.survived_void_generation(), epoch.generation});
-  }
   const bool knows_broadcast = is_same_broadcast(epoch, entry.record.epoch);
   if (may_be_forgotten(entry, epoch)) {
     leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_DELETED_NAME);
@@ -196,8 +194,7 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
     return;
   }
   // A quorum has reserved the generation, unless the ticket is from disks that no node remembers.
-  if (claim.requires_reservation() && epoch.generation > entry.get_generation() &&
-      !is_exempt(entry, epoch)) {
+  if (claim.requires_reservation() && epoch.generation > entry.get_generation()) {
     leases_.add_refusal(requester.edge, requester.request_id,
                         session_proto::REFUSAL_UNRESERVED_TICKET);
     return;
@@ -251,6 +248,11 @@ void Registrar::report_revoked_votes() {
   }
 }
 
+void Registrar::handle_sync(EntryKey key, TimePoint now) {
+  answer_reservations(key, now);
+  answer_requests(key);
+}
+
 void Registrar::answer_reservations(EntryKey key, TimePoint now) {
   if (!table_.is_synced(key)) {
     return;
@@ -260,6 +262,10 @@ void Registrar::answer_reservations(EntryKey key, TimePoint now) {
     RegistrarEntry& entry = *table_.find_entry(key);
     const Requester requester = reservation->first.second;
     const PendingReservation pending = reservation->second;
+    if (pending.lifts_ban && ban_backup_.is_pending(key)) {
+      ++reservation;
+      continue;
+    }
     reservation = reservations_.erase(reservation);
     // The edge repeats the request, and is then refused.
     if (is_banned(entry) && !requester.is_for_moderation) {
@@ -288,7 +294,8 @@ void Registrar::answer_requests(EntryKey key) {
     return;
   }
   for (auto stop = stops_.lower_bound(std::pair{key, Requester{}});
-       stop != stops_.end() && stop->first == key && !leases_.is_blocked(key);
+       stop != stops_.end() && stop->first == key && !leases_.is_blocked(key) &&
+       !ban_backup_.is_pending(key);
        stop = stops_.erase(stop)) {
     write_ban(table_.find_entry(key)->ban,
               leases_.add_answer(stop->second.edge, stop->second.request_id,
@@ -301,8 +308,6 @@ void Registrar::answer_requests(EntryKey key) {
     const RegistrarEntry& entry = *table_.find_entry(key);
     session_proto::Answer& answer =
         leases_.add_answer(holder.requester.edge, holder.requester.request_id, holder.phase);
-    answer.set_survived_void_generation(
-        is_exempt(entry, entry.record.epoch) ? entry.exemption.void_generation : 0);
     answer.set_start_time_s(entry.start_time_s);
   }
 }

@@ -10,8 +10,8 @@
 
 namespace zephyr {
 
-/// Every node of a deployment must use the same `max_lease`, `lease_wait_factor`,
-/// `boot_silence` and `resume_window`.
+/// Every node of a deployment must use the same `max_lease`, `lease_wait_factor` and
+/// `boot_silence`.
 struct SessionConfig {
   Duration heartbeat_interval = 100ms;
   /// A lease lasts the round trip to the registrar plus this margin, up to `max_lease`.
@@ -36,11 +36,8 @@ struct SessionConfig {
   Duration release_timeout = 15s;
   /// A quorum of registrars ends a session that has had no holder for this long.
   Duration orphan_timeout = 10s;
-  /// A broadcast can survive a reset of its cell that follows its last lease within this time.
-  Duration resume_window = 15min;
 
   /// Ticket requests, claims and releases at an edge; further ones are closed as `unavailable`.
-  /// Also the names in its `AcceptanceLog`.
   size_t max_request_count = 500'000;
   /// Unanswered requests per edge and registrar; further ones wait at the edge.
   size_t max_in_flight_count = 2048;
@@ -61,6 +58,8 @@ struct SessionConfig {
   /// Tickets of this cluster secret are valid too, while the secret is being rotated.
   std::optional<Bytes> secondary_secret;
 
+  /// The data directory is a copy, so it may be stale, and counts as a lost disk.
+  bool is_disk_restored = false;
   /// If not 0, the operator has declared a lost or restored quorum: each local registrar that finds
   /// no recovered quorum resets its cell to this incarnation or a higher one.
   uint64_t declared_incarnation = 0;

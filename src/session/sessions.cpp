@@ -16,6 +16,18 @@ namespace {
 /// The registrars of a cell that boots as a whole recover within this time after their silence.
 constexpr Duration boot_recovery_time = 1s;
 
+/// Release 0.4.0 logged the sessions that its edge had accepted.
+void erase_acceptance_log(KeyValueStore& store) {
+  std::vector<KeyValueWrite> writes;
+  store.scan_prefix("session/accepted/1/", [&](std::string_view key, ByteSpan) {
+    writes.push_back({std::string(key), std::nullopt});
+  });
+  if (!writes.empty()) {
+    // If this fails, the next boot repeats it.
+    store.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
+  }
+}
+
 }  // namespace
 
 Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster_secret,
@@ -26,8 +38,7 @@ Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster
       cell_map_(topology_),
       context_(std::make_unique<SessionContext>(
           SessionContext{config, boot_id, view, sender, listener, cell_map_})),
-      acceptances_(std::make_unique<AcceptanceLog>(*context_, store, now)),
-      claimant_(std::make_unique<Claimant>(*context_, *acceptances_, cluster_secret)),
+      claimant_(std::make_unique<Claimant>(*context_, cluster_secret)),
       floor_(std::make_unique<GenerationFloor>(*context_, store)),
       witness_(std::make_unique<DiskWitness>(*context_, store)),
       survey_(std::make_unique<NodeSurvey>(*context_, store, *floor_, *witness_)),
@@ -39,6 +50,12 @@ Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster
       boot_recovery_end_(first_isolation_check_ + boot_recovery_time) {
   store.scan_prefix(metadata_loss_key,
                     [this](std::string_view, ByteSpan) { context_->has_lost_metadata = true; });
+  if (config.is_disk_restored && !std::exchange(context_->has_lost_metadata, true)) {
+    // The next boot does not recognize the copy, and may precede the recovery.
+    store.commit_writes({{std::string(metadata_loss_key), Bytes()}},
+                        [](const Result<void>&, TimePoint) {});
+  }
+  erase_acceptance_log(store);
   for (const CellSpec& cell : cell_map_.get_cells()) {
     registrars_.push_back(
         std::make_unique<Registrar>(*context_, store, *floor_, *survey_, cell, now));
@@ -144,7 +161,6 @@ void Sessions::handle_cell_change(const CellSpec& cell, bool is_single_step, Tim
   if (!is_single_step || !registrar->is_recovered()) {
     survey_->start_survey();
   }
-  acceptances_->handle_network_change();
   has_cell_change_ = true;
 }
 
@@ -186,9 +202,10 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
         local_registrar->handle_survey_reply(now);
       }
     }
-  } else if (message->has_acceptance_request() || message->has_acceptance_copy() ||
-             message->has_acceptance_receipt()) {
-    acceptances_->handle_message(source, registrar->get_cell(), *message, now);
+  } else if (message->has_acceptance_copy()) {
+    session_proto::Message reply;
+    reply.set_acceptance_receipt(message->acceptance_copy().position());
+    context_->send_message(source, registrar->get_cell(), reply, now);
   } else if (Registrar* importer =
                  find_registrar(message->state_reply().request().importing_region())) {
     importer->handle_import_reply(source, *message, now);
@@ -207,7 +224,6 @@ void Sessions::handle_network_change(TimePoint now) {
   for (const auto& registrar : registrars_) {
     registrar->handle_network_change(now);
   }
-  acceptances_->handle_network_change();
   if (first_isolation_check_ == boot_recovery_end_ && can_reach_quorum()) {
     first_isolation_check_ = never;
   }
@@ -267,7 +283,6 @@ void Sessions::advance_time(TimePoint now) {
   finish_boot();
   floor_->advance_time(now);
   witness_->advance_time(now);
-  acceptances_->advance_time(now);
 }
 
 void Sessions::finish_boot() {
@@ -298,10 +313,9 @@ void Sessions::advance_survey(TimePoint now) {
 }
 
 TimePoint Sessions::get_next_wakeup() const {
-  TimePoint wakeup =
-      std::min({first_isolation_check_, claimant_->get_next_wakeup(), floor_->get_next_wakeup(),
-                witness_->get_next_wakeup(), survey_->get_next_wakeup(),
-                older_release_->get_next_wakeup(), acceptances_->get_next_wakeup()});
+  TimePoint wakeup = std::min({first_isolation_check_, claimant_->get_next_wakeup(),
+                               floor_->get_next_wakeup(), witness_->get_next_wakeup(),
+                               survey_->get_next_wakeup(), older_release_->get_next_wakeup()});
   for (const auto& registrar : registrars_) {
     wakeup = std::min(wakeup, registrar->get_next_wakeup());
   }
@@ -344,8 +358,6 @@ void Sessions::collect_metrics(MetricsSink& sink) const {
               counters.invalid_messages);
   sink.add_gauge("session_requests", "Ticket requests, claims and releases of this edge.",
                  static_cast<double>(claimant_->get_request_count()));
-  sink.add_gauge("session_logged_acceptances", "Names in the log of recently accepted sessions.",
-                 static_cast<double>(acceptances_->get_session_count()));
   sink.add_gauge("session_generation_floor", "Every new generation exceeds this value.",
                  static_cast<double>(context_->generation_floor));
   sink.add_gauge("session_incarnation", "Rises when a cell starts without a running quorum.",

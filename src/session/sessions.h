@@ -14,7 +14,6 @@
 
 namespace zephyr {
 
-class AcceptanceLog;
 class CellTable;
 class Claimant;
 class DiskWitness;
@@ -109,7 +108,6 @@ class Sessions {
   Topology topology_;
   CellMap cell_map_;
   std::unique_ptr<SessionContext> context_;
-  std::unique_ptr<AcceptanceLog> acceptances_;
   std::unique_ptr<Claimant> claimant_;
   std::unique_ptr<GenerationFloor> floor_;
   std::unique_ptr<DiskWitness> witness_;

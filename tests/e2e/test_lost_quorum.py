@@ -45,8 +45,7 @@ def claim_stream(relays, ticket, attempt):
     send_publish_request(relays, native.CLAIM, fields, native.ACCEPTED)
 
 
-def restore_metadata(relays, site, backup):
-    directory = relays.get_data_directory(site) / "metadata"
+def restore_directory(directory, backup):
     shutil.rmtree(directory)
     backup.rename(directory)
 
@@ -95,14 +94,15 @@ def test_lone_relay_repeats_no_generation_after_a_restore(deployment, clip, tmp_
     shutil.copytree(directory / "metadata", backup)
     lost_generation = deployment.publish_clip("a", [STREAM], clip, "--no-record")[STREAM]
     deployment.kill_relays()
-    restore_metadata(deployment, "a", backup)
+    restore_directory(directory / "metadata", backup)
     deployment.start_relays()
     assert deployment.publish_clip("a", [STREAM], clip)[STREAM] > lost_generation
 
 
+@pytest.mark.parametrize("subdirectory", ["metadata", ""], ids=["metadata", "data_directory"])
 @pytest.mark.parametrize("sites", [["a"], ["a", "b", "c"]], ids=["lone_relay", "cell_of_three"])
-def test_superseded_ticket_is_refused_after_a_restore_of_only_the_metadata(
-    deployment, clip, tmp_path, sites  # noqa: F811
+def test_superseded_ticket_is_refused_after_an_undeclared_restore(
+    deployment, clip, tmp_path, sites, subdirectory  # noqa: F811
 ):
     deployment.write_topology({"europe": sites})
     deployment.start_relays()
@@ -111,39 +111,49 @@ def test_superseded_ticket_is_refused_after_a_restore_of_only_the_metadata(
     claim_stream(deployment, ticket, attempt=1)
     deployment.kill_relays()
     for site in sites:
-        shutil.copytree(deployment.get_data_directory(site) / "metadata", tmp_path / f"{site}.old")
+        directory = deployment.get_data_directory(site) / subdirectory
+        shutil.copytree(directory, tmp_path / f"{site}.old")
     deployment.start_relays()
     claim_stream(deployment, ticket, attempt=2)
     later_generation = deployment.publish_clip("a", [STREAM], clip, "--no-record")[STREAM]
     deployment.kill_relays()
     for site in sites:
-        restore_metadata(deployment, site, tmp_path / f"{site}.old")
+        directory = deployment.get_data_directory(site) / subdirectory
+        restore_directory(directory, tmp_path / f"{site}.old")
     deployment.start_relays()
     with pytest.raises(ConnectionError, match="rejected: the registrars no longer know the ticket"):
         claim_stream(deployment, ticket, attempt=3)
-    assert deployment.publish_clip("a", [STREAM], clip, "--no-record")[STREAM] > later_generation
+    generation = deployment.publish_clip("a", [STREAM], clip, "--no-record")[STREAM]
+    # The backup precedes the last cold start, which only files outside `metadata` remember.
+    assert generation > later_generation or not subdirectory
 
 
 @pytest.mark.parametrize("edge", ["b", "a"], ids=["other_edge", "edge_of_the_registrar"])
-def test_newest_broadcast_continues_after_a_lost_quorum(
+def test_lost_quorum_ends_the_running_broadcast_and_keeps_the_bans(
     deployment, start_process, wait_until, tmp_path, edge  # noqa: F811
 ):
-    long_clip = encode_short_clip(tmp_path / "long.flv", 12)
+    def run_streams_command(*arguments):
+        command = [deployment.binary, "streams", *arguments, "europe.banned"]
+        return subprocess.check_output([*command, "--admin-url", deployment.get_admin_url("b")])
+
+    long_clip = encode_short_clip(tmp_path / "long.flv", 60)
     deployment.write_topology({"europe": ["a", "b"]}, cells={"europe": ["a"]})
     deployment.start_relays()
+    run_streams_command("stop", "--ban-s=600")
+    ban = run_streams_command("show-ban")
     publisher = start_process(
         [deployment.binary, "publish", STREAM, long_clip]
         + ["--edge", deployment.get_address(edge, NATIVE_PORT)]
         + ["--token", deployment.create_token(STREAM, "publish").decode()],
         stderr=subprocess.PIPE,
     )
-    wait_until(lambda: deployment.read_metrics("b")["session_logged_acceptances"] > 0)
+    wait_until(lambda: deployment.read_metrics(edge)["session_accepted_claims_total"] > 0)
     deployment.kill_relays(["a"])
     shutil.rmtree(deployment.get_data_directory("a") / "metadata")
     deployment.start_relays(["a"])
-    errors = publisher.communicate(timeout=90)[1]
-    assert publisher.returncode == 0, errors
-    assert '1 running broadcasts of region "europe" keep their tickets' in deployment.read_log("a")
+    errors = publisher.communicate(timeout=50)[1].decode()
+    assert publisher.returncode == 1 and "no longer know the ticket" in errors, errors
+    assert run_streams_command("show-ban") == ban
 
 
 def test_publisher_with_a_void_ticket_uploads_a_recovered_recording(

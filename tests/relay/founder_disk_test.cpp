@@ -214,11 +214,22 @@ TEST_F(FounderDiskTest, CopyOfTheCurrentVersionRunsOnceItReachesAPeer) {
   EXPECT_TRUE(runs_first_cell());
 }
 
-// No node can detect this case; see journal/configuration.md.
-TEST_F(FounderDiskTest, KnownIssueIsolatedBlockSnapshotOfAFormerSoleMemberWaits) {
+TEST_F(FounderDiskTest, IsolatedBlockSnapshotOfAFormerSoleMemberWaits) {
   ASSERT_NO_FATAL_FAILURE(grow_deployment(2));
   get_simulation().set_node_isolated(founder, true);
   restore_backup();
+  EXPECT_FALSE(runs_first_cell());
+  get_simulation().set_node_isolated(founder, false);
+  get_simulation().run_for(10s);
+  EXPECT_TRUE(has_joined());
+}
+
+// These inputs equal those of a lone relay's first boot; see journal/configuration.md.
+TEST_F(FounderDiskTest, KnownIssueIsolatedHostWithTheFileOfALoneRelayWaits) {
+  ASSERT_NO_FATAL_FAILURE(grow_deployment(1));
+  reinstall_first_file();
+  get_simulation().set_node_isolated(founder, true);
+  get_simulation().restart_node(founder, DiskState::empty);
   const bool has_run_first_cell = runs_first_cell();
   expect_known_issue([&] { EXPECT_FALSE(has_run_first_cell); });
   get_simulation().set_node_isolated(founder, false);

@@ -442,8 +442,9 @@ TEST_P(RemovedQuorumTest, NeedsForceAndThenRefusesASupersededTicket) {
   EXPECT_THAT(apply_topology(first_edge, topology), HasSubstr("--force"));
   ASSERT_EQ(apply_topology(first_edge, topology, true), "");
   cluster_.run_for(6s);
-  EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
-  EXPECT_TRUE(cluster_.has_lease(newest_publisher_));
+  EXPECT_EQ(claim_with_old_ticket(), CloseReason::rejected);
+  // The removed quorum may have accepted a later session.
+  EXPECT_FALSE(cluster_.has_lease(newest_publisher_));
   ticket_ = cluster_.obtain_ticket(first_edge, stream);
   establish_session(first_edge, 1);
   cluster_.stop_node(first_edge);

@@ -39,7 +39,7 @@ MUTATIONS = {
             "lease_table.cpp",
             "*renewal.add_revocations() = lease.revocations[index].refusal;",
             "*renewal.add_revocations() = std::exchange(lease.revocations[index].refusal, {});"
-            "if (!renewal.revocations(index).request_id()) { renewal.clear_revocations(); break; }",
+            "if (!renewal.revocations(index - offset).request_id()) { renewal.clear_revocations(); break; }",
         ),
     ],
     "UnsafeShortcutTest.TimesTheLeaseFromTheHeartbeat": [
@@ -97,11 +97,8 @@ MUTATIONS = {
     "*.ResetsItsCellWhenALateWitnessShowsARollback": [
         ("registrar_recovery.cpp", "cold_start_->try_reset_sole_member()", "false"),
     ],
-    "*.RefusesALapsedSessionThatWasSupersededAtAnEdgeThatRestarts/*": [
-        ("acceptance_log.cpp", "!changed_names_.empty() && next_commit_ <= now", "false"),
-    ],
-    "*.RefusesALapsedSessionThatWasSupersededAtALostMember/*": [
-        ("acceptance_log.cpp", "max_recipient_count = 2", "max_recipient_count = 0"),
+    "SoleMemberTest.WaitsForAnotherNodeAfterEveryBoot": [
+        ("cold_start.cpp", " && !awaits_first_answer()", ""),
     ],
     "*.WaitsForTheLeaseOfAHolderThatGetsNoRevocation/*": [
         ("registrar_recovery.cpp", "return !leases_.is_blocked(key);", "return true;"),

@@ -1,5 +1,6 @@
 // Cells that start without a running quorum, with intact, stale, empty and damaged disks.
 
+#include "known_issue.h"
 #include "session/incarnation.h"
 #include "session/session_fixture.h"
 
@@ -127,6 +128,22 @@ TEST_F(ColdStartTest, RepeatsNoGenerationAfterAnUndeclaredRestoreOfEveryNode) {
   EXPECT_EQ(start_broadcast(), get_incarnation_floor(1) + 1);
 }
 
+// These inputs equal those of a restart with intact disks; see journal/incarnations.md.
+TEST(LoneRelayTest, KnownIssueRefusesTheSupersededTicketAfterABlockSnapshot) {
+  constexpr std::string_view stream = "show";
+  SessionCluster cluster(1, 1);
+  ASSERT_TRUE(cluster.run_until_ready());
+  const Bytes ticket = cluster.obtain_ticket(0, stream);
+  const MemoryKeyValueStore::Entries snapshot = cluster.get_disk(0).get_snapshot();
+  ASSERT_TRUE(cluster.run_until_accepted(
+      cluster.claim_stream(0, stream, cluster.obtain_ticket(0, stream), 1)));
+  cluster.stop_node(0);
+  cluster.get_disk(0).restore_snapshot(snapshot);
+  cluster.restart_node(0);
+  const bool is_accepted = cluster.run_until_accepted(cluster.claim_stream(0, stream, ticket, 1));
+  expect_known_issue([&] { EXPECT_FALSE(is_accepted); });
+}
+
 TEST_F(ColdStartTest, RefusesEveryTicketAfterADeclaredRestoreOfEveryNode) {
   for (const size_t node : every_node) {
     replace_disk(node, backups_[node]);
@@ -190,16 +207,20 @@ TEST_F(ColdStartTest, GenerationRisesWhileNoReachableNodeKnowsThePreviousOne) {
 TEST(SoleMemberTest, ResetsItsCellWhenALateWitnessShowsARollback) {
   constexpr size_t registrar = 0;
   constexpr size_t witness = 1;
-  SessionCluster cluster(2, 1);
+  constexpr size_t absent_node = 2;
+  SessionCluster cluster(3, 1);
   ASSERT_TRUE(cluster.run_until_ready());
   const Bytes ticket = cluster.obtain_ticket(registrar, "show");
   const MemoryKeyValueStore::Entries backup = cluster.get_disk(registrar).get_snapshot();
+  // This node answers first, and has not witnessed the later commit.
+  cluster.stop_node(absent_node);
   cluster.obtain_ticket(registrar, "show");
   cluster.run_for(2s);
   cluster.stop_node(witness);
   cluster.stop_node(registrar);
   cluster.get_disk(registrar).restore_snapshot(backup);
   cluster.restart_node(registrar);
+  cluster.restart_node(absent_node);
   const PublisherId early_publisher = cluster.claim_stream(registrar, "show", ticket, 1);
   ASSERT_TRUE(cluster.run_until_accepted(early_publisher));
 
@@ -211,10 +232,28 @@ TEST(SoleMemberTest, ResetsItsCellWhenALateWitnessShowsARollback) {
   EXPECT_THAT(cluster.get_violations(), testing::IsEmpty());
 }
 
-TEST(SoleMemberTest, WaitsForItsWitnessAfterASlowBoot) {
+TEST(SoleMemberTest, WaitsForAnotherNodeAfterEveryBoot) {
+  constexpr size_t registrar = 0;
   SessionCluster cluster(2, 1);
   ASSERT_TRUE(cluster.run_until_ready());
-  cluster.isolate_node(0);
+  const Bytes ticket = cluster.obtain_ticket(registrar, "show");
+  cluster.isolate_node(registrar);
+  cluster.restart_node(registrar);
+  EXPECT_FALSE(cluster.run_until_ready());
+  EXPECT_EQ(cluster.get_metric(registrar, "registrar_quorum_lost"), 1);
+  cluster.restore_links();
+  EXPECT_TRUE(cluster.run_until_accepted(cluster.claim_stream(registrar, "show", ticket, 1)));
+  EXPECT_EQ(cluster.get_metric(registrar, "registrar_quorum_lost"), 0);
+
+  cluster.isolate_node(registrar);
+  cluster.restart_node(registrar, /*declared_incarnation=*/5);
+  EXPECT_TRUE(cluster.run_until_ready());
+}
+
+TEST(SoleMemberTest, WaitsForItsWitnessAfterASlowBoot) {
+  SessionCluster cluster(3, 1);
+  ASSERT_TRUE(cluster.run_until_ready());
+  cluster.disconnect_node(0, {1});
   cluster.restart_node(0);
   cluster.pause_node(0, 60s);
   cluster.run_for(61s);

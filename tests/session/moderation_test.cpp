@@ -107,6 +107,19 @@ TEST_F(ModerationTest, StopWaitsForTheLeaseOfAnIsolatedEdge) {
   EXPECT_EQ(find_close_reason(publisher), CloseReason::stopped);
 }
 
+TEST_F(ModerationTest, StopOfALaterBroadcastIsNoStopOfAQueriedEpoch) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  cluster_.isolate_node(first_edge);
+  cluster_.run_for(12s);
+  ticket_ = cluster_.obtain_ticket(second_edge, stream);
+  establish_session(second_edge, 0);
+  ASSERT_TRUE(stop_stream());
+  cluster_.restore_links();
+  cluster_.query_epoch(publisher);
+  cluster_.run_for(1s);
+  EXPECT_EQ(find_close_reason(publisher), CloseReason::superseded);
+}
+
 TEST_F(ModerationTest, StopFailsWithoutAQuorum) {
   cluster_.disconnect_node(third_edge, {registrar_a, registrar_b});
   EXPECT_THAT(stop_stream(ban_end_s).error().message, testing::HasSubstr("no quorum"));

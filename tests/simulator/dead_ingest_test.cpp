@@ -128,12 +128,12 @@ INSTANTIATE_TEST_SUITE_P(Deployments, DeadIngestTest,
                                               test.param.nodes_per_site);
                          });
 
-TEST(RestartedRegistrarTest, SessionContinuesWhetherOrNotTheSoleRegistrarKeepsItsDisk) {
+TEST(RestartedRegistrarTest, SessionContinuesOnlyIfTheSoleRegistrarKeepsItsDisk) {
   for (const DiskState disk : {DiskState::kept, DiskState::empty}) {
     WatchedBroadcast broadcast({2, 2}, {SiteId{1}, 0});
     broadcast.simulation.restart_node({SiteId{0}, 0}, disk);
     broadcast.simulation.run_for(max_recovery_delay + max_end_delay);
-    broadcast.expect_state(StreamState::live);
+    broadcast.expect_state(disk == DiskState::kept ? StreamState::live : StreamState::ended);
   }
 }
 

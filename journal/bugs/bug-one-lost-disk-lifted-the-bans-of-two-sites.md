@@ -1,0 +1,13 @@
+# With two sites, one lost disk lifted all bans
+
+Found by independent testing of the operator's procedures.
+
+**Symptom.** After the registrar's disk was replaced or restored, banned names could publish.
+
+**Cause.** A ban was only in its cell's entries, and the cell of two sites has one member.
+
+**Fix.** `BanBackup` copies each ban and lifting to another node before the reply, and a reset reads them back. A cell of two members would have needed both sites for every claim.
+
+**Cost.** One more round trip and sync for a ban. While the other node is reachable and cannot write, the request gets 503, although the ban is in force. While it is down, a ban has one copy.
+
+**Tests.** `BanBackupTest`.

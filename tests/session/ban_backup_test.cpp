@@ -1,0 +1,85 @@
+// The bans of a sole member outlast its disk.
+
+#include <gmock/gmock.h>
+
+#include "session/session_cluster.h"
+
+namespace zephyr {
+namespace {
+
+class BanBackupTest : public testing::Test {
+ protected:
+  static constexpr size_t sole_member = 0;
+  static constexpr size_t other_node = 1;
+  static constexpr uint64_t ban_end_s = uint64_t{1} << 40;
+
+  void SetUp() override { ASSERT_TRUE(cluster_.run_until_ready()); }
+
+  /// Bans `name`, lifts its ban with 0, or only reads. Returns the end of the ban at the reply.
+  uint64_t moderate_stream(std::string_view name, std::optional<uint64_t> end_time_s = {}) {
+    std::optional<Result<ModerationResult>> reply;
+    cluster_.get_sessions(sole_member)
+        .moderate_stream(
+            {StreamName::parse(name).value(), end_time_s > 0, end_time_s},
+            [&](const Result<ModerationResult>& result) { reply = result; },
+            cluster_.get_node_time(sole_member));
+    cluster_.run_until([&] { return reply.has_value(); });
+    return reply.value().value().ban_end_time_s;
+  }
+
+  void replace_disk(size_t node, const MemoryKeyValueStore::Entries& entries = {}) {
+    cluster_.stop_node(node);
+    cluster_.get_disk(node).restore_snapshot(entries);
+    cluster_.restart_node(node);
+    ASSERT_TRUE(cluster_.run_until_ready());
+  }
+
+  SessionCluster cluster_{2, 1, {.max_batch_size = 2, .max_page_bytes = 1}};
+};
+
+TEST_F(BanBackupTest, ReplyFollowsTheCopyOfABanAndOfItsLifting) {
+  size_t copy_count = 0;
+  cluster_.set_delay_function([&](size_t, size_t, const session_proto::Message& message) {
+    const bool is_lost = message.has_ban_copy() && ++copy_count % 2 == 1;
+    return is_lost ? std::nullopt : std::optional<Duration>(10ms);
+  });
+  moderate_stream("show", ban_end_s);
+  replace_disk(sole_member);
+  EXPECT_EQ(moderate_stream("show"), ban_end_s);
+  const MemoryKeyValueStore::Entries backup = cluster_.get_disk(sole_member).get_snapshot();
+  moderate_stream("show", 0);
+  replace_disk(sole_member, backup);
+  EXPECT_EQ(moderate_stream("show"), 0);
+  cluster_.set_delay_function({});
+}
+
+TEST_F(BanBackupTest, BansOutlastEachDiskInTurn) {
+  const std::array names{"a", "b", "c", "d", "e"};
+  cluster_.stop_node(other_node);
+  for (const char* name : names) {
+    moderate_stream(name, ban_end_s);
+  }
+  for (const size_t node : {other_node, sole_member, other_node, sole_member}) {
+    replace_disk(node);
+    cluster_.run_for(1s);
+  }
+  for (const char* name : names) {
+    EXPECT_EQ(moderate_stream(name), ban_end_s) << name;
+  }
+}
+
+TEST_F(BanBackupTest, BanThatWaitsForItsCopyIsConfirmedOnceTheOtherNodeHasLeft) {
+  cluster_.pause_node(other_node, 10s);
+  bool is_confirmed = false;
+  cluster_.get_sessions(sole_member)
+      .moderate_stream(
+          {StreamName::parse("show").value(), true, ban_end_s},
+          [&](const Result<ModerationResult>& result) { is_confirmed = result.has_value(); },
+          cluster_.get_node_time(sole_member));
+  EXPECT_FALSE(cluster_.run_until([&] { return is_confirmed; }, 1s));
+  cluster_.stop_node(other_node);
+  EXPECT_TRUE(cluster_.run_until([&] { return is_confirmed; }, 100ms));
+}
+
+}  // namespace
+}  // namespace zephyr
