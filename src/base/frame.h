@@ -80,6 +80,8 @@ struct Frame {
   /// When the frame reached the ingest edge, translated to this process's clock.
   TimePoint ingest_time;
   MediaFrame media;
+  /// A fetched frame can be older than `ingest_time` by any time, and is then only for a decoder.
+  bool may_be_older = false;
 };
 
 using FramePtr = std::shared_ptr<const Frame>;

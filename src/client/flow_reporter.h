@@ -13,6 +13,8 @@ class FlowReporter {
       : listener_(listener), timer_(client, std::bind_front(&FlowReporter::check_deadline, this)) {}
 
   void record_start(TimePoint now);
+  /// The edge does not answer during the join, so it cannot report the first deadline.
+  void record_late_subscription() { timer_.set_expiry(deadline_); }
   /// Call it before the listener gets a frame of `ingest_time`.
   void record_delivery(TimePoint ingest_time, TimePoint now);
   /// The current edge has sent a `FlowStatus`.

@@ -31,6 +31,8 @@ class FrameSequencer {
 
   /// Call it for each subscription at an edge.
   void record_subscription(TimePoint now);
+  /// The current edge has not answered in time, and may read the subscription at any later time.
+  void record_late_subscription() { is_subscription_late_ = true; }
   /// The wait for the first frame starts at `now`, since the earlier subscriptions were a prefetch.
   void restart_join(TimePoint now) {
     first_subscribe_time_ = now;

@@ -1,5 +1,6 @@
 #include "client/viewer.h"
 
+#include "base/late_join.h"
 #include "wire/common_codec.h"
 
 namespace zephyr {
@@ -15,6 +16,9 @@ constexpr size_t max_held_frame_count = 64;
 constexpr Duration max_edge_join_duration = 600ms;
 /// No frame is awaited from an unavailable edge that has delivered none for this long.
 constexpr Duration max_draining_silence = 400ms;
+/// A handshake and a reply on the longest path.
+constexpr Duration max_first_reply_delay = 600ms;
+constexpr Duration join_check_interval = 100ms;
 
 GapReason parse_gap_reason(uint32_t value) {
   return value <= std::to_underlying(GapReason::failover) ? static_cast<GapReason>(value)
@@ -96,7 +100,8 @@ Viewer::Viewer(Client& client, StreamName name, EdgeList edges, ViewerListener& 
       selector_(client, std::move(edges), std::bind_front(&Viewer::subscribe_at_edge, this)),
       flow_(client, listener),
       sequencer_(name_.get_id(), listener, flow_, config_.uses_catch_up),
-      handover_timer_(client, std::bind_front(&Viewer::complete_handover, this)) {}
+      handover_timer_(client, std::bind_front(&Viewer::complete_handover, this)),
+      join_timer_(client, std::bind_front(&Viewer::check_join, this)) {}
 
 Viewer::~Viewer() = default;
 
@@ -113,14 +118,34 @@ void Viewer::start_watching(TimePoint now) {
   if (prefetch_ != PrefetchMode::none) {
     end_prefetch(now);
   } else if (!std::exchange(is_started_, true)) {
-    flow_.record_start(now);
+    start_join(now);
     selector_.connect_best_edge(now);
+  }
+}
+
+void Viewer::start_join(TimePoint now) {
+  flow_.record_start(now);
+  join_time_ = now;
+  join_timer_.set_expiry(now + max_first_reply_delay);
+}
+
+void Viewer::check_join(TimePoint now) {
+  // A failed source has started the timer of `flow_`, and the next subscription is late.
+  if (!source_ || sequencer_.get_position()) {
+    return;
+  }
+  if (client_.get_edge_health(source_->address).last_receive_time < join_time_ ||
+      source_->channel.get_connection().is_suspected()) {
+    sequencer_.record_late_subscription();
+    flow_.record_late_subscription();
+  } else if (now < join_time_ + 2 * max_join_delay) {
+    join_timer_.set_expiry(now + join_check_interval);
   }
 }
 
 void Viewer::end_prefetch(TimePoint now) {
   prefetch_ = PrefetchMode::none;
-  flow_.record_start(now);
+  start_join(now);
   sequencer_.restart_join(now);
   if (source_ && source_->is_prefetch_interrupted) {
     // The edge keeps the stream if the new subscription precedes the end of the old one.

@@ -63,6 +63,9 @@ class Viewer {
   /// Closes the draining source and delivers the held frames.
   void complete_handover(TimePoint now);
   void request_keyframe(TimePoint now);
+  void start_join(TimePoint now);
+  /// An edge times a join from its reading of the subscription, so it misses its own pause.
+  void check_join(TimePoint now);
   void end_prefetch(TimePoint now);
 
   Client& client_;
@@ -82,6 +85,9 @@ class Viewer {
   /// The frames of `source_` that are ahead of the draining source.
   std::vector<ReceivedFrame> held_frames_;
   ClientTimer handover_timer_;
+  /// Runs until the first frame or gap, or until the edge has had the time for a flow state.
+  ClientTimer join_timer_;
+  TimePoint join_time_;
   TimePoint next_keyframe_request_time_ = TimePoint::min();
   bool is_started_ = false;
   PrefetchMode prefetch_ = PrefetchMode::none;

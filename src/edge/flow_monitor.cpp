@@ -23,7 +23,7 @@ void FlowMonitor::record_watermark(const ReceivedWatermark& received, TimePoint 
   const FramePosition end{watermark.epoch, watermark.end};
   newest_epoch_ = std::max(newest_epoch_, {watermark.epoch});
   if (watermark.state == SessionState::closed) {
-    close_session({end, now});
+    close_session({end, now, now});
     finished_epoch_ = std::max(finished_epoch_, {watermark.epoch});
     if (finished_epoch_ >= newest_epoch_) {
       deadline_ = now;
@@ -31,7 +31,7 @@ void FlowMonitor::record_watermark(const ReceivedWatermark& received, TimePoint 
   } else if (watermark.state == SessionState::interrupted) {
     // An ingest node that has stalled closes its sessions without reading their last frames.
     if (received.time <= deadline_) {
-      close_session({end, now});
+      close_session({end, now, now});
     }
   } else if (watermark.epoch == newest_epoch_) {
     const TimePoint deadline = received.time + relay_frame_deadline;
@@ -53,7 +53,7 @@ void FlowMonitor::record_stream_state(const StreamStateChanged& state, TimePoint
   }
   is_state_current_ = state.is_current;
   if (state.end_sequence.value > 0) {
-    close_session({{state.epoch, state.end_sequence}, now + relay_frame_deadline});
+    close_session({{state.epoch, state.end_sequence}, now + relay_frame_deadline, now});
   }
   if (state.end_sequence.value > 0 || state.state == StreamState::ended) {
     finished_epoch_ = std::max(finished_epoch_, {state.epoch});
@@ -61,10 +61,12 @@ void FlowMonitor::record_stream_state(const StreamStateChanged& state, TimePoint
 }
 
 void FlowMonitor::close_session(const ClosedSession& session) {
-  if (!closed_session_ || session.end > closed_session_->end ||
-      (session.end == closed_session_->end && session.expiry_time < closed_session_->expiry_time)) {
+  if (!closed_session_ || session.end > closed_session_->end) {
     closed_session_ = session;
     pending_expiry_time_ = session.expiry_time;
+  } else if (session.end == closed_session_->end &&
+             session.expiry_time < closed_session_->expiry_time) {
+    pending_expiry_time_ = closed_session_->expiry_time = session.expiry_time;
   }
 }
 

@@ -24,6 +24,8 @@ class FlowMonitor {
     FramePosition end;
     /// From this time on, none of its frames can arrive.
     TimePoint expiry_time;
+    /// When this edge learned of `end`.
+    TimePoint report_time;
   };
 
   /// The latest watermark of a silent publisher.

@@ -255,7 +255,7 @@ void LiveStream::set_group_of_pictures(std::span<const FramePtr> frames, TimePoi
       --first;
     }
     for (const FramePtr& frame : frames.subspan(first)) {
-      if (now - frame->ingest_time <= DownlinkBudget::max_start_age) {
+      if (!frame->may_be_older && now - frame->ingest_time <= DownlinkBudget::max_start_age) {
         append_frame(frame, now);
       }
     }

@@ -119,7 +119,7 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
       target_.add_paced_subscription(*this, now + CatchUp::pacing_interval);
       return true;
     }
-    if (status == CatchUp::Status::waiting) {
+    if (status == CatchUp::Status::waiting && !awaits_closed_session()) {
       write_states(output);
       wait_for_stream();
       return true;

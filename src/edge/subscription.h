@@ -174,8 +174,12 @@ class Subscription : public boost::intrusive::list_base_hook<
   void start_after_loss(const FramePosition& position, GapReason reason, OutputBatch& output);
   /// After the last entry: skips the frames that the stream's `FlowMonitor` knows to be lost.
   void skip_missing_frames(OutputBatch& output, TimePoint now);
-  /// True if the viewer has started, and lacks frames or gaps of the stream's closed session.
+  /// True if the viewer lacks frames or gaps of the stream's closed session.
   [[nodiscard]] bool awaits_closed_session() const;
+  /// True if the viewer has not started, and cannot start in `epoch` because it was told `ended`.
+  [[nodiscard]] bool has_reported_end(const Epoch& epoch) const {
+    return !next_ && ended_epoch_ >= epoch;
+  }
   /// Reports the rest of the viewer's session. That is an `UnknownGap` if its end is unknown, or if
   /// `next_epoch` resumes its broadcast.
   void finish_session(const Epoch& next_epoch, OutputBatch& output);
@@ -246,6 +250,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   CatchUp catch_up_;
   /// Null unless views are recorded.
   std::unique_ptr<ViewMeter> meter_;
+  /// Of the latest `ended` state that the viewer got.
+  std::optional<Epoch> ended_epoch_;
   /// Included in `WriteTarget::load`.
   DownlinkLoad load_;
 };

@@ -19,6 +19,9 @@ bool Subscription::write_frame(const StreamFrame& entry, const CatchUp::Output& 
   const TimePoint now = budget.get_time();
   const Frame& frame = *entry.frame;
   const FramePosition position{frame.epoch, frame.sequence};
+  if (has_reported_end(frame.epoch)) {
+    return true;
+  }
   detect_late_join(position, frame.ingest_time, output);
   // A resumed viewer's backlog starts at a frame that is in time even by the client's pessimistic
   // clock. The transport would drop an older one together with all video up to the next keyframe.

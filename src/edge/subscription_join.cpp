@@ -39,6 +39,10 @@ CatchUp::Status Subscription::advance_fast_start(const CatchUp::Output& output) 
     stream_->request_fast_start(budget.get_time());
     return CatchUp::Status::waiting;
   }
+  if (const auto& position = stream_->get_newest_position();
+      position && has_reported_end(position->epoch)) {
+    return CatchUp::Status::unavailable;
+  }
   // A stream that arrives late is reported with a gap, which reference frames can follow.
   if (next_ || (!has_stream_arrived_ && stream_->get_newest_position() &&
                 !is_within_join(stream_->get_rate_meter().get_last_frame_time()))) {

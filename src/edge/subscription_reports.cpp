@@ -21,6 +21,9 @@ void Subscription::skip_expired(const FramePosition& last, bool is_congested, Ou
 }
 
 void Subscription::skip_gap(const Gap& gap, OutputBatch& output, TimePoint now) {
+  if (has_reported_end(gap.epoch)) {
+    return;
+  }
   // A node that joins a running session takes the frames from before its join for lost.
   if (gap.reason != GapReason::overload && is_within_join(now - relay_frame_deadline)) {
     is_decoding_interrupted_ = gap.reason == GapReason::expired;
@@ -52,9 +55,12 @@ void Subscription::skip_missing_frames(OutputBatch& output, TimePoint now) {
   const FlowMonitor& flow = stream_->get_flow();
   if (const auto& session = flow.get_closed_session();
       awaits_closed_session() && now >= session->expiry_time) {
+    if (!next_) {
+      start_after_loss(session->end, GapReason::expired, output);
+    }
     skip_to(session->end);
   }
-  if (const auto& silence = flow.get_silence()) {
+  if (const auto& silence = flow.get_silence(); silence && !has_reported_end(silence->end.epoch)) {
     detect_late_join(silence->end, silence->last_frame_time, output);
     skip_to(silence->end);
   }
@@ -135,7 +141,15 @@ bool Subscription::try_enter_session(const FramePosition& position, OutputBatch&
 
 bool Subscription::awaits_closed_session() const {
   const auto& session = stream_->get_flow().get_closed_session();
-  return session && next_ && *next_ < session->end;
+  if (!session || next_) {
+    return session && *next_ < session->end;
+  }
+  // The frames that have not arrived may have been published after a timely join.
+  const FramePosition last{session->end.epoch, session->end.sequence - 1};
+  const auto& silence = stream_->get_flow().get_silence();
+  return session->end.sequence.value > 0 && prefetch_ == PrefetchMode::none &&
+         !is_within_join(session->report_time) && !has_reported_end(last.epoch) &&
+         stream_->get_newest_position() < last && (!silence || silence->end < session->end);
 }
 
 void Subscription::finish_session(const Epoch& next_epoch, OutputBatch& output) {
@@ -160,7 +174,8 @@ void Subscription::write_states(OutputBatch& output) {
   const FlowState flow_state = flow.get_state() == FlowState::idle && next_ && !flow.has_session()
                                    ? FlowState::overdue
                                    : flow.get_state();
-  if (flow_state != flow_state_ && flow_state != FlowState::flowing) {
+  const bool may_follow_loss = flow_state == FlowState::idle && !next_ && awaits_closed_session();
+  if (flow_state != flow_state_ && flow_state != FlowState::flowing && !may_follow_loss) {
     flow_state_ = flow_state;
     stream_->get_statistics().overdue_reports.add(flow_state == FlowState::overdue ? 1 : 0);
     encoder_.write_flow_state(flow_state, output);
@@ -208,6 +223,11 @@ void Subscription::write_stop_notice(OutputBatch& output) {
 
 void Subscription::write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) {
   encoder_.write_stream_state(epoch, state, output);
+  if (state == StreamState::ended) {
+    ended_epoch_ = epoch;
+  } else if (ended_epoch_ >= epoch) {
+    ended_epoch_.reset();
+  }
   if (meter_ && state == StreamState::ended) {
     meter_->record_broadcast_end();
   }

@@ -29,6 +29,7 @@ Bytes serialize_frames(std::span<const FramePtr> frames, TimePoint base_time) {
     write_media_header(writer, frame->media);
     proto::reference_frames::Frame& entry = *list.add_frames();
     entry.set_ingest_offset_us((frame->ingest_time - base_time).count());
+    entry.set_may_be_older(frame->may_be_older);
     entry.mutable_media()->reserve(header.size() + frame->media.payload.size());
     entry.mutable_media()
         ->append(to_string_view(header))
@@ -55,9 +56,20 @@ std::vector<Frame> parse_frames(ByteSpan bytes, const ReferenceMessage& message)
     const Duration offset =
         std::clamp(Duration(entry.ingest_offset_us()), -max_ingest_offset, max_ingest_offset);
     frames.push_back({StreamId{message.stream()}, from_proto(message.epoch()),
-                      first + frames.size(), TimePoint(offset), std::move(*media)});
+                      first + frames.size(), TimePoint(offset), std::move(*media),
+                      entry.may_be_older()});
   }
   return frames;
+}
+
+/// Dates `frames` by `next_frame`, which follows them. If their base is their own last frame, the
+/// interval up to `next_frame` is unknown.
+void date_frames(std::span<Frame> frames, const Frame& next_frame) {
+  const bool may_be_older = frames.back().ingest_time == TimePoint() || next_frame.may_be_older;
+  for (Frame& frame : frames) {
+    frame.ingest_time += next_frame.ingest_time.time_since_epoch();
+    frame.may_be_older |= may_be_older;
+  }
 }
 
 }  // namespace
@@ -134,9 +146,7 @@ void ReferenceFrameFetch::add_reply(std::vector<Frame> frames) {
       fetched_frames_.size() + frames.size() > GroupOfPictures::max_frame_count) {
     return;
   }
-  for (Frame& frame : fetched_frames_) {
-    frame.ingest_time += frames.front().ingest_time.time_since_epoch();
-  }
+  date_frames(fetched_frames_, frames.front());
   std::ranges::move(frames, std::back_inserter(fetched_frames_));
 }
 
@@ -155,12 +165,16 @@ std::vector<FramePtr> ReferenceFrameFetch::take_group() {
   if (count > fetched_frames_.size()) {
     return {};
   }
-  const Duration shift =
-      first_live_frame.ingest_time -
-      (count < fetched_frames_.size() ? fetched_frames_[count].ingest_time : TimePoint());
+  const std::span earlier_frames = std::span(fetched_frames_).first(count);
+  if (count < fetched_frames_.size()) {
+    for (Frame& frame : earlier_frames) {
+      frame.ingest_time += first_live_frame.ingest_time - fetched_frames_[count].ingest_time;
+    }
+  } else {
+    date_frames(earlier_frames, first_live_frame);
+  }
   std::vector<FramePtr> frames;
-  for (Frame& frame : std::span(fetched_frames_).first(count)) {
-    frame.ingest_time += shift;
+  for (Frame& frame : earlier_frames) {
     frames.push_back(std::make_shared<const Frame>(std::move(frame)));
   }
   frames.insert(frames.end(), live_frames_.begin(), live_frames_.end());

@@ -695,6 +695,26 @@ TEST_F(ViewerTest, ReportsOverdueFramesWithoutItsEdge) {
   EXPECT_THAT(flow_states, ElementsAre(FlowState::flowing, FlowState::overdue));
 }
 
+TEST_F(ViewerTest, ReportsAJoinThatWaitsForAPausedEdge) {
+  edges["a"].is_paused = true;
+  start_viewer({"a"});
+  advance_time(1s);
+  EXPECT_THAT(flow_states, ElementsAre(FlowState::overdue));
+  advance_time(1s);
+  edges["a"].is_paused = false;
+  advance_time();
+  send_frame("a", {50, true});
+  EXPECT_THAT(events, ElementsAre(HasSubstr("unknown"), "1:50"));
+}
+
+TEST_F(ViewerTest, LeavesTheStateOfAJoinToAnEdgeThatAnswers) {
+  start_viewer({"a"});
+  advance_time(2s);
+  EXPECT_THAT(flow_states, IsEmpty());
+  send_frame("a", {50, true});
+  EXPECT_THAT(events, ElementsAre("1:50"));
+}
+
 TEST_F(ViewerTest, StaysIdleUntilItsEdgeFails) {
   start_viewer({"a", "b"});
   send_frame("a", {0, true});

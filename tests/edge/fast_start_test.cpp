@@ -1,4 +1,6 @@
 #include "edge/simulated_downlink.h"
+#include "forwarding/reference_frame_fetch.h"
+#include "wire/common_codec.h"
 
 namespace zephyr {
 namespace {
@@ -126,6 +128,19 @@ TEST(PrefetchTest, EdgeModeSendsNothingUntilItsEnd) {
   EXPECT_EQ(worker.count_keyframe_requests(), 0);
 }
 
+TEST(PrefetchTest, NoFrameFollowsTheEndOfItsSession) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer({.prefetch = PrefetchMode::edge});
+  worker.deliver_frame(1, 0, keyframe);
+  worker.deliver_frame(1, 1);
+  worker.deliver_state(1, StreamState::ended, 2);
+  worker.advance_time(200ms);
+  EXPECT_TRUE(viewer.subscription->try_end_prefetch(worker.now));
+  worker.advance_time(2s);
+  worker.deliver_frame(2, 0, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("ended", "2:0"));
+}
+
 TEST(PrefetchTest, FramesTakeOnlyTheRateThatTheWatchedStreamLeaves) {
   for (const double rate_mbps : {4, 5, 6, 12}) {
     for (Duration offset = 50ms; offset < 2s; offset += 300ms) {
@@ -153,6 +168,30 @@ TEST(FastStartTest, StartsWithTheGroupThatTheCoreReturns) {
       worker.now);
   worker.advance_time({});
   EXPECT_THAT(viewer.events, ElementsAre("decode 4", "1:5", "1:6"));
+}
+
+TEST(FastStartTest, PresentsNoFetchedPictureOfUnknownAge) {
+  for (const bool has_overlap : {false, true}) {
+    for (const Duration pause : {20ms, 2000ms}) {
+      VirtualWorker worker;
+      const RecordingViewer& viewer = worker.add_viewer({.uses_fast_start = true});
+      const std::array frames{worker.make_frame(1, 4, keyframe, pause + 1s),
+                              worker.make_frame(1, 5, {}, pause),
+                              worker.make_frame(1, 6, {.track = Track::audio})};
+      ReferenceFrameFetch fetch;
+      for (const Bytes& reply :
+           create_reference_frame_reply(std::span(frames).first(has_overlap ? 3 : 2), {})) {
+        fetch.add_reply_fragment({},
+                                 parse_message<proto::reference_frames::Message>(reply).value());
+      }
+      fetch.add_live_frame(frames[2]);
+      worker.get_stream().set_group_of_pictures(fetch.take_group(), worker.now);
+      worker.advance_time({});
+      EXPECT_EQ(std::ranges::count(viewer.events, "1:5"), has_overlap && pause == 20ms ? 1 : 0);
+      worker.deliver_frame(1, 7);
+      EXPECT_EQ(viewer.events.back(), "1:7");
+    }
+  }
 }
 
 TEST(FastStartTest, FetchesTheGroupAgainAfterAGap) {

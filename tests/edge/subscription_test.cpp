@@ -412,6 +412,43 @@ TEST(SubscriptionTest, ReportsMissingLastFramesOnlyToViewersThatHaveStarted) {
   EXPECT_THAT(resumed_viewer.events, ElementsAre("1:6-8 failover", "ended"));
 }
 
+TEST(SubscriptionTest, ReportsABroadcastThatIsLostUpToItsEndBeforeTheFirstFrame) {
+  for (const bool has_stream_arrived : {false, true}) {
+    VirtualWorker worker;
+    const RecordingViewer& viewer = worker.add_viewer();
+    const RecordingViewer& fast_viewer = worker.add_viewer({.uses_fast_start = true});
+    if (has_stream_arrived) {
+      worker.deliver_frame(1, 5);
+    }
+    worker.advance_time(5s);
+    worker.deliver_state(1, StreamState::ended, 100);
+    worker.advance_time(frame_deadline);
+    EXPECT_THAT(viewer.events, ElementsAre("1:unknown expired", "ended"));
+    EXPECT_EQ(fast_viewer.events, viewer.events);
+    worker.deliver_frame(2, 0, keyframe);
+    EXPECT_THAT(viewer.events, ElementsAre("1:unknown expired", "ended", "2:0"));
+  }
+}
+
+TEST(SubscriptionTest, ReportsNoLossOfASessionThatWasSilentSinceTheJoin) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_watermark(1, 100, SessionState::idle, 3s);
+  worker.advance_time(5s);
+  worker.deliver_state(1, StreamState::ended, 100);
+  worker.advance_time(frame_deadline);
+  EXPECT_THAT(viewer.events, ElementsAre("ended"));
+}
+
+TEST(SubscriptionTest, EarlyViewerGetsAShortBroadcastThatItsEndHasOvertaken) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.advance_time(5s);
+  worker.deliver_state(1, StreamState::ended, 1);
+  worker.deliver_frame(1, 0, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "ended"));
+}
+
 TEST(SubscriptionTest, ReportsMissingLastFramesBeforeTheNextSession) {
   VirtualWorker worker;
   const RecordingViewer& viewer = worker.add_viewer({.resume_after = {{{1}, {5}}}});
