@@ -64,6 +64,19 @@ Bytes read_secret_file(const std::filesystem::path& path) {
   return to_bytes(to_byte_span(file.secret));
 }
 
+Bytes read_admin_token_file(const std::filesystem::path& path) {
+  Bytes token = read_secret_file(path);
+  std::erase_if(token, [](uint8_t byte) { return byte == '\r' || byte == '\n'; });
+  if (std::ranges::any_of(token,
+                          [](uint8_t byte) { return absl::ascii_iscntrl(byte) && byte != '\t'; })) {
+    throw_error(
+        "{} has control characters, which no HTTP header can carry; write a token with `openssl "
+        "rand -hex 32`",
+        path.string());
+  }
+  return token;
+}
+
 Bytes read_cluster_secret_file(const std::filesystem::path& path) {
   const SecretFile file = parse_secret_file(path);
   if (file.decorated_secret) {

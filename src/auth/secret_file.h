@@ -16,6 +16,9 @@ inline constexpr size_t min_secret_size = 32;
 /// Returns the secret without its decoration: byte order mark, encoding, comments and quotes.
 Bytes read_secret_file(const std::filesystem::path& path);
 
+/// The same for an HTTP header: joins the lines of wrapped Base64, and refuses control characters.
+Bytes read_admin_token_file(const std::filesystem::path& path);
+
 /// Refuses a decorated file. Version 0.2.0 took the decoration for part of the secret, so to
 /// ignore it would change the secret of an upgraded deployment.
 Bytes read_cluster_secret_file(const std::filesystem::path& path);

@@ -36,8 +36,8 @@ json AdminClient::post_document(const std::string& path, const json& body,
 json AdminClient::send_request(const std::string& path, HttpRequestOptions options) const {
   options.ca_file = ca_file_;
   if (!token_file_.empty()) {
-    options.headers.push_back(
-        fmt::format("Authorization: Bearer {}", to_string_view(read_secret_file(token_file_))));
+    options.headers.push_back(fmt::format("Authorization: Bearer {}",
+                                          to_string_view(read_admin_token_file(token_file_))));
   }
   const std::string url = admin_url_.substr(0, admin_url_.find_last_not_of('/') + 1) + path;
   const std::string method = options.body ? options.method : "GET";

@@ -115,12 +115,12 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
       return false;
     }
     if (status == CatchUp::Status::paced) {
-      write_states(output);
+      write_states(output, now);
       target_.add_paced_subscription(*this, now + CatchUp::pacing_interval);
       return true;
     }
     if (status == CatchUp::Status::waiting && !awaits_closed_session()) {
-      write_states(output);
+      write_states(output, now);
       wait_for_stream();
       return true;
     }
@@ -159,7 +159,7 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
     return false;
   }
   if (is_complete) {
-    write_states(output);
+    write_states(output, now);
   }
   if ((!next_ || is_video_withheld_ || stream_->get_rendition() > 0) &&
       prefetch_ == PrefetchMode::none) {

@@ -176,16 +176,18 @@ class Subscription : public boost::intrusive::list_base_hook<
   void skip_missing_frames(OutputBatch& output, TimePoint now);
   /// True if the viewer lacks frames or gaps of the stream's closed session.
   [[nodiscard]] bool awaits_closed_session() const;
-  /// True if the viewer has not started, and cannot start in `epoch` because it was told `ended`.
-  [[nodiscard]] bool has_reported_end(const Epoch& epoch) const {
-    return !next_ && ended_epoch_ >= epoch;
-  }
+  /// True if the viewer was told `ended` for `epoch`, so that nothing of that session may follow.
+  [[nodiscard]] bool has_reported_end(const Epoch& epoch) const { return ended_epoch_ >= epoch; }
+  /// True if the viewer has not started, and `state` ends a session that may have had frames since
+  /// the join, although their number is unknown.
+  [[nodiscard]] bool may_have_lost_session(const StreamStateChanged& state, bool was_overdue,
+                                           TimePoint now) const;
   /// Reports the rest of the viewer's session. That is an `UnknownGap` if its end is unknown, or if
   /// `next_epoch` resumes its broadcast.
   void finish_session(const Epoch& next_epoch, OutputBatch& output);
   void start_watching();
   /// After the last entry: writes the changes of the flow state and the stream state.
-  void write_states(OutputBatch& output);
+  void write_states(OutputBatch& output, TimePoint now);
   /// Writes the stream's latest stop once, if the viewer knows of a broadcast before it.
   void write_stop_notice(OutputBatch& output);
   /// Returns false if the viewer is already past `position`. Otherwise enters its session.

@@ -5,6 +5,9 @@
 namespace zephyr {
 
 void Subscription::skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output) {
+  if (has_reported_end(last.epoch)) {
+    return;
+  }
   if (!next_) {
     // The viewer's first frame was among the evicted ones, whose positions are no longer known.
     start_after_loss(last, is_congested ? GapReason::slow_viewer : GapReason::expired, output);
@@ -141,21 +144,24 @@ bool Subscription::try_enter_session(const FramePosition& position, OutputBatch&
 
 bool Subscription::awaits_closed_session() const {
   const auto& session = stream_->get_flow().get_closed_session();
-  if (!session || next_) {
-    return session && *next_ < session->end;
+  if (!session || has_reported_end(session->end.epoch)) {
+    return false;
+  }
+  if (next_) {
+    return *next_ < session->end;
   }
   // The frames that have not arrived may have been published after a timely join.
   const FramePosition last{session->end.epoch, session->end.sequence - 1};
   const auto& silence = stream_->get_flow().get_silence();
   return session->end.sequence.value > 0 && prefetch_ == PrefetchMode::none &&
-         !is_within_join(session->report_time) && !has_reported_end(last.epoch) &&
-         stream_->get_newest_position() < last && (!silence || silence->end < session->end);
+         !is_within_join(session->report_time) && stream_->get_newest_position() < last &&
+         (!silence || silence->end < session->end);
 }
 
 void Subscription::finish_session(const Epoch& next_epoch, OutputBatch& output) {
   const auto& session = stream_->get_flow().get_closed_session();
   const bool is_end_known = session && session->end.epoch == next_->epoch;
-  if (is_end_known) {
+  if (is_end_known && !has_reported_end(next_->epoch)) {
     skip_until(session->end.sequence, skip_reason_, output);
   }
   write_pending_gap(output);
@@ -168,7 +174,25 @@ void Subscription::finish_session(const Epoch& next_epoch, OutputBatch& output) 
   }
 }
 
-void Subscription::write_states(OutputBatch& output) {
+bool Subscription::may_have_lost_session(const StreamStateChanged& state, bool was_overdue,
+                                         TimePoint now) const {
+  const FlowMonitor& flow = stream_->get_flow();
+  const bool is_end_known =
+      (flow.get_closed_session() && flow.get_closed_session()->end.epoch == state.epoch) ||
+      (flow.get_silence() && flow.get_silence()->end.epoch == state.epoch);
+  // A stop also ends a name that has no session.
+  return !next_ && !is_end_known && prefetch_ == PrefetchMode::none && !is_within_join(now) &&
+         !has_reported_end(state.epoch) && (was_overdue || !is_stop_epoch(state.epoch));
+}
+
+void Subscription::write_states(OutputBatch& output, TimePoint now) {
+  if (const StreamStateChanged& state = stream_->get_state();
+      state.state == StreamState::ended &&
+      may_have_lost_session(state, flow_state_ == FlowState::overdue, now) &&
+      !awaits_closed_session()) {
+    write_unknown_gap(state.epoch, GapReason::expired, output);
+    ended_epoch_ = state.epoch;
+  }
   const FlowMonitor& flow = stream_->get_flow();
   // A resumed viewer proves that the stream has had a session, of which this edge has not heard.
   const FlowState flow_state = flow.get_state() == FlowState::idle && next_ && !flow.has_session()

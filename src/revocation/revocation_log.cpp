@@ -37,14 +37,41 @@ std::optional<Revocation> parse_revocation(const revocation_proto::Entry& input,
   return revocation;
 }
 
-RevocationLog::RevocationLog(KeyValueStore& store) : store_(store) {
-  store.scan_prefix(revocation_key_prefix, [this](std::string_view, ByteSpan value) {
+RevocationLog::RevocationLog(KeyValueStore& store, uint64_t local_origin) : store_(store) {
+  bool has_lost_entries = false;
+  store.scan_prefix(metadata_loss_key,
+                    [&](std::string_view, ByteSpan) { has_lost_entries = true; });
+  std::vector<KeyValueWrite> writes;
+  store.scan_prefix(revocation_key_prefix, [&](std::string_view key, ByteSpan value) {
     const auto entry = parse_message<revocation_proto::Entry>(value);
-    if (const auto revocation = entry ? parse_revocation(*entry, entry->origin()) : std::nullopt) {
+    auto revocation = entry ? parse_revocation(*entry, entry->origin()) : std::nullopt;
+    if (revocation && has_lost_entries) {
+      revocation->origin = local_origin;
+      revocation->sequence = get_origin(local_origin).received_sequence + 1;
+      append_revocation(*revocation);
+      writes.push_back({std::string(key)});
+      writes.push_back(create_write({local_origin, revocation->sequence}));
+    } else if (revocation) {
       insert_revocation(*revocation);
       origins_.at(revocation->origin).stored_sequence = revocation->sequence;
     }
   });
+  if (!writes.empty()) {
+    store.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
+  }
+}
+
+KeyValueWrite RevocationLog::create_write(const Change& change) const {
+  const auto [origin, sequence] = change;
+  KeyValueWrite write{fmt::format("{}{:016x}/{:016x}", revocation_key_prefix, origin, sequence)};
+  const auto& revocations = get_origin(origin).revocations;
+  if (const auto revocation = revocations.find(sequence); revocation != revocations.end()) {
+    revocation_proto::Entry entry;
+    to_proto(revocation->second, &entry);
+    entry.set_origin(origin);
+    write.value = serialize_message(entry);
+  }
+  return write;
 }
 
 const RevocationLog::Origin& RevocationLog::get_origin(uint64_t origin) const {
@@ -89,16 +116,9 @@ void RevocationLog::advance_time(TimePoint now) {
   }
   const size_t change_count = std::min(changes_.size(), max_commit_change_count);
   std::vector<KeyValueWrite> writes;
+  writes.reserve(change_count);
   for (size_t index = 0; index < change_count; ++index) {
-    const auto [origin, sequence] = changes_[index];
-    writes.push_back({fmt::format("{}{:016x}/{:016x}", revocation_key_prefix, origin, sequence)});
-    const auto& revocations = get_origin(origin).revocations;
-    if (const auto revocation = revocations.find(sequence); revocation != revocations.end()) {
-      revocation_proto::Entry entry;
-      to_proto(revocation->second, &entry);
-      entry.set_origin(origin);
-      writes.back().value = serialize_message(entry);
-    }
+    writes.push_back(create_write(changes_[index]));
   }
   next_commit_time_ = never;
   store_.commit_writes(std::move(writes),

@@ -23,8 +23,9 @@ class RevocationLog {
     absl::btree_map<uint64_t, Revocation> revocations;
   };
 
-  /// Loads the revocations of `store`, which outlives this object.
-  explicit RevocationLog(KeyValueStore& store);
+  /// Loads the revocations of `store`, which outlives this object. A store that has lost entries
+  /// may have holes, so its revocations become the first ones of `local_origin`.
+  RevocationLog(KeyValueStore& store, uint64_t local_origin);
 
   [[nodiscard]] const RevocationList& get_list() const { return list_; }
   [[nodiscard]] const std::map<uint64_t, Origin>& get_origins() const { return origins_; }
@@ -48,6 +49,7 @@ class RevocationLog {
   /// The disk gets the revocation of this origin and sequence number, or loses it if it is absent.
   using Change = std::pair<uint64_t, uint64_t>;
 
+  [[nodiscard]] KeyValueWrite create_write(const Change& change) const;
   void insert_revocation(const Revocation& revocation);
   void handle_commit(size_t change_count, const Result<void>& result, TimePoint now);
 

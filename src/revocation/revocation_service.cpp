@@ -22,8 +22,9 @@ RevocationService::RevocationService(const RevocationConfig& config, BootId boot
                                      TimePoint now)
     : config_(config),
       host_(std::move(host)),
-      log_(host_.store),
+      log_(host_.store, std::to_underlying(boot_id)),
       local_origin_(std::to_underlying(boot_id)),
+      local_sequence_(log_.get_origin(local_origin_).received_sequence),
       last_update_id_(mix_bits(local_origin_) >> 1),
       last_advance_time_(now) {
   const Topology& topology = host_.view.get_topology();

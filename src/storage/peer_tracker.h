@@ -23,6 +23,8 @@ class PeerTracker {
 
   PeerTracker(const NetworkView& view, TimePoint now);
 
+  /// See `Storage::handle_start`.
+  void handle_start(TimePoint now) { start_time_ = now; }
   Changes update_peers(TimePoint now);
 
   /// Empty for a reachable node. A node that was never seen counts from this node's start.

@@ -295,6 +295,11 @@ void Storage::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
   components_->context.rpc.handle_message(source, payload, now);
 }
 
+void Storage::handle_start(TimePoint now) {
+  components_->context.peers.handle_start(now);
+  components_->catalog.handle_start(now);
+}
+
 void Storage::handle_network_change(TimePoint now) {
   StorageContext& context = components_->context;
   if (context.view.get_topology() != components_->topology) {

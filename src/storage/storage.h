@@ -159,6 +159,9 @@ class Storage {
 
   /// Receives `Service::storage`.
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);
+  /// The node has loaded its disk, which can take any time after the `now` of the constructor. The
+  /// waits for other nodes start here. Precedes every other call.
+  void handle_start(TimePoint now);
   void handle_network_change(TimePoint now);
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;

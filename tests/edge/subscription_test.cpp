@@ -430,6 +430,30 @@ TEST(SubscriptionTest, ReportsABroadcastThatIsLostUpToItsEndBeforeTheFirstFrame)
   }
 }
 
+TEST(SubscriptionTest, ReportsABroadcastThatHasEndedUnseenWithAnUnknownEnd) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.advance_time(5s);
+  const RecordingViewer& new_viewer = worker.add_viewer();
+  worker.deliver_state(1, StreamState::ended);
+  worker.deliver_state(1, StreamState::ended, 100);
+  worker.advance_time(2s);
+  EXPECT_THAT(viewer.events, ElementsAre("1:unknown expired", "ended"));
+  EXPECT_THAT(new_viewer.events, ElementsAre("ended"));
+}
+
+TEST(SubscriptionTest, ReportsNothingOfASessionAfterItsUnknownEnd) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 0, keyframe);
+  worker.advance_time(12s);
+  worker.deliver_state(1, StreamState::ended);
+  worker.deliver_gap(1, 1, 500, GapReason::expired);
+  worker.deliver_watermark(1, 800, SessionState::closed);
+  worker.deliver_frame(2, 0, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:unknown failover", "ended", "2:0"));
+}
+
 TEST(SubscriptionTest, ReportsNoLossOfASessionThatWasSilentSinceTheJoin) {
   VirtualWorker worker;
   const RecordingViewer& viewer = worker.add_viewer();

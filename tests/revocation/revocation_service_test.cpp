@@ -227,7 +227,27 @@ TEST_F(RevocationServiceTest, SlowStartShortensNoWaitForOtherNodes) {
   simulation_.pause_node(root, 40s);
   simulation_.run_for(40s + 10ms);
   EXPECT_TRUE(simulation_.find_core(root)->get_revocations().is_catching_up());
+  EXPECT_FALSE(simulation_.find_core(root)->get_storage().is_recovered());
   await_catch_up({root}, 1);
+}
+
+TEST_F(RevocationServiceTest, FetchesWhatItsDatabaseLostWhileItRan) {
+  revoke_token(origin, 1);
+  simulation_.run_for(2s);
+  KeyValueStore& store = simulation_.get_metadata_store(distant_node);
+  std::vector<KeyValueWrite> writes{{std::string(metadata_loss_key), Bytes()}};
+  store.scan_prefix("revocation/",
+                    [&](std::string_view key, ByteSpan) { writes.push_back({std::string(key)}); });
+  store.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
+  revoke_token(origin, 2);
+  simulation_.run_for(2s);
+  for (int boot = 0; boot < 2; ++boot) {
+    simulation_.restart_node(distant_node);
+    simulation_.run_for(6s);
+    const RevocationList& list = simulation_.find_core(distant_node)->get_revocations().get_list();
+    EXPECT_TRUE(list.find_covering_revocation({.key = compute_token_key("1")}));
+    EXPECT_TRUE(list.find_covering_revocation({.key = compute_token_key("2")}));
+  }
 }
 
 TEST(DeclaredRevocationLossTest, NodeServesWithItsOwnRevocations) {

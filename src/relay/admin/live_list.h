@@ -37,6 +37,7 @@ class LiveList {
   /// Of several sessions of one name, as during a takeover, keeps the latest.
   LiveList(Coverage coverage, std::vector<LiveStreamSummary> streams);
 
+  [[nodiscard]] TimePoint get_start_time() const { return coverage_.start_time; }
   /// Answers `GET /v1/streams`.
   [[nodiscard]] AdminResponse create_page(const AdminRequest& request, TimePoint now) const;
   /// Returns the response to an invalid `cursor` of that request.

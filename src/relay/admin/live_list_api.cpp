@@ -69,8 +69,13 @@ void LiveListApi::start_collection() {
 void LiveListApi::advance_collection() {
   if (collection_->is_finished(clock_.get_time())) {
     const LiveList& list = list_.emplace(std::exchange(collection_, nullptr)->take_list());
+    // A pause of this process can have prolonged the collection.
+    finish_time_ = std::min(clock_.get_time(), list.get_start_time() + LiveListCollection::timeout);
+    if (clock_.get_time() - finish_time_ >= list_lifetime) {
+      start_collection();
+      return;
+    }
     is_collecting_ = false;
-    finish_time_ = clock_.get_time();
     for (const auto& [request, respond] : std::exchange(waiting_requests_, {})) {
       respond(list.create_page(request, clock_.get_time()));
     }

@@ -49,6 +49,9 @@ void StorageActor::load_open_sessions() {
 }
 
 void StorageActor::run_iteration(ReadClock read_clock) {
+  if (!std::exchange(has_started_, true)) {
+    storage_.handle_start(read_clock());
+  }
   exchange_.commands.pop_all(commands_);
   // After the commands, so that the routes are no older than any view among them.
   port_.poll_mailbox();

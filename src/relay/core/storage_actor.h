@@ -97,6 +97,7 @@ class StorageActor final : StorageListener, KeyValueStore {
   StorageExchange& exchange_;
   StoragePort& port_;
   KeyValueStore& metadata_;
+  bool has_started_ = false;
   NetworkSnapshot view_;
   /// Reused for each batch.
   std::vector<StorageCommand> commands_;

@@ -16,6 +16,7 @@ class CatalogReplica {
 
   void handle_request(const Caller& caller, const catalog_pb::Request& request, TimePoint now);
   void reload_topology(TimePoint now);
+  void handle_start(TimePoint now) { recovery_.handle_start(now); }
   void handle_network_change(TimePoint now) { recovery_.handle_network_change(now); }
 
   /// Runs `function(records, filter)` as a transaction; see record_scans.h. The filter selects this

@@ -20,6 +20,8 @@ class ShardRecovery {
                 TimePoint now);
 
   void reload_topology(TimePoint now);
+  /// See `Storage::handle_start`.
+  void handle_start(TimePoint now) { start_round(now); }
   void handle_network_change(TimePoint now) { start_pulls(now); }
   /// The table has lost its records. The shards recover as after a boot with an empty disk.
   void handle_loss(TimePoint now);
