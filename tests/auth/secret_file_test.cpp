@@ -123,7 +123,7 @@ TEST(SecretTextTest, KeepsBinaryKeys) {
 }
 
 TEST_F(SecretFileTest, AdminTokenFitsAnHttpHeader) {
-  const std::string first_line = key + key;
+  const std::string first_line(64, 'z');
   EXPECT_EQ(read_secret(first_line + "\r\nAbc=\r\n", read_admin_token_file), first_line + "Abc=");
   EXPECT_THROW(read_secret("hex:01" + key + key, read_admin_token_file), std::runtime_error);
 }

@@ -1,7 +1,9 @@
 """`GET /v1/streams` on a cluster of two regions."""
 
+import concurrent.futures
 import contextlib
 import json
+import signal
 import socket
 import subprocess
 import time
@@ -9,6 +11,7 @@ import time
 import pytest
 from control_client import ControlClient
 from native_client import NativeClient, encode_field, native
+from restartable_deployment import deployment  # noqa: F401
 from test_token_validity import sign_token
 
 PREFETCH_FIELD = 22
@@ -144,3 +147,20 @@ def test_viewers_of_another_name_with_the_same_id_are_not_counted(
         connection.subscribe_to_streams([other_name] * 2 + [name])
         wait_until(lambda: list_counts() != [0])
         assert connection.count_closed_channels() == 0 and list_counts() == [1]
+
+
+def test_paused_node_serves_no_old_live_list(deployment):  # noqa: F811
+    deployment.write_topology({"a": "east", "b": "east", "c": "west"})
+    deployment.start_relays()
+    client = ControlClient(deployment.get_admin_url("a"))
+    # The collection waits for b, so it is open when a is paused.
+    deployment.processes["b"].send_signal(signal.SIGSTOP)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        first_reply = executor.submit(client.send_request, "GET", "/v1/streams")
+        time.sleep(0.1)
+        deployment.processes["a"].send_signal(signal.SIGSTOP)
+        deployment.processes["b"].send_signal(signal.SIGCONT)
+        time.sleep(4.7)
+        deployment.processes["a"].send_signal(signal.SIGCONT)
+        pages = [first_reply.result()[1], client.call_operation("GET", "/v1/streams")]
+    assert max(page["age_ms"] for page in pages) <= 4500

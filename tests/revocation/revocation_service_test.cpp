@@ -227,8 +227,17 @@ TEST_F(RevocationServiceTest, SlowStartShortensNoWaitForOtherNodes) {
   simulation_.pause_node(root, 40s);
   simulation_.run_for(40s + 10ms);
   EXPECT_TRUE(simulation_.find_core(root)->get_revocations().is_catching_up());
-  EXPECT_FALSE(simulation_.find_core(root)->get_storage().is_recovered());
   await_catch_up({root}, 1);
+}
+
+TEST_F(RevocationServiceTest, SlowStartShortensNoWaitOfTheCatalog) {
+  simulation_.set_node_isolated(root, true);
+  for (const Duration load_duration : {0s, 40s}) {
+    simulation_.restart_node(root);
+    simulation_.pause_node(root, load_duration);
+    simulation_.run_for(load_duration + 500ms);
+    EXPECT_FALSE(simulation_.find_core(root)->get_storage().is_recovered());
+  }
 }
 
 TEST_F(RevocationServiceTest, FetchesWhatItsDatabaseLostWhileItRan) {

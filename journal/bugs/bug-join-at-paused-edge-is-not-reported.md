@@ -1,0 +1,13 @@
+# A join at a paused edge lost 2 s of frames without a report
+
+**Found by** independent testing of live delivery.
+
+**Symptom.** A library viewer whose only edge was paused for 2 s got neither `overdue` nor a gap.
+
+**Cause.** The edge times a join from its reading of the subscription, and the library took a join for late only if it changed edges.
+
+**Fix.** From 600 ms into a join, an edge that has not answered, or is suspected, makes the join late. The library then keeps the deadline itself. Starting that timer for every join would report `overdue` to each viewer of a stream that is not live, a round trip before the edge's `idle`.
+
+**Cost.** None.
+
+**Tests.** `ViewerTest.ReportsAJoinThatWaitsForAPausedEdge` and `LeavesTheStateOfAJoinToAnEdgeThatAnswers`.

@@ -1,0 +1,13 @@
+# A node admitted revoked tokens for good after its database was replaced
+
+**Found by** independent testing under overlapping faults.
+
+**Symptom.** A running node set its damaged metadata database aside. After its next restart it lacked the earlier revocations of one origin, and so did nodes that caught up from it.
+
+**Cause.** The new database had only later revocations, and the highest stored sequence number of an origin was taken for a complete prefix.
+
+**Fix.** A node that boots with a database that has lost entries moves its stored revocations to its own new origin, so its peers send every other origin again.
+
+**Cost.** Those revocations exist twice. A lone relay has no peer, and loses the earlier ones.
+
+**Tests.** `RevocationServiceTest.FetchesWhatItsDatabaseLostWhileItRan`.
