@@ -243,7 +243,7 @@ void read_admin(TomlTable table, RelayConfig& config) {
   for (const auto& [scope, key] : {std::pair{AdminScope::operate, "token_file"},
                                    {AdminScope::moderate, "moderate_token_file"},
                                    {AdminScope::read, "read_token_file"}}) {
-    if (const std::optional<Bytes> token = find_path(table, key).transform(read_secret_file)) {
+    if (const std::optional<Bytes> token = find_path(table, key).transform(read_admin_token_file)) {
       if (std::ranges::count(config.admin_tokens, *token, &AdminTokens::value_type::second) > 0) {
         table.throw_key_error(key, "has the token of another scope; each scope needs its own");
       }

@@ -150,7 +150,7 @@ def test_viewers_of_another_name_with_the_same_id_are_not_counted(
 
 
 def test_paused_node_serves_no_old_live_list(deployment):  # noqa: F811
-    deployment.write_topology({"a": "east", "b": "east", "c": "west"})
+    deployment.write_topology({"europe": ["a", "b", "c"]})
     deployment.start_relays()
     client = ControlClient(deployment.get_admin_url("a"))
     # The collection waits for b, so it is open when a is paused.
