@@ -57,6 +57,8 @@ int64_t to_claim_time(WallTime time) {
   return std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()).count();
 }
 
+constexpr const char* without_quorum_claim = "replay_without_quorum";
+
 json make_claims(const TokenClaims& input) {
   json claims{{"sub", input.subject},
               {"scope", get_scope_name(input.scope)},
@@ -69,6 +71,9 @@ json make_claims(const TokenClaims& input) {
   }
   if (input.token_id) {
     claims["jti"] = *input.token_id;
+  }
+  if (input.replays_without_quorum) {
+    claims[without_quorum_claim] = true;
   }
   if (!input.recording.is_recorded) {
     claims["record"] = false;
@@ -401,12 +406,19 @@ bool TokenVerifier::has_only_expired(std::string_view token, TokenScope scope,
 std::string TokenVerifier::create_grant(std::string_view credential, const StreamName& name,
                                         const Grant& grant, WallTime now) const {
   const auto policy = get_policy();
+  const bool replays_without_quorum =
+      grant.scope == TokenScope::replay && allows_replay_without_quorum(credential, name, now);
   const std::optional<TokenSigner> signer =
-      policy->allows_anonymous(grant.scope) ? std::nullopt : find_signer(credential, *policy);
+      policy->allows_anonymous(grant.scope) && !replays_without_quorum
+          ? std::nullopt
+          : find_signer(credential, *policy);
   if (!signer) {
     return "";
   }
-  json claims = make_claims({grant.scope, name.get_text(), grant.expiry});
+  json claims = make_claims({.scope = grant.scope,
+                             .subject = name.get_text(),
+                             .expiry = grant.expiry,
+                             .replays_without_quorum = replays_without_quorum});
   claims["scope"] = get_grant_scope_name(grant.scope);
   const json source = read_unverified_claims(credential);
   if (source.contains("uid") || source.contains("jti")) {
@@ -424,12 +436,25 @@ std::string TokenVerifier::create_grant(std::string_view credential, const Strea
   return sign_claims(*signer->grant_key, claims);
 }
 
+bool TokenVerifier::allows_replay_without_quorum(std::string_view credential,
+                                                 const StreamName& name, WallTime now) const {
+  const auto policy = get_policy();
+  Result<json> claims = read_signed_claims(credential, TokenScope::replay, name, *policy, *this);
+  if (!claims || (*claims)[without_quorum_claim] != true) {
+    return false;
+  }
+  const std::string grant_scope = get_grant_scope_name(TokenScope::replay);
+  const std::string scope =
+      (*claims)["scope"] == grant_scope ? grant_scope : get_scope_name(TokenScope::replay);
+  return check_claims(*claims, scope, name, *policy, now).has_value();
+}
+
 std::optional<GenerationRange> TokenVerifier::find_grant_generations(std::string_view credential,
                                                                      TokenScope scope) const {
   const auto policy = get_policy();
   Result<json> claims = read_signed_claims(credential, scope, {}, *policy, *this);
-  if (policy->allows_anonymous(scope) || !claims ||
-      (*claims)["scope"] != get_grant_scope_name(scope)) {
+  if (!claims || (*claims)["scope"] != get_grant_scope_name(scope) ||
+      (policy->allows_anonymous(scope) && (*claims)[without_quorum_claim] != true)) {
     return std::nullopt;
   }
   return read_generations(*claims);

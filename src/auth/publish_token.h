@@ -45,6 +45,8 @@ struct TokenClaims {
   std::optional<std::string> user_id;
   std::optional<std::string> token_id;
   RecordingClaims recording;
+  /// See `TokenVerifier::allows_replay_without_quorum`.
+  bool replays_without_quorum = false;
 };
 
 std::string create_token(ByteSpan key, const TokenClaims& claims);
@@ -141,6 +143,11 @@ class TokenVerifier {
   [[nodiscard]] Result<void> verify_token_or_grant(
       std::string_view credential, TokenScope scope, const StreamName& name, WallTime now,
       std::optional<GenerationRange> generations = std::nullopt) const;
+
+  /// True for a valid replay token, or its grant, with the claim `replay_without_quorum`. Its
+  /// holder may get a partial replay from an edge that cannot know of a deletion.
+  [[nodiscard]] bool allows_replay_without_quorum(std::string_view credential,
+                                                  const StreamName& name, WallTime now) const;
 
   /// Returns `Grant::generations` if `credential`, which the caller has verified, is a grant.
   [[nodiscard]] std::optional<GenerationRange> find_grant_generations(std::string_view credential,

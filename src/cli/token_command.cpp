@@ -45,7 +45,7 @@ void define_token_command(CLI::App& command) {
   const CLI::Option* play_option = scopes.add_option(
       "--play", options->claims.subject,
       "Stream that the token may watch live, or PREFIX* for all with that prefix");
-  const CLI::Option* replay_option = scopes.add_option(
+  CLI::Option* replay_option = scopes.add_option(
       "--replay", options->claims.subject, "Stream whose recordings the token may list and fetch");
   scopes.require_option(1);
   command.add_option("--lifetime-s", options->lifetime_s, "Seconds until the token expires")
@@ -63,6 +63,10 @@ void define_token_command(CLI::App& command) {
                   "The only regions that may store its recordings, separated by commas")
       ->delimiter(',')
       ->needs(publish_option);
+  command
+      .add_flag("--without-quorum", options->claims.replays_without_quorum,
+                "Allow a partial replay from an edge that cannot know whether it was deleted")
+      ->needs(replay_option);
   command.callback([options, play_option, replay_option] {
     TokenClaims& claims = options->claims;
     claims.scope = !play_option->empty()     ? TokenScope::play

@@ -41,6 +41,13 @@ class ViewerAuthorizer {
   /// Without `generations`, the caller applies `find_replay_grant_generations`.
   Result<void> authorize_replay(const StreamName& name, std::string_view credential,
                                 std::optional<GenerationRange> generations);
+  /// The value of `ListSegments::requires_deletion_check` for a request with `allows_partial`.
+  [[nodiscard]] bool requires_deletion_check(const StreamName& name,
+                                             std::string_view credential) const {
+    return config_.token_verifier != nullptr &&
+           !config_.token_verifier->allows_replay_without_quorum(credential, name,
+                                                                 clock_.get_wall_time());
+  }
   /// Returns a grant with which a client that was authorized by `credential` can fetch `segments`,
   /// and the rest of their last broadcast, after `credential` expires. Empty if none is needed.
   [[nodiscard]] std::string create_replay_grant(const StreamName& name, std::string_view credential,

@@ -501,15 +501,16 @@ struct Worker::Listing {
   StreamName name;
   std::function<void(SegmentsListed)> callback;
   bool allows_partial = false;
+  bool requires_deletion_check = true;
   RequestHandle queue_entry;
   RequestHandle storage_request;
 };
 
 RequestHandle Worker::list_segments(Connection* connection, const StreamName& name,
                                     std::function<void(SegmentsListed)> callback,
-                                    bool allows_partial) {
-  const auto listing =
-      std::make_shared<Listing>(connection, name, std::move(callback), allows_partial);
+                                    bool allows_partial, bool requires_deletion_check) {
+  const auto listing = std::make_shared<Listing>(connection, name, std::move(callback),
+                                                 allows_partial, requires_deletion_check);
   enqueue_listing(*listing);
   return listing;
 }
@@ -536,7 +537,7 @@ void Worker::enqueue_listing(Listing& listing) {
       listing.connection, stream, 0, [this, &listing, stream, handle_answer] {
         const RequestId request{allocate_id()};
         send_command(ListSegments{request, listing.name, replay_queue_.get_listing_capacity(stream),
-                                  listing.allows_partial});
+                                  listing.allows_partial, listing.requires_deletion_check});
         listing.storage_request = add_request(request, handle_answer);
       });
 }

@@ -64,7 +64,8 @@ class Worker {
   /// and may destroy the handle.
   [[nodiscard]] RequestHandle list_segments(Connection* connection, const StreamName& name,
                                             std::function<void(SegmentsListed)> callback,
-                                            bool allows_partial = false);
+                                            bool allows_partial = false,
+                                            bool requires_deletion_check = true);
   /// Adapters call this from a request that `get_replay_queue` has started. Sets `command.request`.
   /// `callback` runs as above.
   [[nodiscard]] RequestHandle fetch_segment(FetchSegment command,

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "storage/deletion/recording_deleter.h"
+#include "storage/node_loss.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -78,9 +79,8 @@ class Verification : public std::enable_shared_from_this<Verification> {
   void record_missing_answer(NodeId holder, TimePoint now) {
     if (context_.are_independent(request_.id.first_segment, holder,
                                  context_.view.get_local_node())) {
-      (context_.peers.find_absence(holder, now) < context_.config.replacement_delay
-           ? status_.has_unanswered_holder
-           : status_.has_absent_holder) = true;
+      (is_node_lost(context_, holder, now) ? status_.has_absent_holder
+                                           : status_.has_unanswered_holder) = true;
     }
   }
 

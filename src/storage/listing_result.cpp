@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "storage/node_loss.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -158,7 +159,7 @@ class ResultBuilder {
       }
       silent_holders.insert(holder);
       // A reload that this node has missed may have added the holder.
-      if (context_.peers.find_absence(holder, now_) < context_.config.replacement_delay ||
+      if (!is_node_lost(context_, holder, now_) ||
           (!context_.find_region(holder) && listing_.catalog.reachable_holders.contains(holder))) {
         awaited_stores_.insert(holder);
         is_awaited = true;
@@ -313,6 +314,15 @@ std::vector<SegmentId> list_doubtful_ids(const ListingState& listing) {
     }
   }
   return ids;
+}
+
+Error describe_unknown_deletions(const StreamName& name) {
+  return {fmt::format(
+      "this edge reaches too few members of the catalog of stream {} to know whether its recording "
+      "has been deleted; retry later or at another edge, or use a token from `zephyr token "
+      "--replay "
+      "{} --without-quorum`",
+      name.get_text(), name.get_text())};
 }
 
 Error describe_silent_nodes(const StorageContext& context, const StreamName& name,

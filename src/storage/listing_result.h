@@ -41,6 +41,9 @@ HolderSet find_hiding_stores(const StorageContext& context, const ListingState& 
 /// stores since their generation, so it can neither confirm nor refute them.
 std::vector<SegmentId> list_doubtful_ids(const ListingState& listing);
 
+/// For a request with `requires_deletion_check`.
+Error describe_unknown_deletions(const StreamName& name);
+
 Error describe_silent_nodes(const StorageContext& context, const StreamName& name,
                             const HolderSet& nodes);
 

@@ -51,13 +51,18 @@ void Replayer::fetch_segment(const FetchSegment& request, TimePoint now) {
   SegmentId id = request.id;
   // The name decides which stream a client may read.
   id.stream = request.name.get_id();
-  const FetchKey key{id, request.name.get_text(), request.accepts_incomplete,
-                     request.allows_partial};
+  const FetchKey key{id,
+                     request.name.get_text(),
+                     request.accepts_incomplete,
+                     request.allows_partial,
+                     request.requires_deletion_check,
+                     request.omits_bytes};
   requested_ids_.emplace(request.request, key);
   FetchPtr& fetch = fetches_[key];
   if (!fetch) {
     fetch = std::make_shared<Fetch>(request.name, id, request.accepts_incomplete,
-                                    request.allows_partial);
+                                    request.allows_partial, request.requires_deletion_check,
+                                    request.omits_bytes);
     enqueue_fetch(fetch);
   }
   (fetch->deadline ? fetch->late_requests : fetch->requests).push_back(request.request);
@@ -116,11 +121,19 @@ void Replayer::start_round(const FetchPtr& fetch, const ExtentRead& read, TimePo
   if (fetch->id == fetch->requested_id) {
     fetch->is_expected = entry != nullptr;
   }
+  const bool allows_partial =
+      fetch->allows_partial && (read->has_deletions || !fetch->requires_deletion_check);
   if (read->record.is_trimmed(fetch->id) ||
       context_.deletion_fence.contains(fetch->name.get_text(), fetch->id)) {
     fetch->holders.clear();
+    fetch->is_expected = false;
+    fetch->is_proof_of_absence = true;
+  } else if (fetch->omits_bytes &&
+             (read->has_quorum || read->has_older_release || allows_partial)) {
+    finish_round(fetch, SharedBytes(), now);
+    return;
   } else if (read->has_older_release ||
-             (fetch->allows_partial && (!read->has_quorum || entry == nullptr))) {
+             (allows_partial && (!read->has_quorum || entry == nullptr))) {
     fetch->holders = view.get_topology().list_nodes();
   } else if (!read->has_quorum) {
     fetch->is_proof_of_absence = false;
@@ -233,7 +246,10 @@ void Replayer::finish_round(const FetchPtr& fetch, const std::optional<Result<Sh
 
 void Replayer::answer_requests(std::span<const RequestId> requests,
                                const Result<SharedBytes>& bytes) {
-  (bytes ? fetched_count_ : failed_count_) += requests.size();
+  // An answer without bytes is no replayed segment.
+  if (!bytes || !bytes->empty()) {
+    (bytes ? fetched_count_ : failed_count_) += requests.size();
+  }
   for (const RequestId request : requests) {
     requested_ids_.erase(requested_ids_.find(request));
     listener_.handle_segment_fetched({request, bytes});

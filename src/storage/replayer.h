@@ -24,8 +24,8 @@ class Replayer {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  /// The id, the name, which tells two streams with the same `StreamId` apart, and the two options.
-  using FetchKey = std::tuple<SegmentId, std::string, bool, bool>;
+  /// The id, the name, which tells two streams with the same `StreamId` apart, and the options.
+  using FetchKey = std::tuple<SegmentId, std::string, bool, bool, bool, bool>;
 
   /// The requests for one segment share a fetch, which runs in rounds over the holders.
   struct Fetch {
@@ -33,6 +33,8 @@ class Replayer {
     SegmentId requested_id;
     bool accepts_incomplete = false;
     bool allows_partial = false;
+    bool requires_deletion_check = false;
+    bool omits_bytes = false;
     /// Becomes the incomplete id for the rest of a round in which no live store has the segment.
     SegmentId id = requested_id;
     std::vector<RequestId> requests;
@@ -56,7 +58,8 @@ class Replayer {
     bool is_expected = false;
 
     [[nodiscard]] FetchKey get_key() const {
-      return {requested_id, name.get_text(), accepts_incomplete, allows_partial};
+      return {requested_id,   name.get_text(),         accepts_incomplete,
+              allows_partial, requires_deletion_check, omits_bytes};
     }
     [[nodiscard]] bool has_requests() const { return !requests.empty() || !late_requests.empty(); }
   };

@@ -217,6 +217,11 @@ void SegmentLister::start_probe(const ListingPtr& listing, TimePoint now) {
     send_result({listing->request.request, std::unexpected(describe_missing_quorum(*listing))});
     return;
   }
+  if (listing->is_partial && listing->request.requires_deletion_check && !catalog.has_deletions) {
+    send_result({listing->request.request,
+                 std::unexpected(describe_unknown_deletions(listing->request.name))});
+    return;
+  }
   HolderSet nodes = list_known_nodes(*listing);
   if (listing->is_provisional || catalog.has_older_release) {
     nodes.insert_all(context_.view.get_topology().list_nodes());

@@ -114,6 +114,29 @@ TEST_F(TokenTest, GrantOutlivesTokenWithinItsLimits) {
   EXPECT_FALSE(verifier.verify_token_or_grant(grant, scope, name, now, {{7, 7}}));
 }
 
+TEST_F(TokenTest, OnlyAValidTokenWithTheClaimAndItsGrantReplayWithoutQuorum) {
+  constexpr TokenScope scope = TokenScope::replay;
+  const TokenClaims claims{
+      scope, name.get_text(), now + 60s, {}, {}, {}, {}, /*replays_without_quorum=*/true};
+  const std::string token = create_token(key, claims);
+  const StreamName other_name = *StreamName::parse("other");
+  for (const bool is_anonymous : {false, true}) {
+    verifier.set_policy({.keys = {key}, .allows_anonymous_replay = is_anonymous});
+    const std::string grant = verifier.create_grant(token, name, {scope, now + 1h, {7, 7}}, now);
+    EXPECT_TRUE(verifier.allows_replay_without_quorum(token, name, now));
+    EXPECT_TRUE(verifier.allows_replay_without_quorum(grant, name, now + 59min));
+    EXPECT_TRUE(verifier.find_grant_generations(grant, scope));
+    EXPECT_FALSE(verifier.allows_replay_without_quorum(token, name, now + 60s));
+    EXPECT_FALSE(verifier.allows_replay_without_quorum(token, other_name, now));
+    for (const std::string& credential :
+         {std::string(), create_token(key, scope, name, now + 60s),
+          create_token(derive_token_key(to_byte_span("another secret")), claims)}) {
+      EXPECT_FALSE(verifier.allows_replay_without_quorum(credential, name, now));
+    }
+  }
+  EXPECT_EQ(verifier.create_grant(token, other_name, {scope, now + 1h}, now), "");
+}
+
 TEST_F(TokenTest, GrantCoversNoEarlierBroadcast) {
   constexpr TokenScope scope = TokenScope::replay;
   const std::string token = create_token(key, scope, name, now + 60s);

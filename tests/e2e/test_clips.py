@@ -3,8 +3,11 @@
 import http.client
 import re
 import shutil
+import socket
 import subprocess
+import time
 import types
+import urllib.parse
 import urllib.request
 
 import pytest
@@ -22,6 +25,7 @@ from test_recordings_api import (  # noqa: F401
     record_broadcast,
     relays,
 )
+from test_token_validity import sign_token
 
 PLAY_FILE_SCRIPT = """
 const [url, finish] = arguments;
@@ -117,6 +121,39 @@ def test_download_fails_instead_of_omitting_media(relays, wait_until, tmp_path):
         ControlClient(relays.get_admin_url("a1")).call_operation("DELETE", f"{PATH}/recordings")
         with pytest.raises((http.client.IncompleteRead, ConnectionError)):
             response.read()
+
+
+def is_connection_open(connection):
+    """The edge's socket is established, whatever its buffers hold."""
+    client_port = connection.getsockname()[1]
+    command = ["ss", "-Htn", "state", "established", f"dport = :{client_port}"]
+    return bool(subprocess.check_output(command).strip())
+
+
+@pytest.mark.parametrize("query", ["", "&end=4"], ids=["first_part", "last_part"])
+def test_revocation_and_deletion_close_a_download(relays, wait_until, tmp_path, query):  # noqa
+    noise = "libx264 -preset ultrafast -qp 0 -sc_threshold 0"
+    options = {"video": noise, "options": "-vf noise=alls=100:allf=t", "size": "320x180"}
+    record_broadcast(relays, wait_until, create_clip(tmp_path / "large.mp4", 12, **options))
+    client = ControlClient(relays.get_admin_url("a1"))
+
+    def start_download(user_id):
+        claims = {"sub": STREAM, "scope": "replay", "uid": user_id, "exp": time.time() + 600}
+        token = sign_token((relays.directory / "token.key").read_bytes(), claims)
+        url = urllib.parse.urlsplit(get_replay_url(relays, "f1", f"recording.mp4?token={token}"))
+        connection = socket.socket()
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        connection.connect((url.hostname, url.port))
+        connection.sendall(f"GET {url.path}?{url.query}{query} HTTP/1.1\r\n\r\n".encode())
+        assert b" 200 " in connection.recv(100)
+        return connection
+
+    with start_download("revoked") as revoked, start_download("other") as other:
+        client.call_operation("POST", "/v1/revocations", user_id="revoked")
+        wait_until(lambda: not is_connection_open(revoked), timeout_s=5)
+        assert is_connection_open(other)
+        client.call_operation("DELETE", f"{PATH}/recordings")
+        wait_until(lambda: not is_connection_open(other), timeout_s=5)
 
 
 def test_download_states_lost_segments_and_joins_other_picture_sizes(

@@ -27,11 +27,11 @@ def create_handle(function, *arguments):
     return ctypes.c_void_p(function(*arguments, None))
 
 
-def replay_with_library(relays, site, function_name):
+def replay_with_library(relays, site, function_name, token=None):
     """Return the error message, and whether the replay was partial."""
     library = ctypes.CDLL(relays.binary.parent / "src/client/c_api/libzephyr-client.so")
     errors = queue.Queue()
-    config = ReplayConfig(b"show")
+    config = ReplayConfig(b"show", token)
     config.handle_finish = FinishCallback(lambda _, message: errors.put(message))
     addresses = (ctypes.c_char_p * 1)(relays.get_address(site, ports.NATIVE_PORT).encode())
     edges = create_handle(library.zephyr_create_edge_list, addresses, ctypes.c_size_t(1))
@@ -90,10 +90,21 @@ def test_replay_needs_the_option_without_a_quorum(deployment, tmp_path):  # noqa
     assert replay.returncode == 1 and "--allow-partial" in replay.stderr, replay.stderr
     assert b"cannot list" in replay_with_library(deployment, "a", "zephyr_create_replay_reader")[0]
 
+    # This edge cannot know whether the others have deleted the recording.
     replay = replay_with_command(deployment, "a", "--allow-partial")
+    assert replay.returncode == 1 and "--without-quorum" in replay.stderr, replay.stderr
+    assert fetch_status(playlist_url + "?partial=1") == 503
+    token = subprocess.check_output(
+        [deployment.binary, "token", "--state-dir", deployment.directory]
+        + ["--replay", "show", "--without-quorum"],
+        text=True,
+    ).strip()
+
+    replay = replay_with_command(deployment, "a", "--allow-partial", "--token", token)
     assert (replay.returncode, replay.stdout) == (0, segments)
-    result = replay_with_library(deployment, "a", "zephyr_create_partial_replay_reader")
-    assert result == (None, True)
+    function_name = "zephyr_create_partial_replay_reader"
+    assert replay_with_library(deployment, "a", function_name, token.encode()) == (None, True)
     assert json.loads(fetch_url(admin_url + "?partial=1")[1])["is_partial"]
-    urls = list_segment_urls(playlist_url, fetch_playlist(playlist_url + "?partial=1"))
+    playlist = fetch_playlist(f"{playlist_url}?partial=1&token={token}")
+    urls = list_segment_urls(playlist_url, playlist)
     assert [fetch_status(url) for url in urls] == [200] * len(segments.splitlines())

@@ -87,6 +87,11 @@ def lose_holder(cluster, sites, region, wait_until):
     return holder
 
 
+def create_partial_query(cluster):
+    token = cluster.run_command("token", "--replay", STREAM, "--without-quorum").strip()
+    return f"?partial=1&token={token}"
+
+
 def test_replay_survives_permanent_loss_of_one_holder_after_another(
     start_mesh, source_file, wait_until
 ):
@@ -96,10 +101,11 @@ def test_replay_survives_permanent_loss_of_one_holder_after_another(
     sites = [node["site"] for node in cluster.list_nodes()]
     publish_file(cluster.create_publish_url("east0", STREAM), source_file)
 
+    query = create_partial_query(cluster)
     for region in ("west", "east") * 3:
         holder = lose_holder(cluster, sites, region, wait_until)
         has_quorum = sum(site.startswith("east") for site in sites) >= 2
-        url = cluster.get_replay_url(sites[-1], STREAM) + ("" if has_quorum else "?partial=1")
+        url = cluster.get_replay_url(sites[-1], STREAM) + ("" if has_quorum else query)
         assert decode_video(url) == expected_frames, holder
 
 
@@ -114,7 +120,7 @@ def test_upgrade_reveals_recording_that_oldest_release_hides(start_mesh, source_
     for region in ("west", "east"):
         lose_holder(cluster, sites, region, wait_until)
     # One member of the catalog is lost, and the others restart.
-    replay_url = cluster.get_replay_url(sites[-1], STREAM) + "?partial=1"
+    replay_url = cluster.get_replay_url(sites[-1], STREAM) + create_partial_query(cluster)
     for fault in ("kill_site", "restart_site"):
         for site in reversed(sites):
             cluster.apply_fault(type=fault, site=site)

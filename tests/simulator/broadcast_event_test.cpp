@@ -147,20 +147,25 @@ class BroadcastEventTest : public testing::Test, SimulationListener {
     }
   }
 
+  /// Each one ends a segment.
+  void send_keyframe(PublisherId publisher, uint32_t index) {
+    simulation_.submit_command(
+        edge, PublishFrame{publisher,
+                           FrameSequence{index},
+                           simulation_.get_node_time(edge),
+                           {.is_keyframe = true,
+                            .decode_time = 3s * index,
+                            .configuration = std::make_shared<CodecConfiguration>(Codec::opaque),
+                            .payload = SharedBytes(Bytes(100))}});
+  }
+
   /// Ends a broadcast of four segments, of which `edge` has three only in its spool.
   void record_with_full_stores() {
     const PublisherId publisher = start_broadcast("a");
     for (uint32_t index = 0; index < 4; ++index) {
       simulation_.run_for(2s);
       set_stores_full(index >= 2);
-      simulation_.submit_command(
-          edge, PublishFrame{publisher,
-                             FrameSequence{index},
-                             simulation_.get_node_time(edge),
-                             {.is_keyframe = true,
-                              .decode_time = 3s * index,
-                              .configuration = std::make_shared<CodecConfiguration>(Codec::opaque),
-                              .payload = SharedBytes(Bytes(100))}});
+      send_keyframe(publisher, index);
     }
     simulation_.submit_command(edge, ClosePublisher{publisher, /*ends_stream=*/true});
   }
@@ -321,16 +326,33 @@ TEST_F(BroadcastEventTest, ListingDoesNotCompleteTheRecordingOfAnAbsentEdge) {
   EXPECT_EQ(receiver_.segment_count, 4);
 }
 
-TEST_F(BroadcastEventTest, KnownIssueCompletionCountsTheSegmentsOfACutOffEdge) {
+TEST_F(BroadcastEventTest, FurtherCompletionCountsTheSegmentsOfACutOffEdge) {
   record_with_full_stores();
   simulation_.run_for(1s);
   simulation_.set_node_isolated(edge, true);
   simulation_.run_for(100s);
+  ASSERT_EQ(std::exchange(receiver_.segment_count, 0), 1);
   simulation_.set_node_isolated(edge, false);
   set_stores_full(false);
   simulation_.run_for(45s);
-  ASSERT_EQ(receiver_.histories.at("a").back(), "completed 1");
-  expect_known_issue([&] { EXPECT_EQ(receiver_.segment_count, 4); });
+  expected_["a"].insert(expected_["a"].end(), 2, "completed 1");
+  expect_all_events();
+  EXPECT_EQ(receiver_.segment_count, 4);
+}
+
+TEST_F(BroadcastEventTest, EdgeThatReturnsWithoutFurtherSegmentsRepeatsNoCompletion) {
+  const PublisherId publisher = start_broadcast("a");
+  for (uint32_t index = 0; index < 2; ++index) {
+    simulation_.run_for(2s);
+    send_keyframe(publisher, index);
+  }
+  simulation_.run_for(1s);
+  simulation_.kill_node(edge);
+  simulation_.run_for(60s);
+  restart_node(edge, DiskState::empty);
+  simulation_.run_for(80s);
+  expected_["a"].emplace_back("completed 1");
+  expect_all_events();
 }
 
 TEST_F(BroadcastEventTest, OnlyAReconnectAfterTheOrphanTimeoutIsAResumption) {

@@ -15,6 +15,60 @@ TEST_F(ListingTest, FailsWithoutQuorumWhenSecondHolderDepartsJustBeforeRepair) {
   expect_failed_listing(2);
 }
 
+class DeletionCheckTest : public ListingTest {
+ protected:
+  bool can_list(size_t site) {
+    return cluster
+        .request_listing(site,
+                         {.name = name, .allows_partial = true, .requires_deletion_check = true})
+        .segments.has_value();
+  }
+
+  Result<SharedBytes> fetch_segment(size_t site, bool omits_bytes = false) {
+    StorageCluster::Node& node = cluster.get_node(site);
+    node.storage->fetch_segment({.name = name,
+                                 .id = id,
+                                 .allows_partial = true,
+                                 .requires_deletion_check = true,
+                                 .omits_bytes = omits_bytes},
+                                cluster.now);
+    while (node.fetched.empty()) {
+      cluster.run_for(10ms);
+    }
+    return std::exchange(node.fetched, {}).front();
+  }
+
+  void delete_recording() {
+    cluster.get_node(1).storage->delete_recordings({name, 0, 1, [](const auto&) {}}, cluster.now);
+    cluster.run_for(1s);
+  }
+
+  SegmentId id = record_segment(0, 0);
+};
+
+TEST_F(DeletionCheckTest, CutOffEdgeServesNoPartialReplay) {
+  cluster.set_isolated(0, true);
+  delete_recording();
+  EXPECT_FALSE(can_list(0));
+  EXPECT_FALSE(fetch_segment(0));
+  EXPECT_FALSE(fetch_segment(0, /*omits_bytes=*/true));
+}
+
+TEST_F(DeletionCheckTest, MemberThatIsCatchingUpCountsForAPartialReplay) {
+  cluster.kill_node(6);
+  restart_node(7);
+  cluster.run_for(3s);
+  expect_failed_listing(0);
+  EXPECT_TRUE(can_list(0));
+  EXPECT_TRUE(fetch_segment(0));
+}
+
+TEST_F(DeletionCheckTest, FetchWithoutBytesFailsAfterTheDeletion) {
+  EXPECT_TRUE(fetch_segment(2, /*omits_bytes=*/true).value().empty());
+  delete_recording();
+  EXPECT_FALSE(fetch_segment(2, /*omits_bytes=*/true));
+}
+
 TEST_F(ListingTest, FailsWithoutQuorumWhenRepairHadNoTarget) {
   record_on_two_pairs();
   lose_catalog();

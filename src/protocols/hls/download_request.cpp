@@ -12,10 +12,14 @@ namespace {
 
 /// A client that takes longer to read one part is closed: about 220 kbit/s.
 constexpr Duration download_part_timeout = 5min;
+/// While a client reads a part, the edge asks this often whether it has been deleted.
+constexpr Duration deletion_check_interval = 1s;
+constexpr Duration last_part_poll_interval = 10ms;
 
 /// Sends each part as one chunk, and fetches the next once the kernel has accepted it. A failure
 /// closes the connection without the last chunk, which every HTTP/1.1 client reports.
-class DownloadRequest final : public HlsRequest {
+class DownloadRequest final : public HlsRequest,
+                              public std::enable_shared_from_this<DownloadRequest> {
  public:
   using HlsRequest::HlsRequest;
 
@@ -26,6 +30,8 @@ class DownloadRequest final : public HlsRequest {
       send_response(make_error_response(HttpStatus::bad_request, selection.error()));
     } else if (check_authorization(std::nullopt)) {
       selection_ = *selection;
+      revocation_watch_ = worker_.get_authorizer().get_revocations().watch_credential(
+          credential_, [&connection = exchange_.get_connection()] { connection.close_socket(); });
       list_segments(std::bind_front(&DownloadRequest::handle_listing, this));
     }
   }
@@ -97,10 +103,7 @@ class DownloadRequest final : public HlsRequest {
     fetches_.clear();
     for (const SegmentId& id : part_.segment_ids) {
       fetches_.push_back(
-          worker_.fetch_segment({.name = name_,
-                                 .id = id,
-                                 .accepts_incomplete = download_->accepts_incomplete(part_, id),
-                                 .allows_partial = allows_partial_},
+          worker_.fetch_segment(create_fetch(id, download_->accepts_incomplete(part_, id)),
                                 std::bind_front(&DownloadRequest::handle_segment, this, id)));
     }
   }
@@ -149,13 +152,64 @@ class DownloadRequest final : public HlsRequest {
       return;
     }
     send_chunk(response.body);
+    sent_ids_ = part_.segment_ids;
+    if (part_.first_index == 0) {
+      start_timer(deletion_timer_, deletion_check_interval, &DownloadRequest::check_deletions);
+    }
+    connection.set_timer(download_part_timeout);
     if (download_->is_last_part(part_)) {
+      release_bytes();
+      finish_download();
+    } else {
+      enqueue_part(part_.end_index);
+    }
+  }
+
+  /// A connection that is closing has no handler, which a revocation or a deletion needs.
+  void finish_download() {
+    Connection& connection = exchange_.get_connection();
+    if (connection.get_backlog_bytes() == 0) {
       send_chunk({});
       connection.close_after_sending();
     } else {
-      connection.set_timer(download_part_timeout);
-      enqueue_part(part_.end_index);
+      start_timer(backlog_timer_, last_part_poll_interval, &DownloadRequest::finish_download);
     }
+  }
+
+  /// Checks the last segment of each broadcast in `sent_ids_`, unless earlier checks are pending.
+  void check_deletions() {
+    start_timer(deletion_timer_, deletion_check_interval, &DownloadRequest::check_deletions);
+    if (pending_check_count_ != 0) {
+      return;
+    }
+    deletion_checks_.clear();
+    for (size_t index = 0; index < sent_ids_.size(); ++index) {
+      if (index + 1 < sent_ids_.size() &&
+          sent_ids_[index + 1].generation == sent_ids_[index].generation) {
+        continue;
+      }
+      FetchSegment check = create_fetch(sent_ids_[index], /*accepts_incomplete=*/false);
+      check.omits_bytes = true;
+      ++pending_check_count_;
+      deletion_checks_.push_back(
+          worker_.fetch_segment(std::move(check), [this](const Result<SharedBytes>& result) {
+            --pending_check_count_;
+            if (!result) {
+              exchange_.get_connection().close_socket();
+            }
+          }));
+    }
+  }
+
+  void start_timer(boost::asio::steady_timer& timer, Duration delay,
+                   void (DownloadRequest::*function)()) {
+    timer.expires_after(delay);
+    timer.async_wait([weak_self = weak_from_this(), function](boost::system::error_code error) {
+      if (const auto self = weak_self.lock();
+          self && !error && self->exchange_.get_connection().is_open()) {
+        std::invoke(function, *self);
+      }
+    });
   }
 
   [[nodiscard]] bool is_chunked() const { return exchange_.get_request().version() >= 11; }
@@ -189,6 +243,13 @@ class DownloadRequest final : public HlsRequest {
   /// Those of `part_` that have arrived.
   StoredSegments segments_;
   bool is_listing_partial_ = false;
+  RevocationWatch revocation_watch_;
+  /// Of the part that the client is reading.
+  std::vector<SegmentId> sent_ids_;
+  std::vector<RequestHandle> deletion_checks_;
+  size_t pending_check_count_ = 0;
+  boost::asio::steady_timer deletion_timer_{worker_.get_io_context()};
+  boost::asio::steady_timer backlog_timer_{worker_.get_io_context()};
 };
 
 }  // namespace

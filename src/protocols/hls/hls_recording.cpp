@@ -78,6 +78,7 @@ void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
                       recording.generations.contains(state.open_segments.back().id.generation);
   Duration next_offset =
       was_selected && recording.counts_trimmed_entries ? state.broadcast_duration : 0s;
+  bool is_at_front = true;
   const auto visit_if_selected = [&](JoinedEntry joined_entry) {
     HlsEntry entry{std::move(joined_entry)};
     if (const auto previous = std::exchange(unspaced_entry, std::nullopt);
@@ -88,7 +89,14 @@ void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
     if (!recording.generations.contains(entry.first_id.generation)) {
       return;
     }
-    if (entry.first_position < trimmed_count) {
+    const auto get_segments = [&] {
+      return recording.timeline.subspan(entry.first_position - trimmed_count,
+                                        std::max<size_t>(entry.segment_start_times.size(), 1));
+    };
+    // A listing can learn of a trim before the catalog's order that removes its positions.
+    is_at_front = is_at_front && (entry.first_position < trimmed_count ||
+                                  get_segments().front().state == SegmentState::deleted);
+    if (is_at_front) {
       next_offset += recording.counts_trimmed_entries ? entry.duration : 0s;
       return;
     }
@@ -101,9 +109,7 @@ void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
             entry.duration, std::max(recording.clip.end - entry.start_offset, max_track_skew));
         entry.numbered_duration = entry.duration;
       }
-      visit(entry,
-            recording.timeline.subspan(entry.first_position - trimmed_count,
-                                       std::max<size_t>(entry.segment_start_times.size(), 1)));
+      visit(entry, get_segments());
     }
   };
   for (const TimelineEntry& segment : recording.timeline) {

@@ -70,7 +70,8 @@ enum class PartSpacing : uint8_t {
   between_broadcasts,
 };
 
-/// Visits the entries of `recording.generations` in its clip, except one that is partly trimmed.
+/// Visits the entries of `recording.generations` in its clip, except leading ones that are deleted
+/// in whole or in part.
 void visit_hls_entries(const HlsRecording& recording, AudioSelection selection,
                        const HlsEntryVisitor& visit, PartSpacing spacing = PartSpacing::leading);
 

@@ -27,6 +27,8 @@ HlsRequest::HlsRequest(HttpExchange& exchange, StreamName name, BackgroundRespon
       // The query comes first: its grant outlasts a token that a player sends with every request.
       credential_(find_parameter("token").value_or(get_request_token(exchange.get_request()))),
       allows_partial_(find_parameter("partial") == "1"),
+      requires_deletion_check_(
+          allows_partial_ && worker_.get_authorizer().requires_deletion_check(name_, credential_)),
       responder_(responder) {}
 
 std::optional<std::string> HlsRequest::find_parameter(std::string_view name) const {
@@ -58,7 +60,7 @@ void HlsRequest::enqueue_request(std::optional<GenerationRange> generations, siz
 void HlsRequest::list_segments(std::function<void(SegmentsListed)> callback) {
   queue_entry_.reset();
   queue_entry_ = worker_.list_segments(&exchange_.get_connection(), name_, std::move(callback),
-                                       allows_partial_);
+                                       allows_partial_, requires_deletion_check_);
 }
 
 std::optional<Error> HlsRequest::find_listing_error(const SegmentsListed& listing,
@@ -88,13 +90,18 @@ Error HlsRequest::describe_absence(std::optional<uint64_t> generation,
                   clip.start == 0s ? "" : fmt::format(" from {} s on", to_seconds(clip.start)))};
 }
 
+FetchSegment HlsRequest::create_fetch(const SegmentId& id, bool accepts_incomplete) const {
+  return {.name = name_,
+          .id = id,
+          .accepts_incomplete = accepts_incomplete,
+          .allows_partial = allows_partial_,
+          .requires_deletion_check = requires_deletion_check_};
+}
+
 void HlsRequest::fetch_segment(const SegmentId& id, bool accepts_incomplete,
                                std::function<void(Result<SharedBytes>)> callback) {
-  storage_request_ = worker_.fetch_segment({.name = name_,
-                                            .id = id,
-                                            .accepts_incomplete = accepts_incomplete,
-                                            .allows_partial = allows_partial_},
-                                           std::move(callback));
+  storage_request_ =
+      worker_.fetch_segment(create_fetch(id, accepts_incomplete), std::move(callback));
 }
 
 void HlsRequest::run_in_background(std::function<HttpResponse()> create_response,

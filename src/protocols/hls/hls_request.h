@@ -51,6 +51,7 @@ class HlsRequest {
   [[nodiscard]] Error describe_absence(std::optional<uint64_t> generation,
                                        const ClipRange& clip = {}) const;
 
+  [[nodiscard]] FetchSegment create_fetch(const SegmentId& id, bool accepts_incomplete) const;
   void fetch_segment(const SegmentId& id, bool accepts_incomplete,
                      std::function<void(Result<SharedBytes>)> callback);
 
@@ -61,6 +62,8 @@ class HlsRequest {
   /// `restart` runs once the edge has that much memory.
   bool try_reserve_bytes(size_t size_bytes, size_t segment_count, std::function<void()> restart);
 
+  void release_bytes() { queue_entry_.reset(); }
+
   void send_response(const HttpResponse& response);
 
   HttpExchange& exchange_;
@@ -70,6 +73,7 @@ class HlsRequest {
   bool allows_partial_;
 
  private:
+  bool requires_deletion_check_;
   BackgroundResponder& responder_;
   RequestHandle storage_request_;
   RequestHandle background_request_;

@@ -463,7 +463,9 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
     requests_[channel].queue_entry = worker_.list_segments(
         connection_, *name,
         std::bind_front(&NativeSession::send_listing, this, channel, *name, listing.token()),
-        listing.allows_partial());
+        listing.allows_partial(),
+        listing.allows_partial() &&
+            worker_.get_authorizer().requires_deletion_check(*name, listing.token()));
     return {};
   }
   const SegmentId id = from_proto(name->get_id(), fetch.key());
@@ -477,7 +479,13 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
     carrier_.send_message(std::move(reply));
     remove_channel(channel);
   };
-  const FetchSegment command{.name = *name, .id = id, .allows_partial = fetch.allows_partial()};
+  const FetchSegment command{
+      .name = *name,
+      .id = id,
+      .allows_partial = fetch.allows_partial(),
+      .requires_deletion_check =
+          fetch.allows_partial() &&
+          worker_.get_authorizer().requires_deletion_check(*name, fetch.token())};
   RequestHandle entry = worker_.get_replay_queue().add_request(
       connection_, name->get_id(), 1, [this, channel, command, send_segment] {
         requests_[channel].storage_request = worker_.fetch_segment(command, send_segment);

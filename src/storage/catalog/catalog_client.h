@@ -36,6 +36,9 @@ struct CatalogRead {
   CatalogRecord record;
   /// `record` has everything that was committed in the range before the read started.
   bool has_quorum = false;
+  /// A read quorum has answered, even if its members are catching up. One of them has synced each
+  /// deletion.
+  bool has_deletions = false;
   /// A write quorum has synced every entry of `record`.
   bool are_entries_committed = false;
   bool is_order_committed = false;

@@ -45,6 +45,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     uint64_t entry_digest = 0;
     /// Pages from two boots are not one consistent read.
     std::optional<BootId> boot_id;
+    bool has_answered = true;
     bool is_voter = true;
     bool is_older_release = false;
     bool is_synced = true;
@@ -77,6 +78,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     Member& member = members_.at(node);
     member.is_voter &= reply.is_ok() && page.is_recovered() &&
                        member.boot_id.value_or(reply.boot_id) == reply.boot_id;
+    member.has_answered &= reply.is_ok();
     member.boot_id = reply.boot_id;
     member.is_synced &= page.is_synced();
     member.has_history &= page.has_history();
@@ -142,6 +144,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
 
   void try_finish(TimePoint now) {
     size_t finished_count = 0;
+    size_t answer_count = 0;
     size_t older_count = 0;
     size_t order_vote_count = 0;
     size_t entry_vote_count = 0;
@@ -149,6 +152,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     const uint64_t entry_digest = compute_entry_digest(result_.record.entries);
     for (const auto& [node, member] : members_) {
       finished_count += member.range_count == 0 ? 1 : 0;
+      answer_count += member.range_count == 0 && member.has_answered ? 1 : 0;
       older_count += member.is_older_release ? 1 : 0;
       if (member.range_count == 0 && member.is_voter) {
         result_.voters.insert(node);
@@ -169,6 +173,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
         needs_write_quorum_ ? write_quorum_size
                             : std::min(write_quorum_size, get_read_quorum_size(members_.size()));
     result_.has_quorum = has_history && result_.voters.size() >= read_quorum_size;
+    result_.has_deletions = answer_count >= read_quorum_size;
     result_.is_order_committed = order_vote_count >= write_quorum_size && !is_order_stale_;
     result_.are_entries_committed = entry_vote_count >= write_quorum_size;
     std::exchange(callback_, {})(std::move(result_), now);

@@ -29,16 +29,19 @@ auto get_stream_position(const Event& event) {
 }
 
 /// An event about the broadcast and the resumption of `subject`.
-Event derive_event(const Event& subject, event_pb::Type type, int64_t time_us) {
+Event derive_event(const Event& subject, event_pb::Type type, int64_t time_us,
+                   uint32_t revision = 0) {
   Event event;
   event.set_type(type);
   event.set_time_us(time_us);
   event.set_stream(subject.stream());
   *event.mutable_epoch() = subject.epoch();
   event.set_resumption(subject.resumption());
+  event.set_revision(revision);
   const Digest digest = compute_sha256(to_byte_span(
-      fmt::format("{}/{}/{}/{}/{}", event.stream(), event.epoch().generation(),
-                  event.epoch().start_nonce(), event.resumption(), event_type_names.at(type))));
+      fmt::format("{}/{}/{}/{}/{}{}", event.stream(), event.epoch().generation(),
+                  event.epoch().start_nonce(), event.resumption(), event_type_names.at(type),
+                  revision == 0 ? "" : fmt::format("/{}", revision))));
   event.set_id(digest.data(), event_id_bytes);
   return event;
 }
@@ -74,7 +77,14 @@ void add_new_event(EventLog& log, const Event& event) {
   log.append_event(event);
   log.write_value(Table::ids, event.id(), Event());
   if (event.type() == event_pb::RECORDING_COMPLETED) {
-    log.erase_value(Table::pending_recordings, event.id());
+    const std::string key = derive_event(event, event.type(), 0).id();
+    if (event.absent_nodes().empty()) {
+      log.erase_value(Table::pending_recordings, key);
+    } else {
+      event_pb::PendingRecording pending;
+      *pending.mutable_end() = event;
+      log.write_value(Table::pending_recordings, key, pending);
+    }
     return;
   }
   const bool is_opening = is_opening_event(event);
@@ -147,7 +157,8 @@ void apply_fact(EventLog& log, const Event& fact) {
   if (fact.type() == event_pb::BROADCAST_STARTED) {
     apply_acceptance(log, fact);
   } else if (fact.type() == event_pb::RECORDING_COMPLETED) {
-    Event event = derive_event(fact, fact.type(), fact.time_us());
+    Event event = derive_event(fact, fact.type(), fact.time_us(), fact.revision());
+    *event.mutable_absent_nodes() = fact.absent_nodes();
     event.set_segment_count(fact.segment_count());
     event.set_duration_us(fact.duration_us());
     add_new_event(log, event);

@@ -1,13 +1,18 @@
 #include "storage/events/broadcast_monitor.h"
 
 #include "storage/broadcast_writer.h"
+#include "storage/catalog/catalog_codec.h"
 #include "storage/catalog/segment_order.h"
+#include "storage/node_loss.h"
 #include "storage/session_lookup.h"
+#include "wire/common_codec.h"
 
 namespace zephyr::storage {
 namespace {
 
 constexpr Duration monitor_scan_interval = 1s;
+/// Applies while more recordings are due than one scan may read.
+constexpr Duration backlog_scan_interval = 20ms;
 /// For each scan: 62,500 open broadcasts take half a minute.
 constexpr size_t max_scanned_open_count = 2000;
 constexpr size_t max_scanned_recording_count = 20'000;
@@ -22,79 +27,141 @@ constexpr uint32_t last_seal_check = 6;
 /// Until this check, only the stream's root registrar reads the catalog.
 constexpr uint32_t first_shared_check = 4;
 
-struct IndexScan {
+struct OpenScan {
   std::vector<event_pb::Event> openings;
-  std::vector<std::pair<std::string, event_pb::PendingRecording>> due_recordings;
-  std::string next_open_key;
-  std::string next_recording_key;
+  std::string next_key;
 };
 
-IndexScan scan_indexes(EventLog& log, const std::string& open_key, const std::string& recording_key,
-                       size_t max_due_count) {
-  IndexScan scan;
-  log.scan_values<event_pb::Event>(EventLog::Table::open_broadcasts, open_key,
+OpenScan scan_openings(EventLog& log, const std::string& first_key) {
+  OpenScan scan;
+  log.scan_values<event_pb::Event>(EventLog::Table::open_broadcasts, first_key,
                                    [&](std::string_view key, event_pb::Event& opening) {
                                      if (scan.openings.size() == max_scanned_open_count) {
-                                       scan.next_open_key = key;
+                                       scan.next_key = key;
                                        return false;
                                      }
                                      scan.openings.push_back(std::move(opening));
                                      return true;
                                    });
+  return scan;
+}
+
+struct RecordingScan {
+  std::vector<std::pair<std::string, event_pb::PendingRecording>> due_recordings;
+  std::string next_key;
+};
+
+/// Skips the checks that are overdue, so that a backlog does not multiply a recording's delay.
+void schedule_next_check(event_pb::PendingRecording& pending, Duration uptime) {
+  Duration check_uptime(pending.check_uptime_us());
+  uint32_t count = pending.end().absent_nodes().empty() ? pending.check_count() : last_seal_check;
+  do {
+    ++count;
+    check_uptime = (count < last_seal_check ? check_uptime : uptime) +
+                   first_recording_check_delay * (1 << std::min(count, last_seal_check));
+  } while (check_uptime <= uptime);
+  pending.set_check_count(count);
+  pending.set_check_uptime_us(check_uptime.count());
+}
+
+/// A recording that waits only for some of `absent_nodes` is not due.
+RecordingScan scan_due_recordings(EventLog& log, const std::string& first_key, size_t max_due_count,
+                                  const HolderSet& absent_nodes) {
+  RecordingScan scan;
   size_t scanned_count = 0;
   log.scan_values<event_pb::PendingRecording>(
-      EventLog::Table::pending_recordings, recording_key,
+      EventLog::Table::pending_recordings, first_key,
       [&](std::string_view key, event_pb::PendingRecording& pending) {
         if (scan.due_recordings.size() == max_due_count ||
             ++scanned_count > max_scanned_recording_count) {
-          scan.next_recording_key = key;
+          scan.next_key = key;
           return false;
         }
-        if (Duration(pending.check_uptime_us()) <= log.get_uptime()) {
+        const HolderSet awaited_nodes = decode_nodes(pending.end().absent_nodes());
+        if (Duration(pending.check_uptime_us()) <= log.get_uptime() &&
+            (awaited_nodes.empty() || !std::ranges::includes(absent_nodes, awaited_nodes))) {
           scan.due_recordings.emplace_back(key, std::move(pending));
         }
         return true;
       });
   for (auto& [key, pending] : scan.due_recordings) {
-    pending.set_check_count(pending.check_count() + 1);
-    const Duration delay =
-        first_recording_check_delay * (1 << std::min(pending.check_count(), last_seal_check));
-    pending.set_check_uptime_us((log.get_uptime() + delay).count());
+    schedule_next_check(pending, log.get_uptime());
     log.write_value(EventLog::Table::pending_recordings, key, pending);
   }
   return scan;
 }
 
-/// Reports whether one of `nodes` may still store a segment of `generation`. A node that has been
-/// absent for `replacement_delay` counts as lost. `callback` may run before the function returns.
+struct IngestState {
+  /// A node may still commit a segment of the broadcast.
+  bool is_recording = false;
+  HolderSet lost_nodes;
+};
+
+/// The first id of the broadcast of `first_id` for which `record` has no bytes.
+SegmentId find_first_hole(const CatalogRecord& record, SegmentId first_id) {
+  for (auto entry = record.entries.lower_bound(first_id);
+       entry != record.entries.end() && entry->second.has_bytes() &&
+       (entry->first == first_id || first_id.index == 0) && entry->first.index == first_id.index;
+       ++entry) {
+    first_id = entry->first;
+    ++first_id.index;
+  }
+  return first_id;
+}
+
+/// Asks the nodes of the broadcast `generation`, whose entries `record` has. `callback` may run
+/// before the function returns.
 void query_ingest_nodes(StorageContext& context, const StreamName& name, uint64_t generation,
-                        const HolderSet& nodes,
-                        const std::function<void(bool, TimePoint)>& callback, TimePoint now) {
+                        CatalogRecord record,
+                        const std::function<void(const IngestState&, TimePoint)>& callback,
+                        TimePoint now) {
   struct Query {
+    CatalogRecord record;
     size_t pending_count = 0;
-    bool is_recording = false;
+    IngestState state;
   };
-  const auto query = std::make_shared<Query>(nodes.size());
-  pb::Request request;
-  to_proto({name.get_id()}, request.mutable_list_segments()->mutable_first());
-  request.mutable_list_segments()->set_stream_name(name.get_text());
+  const HolderSet nodes = record.broadcasts[generation].nodes;
+  // Only a stream's first page has the pending ids. The other has the copies that repair will
+  // commit.
+  const std::array first_ids{SegmentId{name.get_id()},
+                             find_first_hole(record, get_first_id(name.get_id(), generation))};
+  const auto query = std::make_shared<Query>(std::move(record), first_ids.size() * nodes.size());
+  const auto is_uncommitted = [query, generation](const pb::ListedSegment& segment) {
+    const SegmentId id = from_proto(segment.id());
+    return id.generation == generation && segment.has_checksum() && !segment.is_salvaged() &&
+           !query->record.has_bytes(id) && !query->record.is_trimmed(id);
+  };
   for (const NodeId node : nodes) {
-    const auto handle_reply = [&context, node, generation, query, callback](const Reply& reply,
-                                                                            TimePoint time) {
+    const auto handle_reply = [&context, node, generation, query, is_uncommitted, callback](
+                                  const Reply& reply, TimePoint time) {
       // The page has only the lowest pending ids, and those of earlier broadcasts come first.
-      const auto& pending_ids = reply.response.pending_ids();
-      query->is_recording |=
-          reply.is_ok() ? reply.response.recording_generation() == generation ||
-                              (!pending_ids.empty() && pending_ids[0].generation() <= generation)
-                        : context.peers.find_absence(node, time) < context.config.replacement_delay;
+      if (const auto& pending_ids = reply.response.pending_ids(); reply.is_ok()) {
+        query->state.is_recording |=
+            reply.response.recording_generation() == generation ||
+            (!pending_ids.empty() && pending_ids[0].generation() <= generation) ||
+            std::ranges::any_of(reply.response.segments(), is_uncommitted);
+      } else if (!is_node_lost(context, node, time)) {
+        query->state.is_recording = true;
+      } else if (context.find_region(node)) {
+        query->state.lost_nodes.insert(node);
+      }
       if (--query->pending_count == 0) {
-        callback(query->is_recording, time);
+        callback(query->state, time);
       }
     };
-    context.rpc.start_call(node, request, {}, {}, handle_reply, now);
+    for (const SegmentId& first_id : first_ids) {
+      if (is_node_lost(context, node, now)) {
+        handle_reply({}, now);
+        continue;
+      }
+      pb::Request request;
+      to_proto(first_id, request.mutable_list_segments()->mutable_first());
+      request.mutable_list_segments()->set_stream_name(name.get_text());
+      context.rpc.start_call(node, std::move(request), {}, {}, handle_reply, now);
+    }
   }
   if (nodes.empty()) {
-    callback(false, now);
+    callback({}, now);
   }
 }
 
@@ -103,21 +170,18 @@ void query_ingest_nodes(StorageContext& context, const StreamName& name, uint64_
 BroadcastMonitor::BroadcastMonitor(StorageContext& context, EventReplica& replica,
                                    const StorageListener& listener, TimePoint now)
     : context_(context), replica_(replica), listener_(listener) {
-  scan_log(now);
+  scan_open_broadcasts(now);
+  scan_recordings(now);
 }
 
-void BroadcastMonitor::scan_log(TimePoint now) {
-  const auto handle_scan = [this](std::optional<IndexScan> scan, TimePoint time) {
+void BroadcastMonitor::scan_open_broadcasts(TimePoint now) {
+  const auto handle_scan = [this](std::optional<OpenScan> scan, TimePoint time) {
     context_.timers.schedule_timer(time + monitor_scan_interval,
-                                   std::bind_front(&BroadcastMonitor::scan_log, this));
+                                   std::bind_front(&BroadcastMonitor::scan_open_broadcasts, this));
     if (!scan) {
       return;
     }
-    next_open_key_ = scan->next_open_key;
-    next_recording_key_ = scan->next_recording_key;
-    for (const auto& [key, pending] : scan->due_recordings) {
-      check_recording(key, pending, time);
-    }
+    next_open_key_ = scan->next_key;
     for (const event_pb::Event& opening : scan->openings) {
       check_open_broadcast(opening, time);
     }
@@ -129,10 +193,38 @@ void BroadcastMonitor::scan_log(TimePoint now) {
     return;
   }
   replica_.get_table().start_transaction(
-      [open_key = next_open_key_, recording_key = next_recording_key_,
+      [key = next_open_key_](EventLog& log) { return scan_openings(log, key); }, handle_scan, now);
+}
+
+void BroadcastMonitor::scan_recordings(TimePoint now) {
+  const auto handle_scan = [this](std::optional<RecordingScan> scan, TimePoint time) {
+    const bool has_backlog = scan && !scan->next_key.empty();
+    context_.timers.schedule_timer(
+        time + (has_backlog ? backlog_scan_interval : monitor_scan_interval),
+        std::bind_front(&BroadcastMonitor::scan_recordings, this));
+    if (!scan) {
+      return;
+    }
+    next_recording_key_ = scan->next_key;
+    for (const auto& [key, pending] : scan->due_recordings) {
+      check_recording(key, pending, time);
+    }
+  };
+  if (!replica_.is_recovered()) {
+    handle_scan(std::nullopt, now);
+    return;
+  }
+  HolderSet absent_nodes;
+  for (const NodeId node : context_.view.get_topology().list_nodes()) {
+    if (context_.peers.find_absence(node, now)) {
+      absent_nodes.insert(node);
+    }
+  }
+  replica_.get_table().start_transaction(
+      [key = next_recording_key_, absent_nodes,
        max_due_count = max_monitor_read_count -
                        std::min(active_read_count_, max_monitor_read_count)](EventLog& log) {
-        return scan_indexes(log, open_key, recording_key, max_due_count);
+        return scan_due_recordings(log, key, max_due_count, absent_nodes);
       },
       handle_scan, now);
 }
@@ -169,79 +261,96 @@ void BroadcastMonitor::check_open_broadcast(const event_pb::Event& opening, Time
 
 void BroadcastMonitor::check_recording(const std::string& key,
                                        const event_pb::PendingRecording& pending, TimePoint now) {
-  const StreamName name = StreamName::parse(pending.end().stream()).value();
+  const CheckedRecording recording{key, pending, StreamName::parse(pending.end().stream()).value(),
+                                   pending.end().epoch().generation()};
   if (pending.check_count() < first_shared_check &&
-      context_.cells.find_root(name, context_.view) != context_.view.get_local_node()) {
+      context_.cells.find_root(recording.name, context_.view) != context_.view.get_local_node()) {
     return;
   }
-  const uint64_t generation = pending.end().epoch().generation();
-  const CatalogRange range{get_first_id(name.get_id(), generation),
-                           get_first_id(name.get_id(), generation + 1)};
-  const auto finish_check = [this, name, generation, key, pending](const CatalogRead& read,
-                                                                   TimePoint time) {
-    const auto handle_seal = [this, key, pending, record = read.record](const CatalogWrite& result,
-                                                                        TimePoint end_time) {
+  const auto handle_ingest_state = [this, recording](const IngestState& state, TimePoint time) {
+    if (state.is_recording) {
       --active_read_count_;
+    } else {
+      CheckedRecording next = recording;
+      next.lost_nodes = state.lost_nodes;
+      seal_recording(next, time);
+    }
+  };
+  const auto handle_read = [this, recording, handle_ingest_state](CatalogRead read,
+                                                                  TimePoint time) {
+    if (read.has_quorum && read.record.broadcasts[recording.generation].has_final_seal()) {
+      complete_recording(recording, read.record, time);
+    } else if (!read.has_quorum || recording.pending.check_count() < last_seal_check) {
+      --active_read_count_;
+    } else {
+      query_ingest_nodes(context_, recording.name, recording.generation, std::move(read.record),
+                         handle_ingest_state, time);
+    }
+  };
+  ++active_read_count_;
+  context_.catalog.read_range(recording.name, recording.get_range(), handle_read, now);
+}
+
+void BroadcastMonitor::seal_recording(const CheckedRecording& recording, TimePoint now) {
+  const auto handle_read = [this, recording](const CatalogRead& read, TimePoint time) {
+    const auto handle_seal = [this, recording, record = read.record](const CatalogWrite& result,
+                                                                     TimePoint end_time) {
       if (result.is_visible) {
-        complete_recording(key, pending.end(), record, end_time);
+        complete_recording(recording, record, end_time);
+      } else {
+        --active_read_count_;
       }
     };
-    if (const auto broadcast = read.record.broadcasts.find(generation);
+    if (const auto broadcast = read.record.broadcasts.find(recording.generation);
         !read.has_quorum || broadcast == read.record.broadcasts.end() ||
         broadcast->second.is_sealed) {
       handle_seal({.is_visible = read.has_quorum}, time);
     } else {
       CatalogRecord delta;
-      delta.broadcasts[generation].is_sealed = true;
-      commit_seals(context_, name, delta, handle_seal, time);
+      delta.broadcasts[recording.generation].is_sealed = true;
+      commit_seals(context_, recording.name, delta, handle_seal, time);
     }
   };
-  const auto handle_ingest_state = [this, name, range, finish_check](bool is_recording,
-                                                                     TimePoint time) {
-    if (is_recording) {
-      --active_read_count_;
-    } else {
-      // The last segment may have been committed since the first read.
-      context_.catalog.read_range(name, range, finish_check, time);
-    }
-  };
-  const auto handle_read = [this, name, generation, finish_check, handle_ingest_state,
-                            needs_seal = pending.check_count() < last_seal_check](
-                               const CatalogRead& read, TimePoint time) {
-    const auto broadcast = read.record.broadcasts.find(generation);
-    const bool is_known = broadcast != read.record.broadcasts.end();
-    if (is_known && broadcast->second.has_final_seal()) {
-      finish_check(read, time);
-    } else if (needs_seal || !read.has_quorum) {
-      --active_read_count_;
-    } else {
-      query_ingest_nodes(context_, name, generation,
-                         is_known ? broadcast->second.nodes : HolderSet(), handle_ingest_state,
-                         time);
-    }
-  };
-  ++active_read_count_;
-  context_.catalog.read_range(name, range, handle_read, now);
+  // The last segment may have been committed since the first read.
+  context_.catalog.read_range(recording.name, recording.get_range(), handle_read, now);
 }
 
-void BroadcastMonitor::complete_recording(const std::string& key, event_pb::Event fact,
+void BroadcastMonitor::complete_recording(const CheckedRecording& recording,
                                           const CatalogRecord& record, TimePoint now) {
-  fact.set_type(event_pb::RECORDING_COMPLETED);
-  fact.set_time_us(get_wall_time_us(context_, now));
+  --active_read_count_;
+  event_pb::PendingRecording pending = recording.pending;
+  pending.mutable_end()->clear_absent_nodes();
+  for (const NodeId node : recording.lost_nodes) {
+    pending.mutable_end()->add_absent_nodes(pack_node_id(node));
+  }
+  uint32_t segment_count = 0;
+  Duration duration{};
   for (const auto* version : list_current_versions(record)) {
     if (const auto& [id, entry] = *version;
-        entry.has_bytes() && id.generation == fact.epoch().generation()) {
-      fact.set_segment_count(fact.segment_count() + 1);
-      fact.set_duration_us(fact.duration_us() + describe_entry(id, entry).duration.count());
+        entry.has_bytes() && id.generation == recording.generation) {
+      ++segment_count;
+      duration += describe_entry(id, entry).duration;
     }
   }
-  if (fact.segment_count() > 0) {
+  if (event_pb::Event fact = pending.end();
+      segment_count > fact.segment_count() || duration.count() > fact.duration_us()) {
+    fact.set_revision(fact.type() == event_pb::RECORDING_COMPLETED ? fact.revision() + 1 : 0);
+    fact.set_type(event_pb::RECORDING_COMPLETED);
+    fact.set_time_us(get_wall_time_us(context_, now));
+    fact.set_segment_count(segment_count);
+    fact.set_duration_us(duration.count());
     replica_.add_fact(fact, now);
     return;
   }
+  pending.set_check_uptime_us(0);
   replica_.get_table().start_transaction(
-      [key](EventLog& log) {
-        log.erase_value(EventLog::Table::pending_recordings, key);
+      [key = recording.key, pending](EventLog& log) {
+        if (pending.end().absent_nodes().empty()) {
+          log.erase_value(EventLog::Table::pending_recordings, key);
+        } else if (log.find_value<event_pb::PendingRecording>(EventLog::Table::pending_recordings,
+                                                              key)) {
+          log.write_value(EventLog::Table::pending_recordings, key, pending);
+        }
         return true;
       },
       [](std::optional<bool>, TimePoint) {}, now);

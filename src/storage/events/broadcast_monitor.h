@@ -6,19 +6,37 @@
 namespace zephyr::storage {
 
 /// Finds the facts of one shard that no registrar reports: that a recording is complete, and that a
-/// broadcast has ended while its registrars crashed or lost their disks.
+/// broadcast has ended while its registrars crashed or lost their disks. It seals the broadcasts
+/// that their ingest nodes have not.
 class BroadcastMonitor {
  public:
   BroadcastMonitor(StorageContext& context, EventReplica& replica, const StorageListener& listener,
                    TimePoint now);
 
  private:
-  void scan_log(TimePoint now);
+  struct CheckedRecording {
+    /// In `EventLog::Table::pending_recordings`.
+    std::string key;
+    event_pb::PendingRecording pending;
+    StreamName name;
+    uint64_t generation = 0;
+    /// They may have further segments.
+    HolderSet lost_nodes;
+
+    [[nodiscard]] CatalogRange get_range() const {
+      return {get_first_id(name.get_id(), generation), get_first_id(name.get_id(), generation + 1)};
+    }
+  };
+
+  void scan_open_broadcasts(TimePoint now);
+  void scan_recordings(TimePoint now);
   void check_open_broadcast(const event_pb::Event& opening, TimePoint now);
   void check_recording(const std::string& key, const event_pb::PendingRecording& pending,
                        TimePoint now);
-  /// `fact` is the end of the broadcast. A recording without segments has no event.
-  void complete_recording(const std::string& key, event_pb::Event fact, const CatalogRecord& record,
+  /// Reads the entries of `recording`, seals it if necessary, and completes it.
+  void seal_recording(const CheckedRecording& recording, TimePoint now);
+  /// A recording has an event only if it has segments that no earlier event has counted.
+  void complete_recording(const CheckedRecording& recording, const CatalogRecord& record,
                           TimePoint now);
 
   StorageContext& context_;

@@ -479,6 +479,17 @@ TEST_F(HlsListingTest, TrimMovesNoClipOfASelectedBroadcast) {
   }
 }
 
+TEST_F(HlsListingTest, SegmentsThatExpireDuringAListingAreNoLoss) {
+  std::vector<TimelineEntry> timeline = make_timeline(4);
+  for (TimelineEntry& entry : timeline) {
+    core_.set_segment_bytes(entry.info.id, encode_keyframe_segment(entry.info.id));
+    entry.state = entry.position < 2 ? SegmentState::deleted : entry.state;
+  }
+  core_.set_listing(create_listing(timeline));
+  EXPECT_THAT(read_response(request_file("recording.mp4")), StartsWith("HTTP/1.0 200"));
+  EXPECT_THAT(read_body(""), AllOf(HasSubstr("MEDIA-SEQUENCE:2\n"), Not(HasSubstr("GAP"))));
+}
+
 TEST_F(HlsListingTest, ErrorsAreNotCachedAndPagesCanReadTheLossHeaders) {
   std::vector<TimelineEntry> timeline = make_timeline(1);
   timeline[0].state = SegmentState::lost;
