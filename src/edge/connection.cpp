@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "edge/exception_guard.h"
+#include "edge/tcp_reset.h"
 #include "edge/worker.h"
 #include "net/congestion_control.h"
 #include "net/socket_address.h"
@@ -32,6 +33,9 @@ constexpr int max_coalesced_read_count = max_frame_payload_bytes / ConnectionBuf
 constexpr size_t max_unread_reply_count = 256;
 /// How long a closing connection waits for the peer's end of stream after its own.
 constexpr Duration linger_timeout = 3s;
+/// See `enable_outage_reset`. This is the bound of the `stall` promise: a shorter timeout would end
+/// playback on ordinary mobile downlinks (journal/deadline-limits.md).
+constexpr Duration outage_timeout = 1s;
 
 std::optional<SocketAddress> find_peer_address(int descriptor) {
   sockaddr_in6 storage{};
@@ -185,7 +189,7 @@ bool Connection::read_input(size_t max_byte_count) {
                  .msg_controllen = control.size()};
   const TimePoint now = worker_.record_activity();
   const ssize_t size = recvmsg(socket_.get_value(), &message, MSG_DONTWAIT);
-  if (size == 0 || (size < 0 && errno != EAGAIN && errno != EINTR)) {
+  if (size == 0 || state_ == State::resetting || (size < 0 && errno != EAGAIN && errno != EINTR)) {
     close_socket();
   }
   if (size > 0 && is_open()) {
@@ -275,7 +279,7 @@ void Connection::send_bytes(SharedBytes bytes) {
 }
 
 void Connection::flush_output(TimePoint now) {
-  if (state_ == State::closed) {
+  if (!can_write()) {
     return;
   }
   if (is_waiting_for_writability_) {
@@ -292,7 +296,7 @@ void Connection::flush_output(TimePoint now) {
 
 void Connection::flush_messages() {
   is_message_flush_pending_ = false;
-  if (state_ != State::closed && !is_waiting_for_writability_ && !write_messages()) {
+  if (can_write() && !is_waiting_for_writability_ && !write_messages()) {
     handle_blocked_write();
   }
 }
@@ -461,6 +465,41 @@ void Connection::start_timer(Duration delay, bool closes_connection) {
     }
     self->close_socket();
   });
+}
+
+void Connection::enable_outage_reset() {
+  if (!outage_timer_) {
+    outage_timer_ = std::make_unique<boost::asio::steady_timer>(worker_.io_context_);
+    check_for_outage();
+  }
+}
+
+void Connection::check_for_outage() {
+  const TimePoint now = worker_.record_activity();
+  downlink_meter_.record_silence(read_tcp_sample(socket_.get_value()), now);
+  const Duration remaining_time = downlink_meter_.get_silence_start() + outage_timeout - now;
+  if (remaining_time <= Duration::zero()) {
+    reset_socket();
+    return;
+  }
+  outage_timer_->expires_after(remaining_time);
+  outage_timer_->async_wait([weak_self = weak_from_this()](boost::system::error_code) {
+    if (const auto self = weak_self.lock(); self && self->can_write()) {
+      self->check_for_outage();
+    }
+  });
+}
+
+void Connection::reset_socket() {
+  spdlog::debug("resetting the connection of {}: it has acknowledged nothing for {} ms",
+                get_peer_address(), outage_timeout / 1ms);
+  if (!reset_tcp_connection(socket_.get_value())) {
+    close_socket();
+    return;
+  }
+  state_ = State::resetting;
+  start_timer(worker_.config_.unresponsive_peer_timeout, true);
+  boost::asio::post(worker_.io_context_, [self = shared_from_this()] { self->handler_.reset(); });
 }
 
 void Connection::close_socket() {

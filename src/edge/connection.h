@@ -84,6 +84,10 @@ class Connection final : public WriteTarget,
   /// Implies `allow_media_input`.
   void allow_read_coalescing();
 
+  /// For a viewer that checks no deadline. From now on, an outage of the downlink resets the
+  /// connection, since TCP would otherwise retransmit the expired frames when the outage ends.
+  void enable_outage_reset();
+
   /// Stops all calls to the handler and discards unwritten bytes.
   void close_socket();
   /// Stops all calls to the handler, and closes once the peer has the bytes from `send_bytes`.
@@ -115,7 +119,8 @@ class Connection final : public WriteTarget,
   [[nodiscard]] std::string get_peer_address();
 
  private:
-  enum class State : uint8_t { open, closing, closed };
+  /// While `resetting`, the socket only waits for the outcome of `reset_tcp_connection`.
+  enum class State : uint8_t { open, closing, resetting, closed };
 
   void handle_readable() override;
   void handle_writable() override;
@@ -134,6 +139,10 @@ class Connection final : public WriteTarget,
   void handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time);
   TimePoint compute_arrival_time(const msghdr& message, TimePoint now);
   void start_timer(Duration delay, bool closes_connection);
+  /// Resets the connection if its downlink has an outage, and otherwise schedules the next check.
+  void check_for_outage();
+  void reset_socket();
+  [[nodiscard]] bool can_write() const { return state_ == State::open || state_ == State::closing; }
 
   void handle_blocked_write();
   /// These return false if the socket is full or has failed.
@@ -160,6 +169,8 @@ class Connection final : public WriteTarget,
 
   boost::asio::steady_timer timer_;
   uint64_t timer_generation_ = 0;
+  /// Null until `enable_outage_reset`.
+  std::unique_ptr<boost::asio::steady_timer> outage_timer_;
   std::unique_ptr<ConnectionHandler> handler_;
   /// When a read last emptied the socket.
   TimePoint drained_time_ = TimePoint::min();

@@ -61,15 +61,19 @@ TcpSample read_tcp_sample(int descriptor) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {.delivered_bytes = info.tcpi_bytes_acked + uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss,
-          .unsent_bytes = info.tcpi_notsent_bytes,
-          .window_packets = info.tcpi_snd_cwnd,
-          .retransmitted_packets = info.tcpi_total_retrans,
-          // The minimum is all ones before the first measurement.
-          .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
-          .smoothed_round_trip = Duration(info.tcpi_rtt),
-          .is_receive_window_closed = info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0 &&
-                                      info.tcpi_snd_wnd < info.tcpi_snd_mss};
+  return {
+      .delivered_bytes = info.tcpi_bytes_acked + uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss,
+      .unsent_bytes = info.tcpi_notsent_bytes,
+      .window_packets = info.tcpi_snd_cwnd,
+      .retransmitted_packets = info.tcpi_total_retrans,
+      // The minimum is all ones before the first measurement.
+      .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+      .smoothed_round_trip = Duration(info.tcpi_rtt),
+      .is_receive_window_closed = info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0 &&
+                                  info.tcpi_snd_wnd < info.tcpi_snd_mss,
+      .acknowledgement_silence = std::chrono::milliseconds(
+          info.tcpi_unacked > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss ? info.tcpi_last_ack_recv
+                                                                          : 0)};
 }
 
 void TcpDownlinkMeter::record_write(uint64_t total_bytes, TimePoint now) {
@@ -98,7 +102,12 @@ void TcpDownlinkMeter::record_write(uint64_t total_bytes, TimePoint now) {
   }
 }
 
+void TcpDownlinkMeter::record_silence(const TcpSample& sample, TimePoint now) {
+  silence_start_ = std::max(silence_start_, now - sample.acknowledgement_silence);
+}
+
 void TcpDownlinkMeter::record_sample(const TcpSample& sample, TimePoint now) {
+  record_silence(sample, now);
   estimate_.min_round_trip = sample.min_round_trip;
   had_minimal_window_ |= sample.window_packets <= min_window_packets;
   had_closed_receive_window_ |= sample.is_receive_window_closed;

@@ -18,6 +18,9 @@ struct TcpSample {
   Duration smoothed_round_trip{};
   /// Nothing is in flight, because the peer's receive window has no room for the unsent bytes.
   bool is_receive_window_closed = false;
+  /// Since the peer's last acknowledgement, duplicates included. 0 if none is expected, because
+  /// nothing is in flight or the peer has closed its receive window.
+  Duration acknowledgement_silence{};
 };
 
 /// All fields are 0 if `descriptor` is no TCP socket.
@@ -35,6 +38,11 @@ class TcpDownlinkMeter {
   /// `total_bytes` have been written to the connection since it was opened.
   void record_write(uint64_t total_bytes, TimePoint now);
 
+  /// The part of `record_sample` that updates `get_silence_start`, and not the estimate.
+  void record_silence(const TcpSample& sample, TimePoint now);
+
+  /// Every sample since then had bytes in flight, and no acknowledgement has arrived.
+  [[nodiscard]] TimePoint get_silence_start() const { return silence_start_; }
   [[nodiscard]] DownlinkEstimate get_estimate() const;
   /// The bytes that a path of unknown capacity has been seen to deliver within a frame's deadline.
   /// Unlimited once the capacity is known, since `DownlinkBudget` then withholds the late frames.
@@ -82,6 +90,7 @@ class TcpDownlinkMeter {
   uint32_t retransmitted_packets_ = 0;
   /// Of the latest sample that found new acknowledgements or nothing to acknowledge.
   TimePoint progress_time_;
+  TimePoint silence_start_ = TimePoint::min();
   /// The start of the interval that the next rate sample covers.
   TimePoint interval_start_;
   uint64_t interval_start_bytes_ = 0;

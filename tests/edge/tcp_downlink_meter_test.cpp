@@ -21,6 +21,17 @@ TEST(TcpDownlinkMeterTest, MeasuresCapacityBehindWriteThatFollowsBlockedWrite) {
   EXPECT_GT(meter.get_estimate().bytes_per_second, 50'000);
 }
 
+TEST(TcpDownlinkMeterTest, SilenceExcludesIdleTimeAndRestartsAtEachAcknowledgement) {
+  TcpDownlinkMeter meter;
+  const TimePoint start_time(1h);
+  meter.record_sample({}, start_time);
+  meter.record_write(10'000, start_time);
+  meter.record_silence({.acknowledgement_silence = 5s}, start_time + 300ms);
+  EXPECT_EQ(meter.get_silence_start(), start_time);
+  meter.record_silence({.acknowledgement_silence = 100ms}, start_time + 900ms);
+  EXPECT_EQ(meter.get_silence_start(), start_time + 800ms);
+}
+
 TEST(TcpDownlinkMeterTest, LimitsWritesUntilCapacityIsMeasured) {
   TcpDownlinkMeter meter;
   const TimePoint start_time(1h);

@@ -75,6 +75,9 @@ void FlvViewerEncoder::write_configuration(const StreamFrame& frame, OutputBatch
   tracks_.has_audio = is_flv_codec(Track::audio, current.audio_codec) &&
                       (player_.plays_opus || current.audio_codec != Codec::opus);
   if (!configuration_) {
+    if (connection_ != nullptr) {
+      connection_->enable_outage_reset();
+    }
     write_start(*frame.frame, output);
     AmfObject metadata;
     if (tracks_.has_video) {

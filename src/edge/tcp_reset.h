@@ -1,0 +1,14 @@
+#pragma once
+
+namespace zephyr {
+
+/// Resets the connection of `descriptor`, an accepted non-blocking socket with `SO_REUSEPORT`, and
+/// discards its unacknowledged bytes.
+///
+/// An outage loses the reset too, and a peer that only reads would wait forever. So the socket then
+/// connects from the same port to the same peer: the kernel repeats its SYN, and answers the peer's
+/// acknowledgement of the old connection with another reset (RFC 9293, section 3.5.1). The socket
+/// reports an error once the peer has closed its end. Returns false if that attempt cannot start.
+[[nodiscard]] bool reset_tcp_connection(int descriptor);
+
+}  // namespace zephyr
