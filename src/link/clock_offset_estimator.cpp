@@ -28,15 +28,46 @@ Duration to_one_way_delay(Duration round_trip_time) {
   return std::max(round_trip_time / 2, Duration::zero());
 }
 
+/// The upper bounds of the offset in each direction, as in `ClockOffsetEstimator::Direction`.
+struct OffsetLimits {
+  double outgoing_us = 0;
+  double incoming_us = 0;
+};
+
+/// Narrows the bounds of `first_sample` to those of the `previous` session. Empty if they are
+/// disjoint, as after the restart of a monotonic clock.
+std::optional<OffsetLimits> intersect_bounds(const DelaySample& first_sample, Duration base_delay,
+                                             const ClockOffsetBounds& previous,
+                                             double max_drift_ppm, TimePoint now) {
+  const double margin_us =
+      to_seconds(std::max(now - previous.sample_time, Duration::zero())) * max_drift_ppm +
+      to_microseconds(std::max(previous.base_delay - base_delay, Duration::zero()));
+  const OffsetLimits limits{std::min(to_microseconds(first_sample.outgoing - base_delay),
+                                     margin_us + to_microseconds(previous.max_offset)),
+                            std::min(to_microseconds(first_sample.incoming - base_delay),
+                                     margin_us - to_microseconds(previous.min_offset))};
+  // The sum is the width of the intersection.
+  return limits.outgoing_us + limits.incoming_us >= -to_microseconds(offset_tolerance)
+             ? std::optional(limits)
+             : std::nullopt;
+}
+
 Duration select_initial_base_delay(const DelaySample& first_sample,
                                    std::optional<Duration> known_base_delay,
-                                   Duration min_base_delay) {
+                                   const KnownAsymmetry& known, double max_drift_ppm,
+                                   TimePoint now) {
   const Duration mean_delay = to_one_way_delay(first_sample.get_round_trip_time());
   const Duration previous_delay = known_base_delay.value_or(mean_delay);
   // One direction may have lost all that the round trip has lost since the last session.
-  return previous_delay <= mean_delay
-             ? previous_delay
-             : std::max(2 * mean_delay - previous_delay, std::min(min_base_delay, mean_delay));
+  const Duration base_delay =
+      previous_delay <= mean_delay
+          ? previous_delay
+          : std::max(2 * mean_delay - previous_delay, std::min(known.min_base_delay, mean_delay));
+  // Only a continuous offset shows that one direction has not lost what the other has gained.
+  const bool has_lost_offset =
+      known.offset_bounds &&
+      !intersect_bounds(first_sample, base_delay, *known.offset_bounds, max_drift_ppm, now);
+  return has_lost_offset ? std::min(base_delay, known.min_base_delay) : base_delay;
 }
 
 /// An asymmetry of earlier sessions says nothing about a round trip that has changed since.
@@ -97,10 +128,10 @@ ClockOffsetEstimator::ClockOffsetEstimator(double max_drift_ppm, const DelaySamp
                                            const KnownAsymmetry& known_asymmetry, TimePoint now)
     : max_drift_ppm_(max_drift_ppm),
       recent_round_trips_(confirmation_period, first_sample.get_round_trip_time(), now),
-      base_delay_(
-          base_delay_period,
-          select_initial_base_delay(first_sample, known_base_delay, known_asymmetry.min_base_delay),
-          now),
+      base_delay_(base_delay_period,
+                  select_initial_base_delay(first_sample, known_base_delay, known_asymmetry,
+                                            max_drift_ppm, now),
+                  now),
       common_delay_(common_delay_period, base_delay_.get_minimum(), now),
       min_base_delay_(std::min(base_delay_.get_minimum(), known_asymmetry.min_base_delay)),
       max_base_delay_(base_delay_.get_minimum()),
@@ -111,23 +142,12 @@ ClockOffsetEstimator::ClockOffsetEstimator(double max_drift_ppm, const DelaySamp
       last_sample_time_(now) {
   asymmetry_uncertainty_ = to_one_way_delay(first_sample.get_round_trip_time()) -
                            std::chrono::abs(asymmetry_.get_asymmetry()) - base_delay_.get_minimum();
-  if (known_asymmetry.offset_bounds) {
-    inherit_bounds(*known_asymmetry.offset_bounds, now);
-  }
-}
-
-void ClockOffsetEstimator::inherit_bounds(const ClockOffsetBounds& previous, TimePoint now) {
-  const double margin_us =
-      to_seconds(std::max(now - previous.sample_time, Duration::zero())) * max_drift_ppm_ +
-      to_microseconds(std::max(previous.base_delay - base_delay_.get_minimum(), Duration::zero()));
-  const double outgoing_us =
-      std::min(outgoing_.max_offset_us, margin_us + to_microseconds(previous.max_offset));
-  const double incoming_us =
-      std::min(incoming_.max_offset_us, margin_us - to_microseconds(previous.min_offset));
-  // The sum is the width of the intersection.
-  if (outgoing_us + incoming_us >= -to_microseconds(offset_tolerance)) {
-    outgoing_.max_offset_us = outgoing_us;
-    incoming_.max_offset_us = incoming_us;
+  if (const auto limits = known_asymmetry.offset_bounds.and_then([&](const auto& previous) {
+        return intersect_bounds(first_sample, base_delay_.get_minimum(), previous, max_drift_ppm,
+                                now);
+      })) {
+    outgoing_.max_offset_us = limits->outgoing_us;
+    incoming_.max_offset_us = limits->incoming_us;
     asymmetry_uncertainty_ = std::max((get_max_offset() - get_min_offset()) / 2, Duration::zero());
   }
 }

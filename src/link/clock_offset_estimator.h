@@ -68,9 +68,6 @@ class ClockOffsetEstimator {
     double max_offset_us;
   };
 
-  /// Narrows the bounds to those of the previous session, unless a monotonic clock has restarted.
-  void inherit_bounds(const ClockOffsetBounds& previous, TimePoint now);
-
   double max_drift_ppm_;
   WindowedMinimum recent_round_trips_;
   WindowedMinimum base_delay_;

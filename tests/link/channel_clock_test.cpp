@@ -347,14 +347,11 @@ TEST_F(DeadlineTranslationTest, MakesNoFrameYoungerForRandomDelayChangesDriftAnd
     link->ends[1].drift_ppm = link->ends[0].drift_ppm + (seed % 3 - 1.0) * 300;
     std::array<double, 2> delays_ms{20, 20};
     for (int step = 0; step < 8; ++step) {
-      const std::array previous_ms = delays_ms;
       for (double& delay_ms : delays_ms) {
         delay_ms = 20 + random() % 3 * 80.0;
       }
       set_delays(delays_ms[0], delays_ms[1]);
-      // `KnownIssueMakesNoFrameYoungerIfTheDelaysTradeDuringAReboot` has a fall during a reboot.
-      const bool has_fallen = delays_ms[0] < previous_ms[0] || delays_ms[1] < previous_ms[1];
-      if (random() % 3 == 0 && !has_fallen) {
+      if (random() % 3 == 0) {
         const size_t end = random() % 2;
         link->ends[end].clock_offset += 100s;
         link->restart_end(end);
@@ -411,8 +408,24 @@ TEST_F(RebootOnLongerRouteTest, MakesNoFrameYoungerIfOneDelayFalls) {
   EXPECT_LT(measure_error_after_reboot_ms(220, 20), 10);
 }
 
-TEST_F(RebootOnLongerRouteTest, KnownIssueMakesNoFrameYoungerIfTheDelaysTradeDuringAReboot) {
-  const double error_ms = measure_error_after_reboot_ms(420, 20);
+TEST_F(RebootOnLongerRouteTest, MakesNoFrameYoungerIfTheDelaysTradeDuringAReboot) {
+  EXPECT_LT(measure_error_after_reboot_ms(420, 20), 10);
+  link->run_for(700s);
+  EXPECT_LT(measure_error_ms(500ms), 10);
+}
+
+TEST_F(RebootOnLongerRouteTest, ChargesAtMostTheRiseOfAnUnchangedRoute) {
+  EXPECT_THAT(measure_error_after_reboot_ms(220, 220),
+              testing::AllOf(testing::Gt(-204), testing::Lt(2)));
+}
+
+TEST_F(DeadlineTranslationTest, KnownIssueMakesNoFrameYoungerOnALinkThatWasNeverSymmetric) {
+  start_link({.delay_ms = 150});
+  set_delays(240, 40);
+  link->restart_end(0);
+  link->restart_end(1);
+  link->run_for(3s);
+  const double error_ms = measure_error_ms();
   expect_known_issue([&] { EXPECT_LT(error_ms, 10); });
 }
 
