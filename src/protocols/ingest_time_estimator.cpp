@@ -12,7 +12,9 @@ constexpr Duration max_arrival_jitter = 100ms;
 /// A sender is catching up while its least delay falls by `min_catch_up_step` per
 /// `catch_up_timeout`, which exceeds the usual keyframe interval. The 5% by which ffmpeg speeds up
 /// its input after a block are no backlog, and would take 20 times the pause.
-constexpr Duration min_catch_up_step = 300ms;
+constexpr Duration min_catch_up_step = 200ms;
+/// After a stall, a fall of this size counts however long it has taken.
+constexpr Duration min_slow_catch_up_step = 300ms;
 constexpr Duration catch_up_timeout = 3s;
 /// One full segment in a few hundred ends with a frame by chance.
 constexpr int min_idle_read_count = 4;
@@ -25,16 +27,17 @@ TimePoint IngestTimeEstimator::estimate_ingest_time(TimePoint arrival_time, Dura
   if (const Duration age = now - arrival_time; age >= min_blocking_read_delay) {
     // An encoder whose clock stops while it is blocked never catches up, so without progress
     // the backlog lasts only as long as the pause did.
-    min_backlog_delay_.reset();
+    last_step_.reset();
     missing_idle_read_count_ = min_idle_read_count;
     backlog_end_time_ = std::max(backlog_end_time_, now + age);
   } else if (origin_time_ && (now < backlog_end_time_ || missing_idle_read_count_ > 0) &&
              arrival_time - (*origin_time_ + decode_time) > max_arrival_jitter) {
     ingest_time = *origin_time_ + decode_time;
     const Duration delay = arrival_time - ingest_time;
-    min_backlog_delay_ = min_backlog_delay_.value_or(delay);
-    if (delay <= *min_backlog_delay_ - min_catch_up_step) {
-      min_backlog_delay_ = delay;
+    last_step_ = last_step_.value_or(CatchUpStep{now, delay});
+    if (last_step_->delay - delay >=
+        (now - last_step_->time <= catch_up_timeout ? min_catch_up_step : min_slow_catch_up_step)) {
+      last_step_ = {now, delay};
       backlog_end_time_ = std::max(backlog_end_time_, now + catch_up_timeout);
     }
   } else {

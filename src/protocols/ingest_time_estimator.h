@@ -22,11 +22,17 @@ class IngestTimeEstimator {
   void record_read_end(bool has_partial_frame);
 
  private:
+  struct CatchUpStep {
+    TimePoint time;
+    /// Of a frame that waited at the sender.
+    Duration delay{};
+  };
+
   /// When a frame with decode time 0 would have arrived, by the last frame that did not wait.
   std::optional<TimePoint> origin_time_;
   TimePoint backlog_end_time_ = TimePoint::min();
-  /// The least delay in the current backlog of a frame that waited at the sender.
-  std::optional<Duration> min_backlog_delay_;
+  /// The first frame of the current backlog, or the latest that showed the sender catching up.
+  std::optional<CatchUpStep> last_step_;
   /// Successive reads that must still end with a frame before the backlog can end.
   int missing_idle_read_count_ = 0;
   TimePoint last_ingest_time_ = TimePoint::min();

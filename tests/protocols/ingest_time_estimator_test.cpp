@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "known_issue.h"
 
 namespace zephyr {
@@ -88,11 +90,34 @@ TEST_F(IngestTimeEstimatorTest, DatesBacklogOfNearlyFullUplink) {
   EXPECT_EQ(estimate_time(29s, 26600ms, 29s), 29s);
 }
 
+TEST_F(IngestTimeEstimatorTest, DatesBacklogThatArrivesInWholeFramesWith7PercentOfSpareCapacity) {
+  pause_edge();
+  for (Duration time{}; time < 40s; time += 100ms) {
+    const Duration decode_time = 2s + time * 107 / 100;
+    ASSERT_EQ(estimate_time(6s + time, decode_time, 6s + time), decode_time);
+  }
+}
+
+TEST_F(IngestTimeEstimatorTest, ResumesEncoderThatPacesItselfSlightlyFasterDespiteJitter) {
+  for (uint32_t seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    estimator = {};
+    pause_edge();
+    Duration arrival_time{};
+    Duration ingest_time{};
+    for (Duration time{}; time < 12s; time += 40ms) {
+      arrival_time = std::max(arrival_time, 6s + time + static_cast<int>(random() % 100) * 1ms);
+      ingest_time = estimate_time(arrival_time, 2s + time * 21 / 20, arrival_time);
+    }
+    ASSERT_EQ(ingest_time, arrival_time) << "seed " << seed;
+  }
+}
+
 TEST_F(IngestTimeEstimatorTest, KnownIssueDatesSlowBacklogThatArrivesInWholeFrames) {
   pause_edge();
   Duration error{};
   for (Duration time{}; time < 20s; time += 100ms) {
-    const Duration decode_time = 2s + time * 27 / 25;
+    const Duration decode_time = 2s + time * 53 / 50;
     error = estimate_time(6s + time, decode_time, 6s + time) - decode_time;
   }
   expect_known_issue([&] { EXPECT_EQ(error, 0s); });
