@@ -75,7 +75,7 @@ Each later row was measured with the earlier changes in place. Taking the proven
 A random test of 480 delay steps with drift and reboots then had 9 errors of 19 to 41 ms, from a wrong belief about which direction is slower. Dropping an inherited asymmetry once the round trip
 has changed left 6. Comparing the asymmetry with the delay that nothing has attributed left 4, which we wrongly blamed on falls during a reboot. A trace showed that a session which starts with
 an unattributed excess keeps that error in every later asymmetry. The estimator now carries it as `asymmetry_uncertainty_`, and 1,600 steps had no error of 10 ms or more.
-These steps exclude a fall during a reboot, which [stays an assumption](deadline-limits.md#clock-offset).
+These steps excluded a fall during a reboot, which was [fixed later](bugs/bug-delays-trade-during-reboot.md).
 
 `scenarios/long-haul.toml` (seed 1, one run each) had every frame on time before and after, with `latency_ms.p99` of 214 before and 220 after, on a busy machine and with other changes in between. `zephyr simulate` passed 40 seeds before and 100 after.
 Neither lasts the 5 minutes after which the base delay could rise, so they show only that nothing else changed.

@@ -22,18 +22,18 @@ Every datagram has the same content and the same local arrival time in both. So 
 The only bound without one charges each hop its whole round trip, and drops every frame of execution A. On a single link of 350 ms it
 would leave 125 ms of the 475 for a repair that takes 350, and for all other hops.
 
-**What is minimized.** We assume that a link is symmetric at its shortest round trip, and that a delay which both directions have gained is not lost by one of them during a reboot.
-Every other excess of the round trip is [charged to the frame](clock-offset.md#keeping-the-uncertainty).
-The second assumption is a choice (`KnownIssueMakesNoFrameYoungerIfTheDelaysTradeDuringAReboot`). Without it, any reboot would charge a link that has ever become longer twice for that, until both sites restart together.
-Either choice breaks a part. Let a link have grown from 20 to 220 ms in each direction, let its receiver reboot, which moves its clock by an unknown amount, and let a frame enter the link at the age of 100 ms:
+We built that bound (`experiments/whole-round-trip-charge.patch`) and ran `long-haul.toml`, whose path has a round trip of 350 ms and 5% loss, with 8 streams and 12 to 16 viewers for 30 s, once each:
 
-| | Execution A | Execution B |
+| Viewers' last mile | On time, as shipped | With the whole round trip |
 | --- | --- | --- |
-| `f`, `r` after the reboot | 220 ms, 220 ms | 420 ms, 20 ms |
-| The new `θ` | Any `t` | `t` − 200 ms |
-| The frame's age | 320 ms: must be delivered | 520 ms: must be dropped |
+| None | 100% | 100% |
+| `4g` | 100% | 92.1% |
+| `weak-4g` | 95.6% | 0.14% |
 
-Refusing would drop every such frame of A, on a healthy path and until both sites restart. B needs both delays to change by opposite amounts during the reboot, so we deliver.
+We expected the first row to fail too, but parity replaces the retransmissions there. The other rows are ordinary viewers on a healthy path, so the patch is not applied.
+
+**What is minimized.** We assume that a link is symmetric at its shortest round trip (`KnownIssueMakesNoFrameYoungerOnALinkThatWasNeverSymmetric`).
+Every other excess of the round trip is [charged to the frame](clock-offset.md#keeping-the-uncertainty), and [after a reboot](bugs/bug-delays-trade-during-reboot.md) that includes a delay which both directions had gained.
 
 Relays drop at 475 ms, which absorbs asymmetries of up to 50 ms along a path. The clients of the native protocol assume nothing, and charge the whole round trip of their last mile.
 
@@ -54,8 +54,25 @@ The edge's inputs are equal up to the write, so it writes in both or in neither.
 a player that is suspended has already acknowledged the frame. So no action of the edge prevents the late frame.
 
 **What is minimized.** The edge [writes no frame](../docs/internals/edge.md#slow-downlinks) that it expects to be late, and stops once acknowledgements are overdue.
-If the outage loses segments instead of queueing them, a reset would prevent their retransmission. That part is a choice, not an impossibility: common FLV players do not reconnect, so every outage of
-half a second would end their playback, which breaks `stall`. `flv_viewer_gets_late_frames` shows this case and stays an expected failure.
+If the outage loses segments instead of queueing them, a reset prevents their retransmission. The edge [sends one](bugs/bug-flv-viewer-gets-late-frames.md) after 1 s without an acknowledgement.
+
+`experiments/flv_outage_reset.py` has three HTTP-FLV viewers per downlink watch 1 Mbit/s for 60 s; an outage recurs every 15 s. One run each:
+
+| Downlink (round trip, loss in each direction) | Late pictures before, and the oldest | After | Viewers closed | Viewers with a late picture before |
+| --- | --- | --- | --- | --- |
+| 60 ms, 1% | 0 of 5,372 | 0 of 5,348 | 0 | 0 |
+| 100 ms, 3% | 0 of 5,367 | 0 of 5,375 | 0 | 0 |
+| 60 ms, 10% | 9 of 5,319; 0.75 s | 5 of 5,241; 0.99 s | 0 | 2 |
+| 100 ms, 1%, only 0.6 Mbit/s | 4 of 642; 0.61 s | 6 of 637; 0.63 s | 0 | 2 |
+| 250 ms, 1% | 34 of 5,276; 0.69 s | 15 of 5,278; 0.68 s | 0 | 3 |
+| Outages of 0.3 s | 23 of 5,318; 0.66 s | 11 of 5,363; 0.54 s | 0 | 3 |
+| Outages of 0.7 s | 108 of 5,125; 1.37 s | 40 of 2,616; 1.15 s | 2 | 3 |
+| Outages of 3 s | 152 of 4,268; 5.15 s | 0 of 1,332 | 3 | 3 |
+
+**Why not at the first expired byte.** We did not build that rule, because the last column is a lower bound of what it costs: it must close every viewer that would get a late picture.
+That is 10 of the 12 on a lossy, slow, distant or briefly interrupted downlink, within a minute, although over 99% of their pictures were timely. Common FLV players do not reconnect.
+A player that pauses or reads slowly is not reset either: it has already acknowledged the frames that it will present late.
+`flv_viewer_gets_late_frames_after_short_outage` shows what remains.
 
 ## Before the edge
 
@@ -69,7 +86,11 @@ That needs the backlog to be in the sender's socket. Let the edge pause for 4 s,
 | A frame 20 s later | Has waited nowhere: must be delivered | Has waited 3 s because of the pause: must be dropped |
 
 The bytes, the segment boundaries and the arrival times are equal. We deliver, since the frame is timely by its arrival in both (`KnownIssueDatesSlowBacklogThatArrivesInWholeFrames`).
-From 10% of spare capacity on, the edge assumes B.
+From 7% of spare capacity on, the edge assumes B. That was 10%; a lower value would leave no margin for the jitter of ffmpeg's 5%.
+
+**Disconnecting** the publisher that is still behind when the dating ends is safe in both (`experiments/rtmp-backlog-disconnect.patch`). But A is ordinary use.
+After a pause of 4 s (`experiments/rtmp_pause_publishers.py`), `ffmpeg -re` 9.0 then exited with an error and its broadcast ended, while its viewers otherwise resume after 4 to 5 s.
+ffmpeg 5.1 catches up at once, and was unaffected. In B the disconnection would also destroy the queued part of the recording. The patch is not applied.
 
 **A ping** is the only input that the edge could ask for: its reply would wait in B's queue. It is not sent, for two reasons.
 
