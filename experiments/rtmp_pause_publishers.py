@@ -19,7 +19,8 @@ PAUSE_S = 4
 
 def pause_edge(directory: pathlib.Path) -> tuple[bool, str]:
     # The pause then blocks the publishers within a second.
-    run_shell("sysctl -qw net.ipv4.tcp_rmem='4096 65536 131072' net.ipv4.tcp_wmem='4096 16384 131072'")
+    run_shell("sysctl -qw net.ipv4.tcp_rmem='4096 65536 131072'")
+    run_shell("sysctl -qw net.ipv4.tcp_wmem='4096 16384 131072'")
     deployment = Deployment(directory, regions=("asia",))
     clip = create_clip(directory / "clip.flv", 30, 1, 4000)
     clients = {}
