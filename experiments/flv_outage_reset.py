@@ -5,15 +5,16 @@ Run it as root from the repository's root; ZEPHYR_BINARY selects the relay. A vi
 frame is one that a reset at the first expired byte would close. See journal/deadline-limits.md.
 """
 
+import importlib
 import pathlib
 import sys
 import time
+from typing import Any
 
 sys.path.insert(0, str(pathlib.Path(__file__).parents[1] / "tests/known_issues/clients"))
-from harness import AccessLink, Deployment, create_clip, run_test  # noqa: E402
-from media_tools import (  # noqa: E402
-    FlvViewer, enter_namespace, list_frames, start_publisher, start_thread,
-)
+# The test modules have no type annotations.
+harness = importlib.import_module("harness")
+media = importlib.import_module("media_tools")
 
 DURATION_S = 60
 VIEWERS_PER_PROFILE = 3
@@ -31,9 +32,9 @@ PROFILES = {
 }
 
 
-def run_viewer(link: AccessLink, name: str, url: str, viewers: dict[str, list[FlvViewer]]) -> None:
-    enter_namespace(link)
-    viewers[name].append(FlvViewer("show", http_url=url))
+def run_viewer(link: Any, name: str, url: str, viewers: dict[str, list[Any]]) -> None:
+    media.enter_namespace(link)
+    viewers[name].append(media.FlvViewer("show", http_url=url))
     _, loss, _, outage_s = PROFILES[name]
     while outage_s:
         time.sleep(OUTAGE_INTERVAL_S)
@@ -43,31 +44,32 @@ def run_viewer(link: AccessLink, name: str, url: str, viewers: dict[str, list[Fl
 
 
 def measure_profiles(directory: pathlib.Path) -> tuple[bool, str]:
-    deployment = Deployment(directory, regions=("asia",))
-    clip = create_clip(directory / "clip.flv", DURATION_S + 10, 1, 1000)
-    links = []
+    deployment = harness.Deployment(directory, regions=("asia",))
+    clip = harness.create_clip(directory / "clip.flv", DURATION_S + 10, 1, 1000)
+    links: list[tuple[Any, str]] = []
     for name, (round_trip_ms, loss, mbps, _) in PROFILES.items():
         conditions = dict(round_trip_ms=round_trip_ms, up_loss=loss, down_loss=loss, down_mbps=mbps)
         for _ in range(VIEWERS_PER_PROFILE):
-            links.append((AccessLink(len(links) + 1, **conditions), name))
-    start_publisher(deployment, "rtmp", "10.0.0.1", "show", clip)
-    reference = FlvViewer("show", http_url=deployment.http_urls[0])
-    viewers: dict[str, list[FlvViewer]] = {name: [] for name in PROFILES}
+            links.append((harness.AccessLink(len(links) + 1, **conditions), name))
+    media.start_publisher(deployment, "rtmp", "10.0.0.1", "show", clip)
+    reference = media.FlvViewer("show", http_url=deployment.http_urls[0])
+    viewers: dict[str, list[Any]] = {name: [] for name in PROFILES}
     for link, name in links:
-        start_thread(run_viewer, link, name, deployment.http_urls[0], viewers)
+        media.start_thread(run_viewer, link, name, deployment.http_urls[0], viewers)
     time.sleep(DURATION_S)
 
-    ingest_times = {tag.timestamp_ms: tag.arrival_time for tag in list_frames(reference.tags, 9)}
+    reference_frames = media.list_frames(reference.tags, 9)
+    ingest_times = {tag.timestamp_ms: tag.arrival_time for tag in reference_frames}
     for name, group in viewers.items():
         ages_s = [
             [
                 tag.arrival_time - ingest_times[tag.timestamp_ms]
-                for tag in list_frames(viewer.tags, 9)
+                for tag in media.list_frames(viewer.tags, 9)
                 if tag.timestamp_ms in ingest_times
             ]
             for viewer in group
         ]
-        all_ages_s = sum(ages_s, [])
+        all_ages_s = [age for ages in ages_s for age in ages]
         print(
             f"{name}: {sum(not viewer.is_alive() for viewer in group)} closed,"
             f" {sum(max(ages, default=0) > 0.5 for ages in ages_s)} with a late frame,"
@@ -77,4 +79,4 @@ def measure_profiles(directory: pathlib.Path) -> tuple[bool, str]:
     return False, f"{VIEWERS_PER_PROFILE} viewers per profile"
 
 
-run_test(measure_profiles)
+harness.run_test(measure_profiles)
