@@ -1,5 +1,7 @@
 #include "storage/trimmer.h"
 
+#include <ranges>
+
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -44,7 +46,16 @@ void Trimmer::decide_trim(const TrimRequest& request, const CatalogRead& read,
   });
   TrimResult result =
       read.has_quorum && has_all_holders ? TrimResult::trimmed : TrimResult::unavailable;
-  for (const auto& [id, entry] : read.record.entries) {
+  // A segment from a spool counts its age from its restoration, but it preceded every later
+  // broadcast.
+  Duration later_broadcast_age{};
+  Duration max_age{};
+  uint64_t generation = UINT64_MAX;
+  for (auto [id, entry] : std::views::reverse(read.record.entries)) {
+    if (std::exchange(generation, id.generation) != id.generation) {
+      later_broadcast_age = max_age;
+    }
+    max_age = entry.age = std::max(entry.age, later_broadcast_age);
     if (!read.record.is_trimmed(id) && get_complete_id(id) < point) {
       result = std::max(result, check_entry(request.is_over_quota, entry));
     }

@@ -1,5 +1,6 @@
 // Deletions of single broadcasts, and of media outside the stores. See also retention_test.cpp.
 
+#include "storage/deletion/recording_deleter.h"
 #include "storage/retention_fixture.h"
 
 namespace zephyr {
@@ -257,6 +258,18 @@ TEST_F(DeletionTest, DeletedSegmentsOfAnAbsentHolderAreNotUnreachable) {
   }
   cluster->run_for(10s);
   EXPECT_EQ(cluster->get_node(member_sites[0]).storage->get_status().unreachable_segment_count, 0);
+}
+
+TEST(TrimStepTest, RemovesABoundedNumberOfPositions) {
+  const StreamId stream{5};
+  const storage::SegmentOrder order{.runs = {{.first = {stream, 1, 7, 0}, .count = 60},
+                                             {.first = {stream, 2, 7, 5}, .count = 90}}};
+  const SegmentId point{stream, 3};
+  EXPECT_EQ(storage::select_trim_step(order, {}, point, 100), (SegmentId{stream, 2, 7, 45}));
+  EXPECT_EQ(storage::select_trim_step(order, {}, point, 150), point);
+  EXPECT_EQ(storage::select_trim_step(order, {}, {stream, 2}, 100), (SegmentId{stream, 2}));
+  // The order of a member that has missed the previous step.
+  EXPECT_EQ(storage::select_trim_step(order, {stream, 2, 7, 45}, point, 100), point);
 }
 
 }  // namespace

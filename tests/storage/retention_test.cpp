@@ -315,6 +315,23 @@ TEST_F(RetentionTest, StoreWithAShorterAgeTakesTheSecondCopyIfNoOtherCan) {
   EXPECT_THAT(cluster->find_holders(id), IsEmpty());
 }
 
+TEST_F(RetentionTest, JournalThatIsRestoredLateDelaysNoLaterBroadcast) {
+  start_cluster({.retention_age = 30s});
+  for (const size_t site : {0, 1}) {
+    Storage& storage = *cluster->get_node(site).storage;
+    storage.start_recording({}, name, {site + 1, 7}, {});
+    storage.record_frame({.media = make_keyframe(0s, 100, 0)}, cluster->now);
+    cluster->run_for(1s);
+    site == 0 ? cluster->kill_node(0) : storage.stop_recording({}, cluster->now);
+  }
+  cluster->run_for(23s);
+  cluster->start_node(0);
+  cluster->run_for(5s);
+  ASSERT_EQ(list_ids().size(), 2);
+  cluster->run_for(6s);
+  EXPECT_THAT(list_ids(), IsEmpty());
+}
+
 TEST_F(RetentionTest, MembersTrimARecordingWhoseHoldersAreLost) {
   start_cluster({.retention_age = 100s});
   const std::array ids{record_segment(0, 0), record_segment(0, 128)};

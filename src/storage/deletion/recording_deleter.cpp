@@ -1,10 +1,32 @@
 #include "storage/deletion/recording_deleter.h"
 
+#include "wire/segment_format.h"
+
 namespace zephyr::storage {
 namespace {
 
 /// A long recording has thousands of records to erase, and two syncs follow.
 constexpr Duration erasure_timeout = 10s;
+/// A trim of this many positions, 12 days of a stream, blocks the storage thread for about 0.4 s.
+constexpr uint32_t max_trimmed_position_count = 1 << 19;
+
+void trim_in_steps(StorageContext& context, const StreamName& name, const SegmentId& previous_point,
+                   const SegmentId& point, CatalogClient::WriteCallback callback, TimePoint now) {
+  auto commit_step = [=, &context](const CatalogRead& read, TimePoint time) {
+    const SegmentId step =
+        select_trim_step(read.record.order, previous_point, point, max_trimmed_position_count);
+    const auto continue_trim = [=, &context](const CatalogWrite& write, TimePoint end_time) {
+      step == point || !write.has_quorum
+          ? callback(write, end_time)
+          : trim_in_steps(context, name, step, point, callback, end_time);
+    };
+    context.catalog.commit_trim_point(name, step, continue_trim, time);
+  };
+  // Any member's order will do, so the read ends with the first answer that has entries.
+  context.catalog.read_range(
+      name, {.first = point, .end = point, .includes_order = true, .max_entry_count = 0},
+      std::move(commit_step), now);
+}
 
 /// The private functions are its steps, in order. They repeat if a node has media of a later
 /// broadcast than the catalog knows.
@@ -143,10 +165,24 @@ std::optional<Deletions> find_requested_deletion(const CatalogRecord& record, ui
              : std::nullopt;
 }
 
+SegmentId select_trim_step(const SegmentOrder& order, const SegmentId& previous_point,
+                           const SegmentId& point, uint32_t max_count) {
+  for (const SegmentOrder::Run& run : order.runs) {
+    if (run.count > max_count) {
+      const SegmentId step = get_complete_id(run.get_id(max_count));
+      if (previous_point < step && step < point) {
+        return step;
+      }
+    }
+    max_count -= std::min(max_count, run.count);
+  }
+  return point;
+}
+
 void commit_deletions(StorageContext& context, const StreamName& name, const Deletions& deletions,
                       CatalogClient::WriteCallback callback, TimePoint now) {
   if (deletions.generations.empty()) {
-    context.catalog.commit_trim_point(name, deletions.trim_point, std::move(callback), now);
+    trim_in_steps(context, name, {}, deletions.trim_point, std::move(callback), now);
     return;
   }
   CatalogRecord delta;
