@@ -69,6 +69,18 @@ void FrameSequencer::add_unknown_gap(const Epoch& epoch, GapReason reason, TimeP
   }
 }
 
+void FrameSequencer::record_broadcast_end(const Epoch& epoch, TimePoint now) {
+  if (position_ || ended_epoch_ >= epoch) {
+    return;
+  }
+  ended_epoch_ = epoch;
+  if (is_subscription_late_ && now - first_subscribe_time_ > max_join_delay) {
+    add_unknown_gap(epoch, GapReason::failover, now);
+  }
+  // The loss of the next broadcast is another gap.
+  unknown_gap_position_.reset();
+}
+
 void FrameSequencer::add_decode_only_frame(const Frame& frame, TimePoint now) {
   if (!needs_decode_only_frame(frame)) {
     return;

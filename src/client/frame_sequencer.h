@@ -43,6 +43,8 @@ class FrameSequencer {
   void add_gap(const Epoch& epoch, FrameSequence first, FrameSequence last, GapReason reason,
                bool is_disposable, TimePoint now);
   void add_unknown_gap(const Epoch& epoch, GapReason reason, TimePoint now);
+  /// Call it before the listener gets the state `ended` of `epoch`.
+  void record_broadcast_end(const Epoch& epoch, TimePoint now);
   /// Ignored unless `needs_decode_only_frame(frame)`.
   void add_decode_only_frame(const Frame& frame, TimePoint now);
   /// Ignored unless `needs_catch_up_frame(frame)`. Requires a position.
@@ -87,6 +89,8 @@ class FrameSequencer {
   std::optional<Position> unknown_gap_position_;
   /// The frame that the decode-only frames so far make decodable.
   std::optional<Position> decode_only_end_;
+  /// The highest one of `record_broadcast_end` before the first frame or gap.
+  std::optional<Epoch> ended_epoch_;
   TimePoint first_subscribe_time_ = never;
   /// The current edge cannot know how long the viewer has waited.
   bool is_subscription_late_ = false;

@@ -217,6 +217,10 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
     flow_.record_edge_state(is_idle ? FlowState::idle : FlowState::overdue, now);
   } else if (message.has_stream_status()) {
     const proto::native::StreamStatus& status = message.stream_status();
+    if (status.state() == std::to_underlying(StreamState::ended) &&
+        prefetch_ == PrefetchMode::none) {
+      sequencer_.record_broadcast_end(from_proto(status.epoch()), now);
+    }
     if (status.state() <= std::to_underlying(StreamState::ended)) {
       listener_.handle_stream_state(from_proto(status.epoch()),
                                     static_cast<StreamState>(status.state()));

@@ -707,6 +707,24 @@ TEST_F(ViewerTest, ReportsAJoinThatWaitsForAPausedEdge) {
   EXPECT_THAT(events, ElementsAre(HasSubstr("unknown"), "1:50"));
 }
 
+TEST_F(ViewerTest, ReportsABroadcastThatHasEndedDuringItsSearchForAnEdge) {
+  const auto send_end = [&](const std::string& address, uint64_t generation) {
+    send_control(address, [&](auto& message) {
+      to_proto(Epoch{generation}, message.mutable_stream_status()->mutable_epoch());
+      message.mutable_stream_status()->set_state(std::to_underlying(StreamState::ended));
+    });
+  };
+  start_viewer({"a", "b", "c"});
+  send_end("a", 1);
+  advance_time(2s);
+  reset_connection("a");
+  send_end("b", 1);
+  EXPECT_THAT(events, IsEmpty());
+  reset_connection("b");
+  send_end("c", 2);
+  EXPECT_THAT(events, ElementsAre(HasSubstr("unknown")));
+}
+
 TEST_F(ViewerTest, LeavesTheStateOfAJoinToAnEdgeThatAnswers) {
   start_viewer({"a"});
   advance_time(2s);

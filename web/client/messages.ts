@@ -126,7 +126,7 @@ type MessageBody =
   | { type: "gap"; gap: Gap }
   | { type: "unknown_gap"; gap: UnknownGap }
   | { type: "flow_state"; state: FlowState }
-  | { type: "state"; state: StreamState; isStopped: boolean }
+  | { type: "state"; epoch: Epoch; state: StreamState; isStopped: boolean }
   | { type: "pong"; clientTimeMs: number; edgeTimeMs: number }
   | { type: "edge_status"; isUnavailable: boolean; quicOffer?: QuicOffer; sessionToken: Uint8Array }
   | { type: "packet"; packet: Uint8Array }
@@ -307,6 +307,7 @@ const CONTROL_DECODERS = new Map<number, (body: ProtobufMessage) => MessageBody>
     4,
     (status) => ({
       type: "state",
+      epoch: decodeEpoch(status.getMessage(1)),
       state: STREAM_STATES[Number(status.getInteger(2))] ?? "unknown",
       isStopped: status.getMessage(1).getInteger(2) === STOP_START_NONCE,
     }),

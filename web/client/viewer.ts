@@ -106,6 +106,8 @@ export class Viewer {
   private startTimeMs = performance.now();
   /** The current edge cannot know how long the viewer has waited. */
   private isSubscriptionLate = false;
+  /** The highest one that has ended before the first frame or gap. */
+  private endedEpoch?: Epoch;
   /** The first frame that is neither delivered nor in a gap. */
   private next?: Position;
   /** No frame has followed the last unknown gap, which another edge may repeat. */
@@ -234,6 +236,9 @@ export class Viewer {
     } else if (message.type === "flow_state") {
       this.flow.recordEdgeState(message.state);
     } else if (message.type === "state") {
+      if (message.state === "ended" && !this.prefetch) {
+        this.recordBroadcastEnd(message.epoch, nowMs);
+      }
       this.options.onStreamState?.(message.state, message.isStopped);
     } else if (message.type === "play_grant") {
       this.grant = message.grant;
@@ -353,6 +358,18 @@ export class Viewer {
     if (!this.next && isLate && first.sequence > 0) {
       this.reportUnknownGap({ epoch: first.epoch, reason: "failover" });
     }
+  }
+
+  /** Reports a broadcast that may have ended during the search for an edge. */
+  private recordBroadcastEnd(epoch: Epoch, nowMs: number): void {
+    if (this.next || (this.endedEpoch && compareEpochs(epoch, this.endedEpoch) <= 0)) {
+      return;
+    }
+    this.endedEpoch = epoch;
+    if (this.isSubscriptionLate && nowMs - this.startTimeMs > MAX_JOIN_DELAY_MS) {
+      this.reportUnknownGap({ epoch, reason: "failover" });
+    }
+    this.isInUnknownGap = false;
   }
 
   private reportUnknownGap(gap: UnknownGap): void {
