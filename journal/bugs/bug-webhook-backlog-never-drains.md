@@ -4,8 +4,8 @@ Found by independent testing of situations that users of other servers report. A
 
 **Cause.** Every attempt posted the same full page.
 
-**Fix.** Any failure halves the batch, since a receiver may answer a large body with any status or with none. A full batch that succeeds raises the limit by an eighth.
+**Fix.** Any failure halves the batch, since a receiver may answer a large body with any status or with none. A full batch that succeeds raises the limit by an eighth, and the failure of a single event resets it.
 
-**Cost.** About 45 requests from one event back to 1,000, and one failed request in seven at a receiver's limit. Another registrar takes over after two failures instead of one.
+**Cost.** One failed request in seven at a receiver's limit. Another registrar takes over after two failures instead of one.
 
 **Test.** `EventTransferTest.BacklogDrainsToAReceiverThatTakesOnlySmallBatches`.

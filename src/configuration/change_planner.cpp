@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "configuration/catalog_steps.h"
 #include "configuration/change_validation.h"
@@ -75,6 +76,31 @@ void keep_leaving_nodes(const Topology& previous, Configuration& next) {
       topology.links.push_back(link);
     }
   }
+}
+
+/// A region is renamed if its remaining sites, and no other, move to a new region together.
+void record_renamed_regions(const Topology& current, const Topology& target,
+                            std::map<std::string, std::string>& renamed_regions) {
+  const auto has_region = [](const Topology& topology, const std::string& region) {
+    return std::ranges::count(topology.sites, region, &SiteSpec::region) != 0;
+  };
+  std::set<std::pair<std::string, std::string>> moves;
+  for (const SiteSpec& site : current.sites) {
+    if (const SiteSpec* next = target.find_site(site.id)) {
+      moves.emplace(site.region, next->region);
+    }
+  }
+  for (const auto& move : moves) {
+    const auto related_count = std::ranges::count_if(moves, [&](const auto& other) {
+      return other.first == move.first || other.second == move.second;
+    });
+    if (related_count == 1 && !has_region(target, move.first) &&
+        !has_region(current, move.second)) {
+      std::ranges::replace(renamed_regions | std::views::values, move.first, move.second);
+      renamed_regions[move.first] = move.second;
+    }
+  }
+  std::erase_if(renamed_regions, [&](const auto& item) { return has_region(target, item.first); });
 }
 
 /// Sets the sites and links of `next.topology` to those of the target. With `keeps_nodes`, and
@@ -349,6 +375,8 @@ Result<Configuration> start_change(const Configuration& current, const Topology&
   }
   Configuration next = current;
   next.is_forced = is_forced;
+  next.has_assumed_site_ids = false;
+  record_renamed_regions(current.target, target, next.renamed_regions);
   next.target = target;
   next.target.version = ++next.topology.version;
   if (next.deployment_id == 0) {

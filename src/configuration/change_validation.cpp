@@ -315,8 +315,8 @@ Result<void> validate_departure(const Configuration& current, const NetworkView&
                         current.target.version);
     } else if (status->is_repair_pending) {
       return make_error(
-          "{} has segments without a copy at a remaining node, and copies them if a store may take "
-          "them; to discard them, stop it and use `zephyr topology apply --force`",
+          "{} has publishers, or segments without a copy at a remaining node, which it copies if a "
+          "store may take them; to discard them, stop it and use `zephyr topology apply --force`",
           topology.format_node(node));
     }
   }

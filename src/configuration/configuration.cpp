@@ -39,6 +39,7 @@ Topology normalize_topology(Topology topology) {
   std::ranges::sort(topology.cells, {}, &CellSpec::region);
   topology.version = 1;
   topology.leaving_nodes.clear();
+  topology.renamed_regions.clear();
   return topology;
 }
 

@@ -34,6 +34,11 @@ struct Configuration {
   std::set<std::pair<std::string, NodeId>> recovering_members;
   /// The operator has declared the stopped nodes that `target` lacks lost.
   bool is_forced = false;
+  /// A node without stored site ids has joined nodes of release 0.3.1, which may use others than
+  /// those of its file. Any other version 1 replaces the document.
+  bool has_assumed_site_ids = false;
+  /// See `Topology::renamed_regions`.
+  std::map<std::string, std::string> renamed_regions;
 
   bool operator==(const Configuration&) const = default;
 };

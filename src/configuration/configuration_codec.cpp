@@ -137,6 +137,12 @@ Bytes encode_configuration(const Configuration& configuration) {
   configuration_proto::Document document;
   document.set_deployment_id(configuration.deployment_id);
   document.set_is_forced(configuration.is_forced);
+  document.set_has_assumed_site_ids(configuration.has_assumed_site_ids);
+  for (const auto& [former_name, name] : configuration.renamed_regions) {
+    configuration_proto::RenamedRegion& encoded = *document.add_renamed_regions();
+    encoded.set_former_name(former_name);
+    encoded.set_name(name);
+  }
   to_proto(configuration.topology, document.mutable_topology());
   to_proto(configuration.target, document.mutable_target());
   if (configuration.target.sites == configuration.topology.sites &&
@@ -188,6 +194,10 @@ Result<Configuration> decode_configuration(ByteSpan bytes) {
       document->deployment_id(), from_proto(document->topology(), document->topology()),
       from_proto(target, target.sites().empty() ? document->topology() : target)};
   configuration.is_forced = document->is_forced();
+  configuration.has_assumed_site_ids = document->has_assumed_site_ids();
+  for (const configuration_proto::RenamedRegion& region : document->renamed_regions()) {
+    configuration.renamed_regions[region.former_name()] = region.name();
+  }
   for (const configuration_proto::SiteId& site : document->site_ids()) {
     configuration.site_ids[site.name()] = static_cast<SiteId>(site.id());
   }

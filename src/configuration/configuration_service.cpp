@@ -161,6 +161,7 @@ Result<void> ConfigurationService::reload_file(TopologyFile file, ChangeCallback
     replaced->callback(make_error("a later reload has replaced the file"));
   }
   local_.set_file(file, local_.has_local_addresses());
+  nodes_at_refusal_.clear();
   update_founding_digest();
   if (try_apply_topology(now) && local_.find_configuration()) {
     store_state();
@@ -181,7 +182,9 @@ void ConfigurationService::adopt_older_release_cells(std::vector<CellSpec> cells
   }
   Topology topology = local_.find_file()->topology;
   topology.cells = std::move(cells);
-  handle_document(encode_configuration(create_configuration(std::move(topology), 0)), now);
+  Configuration configuration = create_configuration(std::move(topology), 0);
+  configuration.has_assumed_site_ids = true;
+  handle_document(encode_configuration(configuration), now);
 }
 
 void ConfigurationService::try_found_deployment(TimePoint now) {
@@ -269,6 +272,9 @@ void ConfigurationService::handle_document(Bytes document, TimePoint now) {
     log_problem(next.error().message);
     return;
   }
+  if (next->has_assumed_site_ids && local_.find_configuration()) {
+    return;
+  }
   const std::string label = applied_topology_.format_node(view_.get_local_node());
   // A site that is renamed keeps its id.
   const bool has_node =
@@ -348,7 +354,8 @@ void ConfigurationService::finish_change(std::optional<PendingChange>& change, T
     return;
   }
   const Configuration& current = *local_.find_configuration();
-  const auto target = local_.resolve_file(change->file, change->version);
+  const auto target = local_.resolve_file(change->file, change->version,
+                                          /*is_own_file=*/&change == &reloaded_change_);
   Result<uint64_t> result = current.target.version;
   if (!target) {
     result = std::unexpected(target.error());
@@ -365,7 +372,8 @@ void ConfigurationService::finish_change(std::optional<PendingChange>& change, T
     result = make_error(
         "no quorum of the voters {} has committed a successor of version {} within {} s; the "
         "change may still take effect when they return. If most voters have restarted together, a "
-        "change needs all of them, except those that it removes",
+        "change needs all of them, except those that it removes. If their hosts are lost for good, "
+        "remove or replace them with `zephyr topology apply --force`",
         fmt::join(labels, ", "), current.topology.version, to_seconds(change_timeout));
     if (const Result<void> files = validate_founder_files(target->value_or(current.target), true);
         !files) {
@@ -404,6 +412,17 @@ void ConfigurationService::propose_change(TimePoint now) {
       return;
     }
   }
+  // A refusal that a running node causes must not end with that node's next restart.
+  if (local_.get_requested_target() && std::ranges::any_of(nodes_at_refusal_, [&](NodeId node) {
+        return !view_.find_node_status(node);
+      })) {
+    log_problem(
+        fmt::format("{} stays refused; to propose it again, reload it", local_.find_file()->name));
+    local_.withdraw_request();
+    if (!try_apply_topology(now)) {
+      return;
+    }
+  }
   if (const std::optional<Topology>& target = local_.get_requested_target()) {
     const Result<void> files = validate_founder_files(*target, /*is_own_file=*/true);
     const Result<Configuration> next =
@@ -414,6 +433,12 @@ void ConfigurationService::propose_change(TimePoint now) {
     }
     log_problem(
         fmt::format("{} is not applied: {}", local_.find_file()->name, next.error().message));
+    for (const NodeId node : applied_topology_.list_nodes()) {
+      // The upgrade restarts the others, and a file may wait for its end.
+      if (view_.supports_protocol_version(node, ProtocolVersion::release_0_4)) {
+        nodes_at_refusal_.insert(node);
+      }
+    }
     next_submission_ = now + retry_interval;
   }
   // Version 1 has no step, and must stay while nodes may run release 0.3.1.

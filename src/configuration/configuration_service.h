@@ -163,6 +163,8 @@ class ConfigurationService final : DatagramSink {
   TimePoint next_poll_;
   TimePoint next_submission_ = TimePoint::min();
   TimePoint next_store_retry_ = never;
+  /// Those that were running while the change that the file asks for was refused.
+  std::set<NodeId> nodes_at_refusal_;
   /// Only at a voter, as of the view's version `tracked_view_version_`.
   std::map<NodeId, NodeBoot> node_boots_;
   std::optional<uint64_t> tracked_view_version_;

@@ -35,6 +35,8 @@ void DocumentExchange::set_document(const Configuration& configuration, Bytes do
   for (const CellSpec& cell : configuration.topology.cells) {
     header_.cell_rank += (uint64_t{cell.term} << 32) + cell.version;
   }
+  has_assumed_site_ids_ = configuration.has_assumed_site_ids;
+  header_.cell_rank = has_assumed_site_ids_ ? 0 : header_.cell_rank;
   document_ = std::move(document);
   next_request_times_.clear();
   if (download_ && !download_->header.is_newer_than(header_)) {
@@ -154,7 +156,10 @@ void DocumentExchange::handle_datagram(ByteSpan datagram, TimePoint now) {
 }
 
 bool DocumentExchange::try_start_download(const DocumentHeader& header, TimePoint now) {
-  if (!header.is_newer_than(header_) || header.size == 0 || header.digest == handled_digest_ ||
+  const bool may_replace = header.is_newer_than(header_) ||
+                           (has_assumed_site_ids_ && header.version == header_.version &&
+                            header.digest != header_.digest);
+  if (!may_replace || header.size == 0 || header.digest == handled_digest_ ||
       (download_ && now < download_->retry_time && !header.is_newer_than(download_->header))) {
     return false;
   }

@@ -111,6 +111,8 @@ class DocumentExchange {
   Digest key_;
   std::optional<Digest> secondary_key_;
   DocumentHeader header_;
+  /// See `Configuration::has_assumed_site_ids`.
+  bool has_assumed_site_ids_ = false;
   Bytes document_;
   std::optional<Download> download_;
   /// The peers that have sent a header since this boot, and those of another deployment.

@@ -62,8 +62,14 @@ bool LocalConfiguration::awaits_confirmation() const {
 
 void LocalConfiguration::set_file(TopologyFile file, bool has_local_addresses) {
   file_ = std::move(file);
+  is_request_withdrawn_ = false;
   has_local_addresses_ = has_local_addresses;
   compare_file();
+}
+
+void LocalConfiguration::withdraw_request() {
+  is_request_withdrawn_ = true;
+  requested_target_.reset();
 }
 
 void LocalConfiguration::compare_file() {
@@ -71,16 +77,18 @@ void LocalConfiguration::compare_file() {
   if (!file_ || !configuration_) {
     return;
   }
-  if (const auto target = resolve_file(*file_, state_.file_version()); target && !*target) {
+  if (const auto target = resolve_file(*file_, state_.file_version(), /*is_own_file=*/true);
+      target && !*target) {
     state_.set_file_digest(file_->digest);
     state_.set_file_version(configuration_->target.version);
-  } else if (target && file_->digest != state_.file_digest()) {
+  } else if (target && file_->digest != state_.file_digest() && !is_request_withdrawn_) {
     requested_target_ = *target;
   }
 }
 
 Result<std::optional<Topology>> LocalConfiguration::resolve_file(const TopologyFile& file,
-                                                                 uint64_t default_version) const {
+                                                                 uint64_t default_version,
+                                                                 bool is_own_file) const {
   const Configuration& current = configuration_.value();
   if (file.deployment_id != 0 && current.deployment_id != 0 &&
       file.deployment_id != current.deployment_id) {
@@ -91,7 +99,7 @@ Result<std::optional<Topology>> LocalConfiguration::resolve_file(const TopologyF
   if (!target) {
     return make_error("{}: {}", file.name, target.error().message);
   }
-  if (has_local_addresses_) {
+  if (has_local_addresses_ && is_own_file) {
     copy_backbone_addresses(current.target, *target);
   }
   if (has_same_content(*target, current.target)) {
@@ -116,7 +124,7 @@ Result<std::optional<Topology>> LocalConfiguration::resolve_own_file(
   if (!configuration_ || file.digest == state_.file_digest()) {
     return std::nullopt;
   }
-  return resolve_file(file, state_.file_version());
+  return resolve_file(file, state_.file_version(), /*is_own_file=*/true);
 }
 
 Topology LocalConfiguration::build_topology() const {
@@ -139,6 +147,9 @@ Topology LocalConfiguration::build_topology() const {
     }
   }
   topology.leaving_nodes = list_leaving_nodes(*configuration_);
+  if (!topology.is_site_change_announced) {
+    topology.renamed_regions = configuration_->renamed_regions;
+  }
   return topology;
 }
 

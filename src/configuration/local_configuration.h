@@ -47,15 +47,18 @@ class LocalConfiguration {
 
   /// The target that `file` asks for, or nothing if that is the current one. Fails if `file`
   /// belongs to another deployment or is stale; `default_version` stands for an absent `version`
-  /// key.
+  /// key. Only the node's own file can have local addresses.
   [[nodiscard]] Result<std::optional<Topology>> resolve_file(const TopologyFile& file,
-                                                             uint64_t default_version) const;
+                                                             uint64_t default_version,
+                                                             bool is_own_file = false) const;
   /// The same for a new content of the node's own file, which asks for nothing unless edited.
   [[nodiscard]] Result<std::optional<Topology>> resolve_own_file(const TopologyFile& file) const;
   /// The target that the node's file asks for.
   [[nodiscard]] const std::optional<Topology>& get_requested_target() const {
     return requested_target_;
   }
+  /// The file asks for no change until the next `set_file`.
+  void withdraw_request();
   /// The node has a file that neither describes the current target nor asks for a change.
   [[nodiscard]] bool has_outdated_file() const {
     return file_ && configuration_ && !requested_target_ &&
@@ -75,6 +78,7 @@ class LocalConfiguration {
   std::optional<Configuration> configuration_;
   std::optional<TopologyFile> file_;
   bool has_local_addresses_ = false;
+  bool is_request_withdrawn_ = false;
   std::optional<Topology> requested_target_;
 };
 

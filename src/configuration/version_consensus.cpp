@@ -31,9 +31,12 @@ void VersionConsensus::set_configuration(const Configuration& configuration,
   version_ = configuration.topology.version;
   state_ = std::move(state);
   voters_.clear();
+  voter_addresses_.clear();
   is_recovered_ = true;
   for (const Voter& voter : configuration.voters) {
     voters_.push_back(voter.node);
+    const NodeSpec* spec = configuration.topology.find_node(voter.node);
+    voter_addresses_[voter.node] = spec != nullptr ? spec->backbone_address : "";
     is_recovered_ &= voter.node != view_.get_local_node() || voter.boot_id == boot_id_;
   }
   recovery_ = {};
@@ -52,7 +55,12 @@ void VersionConsensus::propose_document(Bytes document, bool is_forced, TimePoin
     return;
   }
   std::vector<NodeId> sufficient_voters = voters_;
-  std::erase_if(sufficient_voters, [&](NodeId voter) { return !next->target.find_node(voter); });
+  std::erase_if(sufficient_voters, [&](NodeId voter) {
+    const NodeSpec* spec = next->target.find_node(voter);
+    // A forced change also declares the former host of a stopped voter lost.
+    return spec == nullptr || (is_forced && spec->backbone_address != voter_addresses_.at(voter) &&
+                               !view_.find_node_status(voter));
+  });
   if (!is_forced && sufficient_voters.size() < get_majority_size()) {
     sufficient_voters = voters_;
   }

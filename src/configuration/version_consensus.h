@@ -79,6 +79,8 @@ class VersionConsensus {
   TimePoint silence_end_;
   uint64_t version_ = 0;
   std::vector<NodeId> voters_;
+  /// Their backbone addresses in the document.
+  std::map<NodeId, std::string> voter_addresses_;
   configuration_proto::VoterState state_;
   /// True on a node that is no voter.
   bool is_recovered_ = true;

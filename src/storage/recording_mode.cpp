@@ -20,14 +20,16 @@ Result<RegionLimit> select_region_limit(const StorageConfig& config, const Topol
   for (const auto& [source, names] :
        {std::pair{"record.regions of this edge", &config.regions},
         {R"(the token's "record_regions" claim)", &options.regions}}) {
+    std::set<std::string> allowed_regions;
     for (const std::string& name : *names) {
-      if (!defined_regions.contains(name)) {
+      if (!defined_regions.contains(
+              *allowed_regions.emplace(topology.resolve_region(name)).first)) {
         return make_error(R"({} names the unknown region "{}"; defined regions: {})", source, name,
                           fmt::join(defined_regions, ", "));
       }
     }
     std::erase_if(regions, [&](const std::string& region) {
-      return !names->empty() && std::ranges::count(*names, region) == 0;
+      return !names->empty() && !allowed_regions.contains(region);
     });
   }
   const auto site_count = std::ranges::count_if(

@@ -68,7 +68,10 @@ struct StorageContext {
 
   [[nodiscard]] bool may_store(const SegmentId& id, NodeId node) const {
     const RegionLimit& limit = region_limits.get_limit(id);
-    return limit.empty() || std::ranges::count(limit, find_region(node).value_or("")) > 0;
+    return limit.empty() || std::ranges::any_of(limit, [&](const std::string& name) {
+             return find_region(node) == name ||
+                    find_region(node) == view.get_topology().resolve_region(name);
+           });
   }
 
   /// If false, each segment has one copy and none is acknowledged.

@@ -22,6 +22,11 @@ bool Topology::is_leaving(NodeId node) const {
   return std::ranges::count(leaving_nodes, node) != 0;
 }
 
+std::string_view Topology::resolve_region(const std::string& name) const {
+  const auto region = renamed_regions.find(name);
+  return region == renamed_regions.end() ? name : region->second;
+}
+
 const SiteSpec* Topology::find_site(SiteId id) const {
   const auto site = std::ranges::find(sites, id, &SiteSpec::id);
   return site == sites.end() ? nullptr : &*site;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -85,9 +86,13 @@ struct Topology {
   bool is_site_change_announced = false;
   /// Only in the topology that a node runs with: the nodes that the current change removes.
   std::vector<NodeId> leaving_nodes;
+  /// Likewise: the present name of each region that had another. Limits of recordings keep theirs.
+  std::map<std::string, std::string> renamed_regions;
 
   [[nodiscard]] bool is_provisional() const { return version == 0; }
   [[nodiscard]] bool is_leaving(NodeId node) const;
+  /// Returns `name` unless the region has been renamed.
+  [[nodiscard]] std::string_view resolve_region(const std::string& name) const;
 
   /// These return null for an unknown site, node or link.
   [[nodiscard]] const SiteSpec* find_site(SiteId id) const;

@@ -78,6 +78,8 @@ TEST(ConfigurationCodecTest, KeepsEveryFieldAndRejectsDanglingIds) {
   configuration.topology.cells[0].term = 2;
   configuration.topology.cells[1].is_hash_target = false;
   configuration.is_forced = true;
+  configuration.has_assumed_site_ids = true;
+  configuration.renamed_regions = {{"orient", "east"}};
   configuration.voters[0].boot_id = BootId{7};
   configuration.recovering_members = {{"east", {SiteId{3}, 0}}};
   EXPECT_EQ(decode_configuration(encode_configuration(configuration)).value(), configuration);

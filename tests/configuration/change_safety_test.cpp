@@ -131,7 +131,8 @@ TEST_F(ChangeSafetyTest, KeepsARunningNodeUntilItHasHandedOverItsSegments) {
   remove_site(file_, 3);
   ASSERT_EQ(commit_file(), "");
   statuses_[get_first_node(3)].is_repair_pending = true;
-  EXPECT_THAT(commit_steps(), Contains(HasSubstr("s3/0 has segments without a copy")));
+  EXPECT_THAT(commit_steps(),
+              Contains(HasSubstr("s3/0 has publishers, or segments without a copy")));
   EXPECT_TRUE(has_site(3));
   statuses_.clear();
   EXPECT_THAT(commit_steps(), IsEmpty());
@@ -214,6 +215,32 @@ TEST_F(ChangeSafetyTest, NodeUsesTheAddedLinksOfAFileThatAsksForAChange) {
   file_.links.push_back({SiteId{5}, SiteId{6}, 100});
   local.set_file({.topology = file_, .version = 1, .digest = 1}, /*has_local_addresses=*/false);
   EXPECT_NE(local.build_topology().find_link(SiteId{5}, SiteId{6}), nullptr);
+}
+
+TEST_F(ChangeSafetyTest, AppliedFileChangesAnAddressAtANodeWithLocalAddresses) {
+  LocalConfiguration local;
+  local.set_configuration(current_);
+  local.set_file({.topology = file_, .digest = 1}, /*has_local_addresses=*/true);
+  file_.sites[1].nodes[0].backbone_address = "other.test:7400";
+  const TopologyFile file{.topology = file_, .digest = 2};
+  EXPECT_FALSE(local.resolve_own_file(file).value());
+  EXPECT_TRUE(local.resolve_file(file, 1).value());
+}
+
+TEST_F(ChangeSafetyTest, RemembersTheFormerNamesOfARegionThatKeepsItsSites) {
+  const auto move_sites = [&](size_t first_site, const std::string& region) {
+    for (SiteSpec& site : std::span(file_.sites).subspan(first_site)) {
+      site.region = region;
+    }
+    EXPECT_EQ(commit_file(), "");
+    commit_steps();
+    return current_.renamed_regions;
+  };
+  using Names = std::map<std::string, std::string>;
+  EXPECT_EQ(move_sites(4, "second"), (Names{{"west", "second"}}));
+  EXPECT_EQ(move_sites(4, "third"), (Names{{"west", "third"}, {"second", "third"}}));
+  EXPECT_EQ(move_sites(4, "west"), (Names{{"second", "west"}, {"third", "west"}}));
+  EXPECT_FALSE(move_sites(3, "larger").contains("west"));
 }
 
 TEST_F(ChangeSafetyTest, CellOfAnAddedRegionStartsOnRunningNodes) {

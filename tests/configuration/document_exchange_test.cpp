@@ -91,6 +91,17 @@ class DocumentExchangeTest : public testing::Test {
   ExchangeNode receiver_{1, "secret"};
 };
 
+TEST_F(DocumentExchangeTest, AnyVersion1ReplacesOneWithAssumedSiteIds) {
+  const Bytes document = create_document(100);
+  server_.set_document(1, document);
+  receiver_.get_exchange().set_document(
+      {.deployment_id = 1, .topology = {.cells = {{.version = 3}}}, .has_assumed_site_ids = true},
+      create_document(100));
+  run_exchange(receiver_, 1s);
+  EXPECT_EQ(receiver_.documents, std::vector<Bytes>{document});
+  EXPECT_TRUE(server_.documents.empty());
+}
+
 TEST_F(DocumentExchangeTest, TransfersTheLargestDocumentInSmallDatagramsUnderLoss) {
   const Bytes document = create_document(max_document_bytes);
   server_.set_document(UINT64_MAX, document);

@@ -120,6 +120,22 @@ TEST_F(StoreRemovalTest, RefusesToRemoveBothStoppedHoldersButAcceptsOne) {
   EXPECT_EQ(shrink_topology(4), "");
 }
 
+TEST_F(StoreRemovalTest, RemovedNodeStoresTheOpenSegmentsOfItsPublishersBeforeItLeaves) {
+  size_t closed_count = 0;
+  workload_.set_event_observer([&](const CoreEvent& event) {
+    closed_count += std::holds_alternative<PublisherClosed>(event) ? 1 : 0;
+  });
+  ASSERT_EQ(shrink_topology(4), "");
+  const NetworkView& view = simulation_.find_core(operator_node)->get_backbone().get_network_view();
+  for (const Duration deadline = simulation_.get_time() + 10s;
+       view.get_topology().find_node(ingest_node) != nullptr; simulation_.run_for(2ms)) {
+    ASSERT_LT(simulation_.get_time(), deadline);
+  }
+  EXPECT_EQ(closed_count, 2);
+  EXPECT_FALSE(simulation_.find_core(ingest_node)->has_publishers());
+  EXPECT_FALSE(simulation_.find_core(ingest_node)->has_pending_segments());
+}
+
 class SlowDiskStoreRemovalTest : public StoreRemovalTest {
  protected:
   SlowDiskStoreRemovalTest()

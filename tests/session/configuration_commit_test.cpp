@@ -102,6 +102,41 @@ TEST_F(ConfigurationCommitTest, AnUnchangedOldFileRevertsNothing) {
   EXPECT_TRUE(cluster_.get_configuration(registrar_b).get_local().has_outdated_file());
 }
 
+TEST_F(ConfigurationCommitTest, ARefusedFileIsNotCommittedOnceANodeStops) {
+  Topology topology = get_document(registrar_a).target;
+  topology.sites[third_edge].region = "other";
+  ASSERT_EQ(apply_topology(registrar_a, topology), "");
+  cluster_.run_for(8s);
+  const uint64_t version = get_document(registrar_a).target.version;
+  // The file removes nodes of two regions, which is refused while one of them runs.
+  cluster_.get_topology(registrar_a) = get_document(registrar_a).target;
+  restart_with_members({registrar_a}, registrars_);
+  cluster_.run_for(3s);
+  cluster_.stop_node(second_edge);
+  cluster_.get_topology(registrar_a).cells.resize(1);
+  remove_site(cluster_.get_topology(registrar_a), second_edge);
+  remove_site(cluster_.get_topology(registrar_a), third_edge);
+  restart_with_members({registrar_a}, registrars_);
+  cluster_.run_for(5s);
+  cluster_.stop_node(third_edge);
+  cluster_.run_for(5s);
+  EXPECT_EQ(get_document(registrar_a).target.version, version);
+  ASSERT_TRUE(cluster_.reload_members(registrar_a, 1, registrars_));
+  cluster_.run_for(5s);
+  EXPECT_GT(get_document(registrar_a).target.version, version);
+}
+
+TEST_F(ConfigurationCommitTest, AForcedChangeNeedsNoStoppedVoterThatItMovesToAnotherHost) {
+  Topology topology = get_document(registrar_a).target;
+  for (const size_t node : {registrar_c, first_edge, second_edge}) {
+    cluster_.stop_node(node);
+    topology.sites[node].nodes[0].backbone_address = fmt::format("host{}.test:7400", node);
+  }
+  cluster_.run_for(3s);
+  EXPECT_THAT(apply_topology(registrar_a, topology), testing::HasSubstr("no quorum"));
+  EXPECT_EQ(apply_topology(registrar_a, topology, /*is_forced=*/true), "");
+}
+
 TEST_F(ConfigurationCommitTest, RefusesAnEditOfAFileThatHasMissedAChange) {
   ASSERT_TRUE(reload_capacity(first_edge, 1));
   cluster_.run_for(1s);

@@ -1,6 +1,8 @@
 // A store that a topology change removes counts and copies what no remaining store has.
 
+#include "storage/recording_mode.h"
 #include "storage/storage_cluster.h"
+#include "topology/cell_map.h"
 
 namespace zephyr {
 namespace {
@@ -66,6 +68,29 @@ TEST_F(LeavingStoreTest, GetsNewSegmentsOnlyIfNoOtherStoreCan) {
   const SegmentId id = cluster_.upload_segment(0, name_, 1, 100);
   cluster_.run_for(1s);
   EXPECT_TRUE(cluster_.acknowledged_ids.contains(id));
+}
+
+TEST(RenamedRegionTest, KeepsStoringTheRecordingsThatAreLimitedToIt) {
+  StorageCluster cluster;
+  const StreamName name = make_stream_name("r2.show");
+  const PublishOptions options{
+      .has_client_segments = true, .accepts_stored_segments = true, .regions = {"r1"}};
+  cluster.get_node(0).storage->start_recording(static_cast<PublisherId>(name.get_id()), name,
+                                               {1, 7}, options);
+  const CellMap cells(cluster.topology);
+  cluster.topology.cells.assign(cells.get_cells().begin(), cells.get_cells().end());
+  cluster.topology.cells.push_back(
+      {.region = "renamed", .members = cells.get_cells()[1].members, .is_hash_target = false});
+  for (const size_t site : {3, 4, 5}) {
+    cluster.topology.sites[site].region = "renamed";
+  }
+  cluster.topology.renamed_regions = {{"r1", "renamed"}};
+  cluster.announce_change();
+  const SegmentId id = cluster.upload_segment(0, name, 0, 100);
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.stored_ids.contains(id));
+  EXPECT_EQ(storage::select_region_limit({}, cluster.topology, options).value(),
+            storage::RegionLimit{"renamed"});
 }
 
 }  // namespace

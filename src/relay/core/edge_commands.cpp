@@ -92,6 +92,14 @@ void NodeCore::execute_command(WorkerIndex worker, const ClaimStream& command, T
   } else {
     publishers_.add_publisher(command.publisher, {worker, command.name, std::move(options)});
   }
+  if (departure_time_ <= now) {
+    // The claim would supersede a session at another edge only to be closed.
+    sessions_.close_publisher({command.publisher}, now);
+    handle_publisher_closed({command.publisher, CloseReason::unavailable,
+                             "this edge is leaving the topology; connect to another edge"},
+                            now);
+    return;
+  }
   if (regions && ingest_ids_.try_reserve_ids(command.publisher, command.name)) {
     sessions_.claim_stream(command, now);
     return;

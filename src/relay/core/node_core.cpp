@@ -6,6 +6,8 @@ namespace {
 
 /// After the registrars have recovered, so that the advertisement reaches every catalog member.
 constexpr Duration declaration_hold_time = 10s;
+/// For the clients of a leaving node that can be told to move.
+constexpr Duration departure_drain_time = 2s;
 
 }  // namespace
 
@@ -48,6 +50,7 @@ void NodeCore::advance_time(TimePoint now) {
   }
   configuration_.advance_time(now);
   sessions_.advance_time(now);
+  advance_departure(now);
   resume_held_publishers(now);
   complete_pending_closes(now);
   query_closed_epochs(now);
@@ -79,6 +82,8 @@ void NodeCore::advance_time(TimePoint now) {
   status_.is_repair_pending &=
       storage.single_region_segment_count + storage.unrepairable_segment_count >
       storage.unreachable_segment_count;
+  status_.is_repair_pending |= is_leaving_ && (has_publishers() || has_pending_segments() ||
+                                               storage.unstored_segment_count > 0);
   status_.has_unreachable_segments = storage.unreachable_segment_count > 0;
   status_.is_counting_segments = storage.is_counting_segments;
   status_.is_catalog_catching_up = !storage_.is_recovered();
@@ -116,6 +121,21 @@ bool NodeCore::is_local_node_leaving() const {
   const Configuration* configuration = configuration_.get_local().find_configuration();
   return configuration != nullptr &&
          configuration->target.find_node(backbone_.get_network_view().get_local_node()) == nullptr;
+}
+
+bool NodeCore::is_departure_next() const {
+  const Configuration* configuration = configuration_.get_local().find_configuration();
+  return is_leaving_ && !configuration->topology.is_site_change_announced &&
+         std::ranges::equal(configuration->topology.cells, configuration->target.cells,
+                            std::ranges::is_permutation, &CellSpec::members, &CellSpec::members);
+}
+
+void NodeCore::advance_departure(TimePoint now) {
+  departure_time_ =
+      is_departure_next() ? std::min(departure_time_, now + departure_drain_time) : never;
+  if (departure_time_ <= now) {
+    close_all_publishers(now);
+  }
 }
 
 void NodeCore::apply_topology(Topology topology, TimePoint now) {

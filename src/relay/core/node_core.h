@@ -248,6 +248,10 @@ class NodeCore final : BackboneListener,
     return view.get_topology().find_site(view.get_local_node().site)->is_drained;
   }
   [[nodiscard]] bool is_local_node_leaving() const;
+  /// The node is leaving, and the change has no step of a cell left.
+  [[nodiscard]] bool is_departure_next() const;
+  /// Closes the publishers that have not left in the drain, so that their last segments are stored.
+  void advance_departure(TimePoint now);
 
   CoreEventSink& events_;
   WorkerFanOut fan_out_;
@@ -276,6 +280,8 @@ class NodeCore final : BackboneListener,
   IngestReporter ingest_reporter_{publishers_, backbone_};
   bool is_site_drained_ = is_local_site_drained(backbone_.get_network_view());
   bool is_leaving_ = is_local_node_leaving();
+  /// From then on, the leaving node has no publishers.
+  TimePoint departure_time_ = never;
 };
 
 }  // namespace zephyr

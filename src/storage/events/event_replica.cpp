@@ -14,6 +14,8 @@ constexpr Duration activity_hold_time = 5s;
 /// After its recovery, a member logs facts only with every peer's answer for this long. A voter of
 /// release 0.3.1 keeps no fact, so at the end of an upgrade one peer alone can have earlier ones.
 constexpr Duration all_peer_wait_time = 1s;
+/// Between the rounds that find only facts which need the other member's answer.
+constexpr Duration peer_wait_interval = 250ms;
 constexpr Duration max_round_interval = 5min;
 /// Facts that arrive within this time share a round.
 constexpr Duration fact_batch_delay = 20ms;
@@ -305,6 +307,17 @@ void EventReplica::try_finish_round(TimePoint now) {
       !(is_loss_declared_ && has_surviving_majority(context_, members, answer_count))) {
     return;
   }
+  // One of two members is a quorum, but an adopted fact can follow events that only the other has.
+  const auto is_adopted = [](const auto& fact) { return fact.second.is_adopted(); };
+  const bool lacks_peer = answer_count == 0 && members.size() > 1;
+  if (lacks_peer && std::ranges::any_of(round_facts_, is_adopted)) {
+    if (std::ranges::all_of(members, [&](NodeId node) {
+          return context_.view.find_node_status(node).has_value();
+        })) {
+      return;
+    }
+    absl::erase_if(round_facts_, is_adopted);
+  }
   if (!round_facts_.empty() && answer_count + 1 < members.size() && now < all_peer_deadline_) {
     schedule_tick(all_peer_deadline_);
     return;
@@ -316,7 +329,9 @@ void EventReplica::try_finish_round(TimePoint now) {
   }
   webhooks_.set_enabled(true);
   phase_ = Phase::logging;
-  const auto finish_round = [this](std::optional<bool> result, TimePoint time) {
+  const bool awaits_peer =
+      lacks_peer && round_facts_.empty() && std::ranges::any_of(facts_, is_adopted);
+  const auto finish_round = [this, awaits_peer](std::optional<bool> result, TimePoint time) {
     phase_ = Phase::idle;
     for (const auto& [key, fact] : std::exchange(round_facts_, {})) {
       if (result) {
@@ -324,7 +339,7 @@ void EventReplica::try_finish_round(TimePoint now) {
       }
     }
     if (result && !facts_.empty() && import_.is_complete()) {
-      schedule_tick(time);
+      schedule_tick(awaits_peer ? time + peer_wait_interval : time);
     }
     webhooks_.deliver_events(time);
   };

@@ -204,22 +204,23 @@ void WebhookQueue::post_page(event_pb::Page page, TimePoint now) {
     read_page(page, now);
     return;
   }
-  target_->post_events(std::move(events),
-                       [this, page, page_size](bool is_delivered, TimePoint time) {
-                         if (is_delivered) {
-                           retry_count_ = 0;
-                           if (page_size == batch_limit_) {
-                             batch_limit_ += batch_limit_ / batch_growth_divisor + 1;
-                           }
-                           read_page(page, time);
-                         } else {
-                           // The batch may exceed the receiver's body limit, or what it handles
-                           // within the timeout.
-                           batch_limit_ = std::max<size_t>(page_size / 2, 1);
-                           ++failure_count_;
-                           schedule_retry(time);
-                         }
-                       });
+  target_->post_events(
+      std::move(events), [this, page, page_size](bool is_delivered, TimePoint time) {
+        if (is_delivered) {
+          retry_count_ = 0;
+          if (page_size == batch_limit_) {
+            batch_limit_ += batch_limit_ / batch_growth_divisor + 1;
+          }
+          read_page(page, time);
+        } else {
+          // The batch may exceed the receiver's body limit, or what it handles
+          // within the timeout.
+          // The failure of a single event has another cause.
+          batch_limit_ = page_size > 1 ? page_size / 2 : EventLog::max_page_event_count;
+          ++failure_count_;
+          schedule_retry(time);
+        }
+      });
 }
 
 void WebhookQueue::schedule_retry(TimePoint now) {

@@ -162,5 +162,29 @@ TEST_F(EventTransferTest, BacklogDrainsToAReceiverThatTakesOnlySmallBatches) {
   EXPECT_EQ(delivered_streams_.size(), 1600);
 }
 
+TEST(TwoMemberEventTest, LogsAnAdoptedFactAfterTheEarlierEventsOfItsSender) {
+  StorageCluster cluster({}, 1, 2);
+  const StreamName name = make_stream_name("r0.show");
+  cluster.set_isolated(1, true);
+  for (const uint64_t generation : {1, 2, 3}) {
+    cluster.get_node(0).storage->get_events().add_broadcast_fact(
+        name, {.epoch = {generation}, .state = StreamState::live}, cluster.now);
+    cluster.run_for(1s);
+  }
+  cluster.filter = [](size_t, size_t) { return std::optional<Duration>(80ms); };
+  cluster.set_isolated(1, false);
+  cluster.run_for(3s);
+  cluster.kill_node(0);
+  std::vector<uint64_t> generations;
+  const auto add_generations = [&](const EventList& list) {
+    for (const event_pb::Event& event : list.events) {
+      generations.push_back(event.epoch().generation());
+    }
+  };
+  cluster.get_node(1).storage->get_events().read_events({}, 10, add_generations, cluster.now);
+  cluster.run_for(1s);
+  EXPECT_THAT(generations, testing::ElementsAre(1, 1, 2, 2, 3));
+}
+
 }  // namespace
 }  // namespace zephyr
