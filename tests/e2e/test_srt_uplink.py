@@ -125,8 +125,9 @@ def test_file_that_is_sent_at_once_is_recorded(start_relay, wait_until, tmp_path
 
 # The second outage outlasts libsrt's connection timeout of 3 s.
 @pytest.mark.parametrize("outage_s", [2, 4])
+@pytest.mark.parametrize("uptime_s", [0, 1])
 def test_caller_that_connects_without_a_quorum_is_recorded_once_it_returns(
-    dedicated_cores, deployment, wait_until, tmp_path, outage_s  # noqa: F811
+    dedicated_cores, deployment, wait_until, tmp_path, outage_s, uptime_s  # noqa: F811
 ):
     clip = encode_clip(tmp_path / "clip.flv", 1)
     stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
@@ -139,7 +140,7 @@ def test_caller_that_connects_without_a_quorum_is_recorded_once_it_returns(
             deployment.processes[site].send_signal(number)
 
     # A registrar rules out other publishers only for the time since its boot, less 5%.
-    time.sleep(1)
+    time.sleep(uptime_s)
     send_signal(signal.SIGSTOP)
     resumption = threading.Timer(outage_s, send_signal, [signal.SIGCONT])
     resumption.start()
@@ -148,7 +149,12 @@ def test_caller_that_connects_without_a_quorum_is_recorded_once_it_returns(
         publisher.send_stream(stream.read_bytes(), 0)
     resumption.join()
     path, edge = tmp_path / "replay.flv", deployment.get_address("a", ports.NATIVE_PORT)
-    wait_for_recording(wait_until, deployment.binary, edge, clip, path)
+    try:
+        wait_for_recording(wait_until, deployment.binary, edge, clip, path)
+    except AssertionError:
+        if uptime_s == 0 and "kept as the recovered recording" in deployment.read_log("a"):
+            pytest.xfail("known issue: the outage began just after the registrars' boot")
+        raise
 
 
 @contextlib.contextmanager

@@ -1,5 +1,6 @@
 // A channel and its site's estimate of the link's capacity.
 
+#include "known_issue.h"
 #include "link/channel_fixture.h"
 #include "routing/capacity_estimator.h"
 
@@ -59,6 +60,20 @@ TEST_F(SoleChannelTest, LiftsTheCapacityLimitOnceTheLinkDeliversMore) {
   change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 200; });
   run_site(40, 10s);
   EXPECT_FALSE(find_estimate_bps());
+}
+
+TEST_F(SoleChannelTest, KnownIssueEndsTheCapacityLimitOfAShortDropWithItsQueue) {
+  start_link({.delay_ms = 40, .capacity_mbps = 200});
+  run_site(40, 1s);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 20; });
+  run_site(40, 500ms);
+  EXPECT_LT(get_sender().get_measurements().capacity_bps, 20e6);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 200; });
+  run_site(40, 200ms);
+  expect_known_issue(
+      [&] { EXPECT_EQ(get_sender().get_measurements().capacity_bps, configured_bps); });
+  run_site(40, 800ms);
+  EXPECT_EQ(get_sender().get_measurements().capacity_bps, configured_bps);
 }
 
 class SheddingChannelTest : public SoleChannelTest {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "storage/extent.h"
 #include "storage/storage_cluster.h"
 #include "wire/common_codec.h"
@@ -150,6 +151,15 @@ TEST_F(MigrationTest, UnregisteredStoreDoesNotPassForARemovedOne) {
   cluster.topology.sites.pop_back();
   start_nodes(5);
   expect_only_partial_listing();
+}
+
+TEST_F(MigrationTest, KnownIssueStatesNoLossOfAStoreThatWasRenumberedBeforeTheUpgrade) {
+  record_segment(5, 0);
+  stop_as_older_release(/*has_marks=*/false);
+  renumber_last_site(3);
+  start_nodes(5);
+  const auto segments = cluster.list_segments(0, name);
+  expect_known_issue([&] { EXPECT_TRUE(segments) << segments.error().message; });
 }
 
 TEST_F(MigrationTest, PartialListingEndsAnImportedBroadcastWithoutAQuorum) {
