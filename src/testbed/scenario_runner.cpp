@@ -194,11 +194,7 @@ RunRecord run_on_one_host(const Scenario& scenario, const RunOptions& options) {
 void add_host_record(HostRecord host, RunRecord& record) {
   History& history = record.history;
   host.load_stalls = merge_time_ranges(history.load_stalls, {0s, Duration::max()});
-  StalledClients clients;
-  for (const auto* stalls :
-       {&host.processor_stalls, &host.steal_stalls, &host.load_stalls, &host.network_stalls}) {
-    std::ranges::copy(*stalls, std::back_inserter(clients.stalls));
-  }
+  StalledClients clients{.stalls = host.list_exempt_stalls()};
   std::ranges::transform(history.viewers, std::back_inserter(clients.viewer_ids),
                          &ViewerHistory::viewer_id);
   std::ranges::transform(history.sessions, std::back_inserter(clients.streams),

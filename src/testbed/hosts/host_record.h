@@ -31,6 +31,10 @@ struct HostRecord {
   std::vector<uint32_t> steal_percent;
   std::vector<uint32_t> sent_mbps;
   std::vector<uint32_t> received_mbps;
+
+  /// The stalls that the second verdict exempts for this machine's clients. Its own relays can
+  /// cause `load_stalls`, so those count only if `nodes` is empty.
+  [[nodiscard]] std::vector<TimeRange> list_exempt_stalls() const;
 };
 
 }  // namespace zephyr
