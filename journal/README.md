@@ -175,6 +175,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Load generator](load-generator.md)
 - [Runs across machines](multi-machine-runs.md)
 - [Independent check of the fault tests that changed after 0.3.1](replaced-fault-tests.md)
+- [Checks that can fail](strict-checks.md)
 - [End-to-end tests on two cores](test-robustness.md)
 - [The testbed's own executable](testbed-executable.md)
 - [A thousand nodes on 250 machines](thousand-nodes.md)

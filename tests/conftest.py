@@ -6,7 +6,7 @@ import os
 import pytest
 from host_stall_probe import HostStallProbe
 
-MAX_EXCUSED_RUN_COUNT = 2
+MAX_INCONCLUSIVE_TEST_COUNT = 2
 
 
 def pytest_configure(config):
@@ -19,12 +19,13 @@ def pytest_itemcollected(item):
 
 
 def pytest_sessionfinish(session):
-    """Fail if host stalls excuse so many violations that the run shows little."""
+    """Fail if so many tests are skipped as inconclusive that the run shows little."""
     reporter = session.config.pluginmanager.get_plugin("terminalreporter")
     skips = reporter.stats.get("skipped", []) if reporter else []
-    excused_count = sum("with the violations" in str(report.longrepr) for report in skips)
-    if excused_count > MAX_EXCUSED_RUN_COUNT:
-        reporter.write_line(f"\n{excused_count} runs with a host stall broke time bounds", red=True)
+    count = sum("inconclusive" in str(report.longrepr) for report in skips)
+    if count > MAX_INCONCLUSIVE_TEST_COUNT:
+        message = f"{count} tests are inconclusive; the limit is {MAX_INCONCLUSIVE_TEST_COUNT}"
+        reporter.write_line(f"\n{message}", red=True)
         session.exitstatus = pytest.ExitCode.TESTS_FAILED
 
 

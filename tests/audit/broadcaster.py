@@ -47,6 +47,14 @@ class Broadcaster:
 
     def start_broadcast(self) -> None:
         self.protocol, self.broadcast = next(self.protocols), Broadcast()
+        ratio = self.stream.concurrent_start_ratio
+        self.has_concurrent_start = bool(ratio) and self.stream.generator.random() < ratio
+
+    def start_concurrent_publisher(self) -> None:
+        session = NativeSession(self.stream, self.edges.choose_edge(), Broadcast())
+        task = self.tasks.create_task(session.run_session("concurrent"))
+        asyncio.get_running_loop().call_later(OLD_SESSION_LIFETIME_S, task.cancel)
+        self.has_concurrent_start = False
 
     def create_session(self) -> PublisherSession:
         edge = self.edges.choose_edge()
@@ -66,6 +74,8 @@ class Broadcaster:
         while True:
             session = self.create_session()
             task = self.tasks.create_task(session.run_session(cause))
+            if self.has_concurrent_start:
+                self.start_concurrent_publisher()
             await asyncio.wait([session.failure], timeout=self.choose_switch_interval())
             cause = "switch"
             if session.failure.done():

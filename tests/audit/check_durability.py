@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator
 
-from .history import History, Violation, get_key, is_single_failure
+from .history import NAME_MOVE, History, Violation, count_sites, get_key, is_single_failure
 from .record import Event
 
 PROMISE = "durability"
@@ -24,29 +24,61 @@ def check_durability(history: History) -> Iterator[Violation]:
 def is_within_fault_limit(history: History, request: Event) -> bool:
     """Return whether at most one site was unavailable or under repair during `request`."""
     start_time, end_time = request["start_time"], request["time"]
-    faults = history.list_faults(start_time, end_time)
-    faults += [
-        fault for fault in history.list_faults(start_time - REPAIR_S, end_time)
-        if fault.kind in ("lost_disk", "stale_disk") and fault not in faults
+    if request["is_final"]:
+        return True
+    faults = [f for f in history.list_faults(start_time, end_time) if f.kind != NAME_MOVE]
+    if not is_single_failure(faults):
+        return False
+    # Every site stays reachable without one of its links.
+    failed_nodes = [
+        node for fault in faults if "link" not in fault.kind
+        for node in min(fault.nodes, fault.peers or fault.nodes, key=count_sites)
     ]
-    has_removal = any(
-        change["removes_nodes"] and start_time - REPAIR_S < change["start_time"] < end_time
-        for change in history.topology_changes
-    )
-    return bool(request["is_final"]) or is_single_failure(faults) and not (has_removal and faults)
+    failed_nodes += [
+        node for fault in history.list_faults(start_time - REPAIR_S, end_time)
+        if fault.kind in ("lost_disk", "stale_disk") for node in fault.nodes
+    ]
+    return count_sites(failed_nodes) + is_removing_nodes(history, start_time, end_time) <= 1
+
+
+def is_removing_nodes(history: History, start_time: float, end_time: float) -> bool:
+    """A removal lasts until a node reports that the change, and so its repair, is complete."""
+    for change in history.topology_changes:
+        is_refused = str(change["error"]).startswith("4")
+        if change["removes_nodes"] and not is_refused and change["start_time"] < end_time:
+            if start_time < change["start_time"] + REPAIR_S and not any(
+                completion["version"] > change["base_version"] and completion["time"] < start_time
+                for completion in history.topology_completions
+            ):
+                return True
+    return False
 
 
 def check_listing(history: History, listing: Event) -> Iterator[Violation]:
-    if not is_within_fault_limit(history, listing):
-        return
+    """Beyond the fault limit, a listing may fail or state a loss. It never omits a segment."""
+    must_succeed = is_within_fault_limit(history, listing)
     if listing["keys"] is None:
-        yield Violation(PROMISE, "failed_listing", listing["time"], str(listing["errors"]))
+        if must_succeed:
+            yield Violation(PROMISE, "failed_listing", listing["time"], str(listing["errors"]))
         return
     listed_keys = set(map(get_key, listing["keys"]))
+    missing_keys = set(map(get_key, listing.get("missing_keys", []))) if must_succeed else set()
     for key, time in history.list_retained_segments(listing["time"]).items():
-        if time < listing["start_time"] and key not in listed_keys:
+        if time < listing["start_time"] and (key not in listed_keys or key in missing_keys):
+            rule = "segment_listed_as_missing" if key in missing_keys else "unlisted_segment"
             detail = f"{key}, acknowledged {listing['start_time'] - time:.1f} s earlier"
-            yield Violation(PROMISE, "unlisted_segment", listing["time"], detail)
+            yield Violation(PROMISE, rule, listing["time"], detail)
+
+
+def is_truncated_by_moderator(history: History, fetch: Event) -> bool:
+    """An edge stores the start of a stopped publisher's open segment, and does not confirm it."""
+    key = get_key(fetch["key"])
+    is_confirmed = history.confirmation_times.get(key, math.inf) < fetch["start_time"]
+    if is_confirmed or not history.moderations:
+        return False
+    segment, frames = history.segments[key], fetch["frames"]
+    indexes = range(segment["first_index"], segment["last_index"])
+    return bool(frames and frames == [[segment["session"], i, True] for i in indexes[:len(frames)]])
 
 
 def check_fetch(history: History, fetch: Event) -> Iterator[Violation]:
@@ -58,7 +90,8 @@ def check_fetch(history: History, fetch: Event) -> Iterator[Violation]:
             yield Violation(PROMISE, "failed_fetch", time, f"{key} {fetch['errors']}")
         return
     frames = fetch["frames"]
-    if key in history.segments and history.segments[key]["digest"] != fetch["digest"]:
+    has_other_bytes = key in history.segments and history.segments[key]["digest"] != fetch["digest"]
+    if has_other_bytes and not is_truncated_by_moderator(history, fetch):
         yield Violation(PROMISE, "wrong_bytes", time, str(key))
     elif not all(is_intact and history.was_sent(s, index) for s, index, is_intact in frames):
         yield Violation(PROMISE, "corrupt_frame", time, str(key))

@@ -47,8 +47,11 @@ def check_epochs(history: History) -> Iterator[Violation]:
     for session, epoch in epochs:
         for other, other_epoch in epochs:
             detail = None
+            shares_generation = epoch[0] == other_epoch[0] and epoch[1] != other_epoch[1]
             if session.id > other.id and epoch == other_epoch:
                 rule, detail = "shared_epoch", "has the epoch of"
+            elif session.id > other.id and shares_generation:
+                rule, detail = "shared_generation", "has the generation of"
             elif session.start_time > other.accept_time and epoch < other_epoch:
                 rule, detail = "lower_epoch_accepted", "started after the acceptance of"
             if detail:

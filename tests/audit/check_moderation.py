@@ -5,12 +5,16 @@ from collections.abc import Iterator
 from .check_exclusivity import list_frame_uses
 from .history import History, Session, Violation, has_edge_failed, is_single_failure
 from .record import Event
+from .schedule import RESTART_FAULTS
 
 PROMISE = "moderation"
 MAX_NOTICE_DELAY_S = 1.0
 MAX_REVOCATION_DELAY_S = 2.0
 # A viewer's watch has reached the stream's cell after this time.
 WATCH_SETUP_S = 1.0
+# A stop and a start this close can count as simultaneous.
+MAX_SIMULTANEOUS_S = 0.5
+REFUSAL_STATUSES = (401, 403)
 
 
 def check_moderation(history: History) -> Iterator[Violation]:
@@ -24,6 +28,32 @@ def check_moderation(history: History) -> Iterator[Violation]:
     for request in history.moderations:
         is_revocation = request["action"] == "revocation"
         yield from (check_revoked_viewers if is_revocation else check_notices)(history, request)
+    yield from check_stopped_sessions(history)
+    yield from check_token_probes(history)
+
+
+def check_stopped_sessions(history: History) -> Iterator[Violation]:
+    """A delayed stop ends no later broadcast. The run's last request can lack its event."""
+    stops = [request for request in history.moderations if request["action"] != "revocation"]
+    record_end_time = max(request["end_time"] for request in history.moderations)
+    for session in history.accepted_sessions:
+        if session.end_reason.startswith("stopped") and session.end_time < record_end_time:
+            if not any(
+                stop["start_time"] <= session.end_time
+                and session.start_time <= stop["time"] + MAX_SIMULTANEOUS_S
+                for stop in stops
+            ):
+                detail = f"session {session.id}"
+                yield Violation(PROMISE, "unrequested_stop", session.end_time, detail)
+
+
+def check_token_probes(history: History) -> Iterator[Violation]:
+    revoked_ids = {r.get("user_id") for r in history.moderations if r["action"] == "revocation"}
+    for probe in history.token_probes:
+        is_revoked = probe["user_id"] in revoked_ids
+        if is_revoked != (probe["status"] in REFUSAL_STATUSES):
+            rule = "lost_revocation" if is_revoked else "unrequested_revocation"
+            yield Violation(PROMISE, rule, probe["time"], str(probe))
 
 
 def is_forbidden(history: History, request: Event, session: Session, send_time: float) -> bool:
@@ -40,14 +70,16 @@ def is_forbidden(history: History, request: Event, session: Session, send_time: 
 
 
 def is_revocation_due(history: History, request: Event, edge: str, time: float) -> bool:
-    """An edge that has failed since the request has until the end of its recovery.
+    """A paused or cut-off edge has until the end of its recovery, and a restarted one has no time.
 
-    So has one that the reply calls pending, if a partition separates its site from other sites.
+    A site that the reply calls pending is also cut off if a partition separates it from the
+    request's node.
     """
     start_time = time - MAX_REVOCATION_DELAY_S - history.measure_lag(request["time"], time)
-    faults = history.list_faults(start_time, time)
+    faults = [f for f in history.list_faults(start_time, time) if f.kind not in RESTART_FAULTS]
     is_cut_off = edge.rpartition("-")[0] in request.get("pending_sites", []) and any(
-        "partition" in fault.kind for fault in faults
+        "partition" in fault.kind and (edge in fault.nodes) != (request["node"] in fault.nodes)
+        for fault in faults
     )
     return bool(start_time > request["time"]) and not (is_cut_off or has_edge_failed(faults, edge))
 

@@ -1,7 +1,6 @@
 """From docs/guides/replay.md: a playlist only appends, and replays every confirmed segment."""
 
 import collections
-import itertools
 from collections.abc import Iterator
 
 from .check_durability import is_within_fault_limit
@@ -11,6 +10,8 @@ from .record import Event
 
 PROMISE = "playlists"
 LATE_PARAMETER = "&late=1"
+# A session and the index of one of its frames.
+Position = tuple[int, int]
 
 
 def check_playlists(history: History) -> Iterator[Violation]:
@@ -61,15 +62,33 @@ def is_recording_deleted(history: History) -> bool:
     return bool(history.deletions) and final_keys == [[]]
 
 
-def count_final_frames(history: History) -> collections.Counter[tuple[int, int]]:
+def count_reference_frames(
+    history: History, positions: list[Position], counts: collections.Counter[Position]
+) -> int:
+    """Return how many of the first `positions` are in `counts`, and are the start of one group."""
+    for count, (session_id, index) in enumerate(positions):
+        if not counts[session_id, index] or not history.was_sent(session_id, index):
+            return count
+        session = history.sessions[session_id]
+        reference = session_id, session.get_previous_video_index(index)
+        if session.frame_types[index] == FrameType.KEYFRAME:
+            is_in_group = positions[max(count - 1, 0)] == (session_id, index)
+        else:
+            is_in_group = count > 0 and positions[count - 1] == reference
+        if not is_in_group:
+            return count
+    return len(positions)
+
+
+def count_final_frames(history: History) -> collections.Counter[Position]:
     """A late part may begin with the earlier pictures of its group, which count only once."""
-    counts: collections.Counter[tuple[int, int]] = collections.Counter()
+    counts: collections.Counter[Position] = collections.Counter()
     fetches = (fetch for fetch in history.hls_fetches if fetch["is_final"])
     # The segment with those pictures can be a later entry.
     for fetch in sorted(fetches, key=lambda fetch: LATE_PARAMETER in fetch["url"]):
         positions = [(session, index) for session, index, _ in fetch["frames"]]
         if LATE_PARAMETER in fetch["url"]:
-            positions = list(itertools.dropwhile(counts.__contains__, positions))
+            positions = positions[count_reference_frames(history, positions, counts):]
         counts.update(positions)
     return counts
 

@@ -1,12 +1,14 @@
 """The deadline, the on-time ratio, the stall bound and the reconnect bound.
 
 A stream's clients read one monotonic clock, so a duration has no clock error. The two
-longest lags of their own process are subtracted from a duration that exceeds its bound.
+longest lags of their own process are subtracted from a duration that exceeds its bound; from a
+frame's age, only lags at its send or its arrival.
 """
 
 import bisect
 import collections
 import itertools
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -20,6 +22,8 @@ from .record import Event
 from .schedule import Fault
 
 DEADLINE_S = 0.5
+# The clients write a frame, and read the backlog of a lag, within this time.
+MAX_LAG_DISTANCE_S = 0.1
 MIN_ON_TIME_RATIO = 0.99
 MAX_STALL_S = 1.0
 MAX_OTHER_NODE_STALL_S = 0.4
@@ -29,9 +33,14 @@ KEYFRAME_INTERVAL_S = 2.0
 PROTOCOLS_WITHOUT_FAILOVER = ("flv", "rtmp", "whep")
 # These viewers get no video between a gap and the next keyframe.
 DECODABLE_ONLY_PROTOCOLS = ("library", "whep")
-# Violations that the README lists as known issues. One beyond an issue's extent has another rule.
-KNOWN_ISSUE_RULES = (
-    "deadline/late_frame_after_outage", "stall/missed_keyframe", "single_publisher/missed_keyframe",
+KEYFRAME_REQUEST_PROTOCOLS = ("native", "whip")
+# The known issue of a lost keyframe. A wait beyond that issue's extent has another rule.
+KNOWN_ISSUE_RULES = ("stall/missed_keyframe", "single_publisher/missed_keyframe")
+# A lack of processor time can break these rules, and no other.
+TIME_BOUND_RULES = (
+    *KNOWN_ISSUE_RULES, "deadline/on_time_ratio", "edge_selection/failed_edge_offered",
+    "stall/stall", "stall/join", "stall/keyframe_wait", "single_publisher/switch_stall",
+    "single_publisher/join", "single_publisher/keyframe_wait", "single_publisher/reconnect",
 )
 
 
@@ -66,10 +75,13 @@ class TimingChecker:
         self.sessions = [s for s in history.sessions.values() if s.cause != "obsolete"]
         self.lagged_durations: list[Violation] = []
 
-    def check_timing(self) -> Iterator[Violation]:
+    def check_deadlines(self) -> Iterator[Violation]:
         for viewer in self.history.viewers.values():
-            frames = [f for f in self.history.list_valid_frames(viewer) if f["is_presented"]]
-            yield from self.check_deadline(viewer, frames)
+            yield from self.check_deadline(viewer, self.history.list_presented_frames(viewer))
+
+    def check_time_bounds(self) -> Iterator[Violation]:
+        for viewer in self.history.viewers.values():
+            frames = self.history.list_presented_frames(viewer)
             yield from self.check_stalls(viewer, frames)
             yield from self.check_reconnects(viewer, frames)
             self.count_on_time_frames(viewer, frames)
@@ -82,10 +94,12 @@ class TimingChecker:
             detail = f"{counts['on_time_frames']} of {counts['expected_frames']} frames"
             yield Violation("deadline", "on_time_ratio", self.history.end_time, detail)
 
-    def measure_duration(self, start_time: float, end_time: float, bound_s: float) -> float:
+    def measure_duration(
+        self, start_time: float, end_time: float, bound_s: float, max_distance_s: float = math.inf
+    ) -> float:
         duration_s = end_time - start_time
         if duration_s > bound_s:
-            duration_s -= self.history.measure_lag(start_time, end_time)
+            duration_s -= self.history.measure_lag(start_time, end_time, max_distance_s)
             if duration_s <= bound_s:
                 detail = f"{end_time - start_time:.3f} s exceeds {bound_s:.2f} s only with the lag"
                 self.lagged_durations.append(Violation(TARGET, "client_lag", start_time, detail))
@@ -97,7 +111,7 @@ class TimingChecker:
         for frame in frames:
             session = self.history.sessions[frame["session"]]
             send_time = session.send_times[frame["index"]]
-            age_s = self.measure_duration(send_time, frame["time"], DEADLINE_S)
+            age_s = self.measure_duration(send_time, frame["time"], DEADLINE_S, MAX_LAG_DISTANCE_S)
             if age_s > DEADLINE_S:
                 # RTMP and FLV carry no time, so no relay can see a delay in the last mile.
                 faults = self.history.list_faults(send_time, frame["time"])
@@ -128,11 +142,13 @@ class TimingChecker:
             if is_keyframe or decodable_position == reference_position or is_restored:
                 decodable_position = session.id, index
                 yield frame["time"]
-            elif session.protocol != "native":
+            elif session.protocol not in KEYFRAME_REQUEST_PROTOCOLS:
                 yield frame["time"]
 
     def check_stalls(self, viewer: Viewer, frames: list[Event]) -> Iterator[Violation]:
         times = [viewer.start_time, *self.list_playback_times(frames), viewer.end_time]
+        # The fault and the session of each wait that the known issue explains.
+        missed_keyframes: set[tuple[float, int]] = set()
         for start_time, end_time in itertools.pairwise(times):
             if end_time - start_time < MAX_STALL_S / 5:
                 continue
@@ -152,10 +168,9 @@ class TimingChecker:
             if start_time == viewer.start_time:
                 rule, bound_s = "join", bound_s + KEYFRAME_INTERVAL_S
             # These viewers output no video until a keyframe, which a fault can make them miss.
-            needs_keyframe = viewer.protocol in DECODABLE_ONLY_PROTOCOLS
-            if rule == "join":
-                needs_keyframe = bool(faults)
-            if needs_keyframe and any(session.protocol != "native" for session in sessions):
+            needs_keyframe = rule == "join" or viewer.protocol in DECODABLE_ONLY_PROTOCOLS
+            session_ids = [s.id for s in sessions if s.protocol not in KEYFRAME_REQUEST_PROTOCOLS]
+            if needs_keyframe and faults and session_ids:
                 rule, bound_s = "keyframe_wait", bound_s + KEYFRAME_INTERVAL_S
             idle_s = self.history.measure_idle_time(start_time, end_time)
             stall_s = self.measure_duration(start_time, end_time, bound_s + idle_s) - idle_s
@@ -176,7 +191,10 @@ class TimingChecker:
             if stall_s > bound_s:
                 yield Violation(promise, rule, start_time, detail)
             elif rule == "keyframe_wait" and stall_s > bound_s - KEYFRAME_INTERVAL_S:
-                yield Violation(promise, "missed_keyframe", start_time, detail)
+                key = faults[0].start_time, session_ids[-1]
+                rule = rule if key in missed_keyframes else "missed_keyframe"
+                missed_keyframes.add(key)
+                yield Violation(promise, rule, start_time, detail)
 
     def check_reconnects(self, viewer: Viewer, frames: list[Event]) -> Iterator[Violation]:
         """From a publisher's connection to the first frame of its session or of a later one."""

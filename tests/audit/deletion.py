@@ -32,7 +32,7 @@ def format_deletion_path(stream: StreamContext, first: int, last: int) -> str:
 async def delete_recordings(stream: StreamContext, duration_s: float) -> None:
     """A request can take effect without its reply, so each has an event of its own."""
     generator, client = stream.generator, ReplayClient(stream, is_final=False)
-    end_time = time.monotonic() + duration_s - FINAL_PERIOD_S
+    end_time = time.monotonic() + (duration_s - FINAL_PERIOD_S) * stream.deletion_period_ratio
     deleted_keys: list[SegmentKey] = []
     while True:
         await asyncio.sleep(generator.uniform(*PAUSE_RANGE_S))
@@ -74,6 +74,8 @@ async def inspect_disks(
     """Repeat each deletion until every node confirms it, and record what the disks have then."""
     for number in stream_numbers:
         stream = create_stream(deployment, directory, number, FINAL_REPLAY_SUFFIX)
+        # A repetition would hide a deletion that the nodes have forgotten.
+        await ReplayClient(stream, is_final=False).list_segments()
         events = read_events(directory / (stream.name + RECORD_SUFFIX), "deletion")
         for deletion in History(events, []).deletions:
             path = format_deletion_path(stream, *deletion["generations"])

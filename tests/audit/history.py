@@ -120,12 +120,14 @@ class History:
         self.event_pages: list[Event] = []
         # The confirmed stops, bans and revocations.
         self.moderations: list[Event] = []
+        self.token_probes: list[Event] = []
         self.deletions: list[Event] = []
         # Each has the `generations` that it can have covered, whether it was confirmed or not.
         self.deletion_requests: list[Event] = []
         self.disk_contents: list[Event] = []
         self.idle_intervals: list[Event] = []
         self.topology_changes: list[Event] = []
+        self.topology_completions: list[Event] = []
         self.end_time = 0.0
         for event in events:
             self.add_event(event)
@@ -150,6 +152,8 @@ class History:
             self.edge_lists.append(event)
         elif kind == "moderation":
             self.moderations.append(event)
+        elif kind == "token_probe":
+            self.token_probes.append(event)
         elif kind == "event_page":
             self.event_pages.append(event)
         elif kind == "deletion_request":
@@ -161,6 +165,8 @@ class History:
             self.disk_contents.append(event)
         elif kind == "topology_change":
             self.topology_changes.append(event)
+        elif kind == "topology_change_completion":
+            self.topology_completions.append(event)
         elif kind == "lag":
             self.lags.append(event)
         elif kind == "durable_segments":
@@ -251,6 +257,9 @@ class History:
         """Omit corrupt frames, which the order check reports."""
         return [f for f in viewer.list_frames() if self.was_sent(f["session"], f["index"])]
 
+    def list_presented_frames(self, viewer: Viewer) -> list[Event]:
+        return [frame for frame in self.list_valid_frames(viewer) if frame["is_presented"]]
+
     def list_received_frames(self, viewer: Viewer) -> list[Event]:
         """Return the valid frames, followed by the valid decode-only frames."""
         frames = itertools.chain(
@@ -271,12 +280,19 @@ class History:
         end_time += SCHEDULE_ERROR_S
         return [fault for fault in self.faults if fault.overlaps_interval(start_time, end_time)]
 
-    def measure_lag(self, start_time: float, end_time: float) -> float:
+    def measure_lag(
+        self, start_time: float, end_time: float, max_distance_s: float = math.inf
+    ) -> float:
         """Return by how much the clients' process can have lengthened the interval.
 
         One lag can delay each end. The others do not add up, since frames follow a fixed schedule.
+        A lag counts only within `max_distance_s` of `start_time` or `end_time`.
         """
-        return sum(heapq.nlargest(2, list_overlaps(self.lags, start_time, end_time)))
+        lags = [
+            lag for lag in self.lags
+            if min(lag["start_time"] - start_time, end_time - lag["time"]) <= max_distance_s
+        ]
+        return sum(heapq.nlargest(2, list_overlaps(lags, start_time, end_time)))
 
     def measure_idle_time(self, start_time: float, end_time: float) -> float:
         """Return the part of the interval between the end of a broadcast and the next start."""

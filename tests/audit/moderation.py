@@ -9,6 +9,7 @@ from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any
 
+from .admin_client import poll_durable_segments
 from .broadcaster import Broadcaster
 from .carrier import Carrier
 from .deployment import ADMIN_PORT, Deployment
@@ -29,15 +30,17 @@ HOLD_RANGE_S = (2.5, 4.0)
 async def send_until_confirmed(
     stream: StreamContext, method: str, path: str, **body: object
 ) -> dict[str, Any]:
+    """Return the reply, with the key `node` added."""
     edges, token = EdgeSelector(stream), stream.deployment.get_admin_token_path().read_text()
+    content = "" if method == "GET" else json.dumps(body)
     while True:
         edge = edges.choose_edge()
         with contextlib.suppress(OSError, EOFError, json.JSONDecodeError):
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 _, reply = await Carrier(None, False).send_request(
-                    edge, method, path, json.dumps(body), ADMIN_PORT, token, "application/json"
+                    edge, method, path, content, ADMIN_PORT, token, "application/json"
                 )
-            return dict(json.loads(reply))
+            return dict(json.loads(reply), node=edge.name)
         edges.record_failure(edge)
         await asyncio.sleep(RETRY_DELAY_S)
 
@@ -61,6 +64,7 @@ async def moderate_stream(stream: StreamContext) -> None:
             stream.recorder.write_event(
                 "moderation", action=action, start_time=start_time, time=reply_time,
                 end_time=time.monotonic(), generation=reply.get("generation"),
+                user_id=claims["uid"], node=reply["node"],
                 pending_sites=reply.get("pending_sites", []),
             )
             if action == "ban":
@@ -72,6 +76,7 @@ async def moderate_stream(stream: StreamContext) -> None:
 async def run_moderated_workload(
     deployment: Deployment, directory: Path, stream_numbers: list[int], duration_s: float,
     run_backend: Callable[[StreamContext, float], Coroutine[None, None, None]] | None = None,
+    concurrent_start_ratio: float = 0,
 ) -> None:
     """`run_backend` gets each recorded stream, with tokens that are never revoked."""
     streams = [create_stream(deployment, directory, n, RECORD_SUFFIX) for n in stream_numbers]
@@ -79,9 +84,12 @@ async def run_moderated_workload(
         async with asyncio.timeout(duration_s), asyncio.TaskGroup() as tasks:
             tasks.create_task(record_lag(streams))
             for stream in streams:
+                if stream.is_recorded:
+                    tasks.create_task(poll_durable_segments(stream))
                 if run_backend and stream.is_recorded:
                     tasks.create_task(run_backend(dataclasses.replace(stream), duration_s))
                 stream.deployment = dataclasses.replace(deployment, claims={"uid": stream.name})
+                stream.concurrent_start_ratio = concurrent_start_ratio
                 # Starting a process for each refused attempt would overload the machine.
                 protocols = stream.publisher_protocols
                 stream.publisher_protocols = tuple(p for p in protocols if p != "library")

@@ -122,10 +122,11 @@ class NativeSession(PublisherSession):
         key = (*self.epoch[:2], self.segment_index)
         content = encode_segment(self.stream.name, key, self.segment_frames)
         self.broadcast.unacknowledged_segments[self.segment_index] = content
-        self.segment_frames = []
         self.write_event(
-            "segment", key=key, digest=compute_digest(content), last_index=self.last_frame_index
+            "segment", key=key, digest=compute_digest(content), last_index=self.last_frame_index,
+            first_index=self.last_frame_index + 1 - len(self.segment_frames),
         )
+        self.segment_frames = []
 
     def stop_segmenting(self) -> None:
         """Leave the incomplete segment to the broadcast's next session."""

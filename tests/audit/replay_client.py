@@ -56,9 +56,11 @@ class ReplayClient:
     async def list_segments(self) -> list[SegmentKey]:
         start_time = time.monotonic()
         fields = encode_field(2, self.token)
-        keys, errors = await self.send_request(native.LIST, fields, receive_listing)
+        listing, errors = await self.send_request(native.LIST, fields, receive_listing)
+        keys, missing_keys = listing or (None, [])
         self.stream.recorder.write_event(
-            "listing", start_time=start_time, is_final=self.is_final, keys=keys, errors=errors
+            "listing", start_time=start_time, is_final=self.is_final, keys=keys,
+            missing_keys=missing_keys, errors=errors,
         )
         return keys or []
 
@@ -95,9 +97,13 @@ class ReplayClient:
         await asyncio.gather(*(fetch_remaining_segments() for _ in range(FINAL_CONCURRENCY)))
 
 
-async def receive_listing(connection: native.NativeConnection) -> list[SegmentKey]:
+async def receive_listing(
+    connection: native.NativeConnection,
+) -> tuple[list[SegmentKey], list[SegmentKey]]:
+    """Return the keys of all entries, and of those with `is_missing`."""
     entries = (await connection.receive_control(native.SEGMENT_LIST)).message.list_messages(1)
-    return [native.decode_epoch(entry.get_message(1))[:3] for entry in entries]
+    keys = [native.decode_epoch(entry.get_message(1))[:3] for entry in entries]
+    return keys, [key for key, entry in zip(keys, entries) if entry.get_integer(4)]
 
 
 async def receive_segment(connection: native.NativeConnection) -> bytes:

@@ -9,10 +9,12 @@ import itertools
 import json
 import math
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from .ban_client import BANS_FILE
+from .check_bans import check_bans
 from .check_broadcast_ends import check_broadcast_ends
 from .check_decode_only import check_decode_only_frames
 from .check_decoder_input import check_decoder_inputs
@@ -46,6 +48,11 @@ class Report:
     # The descriptions of the violations, by promise and rule.
     violations: dict[str, list[str]] = field(default_factory=dict)
 
+    def add_violations(self, violations: Iterable[Violation]) -> None:
+        for violation in violations:
+            rule = f"{violation.promise}/{violation.rule}"
+            self.violations.setdefault(rule, []).append(violation.detail)
+
     def add_report(self, other: "Report") -> None:
         self.measurements.counts.update(other.measurements.counts)
         for name, value in other.measurements.maxima.items():
@@ -68,12 +75,14 @@ def check_history(
     if is_complete:
         yield from check_final_replay(history)
         yield from check_final_playlist(history)
+    timing_checker = TimingChecker(history, measurements)
+    yield from timing_checker.check_deadlines()
+    yield from check_broadcast_ends(history)
     if history.moderations:
         # The other time bounds assume a stream that may always be published and watched.
         yield from check_moderation(history)
     elif checks_timing:
-        yield from TimingChecker(history, measurements).check_timing()
-        yield from check_broadcast_ends(history)
+        yield from timing_checker.check_time_bounds()
         yield from check_edge_lists(history)
         yield from check_targets(history)
 
@@ -109,6 +118,7 @@ def count_events(history: History) -> collections.Counter[str]:
     for deletion in history.deletions:
         counts["deletions/erased" if deletion["is_erased"] else "deletions/pending"] += 1
     counts["generations_on_disks"] = sum(len(c["generations"]) for c in history.disk_contents)
+    counts.update(f"token_probes/{probe['status']}" for probe in history.token_probes)
     counts["stop_notices"] = sum(len(viewer.stop_notices) for viewer in history.viewers.values())
     for page in history.event_pages:
         counts.update(f"events/{page['reader']}/{event['type']}" for event in page["events"])
@@ -128,7 +138,7 @@ def read_changes(directory: Path, kind_prefix: str = "") -> list[Event]:
 def list_name_moves(stream: str, changes: list[Event]) -> list[Fault]:
     return [
         Fault(NAME_MOVE, change["time"], 0, [], []) for change in changes
-        if change["differences"] and stream.partition(".")[0] in change["added_regions"]
+        if change.get("differences") and stream.partition(".")[0] in change["added_regions"]
     ]
 
 
@@ -137,9 +147,14 @@ def check_changes(directory: Path) -> Report:
     for event in (event for event in events if event["kind"] == "topology_change"):
         outcome = "failed" if event["error"] else "committed"
         report.measurements.counts[f"{outcome}_changes/{event['action']}"] += 1
-    for violation in check_topology(events):
-        rule = f"{violation.promise}/{violation.rule}"
-        report.violations.setdefault(rule, []).append(violation.detail)
+    report.add_violations(check_topology(events))
+    return report
+
+
+def check_ban_record(path: Path) -> Report:
+    report, events = Report(), list(read_events(path))
+    report.measurements.counts.update(f"{e['kind']}s" for e in events if e["kind"] != "end")
+    report.add_violations(check_bans(events))
     return report
 
 
@@ -208,6 +223,8 @@ def check_directory(directory: Path, checks_timing: bool, is_complete: bool) -> 
             report.add_report(stream_report)
     for path in directory.glob("*" + HOST_SUFFIX):
         report.add_report(check_host(path))
+    for path in directory.glob(BANS_FILE):
+        report.add_report(check_ban_record(path))
     report.add_report(check_changes(directory))
     summary = vars(report.measurements) | {
         "violations": report.violations, "faults": list(map(dataclasses.asdict, faults + outages)),

@@ -11,6 +11,11 @@ from pathlib import Path
 from .deployment import Deployment
 
 PROCESS_FAULTS = ("kill", "pause")
+# These end the relay's process, and start another.
+RESTART_FAULTS = (
+    "kill", "disk_snapshot", "stale_disk", "lost_disk", "power_loss", "graceful_restart",
+    "secret_change", "rollback",
+)
 # These affect the whole machine, so each relay needs its own.
 MACHINE_FAULTS = ("full_disk", "clock_step")
 # These affect only the traffic between sites.
@@ -156,6 +161,17 @@ def generate_rotation_schedule(deployment: Deployment, seed: int, environment: s
                 fault = dataclasses.replace(fault, start_time=start_time + RECOVERY_S + 3)
             faults += [restart, fault]
             start_time = max(restart.get_end_time(), fault.get_end_time()) + RECOVERY_S + 2
+    return [mark_part_of_site(deployment, fault) for fault in faults]
+
+
+def generate_upgrade_schedule(deployment: Deployment, seed: int, start_time: float) -> list[Fault]:
+    """Return a planned restart of each node, and then the loss of the first one's disk."""
+    nodes = random.Random(seed).sample(deployment.nodes, len(deployment.nodes))
+    steps = [*(("graceful_restart", node) for node in nodes), ("lost_disk", nodes[0])]
+    faults = [
+        Fault(kind, start_time + index * (RECOVERY_S + 4), 2, [node.name], [])
+        for index, (kind, node) in enumerate(steps)
+    ]
     return [mark_part_of_site(deployment, fault) for fault in faults]
 
 

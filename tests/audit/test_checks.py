@@ -68,12 +68,14 @@ def create_record() -> list[Event]:
     return events
 
 
-def find_rules(*mutations: Mutation, faults: tuple[Fault, ...] = ()) -> set[str]:
+def find_rules(
+    *mutations: Mutation, faults: tuple[Fault, ...] = (), checks_timing: bool = True
+) -> set[str]:
     events = create_record()
     for mutate in mutations:
         mutate(events)
     history = History(sorted(events, key=lambda event: float(event["time"])), list(faults))
-    violations = check_history(history, Measurements(), checks_timing=True, is_complete=True)
+    violations = check_history(history, Measurements(), checks_timing, is_complete=True)
     return {f"{violation.promise}/{violation.rule}" for violation in violations}
 
 
@@ -188,6 +190,7 @@ VIOLATIONS: dict[str, list[Mutation]] = {
     ],
     "single_publisher/lower_epoch_accepted": [update_events(SECOND_ACCEPT, epoch=[0, 7, 0, 9])],
     "single_publisher/shared_epoch": [update_events(SECOND_ACCEPT, epoch=[1, 7, 0, 9])],
+    "single_publisher/shared_generation": [update_events(SECOND_ACCEPT, epoch=[1, 8, 0, 9])],
     "single_publisher/wrong_epoch": [update_events(SECOND_ACCEPT, epoch=[3, 7, 0, 9])],
     "single_publisher/reconnect": [expire_frames(range(50), SECOND_SESSION)],
     "single_publisher/switch_stall": [expire_frames(range(50), SECOND_SESSION)],
@@ -197,6 +200,7 @@ VIOLATIONS: dict[str, list[Mutation]] = {
     ],
     "durability/failed_listing": [update_events(LISTING, keys=None)],
     "durability/unlisted_segment": [update_events(LISTING, keys=[])],
+    "durability/segment_listed_as_missing": [update_events(LISTING, missing_keys=[SEGMENT_KEY])],
     "durability/failed_fetch": [update_events(FETCH, digest=None)],
     "durability/lost_segment": [update_events(FETCH, is_final=False)],
     "durability/lost_frames": [insert_event("complete_acknowledgement", 8, session=FIRST_SESSION)],
@@ -223,14 +227,6 @@ VIOLATIONS: dict[str, list[Mutation]] = {
     ],
     "stall/library_publisher_exit": [
         insert_event("session_end", 7, session=FIRST_SESSION, reason="exited: status 1"),
-    ],
-    "stall/keyframe_wait": [
-        LIBRARY_VIEWER, update_events({"kind": "session_start"}, protocol="rtmp"),
-        *(remove_frame(FLV_VIEWER, index) for index in range(50, 130)),
-    ],
-    "stall/missed_keyframe": [
-        LIBRARY_VIEWER, update_events({"kind": "session_start"}, protocol="rtmp"),
-        *(remove_frame(FLV_VIEWER, index) for index in range(50, 80)),
     ],
     "target/gap/no_fault": [GAP],
     "target/gap/before_first_frame": [
@@ -634,7 +630,11 @@ def test_segment_must_be_listed_until_its_deletion_is_requested(
 
 @pytest.mark.parametrize(
     "url, indexes, is_violation",
-    [("b&late=1", [0, 2, 4], False), ("b", [0, 2, 4], True), ("b&late=1", [4, 2], True)],
+    [
+        ("b&late=1", [0, 2, 4], False), ("b", [0, 2, 4], True), ("b&late=1", [4, 2], True),
+        ("b&late=1", [2, 4], True), ("b&late=1", [0, 2, 2, 4], True),
+        ("b&late=1", [0, 2, 0, 2, 4], True),
+    ],
 )
 def test_only_the_start_of_a_late_part_may_repeat_pictures(
     url: str, indexes: list[int], is_violation: bool

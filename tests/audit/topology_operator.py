@@ -137,6 +137,7 @@ class TopologyOperator:
             node = self.generator.choice(self.permanent_nodes)
             progress = self.send_request(node, "/v1/network").get("configuration")
             if progress and progress.get("pending_steps") == [] and not progress["lagging_nodes"]:
+                self.recorder.write_event("topology_change_completion", version=progress["version"])
                 return
         self.recorder.write_event("incomplete_topology_change", progress=progress)
 

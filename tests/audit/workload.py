@@ -60,6 +60,7 @@ def create_stream(
     return StreamContext(
         name, deployment, Recorder(directory / (name + suffix)), generator, bitrate_kbps,
         is_recorded, publisher_protocols=(*2 * protocols, "native"), has_audio=number % 7 < 5,
+        deletion_period_ratio=0.15 if number % 5 == 1 else 1,
     )
 
 

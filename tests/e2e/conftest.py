@@ -10,16 +10,7 @@ import time
 import pytest
 from browser import Browser
 from deployments import Cluster, Relay
-from scenario_tools import SOURCE_DIRECTORY, is_delayed_by_saturation, resolve_scenario
-
-INCONCLUSIVE_REASON = pytest.StashKey[str]()
-
-
-@pytest.hookimpl(trylast=True)
-def pytest_runtest_call(item):
-    """Runs after the test function, unless that has failed."""
-    if INCONCLUSIVE_REASON in item.stash:
-        pytest.skip(item.stash[INCONCLUSIVE_REASON])
+from scenario_tools import SOURCE_DIRECTORY, judge_report, resolve_scenario
 
 
 def poll_until(predicate, timeout_s=30.0, description="the condition"):
@@ -138,11 +129,10 @@ def browser():
 
 
 @pytest.fixture
-def run_scenario(zephyr_binary, host_stall_probe, request, tmp_path):
+def run_scenario(zephyr_binary, host_stall_probe, tmp_path):
     """run_scenario(scenario, *run_arguments) returns the report, with the key exit_code added.
 
-    A run whose harness fell behind during a host stall proves nothing about time limits, so its
-    test is skipped. A crash, or a violation of order, exclusivity or durability, still fails it.
+    The report has passed judge_report.
     """
 
     def run(scenario, *arguments):
@@ -154,15 +144,7 @@ def run_scenario(zephyr_binary, host_stall_probe, request, tmp_path):
         )
         assert report_path.exists(), f"zephyr run exited with {result.returncode} and no report"
         report = json.loads(report_path.read_text())
-        assert report["relay_crashes"] == []
-        if report["harness_saturated"] and (stall_s := host_stall_probe.get_longest_stall_s()):
-            reason = (
-                f"{request.node.name} is inconclusive: the host stalled for {stall_s:.3f} s, "
-                f"and {report['saturation_reasons']}"
-            )
-            request.node.stash[INCONCLUSIVE_REASON] = reason
-            if is_delayed_by_saturation(report):
-                pytest.skip(f"{reason}, with the violations {report['violation_counts']}")
+        judge_report(report, host_stall_probe.get_longest_stall_s())
         return report | {"exit_code": result.returncode}
 
     return run

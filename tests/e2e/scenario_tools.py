@@ -2,6 +2,8 @@
 
 import pathlib
 
+import pytest
+
 SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
 INCONCLUSIVE_EXIT_CODE = 3
 # The details of the single_publisher violations that a lack of processor time can cause.
@@ -27,21 +29,27 @@ def write_small_scenario(directory, duration_s, events, viewer_keys=""):
     return path
 
 
-def is_delayed_by_saturation(report):
-    """Return whether the harness fell behind, and the run has violations, all of time limits."""
-    return (
-        report["harness_saturated"]
-        and len(report["violations"]) > 0
-        and all(
-            violation["promise"] in ("deadline", "stall")
-            or any(detail in violation["detail"] for detail in DELAY_DETAILS)
-            for violation in report["violations"]
+def judge_report(report, host_stall_s):
+    """Fail the test after any violation but that of a time bound, whatever the host did.
+
+    Skip it if time bounds broke while the host stalled and the harness fell behind.
+    """
+    counts, frames = report["violation_counts"], report["frames"]
+    details = [violation["detail"] for violation in report["violations"]]
+    # `violations` is truncated, so an unlisted violation of single_publisher counts as no delay.
+    delay_count = sum(any(text in detail for text in DELAY_DETAILS) for detail in details)
+    assert report["relay_crashes"] == []
+    assert counts["order"] == counts["durability"] == 0, (counts, details[:10])
+    assert frames["late"] == frames["unreported"] == 0, (frames, details[:10])
+    assert counts["single_publisher"] == delay_count, (counts, details[:10])
+    if host_stall_s and report["harness_saturated"] and any(counts.values()):
+        pytest.skip(
+            f"inconclusive: the host stalled for {host_stall_s:.3f} s, and "
+            f"{report['saturation_reasons']}, with the violations {counts}"
         )
-    )
 
 
 def assert_promises_held(report):
-    """After a host stall, `run_scenario` skips the test after its last assertion."""
     assert all(report["promises"].values()), report["violations"][:10]
     expected_code = INCONCLUSIVE_EXIT_CODE if report["harness_saturated"] else 0
     assert report["exit_code"] == expected_code, f"exit code {report['exit_code']}"

@@ -29,6 +29,6 @@ def test_recording_replays_whole(recording, browser, tmp_path):
     check_with_hls_js(browser, url, CASE)
 
 
-@pytest.mark.xfail(reason="known issue: Chromium cannot seek to a recovery point with B-frames")
+@pytest.mark.xfail(strict=True, reason="Chromium cannot seek to a recovery point with B-frames")
 def test_chromium_seeks(recording, browser):
     check_with_hls_js(browser, recording[0], CASE, seek_time_s=0.7 * CASE.duration_s)

@@ -16,17 +16,19 @@ import pytest
 DIRECTORY = pathlib.Path(__file__).resolve().parent
 TIMEOUT_S = 200
 TERMINATION_TIMEOUT_S = 10
-# Their outcome does not depend on the machine's speed, so a run without the bug fails the test.
-DETERMINISTIC_SCRIPTS = {
-    "key_removal_ends_running_clients",
-    "seek_beyond_timestamp_wrap",
+# Whether their bug shows depends on the machine's speed. Any other open bug must show in every run.
+INTERMITTENT_SCRIPTS = {
+    "early_reload_ends_relay",
+    "replay_damages_live_on_degraded_link",
+    "viewer_failover_overloads_best_path",
 }
-# Their bugs are fixed, so a run that shows one fails the test.
+# Their bugs are fixed, so any exit code but 0 fails the test.
 FIXED_SCRIPTS = {
     "dead_tunnel_stalls_viewer",
     "distant_client_failover_stalls",
     "drain_stalls_slow_quic_viewer",
     "edge_pause_misses_deadline",
+    "flv_viewer_gets_late_frames",
     "lease_lapses_on_longer_path",
     "parity_sustains_congestion",
     "rate_limited_udp_stalls_viewer",
@@ -46,7 +48,7 @@ def list_script_parameters():
                 path.stem not in FIXED_SCRIPTS,
                 reason="known issue",
                 raises=KnownIssueError,
-                strict=path.stem in DETERMINISTIC_SCRIPTS,
+                strict=path.stem not in INTERMITTENT_SCRIPTS,
             ),
         )
         for path in sorted(DIRECTORY.glob("*/*.py"))
@@ -76,17 +78,39 @@ def run_script(path, log):
                 os.killpg(process.pid, signal.SIGKILL)
 
 
+def judge_script(name, exit_code, lines, host_stall_s):
+    """Only a host stall excuses a harness error, and only in the script of an open bug."""
+    # An uncaught Python exception also exits with 1, but prints no such line.
+    bug_lines = [line for line in lines if line.startswith("BUG: ")]
+    if exit_code == 1 and bug_lines:
+        raise KnownIssueError(bug_lines[-1])
+    cause = f"timeout after {TIMEOUT_S} s" if exit_code is None else f"exit code {exit_code}"
+    summary = f"{name} ended with {cause}, last output {lines[-1:]}"
+    if exit_code != 0 and host_stall_s and name not in FIXED_SCRIPTS:
+        pytest.skip(f"inconclusive: the host stalled for {host_stall_s:.3f} s, and {summary}")
+    assert exit_code == 0, summary
+
+
 @pytest.mark.parametrize("script_path", list_script_parameters())
-def test_known_issue(script_path, dedicated_cores, tmp_path):
+def test_known_issue(script_path, host_stall_probe, tmp_path):
     log_path = tmp_path / "script.log"
     with log_path.open("w") as log:
         exit_code = run_script(script_path, log)
     lines = log_path.read_text(errors="replace").splitlines()
     print(*lines, sep="\n")
-    # An uncaught Python exception also exits with 1, but prints no such line.
-    bug_lines = [line for line in lines if line.startswith("BUG: ")]
-    if exit_code == 1 and bug_lines:
-        raise KnownIssueError(bug_lines[-1])
-    if exit_code != 0:
-        cause = f"timeout after {TIMEOUT_S} s" if exit_code is None else f"exit code {exit_code}"
-        pytest.skip(f"{script_path.stem} is inconclusive: {cause}, last output {lines[-1:]}")
+    judge_script(script_path.stem, exit_code, lines, host_stall_probe.get_longest_stall_s())
+
+
+@pytest.mark.parametrize("exit_code", [1, 2, None])
+@pytest.mark.parametrize(
+    "name, host_stall_s, expected_error",
+    [
+        (min(FIXED_SCRIPTS), 1, AssertionError), ("open_bug", 0, AssertionError),
+        ("open_bug", 1, pytest.skip.Exception),
+    ],
+)
+@pytest.mark.timing
+def test_verdict_of_a_harness_error(exit_code, name, host_stall_s, expected_error):
+    with pytest.raises((AssertionError, pytest.skip.Exception)) as error:
+        judge_script(name, exit_code, [], host_stall_s)
+    assert error.type is expected_error

@@ -20,6 +20,10 @@ class BackboneSocketTest : public testing::Test {
     socket.set_peer_addresses({{NodeId{}, SocketAddress::from_socket(socket.get_descriptor())}});
     // The kernel enables receive timestamps asynchronously.
     std::this_thread::sleep_for(200ms);
+    send_datagrams();
+  }
+
+  void send_datagrams() {
     for (size_t size = 1; size <= datagram_count; ++size) {
       std::ranges::fill(socket.allocate_datagram({}, size * size_step), 0);
     }
@@ -46,9 +50,17 @@ class BackboneSocketTest : public testing::Test {
 
 TEST_F(BackboneSocketTest, InterruptsLongReceivePhaseAndReportsBacklog) {
   std::this_thread::sleep_for(20ms);
-  const BackboneSocket::ReceiveResult result = receive_slowly();
-  if (last_age > 350ms) {
-    GTEST_SKIP() << "the test was descheduled, so the backlog counts as that of a pause";
+  BackboneSocket::ReceiveResult result = receive_slowly();
+  // If the test was descheduled, the backlog counts as that of a pause.
+  for (size_t attempt_count = 1; last_age > 350ms; ++attempt_count) {
+    ASSERT_LT(attempt_count, 10) << "the test was descheduled in every attempt";
+    while (received_count < datagram_count) {
+      receive_slowly();
+    }
+    received_count = 0;
+    send_datagrams();
+    std::this_thread::sleep_for(20ms);
+    result = receive_slowly();
   }
   EXPECT_LT(received_count, datagram_count);
   EXPECT_EQ(result.backlog_age, last_age);

@@ -19,8 +19,8 @@ def check_deadline(deployment):
     report_path = deployment.directory / "report.json"
     subprocess.run([ZEPHYR, "run", scenario_path, "--report", report_path], timeout=120)
     report = json.loads(report_path.read_text())
-    require_condition(not report["harness_saturated"], "the harness was saturated")
     details = [entry["detail"] for entry in report["violations"] if entry["promise"] == "deadline"]
+    require_condition(not (details and report["harness_saturated"]), "the harness was saturated")
     return bool(details), f"violations of the deadline: {details[:3]}"
 
 
