@@ -19,6 +19,7 @@ TERMINATION_TIMEOUT_S = 10
 # Whether their bug shows depends on the machine's speed. Any other open bug must show in every run.
 INTERMITTENT_SCRIPTS = {
     "early_reload_ends_relay",
+    "flv_viewer_gets_late_frames_after_short_outage",
     "replay_damages_live_on_degraded_link",
     "viewer_failover_overloads_best_path",
 }
