@@ -93,6 +93,44 @@ TEST_F(LiveListTest, DeadNodeIsNamedAndLeavesTheListComplete) {
   EXPECT_EQ(list["unreachable_nodes"], json({"lon/0"}));
 }
 
+class HandoverReportTest : public testing::Test, public MessageSender {
+ protected:
+  void send_message(NodeId, Service, Bytes payload, const SendOptions&, TimePoint) override {
+    page_ = parse_message<proto::live_list::Page>(payload).value();
+  }
+
+  /// Returns the number of streams in all pages.
+  int count_reported_streams(TimePoint now, Duration collection_age) {
+    int stream_count = 0;
+    page_.set_next_stream(0);
+    for (; page_.has_next_stream(); stream_count += page_.streams_size()) {
+      proto::live_list::Query query;
+      query.set_first_stream(page_.next_stream());
+      query.set_last_stream(UINT64_MAX);
+      query.set_collection_age_ms(collection_age / 1ms);
+      reporter_.handle_query({}, serialize_message(query), now);
+      reporter_.advance_time(reporter_.get_next_wakeup());
+    }
+    return stream_count;
+  }
+
+  PublisherTable publishers_;
+  IngestReporter reporter_{publishers_, *this};
+  proto::live_list::Page page_;
+};
+
+TEST_F(HandoverReportTest, ReportsTheSessionsWhoseSuccessorsACollectionMayMiss) {
+  constexpr int session_count = 1200;
+  const TimePoint handover_time(1h);
+  for (int index = 0; index < session_count; ++index) {
+    reporter_.add_handover({.name = StreamName::parse(std::to_string(index)).value()},
+                           handover_time);
+  }
+  EXPECT_EQ(count_reported_streams(handover_time + 500ms, 0s), session_count);
+  EXPECT_EQ(count_reported_streams(handover_time + 3s, 2500ms), session_count);
+  EXPECT_EQ(count_reported_streams(handover_time + 3s, 100ms), 0);
+}
+
 TEST(IngestMeterTest, AveragesOverKeyframesAndFallsToZero) {
   IngestMeter meter;
   TimePoint now(1h);

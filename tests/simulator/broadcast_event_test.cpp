@@ -281,6 +281,15 @@ TEST_F(BroadcastEventTest, ReleaseReportsAnAcceptanceWithoutFrames) {
   expect_all_events();
 }
 
+// The members get the same messages as from an edge that dies just after the acceptance.
+TEST_F(BroadcastEventTest, KnownIssueClaimWhoseEdgeDiesBeforeTheVotesArriveHasNoEvents) {
+  send_claim("a");
+  simulation_.kill_node(edge);
+  simulation_.run_for(13s);
+  ASSERT_THAT(expected_, IsEmpty());
+  expect_known_issue([&] { EXPECT_THAT(receiver_.histories, IsEmpty()); });
+}
+
 TEST_F(BroadcastEventTest, ClaimThatItsEdgeHasNotAcceptedHasNoEvents) {
   simulation_.submit_command(edge, ClosePublisher{send_claim("a")});
   // The two starts overlap by every interval up to two round trips.

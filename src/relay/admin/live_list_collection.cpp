@@ -64,6 +64,7 @@ std::vector<LiveListCollection::OutgoingQuery> LiveListCollection::take_queries(
       message.set_id(id);
       message.set_first_stream(query.first_stream);
       message.set_last_stream(query.last_stream);
+      message.set_collection_age_ms((now - coverage_.start_time + node.round_trip) / 1ms);
       messages.push_back({node.id, serialize_message(message)});
     }
   }

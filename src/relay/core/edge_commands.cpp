@@ -427,6 +427,11 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
   const bool ends_stream =
       cause == PublicationEventType::ended || cause == PublicationEventType::stopped;
   events_.handle_publication_event({cause, publisher->name, publisher->epoch});
+  // Only a publisher that keeps its ticket counts its attempts.
+  if (cause == PublicationEventType::superseded ||
+      (cause == PublicationEventType::disconnected && publisher->epoch.attempt > 0)) {
+    ingest_reporter_.add_handover(*publisher, now);
+  }
   if (publisher->options.record) {
     storage_.stop_recording(id, ends_stream, keeps_frames);
   }

@@ -13,6 +13,12 @@ constexpr Duration report_time_per_stream = 4us;
 constexpr auto report_time_per_count = 500ns;
 /// Further queries are dropped, and repeated by their senders.
 constexpr size_t max_live_query_count = 512;
+/// From a session's end to the acceptance of its successor, which waits for one lease at most.
+constexpr Duration max_handover_duration = 1s;
+/// Exceeds that plus the age of any collection.
+constexpr Duration handover_retention = 6s;
+/// More than one, so that the table shrinks after a burst.
+constexpr size_t max_expired_handover_count = 16;
 
 bool is_in_page(StreamId id, const proto::live_list::Query& query,
                 const proto::live_list::Page& page) {
@@ -39,7 +45,7 @@ void IngestReporter::handle_query(NodeId source, ByteSpan payload, TimePoint now
     ++dropped_query_count_;
     return;
   }
-  queries_.emplace_back(source, *query);
+  queries_.emplace_back(source, *query, now);
   next_reply_time_ = std::max(next_reply_time_, now);
 }
 
@@ -48,6 +54,34 @@ void IngestReporter::change_watching_count(const ChangeWatchingCount& command) {
   count->second += command.change;
   if (count->second == 0) {
     watching_counts_.erase(count);
+  }
+}
+
+void IngestReporter::add_handover(const PublisherEntry& publisher, TimePoint now) {
+  for (size_t count = 0; count < max_expired_handover_count && !handover_keys_.empty() &&
+                         handover_keys_.front().second + handover_retention <= now;
+       ++count, handover_keys_.pop_front()) {
+    handovers_.erase(handover_keys_.front());
+  }
+  const HandoverKey& key = handover_keys_.emplace_back(publisher.name.get_id(), now);
+  describe_live_stream(publisher, handovers_.emplace(key, proto::live_list::Stream())->second, now);
+}
+
+// The collector drops the streams that it gets twice because this ends the page earlier.
+void IngestReporter::add_handovers(const PendingQuery& pending,
+                                   proto::live_list::Page& page) const {
+  const TimePoint first_time =
+      pending.arrival_time - 1ms * pending.query.collection_age_ms() - max_handover_duration;
+  auto item = handovers_.lower_bound({StreamId{pending.query.first_stream()}, TimePoint::min()});
+  for (int count = 0;
+       item != handovers_.end() && is_in_page(item->first.first, pending.query, page);
+       ++count, ++item) {
+    const auto& [id, time] = item->first;
+    if (count >= max_live_page_size && std::prev(item)->first.first != id) {
+      page.set_next_stream(std::to_underlying(id));
+    } else if (time >= first_time) {
+      *page.add_streams() = item->second;
+    }
   }
 }
 
@@ -84,12 +118,14 @@ void IngestReporter::advance_time(TimePoint now) {
   if (get_next_wakeup() > now) {
     return;
   }
-  const auto [destination, query] = queries_.front();
+  const PendingQuery pending = queries_.front();
+  const proto::live_list::Query& query = pending.query;
   queries_.pop_front();
   proto::live_list::Page page;
   page.set_query_id(query.id());
   add_viewer_counts(query, page);
   add_streams(query, page, now);
+  add_handovers(pending, page);
   // The streams can have ended the page earlier.
   while (!page.watched_streams().empty() &&
          !is_in_page(StreamId{*page.watched_streams().rbegin()}, query, page)) {
@@ -99,7 +135,7 @@ void IngestReporter::advance_time(TimePoint now) {
   }
   next_reply_time_ = now + report_time_per_stream * page.streams_size() +
                      std::chrono::ceil<Duration>(report_time_per_count * page.viewer_counts_size());
-  sender_.send_message(destination, Service::live_page, serialize_message(page),
+  sender_.send_message(pending.source, Service::live_page, serialize_message(page),
                        {.traffic_class = TrafficClass::storage}, now);
 }
 

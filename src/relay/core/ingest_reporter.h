@@ -21,6 +21,9 @@ class IngestReporter {
       : publishers_(publishers), sender_(sender) {}
 
   void change_watching_count(const ChangeWatchingCount& command);
+  /// The accepted session of `publisher` has ended here, and another edge may continue its stream.
+  /// That edge can answer a collection before its acceptance, so this one reports the session too.
+  void add_handover(const PublisherEntry& publisher, TimePoint now);
   /// Queues a `Service::live_query` message.
   void handle_query(NodeId source, ByteSpan payload, TimePoint now);
   void advance_time(TimePoint now);
@@ -30,16 +33,29 @@ class IngestReporter {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  /// Both end before `page.next_stream`, which they set or lower if the page is full.
+  struct PendingQuery {
+    NodeId source;
+    proto::live_list::Query query;
+    TimePoint arrival_time;
+  };
+
+  /// The stream, and the time of the handover.
+  using HandoverKey = std::pair<StreamId, TimePoint>;
+
+  /// All three end before `page.next_stream`, which they set or lower if the page is full.
   void add_streams(const proto::live_list::Query& query, proto::live_list::Page& page,
                    TimePoint now) const;
+  void add_handovers(const PendingQuery& pending, proto::live_list::Page& page) const;
   void add_viewer_counts(const proto::live_list::Query& query, proto::live_list::Page& page) const;
 
   const PublisherTable& publishers_;
   MessageSender& sender_;
   /// By the id and the name's checksum.
   absl::btree_map<std::pair<StreamId, uint32_t>, int32_t> watching_counts_;
-  std::deque<std::pair<NodeId, proto::live_list::Query>> queries_;
+  absl::btree_multimap<HandoverKey, proto::live_list::Stream> handovers_;
+  /// The keys of `handovers_` in order of time.
+  std::deque<HandoverKey> handover_keys_;
+  std::deque<PendingQuery> queries_;
   TimePoint next_reply_time_ = TimePoint::min();
   uint64_t dropped_query_count_ = 0;
 };
