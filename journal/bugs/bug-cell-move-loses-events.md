@@ -6,6 +6,6 @@ Found by independent testing of the operator procedures. 90,000 of 120,000 event
 
 **Fix.** A node is catching up until it has recovered the log or read that of every reachable member to its end. The cell steps, the departure of removed nodes and `/healthz` wait for that.
 
-**Cost.** One round trip for each 1,000 events: about 30 s for 120,000 at 250 ms, for each new member without a nearer source.
+**Cost.** The copy now delays these. At one page of 1,000 events for each round trip, a move of 120,000 events over 250 ms was not complete after 100 s, so a recovering member requests six further pages at once.
 
 **Test.** `EventTransferTest.EmptiedMemberCatchesUpUntilItHasEveryEvent`, `ChangeSafetyTest.KeepsARunningNodeWhileAnotherCopiesRecords`.

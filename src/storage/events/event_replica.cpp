@@ -21,6 +21,8 @@ constexpr Duration max_round_interval = 5min;
 constexpr Duration fact_batch_delay = 20ms;
 /// With names of the maximum length, they fit in one message beside a page.
 constexpr size_t max_round_fact_count = 600;
+/// Requested together from a member whose log is far ahead.
+constexpr size_t prefetched_page_count = 6;
 constexpr size_t max_unlogged_fact_count = 1'000'000;
 
 void copy_page(EventLog& log, const event_pb::Page& page, const HolderSet& members) {
@@ -39,6 +41,16 @@ void copy_page(EventLog& log, const event_pb::Page& page, const HolderSet& membe
   const auto position =
       std::ranges::find(positions, page.position().node(), &event_pb::Position::node);
   *(position == positions.end() ? positions.Add() : &*position) = page.position();
+}
+
+/// `page` starts where `log` has stopped copying that run of its sender's log.
+bool is_next_page(EventLog& log, const event_pb::Page& page) {
+  const event_pb::Position* position =
+      find_position(log.get_head().peer_positions(), unpack_node_id(page.position().node()));
+  return !page.events().empty() && position != nullptr &&
+         position->run_id() == page.position().run_id() &&
+         position->sequence() + static_cast<uint64_t>(page.events_size()) ==
+             page.position().sequence();
 }
 
 }  // namespace
@@ -276,7 +288,9 @@ void EventReplica::handle_pull_reply(NodeId node, uint64_t round, const Reply& r
         earlier_facts_.try_emplace(get_fact_key(fact), fact);
       }
     }
-    if (peer.completed_round != round_ || !is_complete) {
+    if (!page.is_last() && !is_recovered_) {
+      prefetch_pages(node, page, time);
+    } else if (peer.completed_round != round_ || !is_complete) {
       start_pull(node, time);
     }
     try_finish_round(time);
@@ -288,6 +302,55 @@ void EventReplica::handle_pull_reply(NodeId node, uint64_t round, const Reply& r
         return true;
       },
       continue_pull, now);
+}
+
+void EventReplica::prefetch_pages(NodeId node, const event_pb::Page& previous, TimePoint now) {
+  struct Prefetch {
+    std::array<event_pb::Page, prefetched_page_count> pages;
+    size_t pending_count = prefetched_page_count;
+  };
+  const auto prefetch = std::make_shared<Prefetch>();
+  const auto copy_pages = [this, node, prefetch, run_id = table_.get_run_id()](TimePoint time) {
+    for (size_t index = 0; index < prefetched_page_count; ++index) {
+      const bool is_same_run = run_id == table_.get_run_id();
+      table_.start_transaction(
+          [prefetch, index, is_same_run, members = get_members()](EventLog& log) {
+            const event_pb::Page& page = prefetch->pages.at(index);
+            if (is_same_run && is_next_page(log, page)) {
+              copy_page(log, page, members);
+            }
+            return true;
+          },
+          [this, node, index](std::optional<bool>, TimePoint end_time) {
+            if (index + 1 == prefetched_page_count) {
+              peers_.at(node).is_pulling = false;
+              start_pull(node, end_time);
+            }
+          },
+          time);
+    }
+  };
+  // A page that the byte limit shortens makes the later ones useless.
+  const auto previous_count = static_cast<size_t>(previous.events_size());
+  const size_t limit =
+      previous_count == EventLog::max_page_event_count ? previous_count : previous_count * 7 / 8;
+  peers_.at(node).is_pulling = true;
+  for (size_t index = 0; index < prefetched_page_count; ++index) {
+    pb::Request request;
+    event_pb::Request& pull = *request.mutable_events();
+    pull.set_region(table_.get_name());
+    *pull.mutable_position() = previous.position();
+    pull.mutable_position()->set_sequence(previous.position().sequence() + index * limit);
+    pull.set_limit(static_cast<uint32_t>(limit));
+    pull.set_is_from_member(true);
+    const auto handle_reply = [prefetch, index, copy_pages](const Reply& reply, TimePoint time) {
+      prefetch->pages.at(index) = reply.response.events().page();
+      if (--prefetch->pending_count == 0) {
+        copy_pages(time);
+      }
+    };
+    context_.rpc.start_call(node, std::move(request), {}, {}, handle_reply, now);
+  }
 }
 
 void EventReplica::try_finish_round(TimePoint now) {

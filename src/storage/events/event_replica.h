@@ -55,6 +55,8 @@ class EventReplica {
   void start_pull(NodeId node, TimePoint now);
   void send_pull(NodeId node, const event_pb::Position& position, TimePoint now);
   void handle_pull_reply(NodeId node, uint64_t round, const Reply& reply, TimePoint now);
+  /// Copies several pages after `previous` in one round trip, and then pulls again.
+  void prefetch_pages(NodeId node, const event_pb::Page& previous, TimePoint now);
   void try_finish_round(TimePoint now);
   /// The log has every event of the names that start with `prefix`, which have moved to `region`.
   [[nodiscard]] bool has_released_names(const std::string& region, const std::string& prefix) const;

@@ -78,7 +78,8 @@ TEST_F(EventTransferTest, EmptiedMemberCatchesUpUntilItHasEveryEvent) {
   run_broadcasts(0, 5000);
   cluster_.filter = [](size_t, size_t) { return std::optional<Duration>(300ms); };
   cluster_.wipe_node(0);
-  const TimePoint deadline = cluster_.now + 60s;
+  // Ten pages, one after another, would take over 6 s.
+  const TimePoint deadline = cluster_.now + 5s;
   do {
     cluster_.run_for(100ms);
   } while (cluster_.get_node(0).storage->is_catching_up() && cluster_.now < deadline);
