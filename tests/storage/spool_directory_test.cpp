@@ -1,6 +1,7 @@
 #include "storage/spool/spool_directory.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <fstream>
 
@@ -78,6 +79,19 @@ TEST_F(SpoolDirectoryTest, WritesEachFileOfAGroupUnderItsOwnName) {
                 content);
     }
   }
+}
+
+TEST_F(SpoolDirectoryTest, OnlyTheReadOfAnExistingFileFailsTemporarily) {
+  std::filesystem::create_directories(directory);
+  std::ofstream(directory / "file") << "content";
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit no_descriptors{0, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &no_descriptors), 0);
+  const Result<SharedBytes> result = read_spool_file(directory / "file");
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_TRUE(result.error().is_temporary);
+  EXPECT_FALSE(read_spool_file(directory / "missing").error().is_temporary);
 }
 
 TEST_F(SpoolDirectoryTest, RestoresTheLastVersionAndStateOfEachFile) {

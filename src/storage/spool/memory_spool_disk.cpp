@@ -36,6 +36,12 @@ void MemorySpoolDisk::write_files(std::vector<FileContent> files, GroupCallback 
 
 void MemorySpoolDisk::read_file(const SpoolKey& key, ReadCallback callback) {
   pending_.emplace_back([this, key, callback = std::move(callback)](TimePoint now) {
+    if (is_unreadable_) {
+      callback(std::unexpected(
+                   Error{"the simulated process has no free descriptor", /*is_temporary=*/true}),
+               now);
+      return;
+    }
     const auto entry = state_.files.find(key);
     callback(entry != state_.files.end() ? Result<SharedBytes>(entry->second.bytes)
                                          : make_error("the simulated spool has no such file"),

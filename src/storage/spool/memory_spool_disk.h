@@ -42,6 +42,8 @@ class MemorySpoolDisk final : public SpoolDisk {
   void simulate_crash() { pending_.clear(); }
   /// While full, `write_files` and `append_journal` fail.
   void set_full(bool is_full) { is_full_ = is_full; }
+  /// While set, `read_file` fails with a temporary error.
+  void set_unreadable(bool is_unreadable) { is_unreadable_ = is_unreadable; }
 
   [[nodiscard]] const Snapshot& get_snapshot() const { return state_; }
   void restore_snapshot(Snapshot snapshot) { state_ = std::move(snapshot); }
@@ -52,6 +54,7 @@ class MemorySpoolDisk final : public SpoolDisk {
   Snapshot state_;
   std::vector<std::function<void(TimePoint)>> pending_;
   bool is_full_ = false;
+  bool is_unreadable_ = false;
 };
 
 }  // namespace zephyr

@@ -20,6 +20,7 @@ constexpr std::string_view journal_directory_name = "journal";
 /// A segment is written under a name with this prefix and then renamed.
 constexpr std::string_view incoming_file_prefix = "incoming";
 /// The file system commits concurrent syncs together, in one transaction and one cache flush.
+/// Freeing the blocks of a replaced or removed file can wait for the device too.
 constexpr size_t max_concurrent_sync_count = 64;
 constexpr Duration spool_status_interval = 1s;
 
@@ -31,9 +32,19 @@ Result<void> write_and_sync(const FileDescriptor& file, const fs::path& path, By
   return fdatasync(file.get_value()) == 0 ? Result<void>() : make_file_error("sync", path);
 }
 
-Result<void> create_synced_file(const fs::path& path, ByteSpan bytes) {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  return file.is_open() ? write_and_sync(file, path, bytes, 0) : make_file_error("create", path);
+/// The caller syncs the directory of `path`.
+Result<void> replace_file(const fs::path& path, const fs::path& incoming_path, ByteSpan bytes) {
+  const FileDescriptor file(
+      open(incoming_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  Result<void> result = file.is_open() ? write_and_sync(file, incoming_path, bytes, 0)
+                                       : make_file_error("create", incoming_path);
+  if (result && rename(incoming_path.c_str(), path.c_str()) != 0) {
+    result = make_file_error("rename", incoming_path);
+  }
+  if (!result) {
+    unlink(incoming_path.c_str());
+  }
+  return result;
 }
 
 /// Returns the result of `operation` for each index below `count`.
@@ -68,9 +79,14 @@ Result<SharedBytes> read_spool_file(const fs::path& path) {
     return make_error("cannot read {}: {}", path.string(),
                       error ? error.message() : "it exceeds the size of a segment");
   }
+  std::ifstream file(path, std::ios::binary);
+  if (!file) {
+    // The file exists, and a lack of descriptors or of permission says nothing about its content.
+    return std::unexpected(
+        Error{make_file_error("open", path).error().message, /*is_temporary=*/true});
+  }
   Bytes bytes(size_bytes);
-  if (!std::ifstream(path, std::ios::binary)
-           .read(reinterpret_cast<char*>(bytes.data()), static_cast<std::streamsize>(size_bytes))) {
+  if (!file.read(reinterpret_cast<char*>(bytes.data()), static_cast<std::streamsize>(size_bytes))) {
     return make_file_error("read", path);
   }
   return SharedBytes(std::move(bytes));
@@ -207,51 +223,51 @@ Result<void> SpoolDirectory::check_free_space(size_t size_bytes) const {
 }
 
 std::vector<Result<void>> SpoolDirectory::store_files(const std::vector<FileContent>& files) {
-  const auto get_incoming_path = [this](size_t index) {
-    return directory_ / fmt::format("{}-{}", incoming_file_prefix, index);
-  };
-  std::vector<Result<void>> results;
-  results.reserve(files.size());
-  for (size_t reserved_bytes = 0; const FileContent& content : files) {
-    results.push_back(check_free_space(reserved_bytes + content.bytes.size()));
-    reserved_bytes += results.back() ? content.bytes.size() : 0;
+  // One of `files` can have the path of a removed one.
+  unlink_removed_files();
+  std::vector<Result<fs::path>> paths;
+  paths.reserve(files.size());
+  for (size_t reserved_bytes = 0; const auto& [file, bytes] : files) {
+    const Result<void> space = check_free_space(reserved_bytes + bytes.size());
+    paths.push_back(space ? prepare_path(file) : std::unexpected(space.error()));
+    reserved_bytes += space ? bytes.size() : 0;
   }
-  results = run_concurrently(files.size(), [&](size_t index) {
-    return results[index]
-               ? create_synced_file(get_incoming_path(index), files[index].bytes.get_span())
-               : results[index];
+  std::vector<Result<void>> results = run_concurrently(files.size(), [&](size_t index) {
+    return paths[index]
+               ? replace_file(*paths[index],
+                              directory_ / fmt::format("{}-{}", incoming_file_prefix, index),
+                              files[index].bytes.get_span())
+               : std::unexpected(paths[index].error());
   });
-  std::vector<fs::path> outdated_paths;
+  unsynced_directories_.insert(directory_);
+  const Result<void> sync_result = sync_directories();
   for (size_t index = 0; index < files.size(); ++index) {
     const SpoolFile& file = files[index].file;
-    const fs::path incoming_path = get_incoming_path(index);
-    Result<fs::path> path =
-        results[index] ? prepare_path(file) : std::unexpected(results[index].error());
-    if (path && rename(incoming_path.c_str(), path->c_str()) != 0) {
-      path = make_file_error("rename", incoming_path);
+    if (!results[index] || file.state == SpoolState::recovered) {
+      continue;
     }
-    if (!path) {
-      results[index] = std::unexpected(path.error());
-      unlink(incoming_path.c_str());
-    } else if (file.state != SpoolState::recovered) {
-      unsynced_directories_.insert(directory_);
-      if (fs::path previous = std::exchange(paths_[file.key], *path);
-          !previous.empty() && previous != *path) {
-        outdated_paths.push_back(std::move(previous));
-      }
+    if (fs::path previous = std::exchange(paths_[file.key], *paths[index]);
+        !previous.empty() && previous != *paths[index]) {
+      removed_paths_.push_back(std::move(previous));
     }
   }
-  const Result<void> sync_result = sync_directories();
-  for (const fs::path& path : outdated_paths) {
-    unlink(path.c_str());
-  }
+  unlink_removed_files();
   for (Result<void>& result : results) {
     result = result ? sync_result : result;
   }
   return results;
 }
 
+void SpoolDirectory::unlink_removed_files() {
+  run_concurrently(removed_paths_.size(), [this](size_t index) {
+    unlink(removed_paths_[index].c_str());
+    return Result<void>();
+  });
+  removed_paths_.clear();
+}
+
 Result<void> SpoolDirectory::sync_directories() {
+  unlink_removed_files();
   const std::vector<fs::path> paths(unsynced_directories_.begin(), unsynced_directories_.end());
   unsynced_directories_.clear();
   const std::vector<Result<void>> results = run_concurrently(paths.size(), [&](size_t index) {
@@ -325,7 +341,7 @@ void SpoolDirectory::change_state(const SpoolFile& file) {
 void SpoolDirectory::remove_file(const SpoolKey& key) {
   queue_operation([this, key] {
     if (const auto entry = paths_.extract(key)) {
-      unlink(entry.mapped().c_str());
+      removed_paths_.push_back(entry.mapped());
     }
   });
 }

@@ -54,6 +54,7 @@ class SpoolDirectory final : public SpoolDisk {
   [[nodiscard]] Result<std::filesystem::path> prepare_path(const SpoolFile& file);
   [[nodiscard]] Result<void> check_free_space(size_t size_bytes) const;
   std::vector<Result<void>> store_files(const std::vector<FileContent>& files);
+  void unlink_removed_files();
   /// Syncs `unsynced_directories_`, and runs the operations that await them.
   Result<void> sync_directories();
   Result<void> move_file(const SpoolFile& file);
@@ -66,10 +67,11 @@ class SpoolDirectory final : public SpoolDisk {
   LedgerSlots restored_ledger_;
   JournaledSegments restored_journal_;
 
-  /// After the constructor, only `thread_` uses these five.
+  /// After the constructor, only `thread_` uses these six.
   JournalDirectory journal_;
   RecoveredDirectory recovered_;
   std::map<SpoolKey, std::filesystem::path> paths_;
+  std::vector<std::filesystem::path> removed_paths_;
   /// All operations of a batch share one sync of each.
   std::set<std::filesystem::path> unsynced_directories_;
   std::vector<std::function<void(const Result<void>&)>> sync_waiters_;

@@ -42,7 +42,7 @@ class SpoolDisk {
   /// A group commit: each file succeeds after its sync. A held or proven one atomically replaces
   /// the file with its key.
   virtual void write_files(std::vector<FileContent> files, GroupCallback callback) = 0;
-  /// The caller verifies the bytes.
+  /// The caller verifies the bytes, and repeats the call after a temporary error.
   virtual void read_file(const SpoolKey& key, ReadCallback callback) = 0;
   /// Gives the file with `file.key`, if any, the state `file.state`. A failure keeps the old state.
   virtual void change_state(const SpoolFile& file) = 0;

@@ -165,6 +165,18 @@ void SubmissionQueue::handle_loaded_segment(const SegmentId& id, Result<SharedBy
   if (is_stopped_) {
     return;
   }
+  if (!bytes && bytes.error().is_temporary) {
+    if (unreadable_ids_.empty()) {
+      spdlog::warn("spooled segments wait for another read: {}", bytes.error().message);
+      timers_.schedule_timer(now + resubmission_delay, [this](TimePoint time) {
+        loadable_ids_.merge(std::exchange(unreadable_ids_, {}));
+        load_segments(time);
+      });
+    }
+    unreadable_ids_.insert(id);
+    load_segments(now);
+    return;
+  }
   auto [submission, proven_frame_count] = std::move(waiting_.extract(id).mapped());
   if (bytes && proven_frame_count) {
     bytes = truncate_segment(*bytes, *proven_frame_count);

@@ -60,8 +60,9 @@ class SubmissionQueue {
   BroadcastWriter& broadcasts_;
   /// In the spool only, or being loaded.
   absl::btree_map<SegmentId, WaitingSegment> waiting_;
-  /// The keys of `waiting_` that are not being loaded.
+  /// The keys of `waiting_` that are not being loaded: now, and after a temporary error.
   absl::btree_set<SegmentId> loadable_ids_;
+  absl::btree_set<SegmentId> unreadable_ids_;
   size_t loading_count_ = 0;
   /// Read from the spool, and not synced by a store yet, with their sizes.
   absl::btree_map<SegmentId, size_t> loaded_sizes_;
