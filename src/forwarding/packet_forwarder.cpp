@@ -355,10 +355,10 @@ std::optional<NodeId> PacketForwarder::find_preferred_node(SiteId site,
       neighbors_.is_working(destination)) {
     return destination;
   }
-  // Control messages are small: on one channel they share datagrams.
-  const uint64_t flow_hash = packet.traffic_class == TrafficClass::control
-                                 ? mix_bits(pack_node_id(local_node_))
-                                 : packet.prefix.flow_id;
+  // On one channel, control messages share datagrams. Chunks stay in order there, and sustain the
+  // demand from which the channel's share of the link follows.
+  const uint64_t flow_hash = mix_bits(pack_node_id(
+      packet.traffic_class == TrafficClass::control ? local_node_ : packet.prefix.source));
   if (const std::optional<Hop> hop = neighbors_.select_working_hop(site, flow_hash)) {
     return hop->lane.neighbor;
   }

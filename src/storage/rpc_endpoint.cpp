@@ -32,6 +32,12 @@ constexpr Duration max_pacing_credit = 2ms;
 /// Covers the transmission of a chunk and its disk access without a queue.
 constexpr Duration max_service_time = 100ms;
 
+/// Up to this size, the retry interval of a window follows its replies. On a slow path the
+/// transmission of a few chunks takes longer than the normal interval, and the window would stay at
+/// one chunk, which leaves the path idle for most of each round trip.
+constexpr size_t max_backoff_window_bytes = size_t{1} << 20;
+constexpr Duration max_transfer_backoff = 1500ms;
+
 /// Larger messages must not compete with live media.
 constexpr size_t max_control_message_bytes = size_t{4} << 10;
 
@@ -149,7 +155,12 @@ void RpcEndpoint::handle_message(NodeId source, ByteSpan payload, TimePoint now)
     node_window.reply_time = now;
     node_window.reply_delay = now - send_time;
     update_repair_credit(call->second, now - send_time);
-    const bool is_prompt = now - send_time < get_retry_interval(source, true) / 2;
+    if (call->second.transmission_count == 1 ||
+        envelope->transmission_number() == call->second.first_transmission_number) {
+      Duration& peak_delay = call->second.window->peak_reply_delay;
+      peak_delay = std::max(now - send_time, peak_delay - peak_delay / 8);
+    }
+    const bool is_prompt = now - send_time < get_retry_interval(call->second) / 2;
     if (Window& window = *call->second.window;
         is_prompt && window.sum_in_flight_bytes() * 2 > window.limit_bytes) {
       window.limit_bytes = std::min(window.limit_bytes + bytes / 4, max_window_bytes);
@@ -224,7 +235,7 @@ void RpcEndpoint::reduce_window(const Call& call, TimePoint now) {
   }
   Window& window = *call.window;
   window.limit_bytes = std::max(window.limit_bytes / 2, window.min_limit_bytes);
-  window.next_reduction_time = now + get_retry_interval(call.destination, true);
+  window.next_reduction_time = now + get_retry_interval(call);
 }
 
 void RpcEndpoint::merge_windows(TransferPath path, TimePoint now) {
@@ -359,9 +370,13 @@ void RpcEndpoint::transmit_request(CallId id, TimePoint now) {
   Call& call = calls_.at(id);
   call.retransmissions->erase_transmission(call.envelope.transmission_number());
   call.envelope.set_transmission_number(++last_transmission_number_);
-  retry_count_ += call.transmission_count++ == 0 ? 0 : 1;
+  if (call.transmission_count++ == 0) {
+    call.first_transmission_number = last_transmission_number_;
+  } else {
+    ++retry_count_;
+  }
   call.backoff_end_time =
-      now + get_retry_interval(call.destination, call.options.transfer_bytes != 0) *
+      now + get_retry_interval(call) *
                 (1 << (std::clamp(call.transmission_count, 2U, 2 + max_backoff_exponent) - 2));
   if (is_unreachable(call, now)) {
     call.deadline = now;
@@ -375,7 +390,7 @@ void RpcEndpoint::transmit_request(CallId id, TimePoint now) {
 }
 
 void RpcEndpoint::schedule_retry(CallId id, Call& call, TimePoint now) {
-  const Duration interval = get_retry_interval(call.destination, call.options.transfer_bytes != 0);
+  const Duration interval = get_retry_interval(call);
   timers_.cancel_timer(call.timer);
   call.timer = timers_.schedule_timer(std::min(*call.deadline, now + interval),
                                       [this, id](TimePoint time) { retry_call(id, time); });
@@ -392,8 +407,7 @@ void RpcEndpoint::retry_call(CallId id, TimePoint now) {
   }
   if ((now >= call.backoff_end_time &&
        call.retransmissions->check_overtaken(call.envelope.transmission_number(), id)) ||
-      call.retransmissions->try_start_probe(
-          get_retry_interval(call.destination, call.options.transfer_bytes != 0), now)) {
+      call.retransmissions->try_start_probe(get_retry_interval(call), now)) {
     transmit_request(id, now);
   } else {
     schedule_retry(id, call, now);
@@ -431,10 +445,19 @@ void RpcEndpoint::send_envelope(NodeId destination, const pb::Envelope& envelope
   writer.write_length_prefixed(header);
   writer.write_bytes(attachment);
   const bool is_bulk = !attachment.empty() || header.size() > max_control_message_bytes;
-  sender_.send_message(destination, Service::storage, std::move(payload),
-                       {.traffic_class = is_bulk ? TrafficClass::storage : TrafficClass::control,
-                        .lifetime = get_retry_interval(destination, true)},
-                       now);
+  sender_.send_message(
+      destination, Service::storage, std::move(payload),
+      {.traffic_class = is_bulk ? TrafficClass::storage : TrafficClass::control,
+       .lifetime = get_retry_interval(destination, true) + (is_bulk ? max_transfer_backoff : 0s)},
+      now);
+}
+
+Duration RpcEndpoint::get_retry_interval(const Call& call) const {
+  const Duration interval = get_retry_interval(call.destination, call.window != nullptr);
+  return call.window != nullptr && call.window->limit_bytes <= max_backoff_window_bytes
+             ? std::clamp(3 * call.window->peak_reply_delay, interval,
+                          interval + max_transfer_backoff)
+             : interval;
 }
 
 Duration RpcEndpoint::get_retry_interval(NodeId destination, bool is_transfer) const {

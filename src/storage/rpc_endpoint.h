@@ -91,6 +91,7 @@ class RpcEndpoint {
     /// Null without `transfer_bytes`.
     Window* window = nullptr;
     RetransmissionWindow* retransmissions = nullptr;
+    uint64_t first_transmission_number = 0;
     uint32_t transmission_count = 0;
     /// Until then, only a probe repeats the request.
     TimePoint backoff_end_time;
@@ -116,6 +117,8 @@ class RpcEndpoint {
     /// Only in a node's window: its last reply to a transfer, in whichever window.
     TimePoint reply_time = TimePoint::min();
     Duration reply_delay{};
+    /// A decaying maximum over the replies to first transmissions, which include no loss.
+    Duration peak_reply_delay{};
     bool is_fill_scheduled = false;
     /// Indexed by `TransferPriority`; may hold cancelled and moved calls.
     std::array<std::deque<CallId>, 3> queues;
@@ -147,6 +150,7 @@ class RpcEndpoint {
   void finish_call(CallId id, const Reply& reply, TimePoint now);
   void send_envelope(NodeId destination, const pb::Envelope& envelope, ByteSpan attachment,
                      TimePoint now);
+  [[nodiscard]] Duration get_retry_interval(const Call& call) const;
   [[nodiscard]] Duration get_retry_interval(NodeId destination, bool is_transfer) const;
 
   BootId boot_id_;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -82,9 +81,8 @@ TEST_F(StorageBacklogTest, DrainsBetweenSitesOfEightNodes) {
   EXPECT_LT(measure_remaining_backlog(8, 32), 5);
 }
 
-TEST_F(StorageBacklogTest, KnownIssueDrainsWithOneMegabitPerNode) {
-  const double backlog = measure_remaining_backlog(16, 16);
-  expect_known_issue([&] { EXPECT_LT(backlog, 5); });
+TEST_F(StorageBacklogTest, DrainsWithOneMegabitPerNode) {
+  EXPECT_LT(measure_remaining_backlog(16, 16), 5);
 }
 
 }  // namespace
