@@ -125,6 +125,16 @@ TEST_F(SpoolTest, SpoolsSegmentsThatAreAbandonedBeforeTheirFirstTimeout) {
   expect_all_segments_stored();
 }
 
+TEST_F(SpoolTest, RepeatsAReadThatFailsTemporarily) {
+  set_stores_full(true);
+  upload_segments();
+  cluster.get_node(0).spool.set_unreadable(true);
+  set_stores_full(false);
+  cluster.run_for(5s);
+  cluster.get_node(0).spool.set_unreadable(false);
+  expect_all_segments_stored();
+}
+
 TEST_F(SpoolTest, SlowDiskHoldsBackNewSegmentsAndLosesNone) {
   set_stores_full(true);
   cluster.set_hung(0, true);
