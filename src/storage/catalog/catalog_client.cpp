@@ -321,8 +321,16 @@ void CatalogClient::send_order_request(pb::Request request, StreamId stream,
   }
   const NodeId proposer = proposers.front();
   proposers.erase(proposers.begin());
-  auto handle_reply = [this, request, stream, proposers = std::move(proposers),
-                       callback = std::move(callback)](const Reply& reply, TimePoint time) {
+  auto handle_reply = [this, request, stream, proposer, proposers = std::move(proposers),
+                       callback = std::move(callback)](const Reply& reply, TimePoint time) mutable {
+    // An earlier member that has returned since the first request preempts all later ones.
+    const HolderSet members = decode_nodes(request.catalog().members());
+    if (const auto first = std::ranges::find_if(
+            members, [this](NodeId node) { return view_.find_node_status(node).has_value(); });
+        reply.response.status() == pb::STATUS_CONFLICT && first != members.end() &&
+        *first < proposer) {
+      proposers.insert(proposers.begin(), *first);
+    }
     if (const auto& records = reply.response.catalog().records();
         reply.is_ok() && records.size() == 1) {
       callback(decode_order(stream, records[0].order()), time);

@@ -34,6 +34,10 @@ void OrderProposer::start_round(const StreamName& name, TimePoint now) {
     get_known_ballot(name) = std::max(get_known_ballot(name), promise.ballot);
     // Only the sole proposer has the orders that it has committed alone.
     const std::optional<NodeId> proposer = context_.find_sole_proposer(name);
+    if (promise.is_refused) {
+      repeat_proposals(name, batch, promise.record.order_promise, time);
+      return;
+    }
     if (!promise.has_read_quorum || (proposer && !promise.voters.contains(*proposer))) {
       finish_round(name, batch, nullptr, time);
       return;
@@ -84,8 +88,10 @@ void OrderProposer::accept_order(const StreamName& name, const Batch& batch,
 }
 
 void OrderProposer::send_result(const Caller& caller, const StreamName& name,
-                                const CatalogRecord* committed, TimePoint now) {
+                                const CatalogRecord* committed, TimePoint now,
+                                pb::Status failure_status) {
   pb::Response response;
+  response.set_status(failure_status);
   catalog_pb::Response& result = *response.mutable_catalog();
   if (committed != nullptr) {
     response.set_status(pb::STATUS_OK);
@@ -97,14 +103,15 @@ void OrderProposer::send_result(const Caller& caller, const StreamName& name,
 void OrderProposer::repeat_proposals(const StreamName& name, Batch batch, Ballot higher_ballot,
                                      TimePoint now) {
   get_known_ballot(name) = std::max(get_known_ballot(name), higher_ballot);
-  Batch failed_batch;
   Batch& queue = queues_.at(get_record_key(name));
   for (Proposal& proposal : batch) {
-    const bool is_repeated =
-        ++proposal.preemption_count < max_preemption_count && queue.size() < max_batch_size;
-    (is_repeated ? queue : failed_batch).push_back(std::move(proposal));
+    if (++proposal.preemption_count < max_preemption_count && queue.size() < max_batch_size) {
+      queue.push_back(std::move(proposal));
+    } else {
+      send_result(proposal.caller, name, nullptr, now, pb::STATUS_CONFLICT);
+    }
   }
-  finish_round(name, failed_batch, nullptr, now);
+  finish_round(name, {}, nullptr, now);
 }
 
 void OrderProposer::finish_round(const StreamName& name, const Batch& batch,

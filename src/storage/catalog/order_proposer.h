@@ -30,9 +30,9 @@ class OrderProposer {
                     TimePoint now);
   /// `committed` is null after a failure.
   void send_result(const Caller& caller, const StreamName& name, const CatalogRecord* committed,
-                   TimePoint now);
+                   TimePoint now, pb::Status failure_status = pb::STATUS_UNAVAILABLE);
   /// Another member's prepare has overtaken the round. A failure would send the callers to further
-  /// members, which would then compete too.
+  /// members, which would then compete too. The last preemption gives `STATUS_CONFLICT`.
   void repeat_proposals(const StreamName& name, Batch batch, Ballot higher_ballot, TimePoint now);
   void finish_round(const StreamName& name, const Batch& batch, const CatalogRecord* committed,
                     TimePoint now);
