@@ -7,9 +7,9 @@
 
 namespace zephyr::storage {
 
-/// Repeats the failed writes to one catalog shard, so that a backlog adds only as much load as the
-/// shard has spare capacity. A window limits the attempts in progress. It doubles with each round
-/// trip while they meet no queue, and halves when they do or fail. Streams take turns.
+/// Repeats the failed writes to the catalog, so that a backlog adds only as much load as its
+/// members have spare capacity. A window limits the attempts in progress. It doubles with each
+/// round trip while they meet no queue, and halves when they do or fail. Streams take turns.
 class RetryQueue {
  public:
   enum class Outcome : uint8_t { succeeded, failed, skipped };

@@ -135,6 +135,24 @@ TEST_F(SpoolTest, RepeatsAReadThatFailsTemporarily) {
   expect_all_segments_stored();
 }
 
+TEST_F(SpoolTest, RetriesOfGapsDoNotGrowWithTheirNumber) {
+  set_stores_full(true, /*is_spool_full=*/true);
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.get_node(site).metadata.set_full(true);
+  }
+  for (uint32_t index = 0; index < 500; ++index) {
+    cluster.upload_segment(0, name, index, upload_payload_bytes);
+  }
+  cluster.run_for(10s);
+  ASSERT_GT(get_storage().get_status().lost_segment_count, 450);
+  size_t merge_count = 0;
+  cluster.edit_envelope = [&](const proto::storage::Envelope& envelope) {
+    merge_count += envelope.request().catalog().has_merge() ? 1 : 0;
+  };
+  cluster.run_for(10s);
+  EXPECT_LT(merge_count, 1000);
+}
+
 TEST_F(SpoolTest, SlowDiskHoldsBackNewSegmentsAndLosesNone) {
   set_stores_full(true);
   cluster.set_hung(0, true);

@@ -97,14 +97,23 @@ void LossLedger::call_when_synced(std::function<void()> callback) {
 
 void LossLedger::start_commit(const SegmentId& id, TimePoint now) {
   broadcasts_.add_uncommitted_gap(id);
-  timers_.schedule_timer(now, std::bind_front(&LossLedger::commit_record, this, id));
+  timers_.schedule_timer(now, std::bind_front(&LossLedger::commit_record, this, id, nullptr));
 }
 
-void LossLedger::commit_record(const SegmentId& id, TimePoint now) {
+void LossLedger::commit_record(const SegmentId& id, const RetryQueue::Completion& completion,
+                               TimePoint now) {
+  const auto handle_result = [this, id, completion](const CatalogWrite& result, TimePoint time) {
+    if (completion) {
+      completion(result.has_quorum ? RetryQueue::Outcome::succeeded : RetryQueue::Outcome::failed,
+                 time);
+    }
+    handle_commit(id, result, time);
+  };
   if (const auto record = records_.find(id); record != records_.end()) {
     const LostSegment& gap = record->second.segment;
-    broadcasts_.commit_gap(gap.name, id, gap.duration,
-                           std::bind_front(&LossLedger::handle_commit, this, id), now);
+    broadcasts_.commit_gap(gap.name, id, gap.duration, handle_result, now);
+  } else if (completion) {
+    completion(RetryQueue::Outcome::skipped, now);
   }
 }
 
@@ -132,9 +141,11 @@ void LossLedger::handle_commit(const SegmentId& id, const CatalogWrite& result, 
     }
     records_.erase(entry);
     write_ledger();
+  } else if (record.is_committed) {
+    timers_.schedule_timer(now + gap_review_interval,
+                           std::bind_front(&LossLedger::commit_record, this, id, nullptr));
   } else {
-    timers_.schedule_timer(now + (record.is_committed ? gap_review_interval : ledger_retry_delay),
-                           std::bind_front(&LossLedger::commit_record, this, id));
+    retries_.add_attempt(id.stream, std::bind_front(&LossLedger::commit_record, this, id), now);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "storage/broadcast_writer.h"
+#include "storage/retry_queue.h"
 #include "storage/spool/ledger_format.h"
 #include "storage/spool/spool_disk.h"
 #include "storage/timer_queue.h"
@@ -50,13 +51,15 @@ class LossLedger {
 
   void start_commit(const SegmentId& id, TimePoint now);
   void erase_record(const SegmentId& id, TimePoint now);
-  void commit_record(const SegmentId& id, TimePoint now);
+  /// `completion` is set for an attempt of `retries_`.
+  void commit_record(const SegmentId& id, const RetryQueue::Completion& completion, TimePoint now);
   void handle_commit(const SegmentId& id, const CatalogWrite& result, TimePoint now);
   void write_ledger();
 
   SpoolDisk& disk_;
   TimerQueue& timers_;
   BroadcastWriter& broadcasts_;
+  RetryQueue retries_{timers_};
   /// The segments at risk, and the lost ones whose gap is not committed or not final.
   std::map<SegmentId, Record> records_;
   std::vector<std::function<void()>> sync_callbacks_;
