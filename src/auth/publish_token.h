@@ -133,7 +133,7 @@ class TokenVerifier {
   [[nodiscard]] bool has_only_expired(std::string_view token, TokenScope scope,
                                       const StreamName& name, WallTime now) const;
 
-  /// `credential` is a token or a grant that the caller has verified. The grant has the
+  /// `credential` is a token or a grant that was unexpired at the admission. The grant has the
   /// same ids and depends on the same key, so whatever revokes one revokes both. Returns an empty
   /// string if none is needed.
   [[nodiscard]] std::string create_grant(std::string_view credential, const StreamName& name,

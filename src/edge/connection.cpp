@@ -77,6 +77,28 @@ void Connection::call_handler(const auto& task) {
     worker_.statistics_.protocol_errors.add();
     close_socket();
   }
+  account_held_input();
+}
+
+void Connection::account_held_input() {
+  const size_t total_bytes = handler_ && state_ != State::closed && !accepts_media_
+                                 ? handler_->count_held_input_bytes()
+                                 : 0;
+  const size_t byte_count = total_bytes - std::min(total_bytes, unaccounted_input_bytes);
+  if (byte_count == held_input_bytes_) {
+    return;
+  }
+  worker_.input_holders_.erase({held_input_bytes_, this});
+  worker_.held_input_bytes_ -= std::exchange(held_input_bytes_, byte_count);
+  if (byte_count == 0) {
+    return;
+  }
+  worker_.input_holders_.emplace(byte_count, this);
+  worker_.held_input_bytes_ += byte_count;
+  while (worker_.held_input_bytes_ > worker_.get_share(worker_.config_.max_held_input_bytes)) {
+    worker_.statistics_.evicted_connections.add();
+    worker_.input_holders_.rbegin()->second->close_socket();
+  }
 }
 
 void Connection::start_reading(const HandlerFactory& create_handler) {
@@ -135,6 +157,26 @@ void Connection::allow_read_coalescing() {
   });
 }
 
+void Connection::pause_reading(TimePoint resume_time) {
+  if (pause_timer_ || resume_time <= last_arrival_time_) {
+    return;
+  }
+  const TimePoint now = worker_.get_time();
+  if (resume_time <= now) {
+    return;
+  }
+  resume_time_ = resume_time;
+  pause_timer_ =
+      std::make_unique<boost::asio::steady_timer>(worker_.io_context_, resume_time - now);
+  pause_timer_->async_wait([weak_self = weak_from_this()](boost::system::error_code) {
+    if (const auto self = weak_self.lock()) {
+      self->pause_timer_.reset();
+      self->select_events();
+    }
+  });
+  select_events();
+}
+
 void Connection::set_coalesced(bool is_coalesced) {
   // Empties the socket under the rule for arrival times that applied while it filled.
   read_coalesced_input();
@@ -144,14 +186,15 @@ void Connection::set_coalesced(bool is_coalesced) {
 
 void Connection::select_events() {
   if (state_ != State::closed) {
-    worker_.poller_.select_events(socket_.get_value(), *this,
-                                  !is_read_coalesced_ && !is_throttled_ && !has_unread_replies_,
-                                  is_waiting_for_writability_);
+    worker_.poller_.select_events(
+        socket_.get_value(), *this,
+        !is_read_coalesced_ && !is_throttled_ && !has_unread_replies_ && !pause_timer_,
+        is_waiting_for_writability_);
   }
 }
 
 void Connection::read_coalesced_input() {
-  for (int count = 0; count < max_coalesced_read_count && read_input(); ++count) {
+  for (int count = 0; count < max_coalesced_read_count && !pause_timer_ && read_input(); ++count) {
   }
 }
 
@@ -245,7 +288,8 @@ TimePoint Connection::compute_arrival_time(const msghdr& message, TimePoint now)
     std::memcpy(&timestamp, CMSG_DATA(header), sizeof(timestamp));
     time = worker_.clock_.convert_kernel_timestamp(timestamp);
   }
-  if (!is_throttled_) {
+  // Input that was held back on purpose shows no overload.
+  if (!is_throttled_ && time > resume_time_) {
     worker_.monitor_.record_input(time, now);
   }
   receive_time_ = time;
@@ -508,6 +552,7 @@ void Connection::close_socket() {
   }
   state_ = State::closed;
   update_idle_index();
+  account_held_input();
   ++timer_generation_;
   timer_.cancel();
   worker_.poller_.remove_socket(socket_.get_value());

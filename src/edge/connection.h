@@ -35,6 +35,9 @@ class ConnectionHandler {
   /// See `Connection::set_timer`.
   virtual void handle_timer(TimePoint /*now*/) {}
   virtual void handle_status_change(const EdgeStatus& /*status*/) {}
+  /// The input that this handler keeps in memory. A handler whose limit for a client without a
+  /// publisher is within `Connection::unaccounted_input_bytes` need not count.
+  [[nodiscard]] virtual size_t count_held_input_bytes() const { return 0; }
 };
 
 /// Called from every worker thread.
@@ -57,6 +60,9 @@ class Connection final : public WriteTarget,
   /// A connection with more unwritten bytes or messages from `send_bytes` is closed.
   static constexpr size_t max_backlog_bytes = size_t{128} << 20;
   static constexpr size_t max_backlog_count = size_t{1} << 18;
+  /// Covers any ordinary request. What connections without a publisher hold beyond it counts toward
+  /// `EdgeConfig::max_held_input_bytes`.
+  static constexpr size_t unaccounted_input_bytes = size_t{16} << 10;
 
   /// Takes ownership of `descriptor`, a non-blocking socket. `tls_context` is null for plain TCP.
   Connection(Worker& worker, int descriptor, const TlsContext& tls_context);
@@ -83,6 +89,8 @@ class Connection final : public WriteTarget,
   /// arrival time is then that of the previous read. For publishers that need no prompt replies.
   /// Implies `allow_media_input`.
   void allow_read_coalescing();
+  /// Reads nothing before `resume_time`, so that TCP holds back a publisher. Ignores a past time.
+  void pause_reading(TimePoint resume_time);
 
   /// For a viewer that checks no deadline. From now on, an outage of the downlink resets the
   /// connection, since TCP would otherwise retransmit the expired frames when the outage ends.
@@ -136,6 +144,8 @@ class Connection final : public WriteTarget,
   /// Keeps this connection in the worker's `idle_connections_` or `viewer_connections_`, or in
   /// neither if it is closed or has a publisher.
   void update_idle_index();
+  /// Updates the worker's `input_holders_`, and evicts the largest of them beyond the limit.
+  void account_held_input();
   void handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time);
   TimePoint compute_arrival_time(const msghdr& message, TimePoint now);
   void start_timer(Duration delay, bool closes_connection);
@@ -171,6 +181,11 @@ class Connection final : public WriteTarget,
   uint64_t timer_generation_ = 0;
   /// Null until `enable_outage_reset`.
   std::unique_ptr<boost::asio::steady_timer> outage_timer_;
+  /// Not null during `pause_reading`.
+  std::unique_ptr<boost::asio::steady_timer> pause_timer_;
+  TimePoint resume_time_ = TimePoint::min();
+  /// This connection's part of the worker's `held_input_bytes_`.
+  size_t held_input_bytes_ = 0;
   std::unique_ptr<ConnectionHandler> handler_;
   /// When a read last emptied the socket.
   TimePoint drained_time_ = TimePoint::min();

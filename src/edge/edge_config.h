@@ -34,6 +34,8 @@ struct EdgeConfig {
   /// Streams without a publisher that viewers wait for; see `ViewerQuota`. Each takes about 5 KiB,
   /// and this many take 7% of the control thread.
   size_t max_waiting_stream_count = 30'000;
+  /// Incomplete and retained requests; see `Connection::unaccounted_input_bytes`.
+  size_t max_held_input_bytes = size_t{128} << 20;
   /// Replay responses that the kernel has not accepted yet; see `ReplayQueue`.
   size_t max_replay_bytes = size_t{256} << 20;
   /// Browsers and CDNs may keep a replay's segment for this long, also after its deletion.

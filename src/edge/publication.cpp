@@ -12,8 +12,11 @@ Publication::Publication(Worker& worker, PublisherId id, StreamName name, std::s
       listener_(listener),
       is_resume_only_(is_resume_only),
       recording_claims_(read_recording_claims(token)),
+      token_(token),
+      budget_(worker.shared_state_.ingest_debts, name_.get_id()),
       revocation_watch_(worker.get_authorizer().get_revocations().watch_credential(
           token, [this] { handle_revocation(); })) {
+  budget_.inherit_debt(worker_.get_time());
   worker_.publications_.emplace(id_, this);
   worker_.statistics_.publishers.add();
 }
@@ -31,14 +34,46 @@ void Publication::request_ticket() {
   }
 }
 
-void Publication::claim_stream(Bytes ticket, uint32_t attempt, PublishOptions options) {
-  if (state_ == State::idle || state_ == State::ticket_requested) {
-    state_ = State::claiming;
-    options.record &= recording_claims_.is_recorded;
-    options.regions = recording_claims_.regions;
-    worker_.send_command(
-        ClaimStream{id_, name_, std::move(ticket), attempt, std::move(options), is_resume_only_});
+Result<void> Publication::claim_stream(Bytes ticket, uint32_t attempt, PublishOptions options,
+                                       std::string_view new_token) {
+  if (state_ == State::ticket_requested) {
+    if (Result<void> authorization = verify_token_again(new_token); !authorization) {
+      worker_.statistics_.refused_publishers.add();
+      return authorization;
+    }
+  } else if (state_ != State::idle) {
+    return {};
   }
+  state_ = State::claiming;
+  std::string().swap(token_);
+  options.record &= recording_claims_.is_recorded;
+  options.regions = recording_claims_.regions;
+  worker_.send_command(
+      ClaimStream{id_, name_, std::move(ticket), attempt, std::move(options), is_resume_only_});
+  return {};
+}
+
+Result<void> Publication::verify_token_again(std::string_view new_token) const {
+  const TokenVerifier* const verifier = worker_.config_.token_verifier;
+  if (verifier == nullptr) {
+    return {};
+  }
+  const WallTime now = worker_.clock_.get_wall_time();
+  Result<void> authorization = verifier->verify_token(token_, TokenScope::publish, name_, now);
+  if (!authorization && (verifier->has_only_expired(token_, TokenScope::publish, name_, now) ||
+                         verifier->verify_token(new_token, TokenScope::publish, name_, now))) {
+    return {};
+  }
+  return authorization;
+}
+
+Result<void> Publication::charge_frame(const MediaFrame& frame, size_t input_bytes,
+                                       const std::optional<SegmentPosition>& segment) {
+  return budget_.charge_frame(frame, input_bytes, segment, worker_.get_time());
+}
+
+Result<void> Publication::charge_overhead(int64_t overhead_bytes, size_t input_bytes) {
+  return budget_.charge_overhead(overhead_bytes, input_bytes, worker_.get_time());
 }
 
 void Publication::publish_frame(FrameSequence sequence, TimePoint ingest_time, MediaFrame media,
@@ -90,6 +125,7 @@ void Publication::handle_event(const CoreEvent& event) {
     listener_.handle_ticket(*ticket);
   } else if (const auto* accepted = std::get_if<ClaimAccepted>(&event)) {
     state_ = State::accepted;
+    budget_.inherit_debt(worker_.get_time());
     listener_.handle_claim_accepted(*accepted);
   } else if (const auto* closed = std::get_if<PublisherClosed>(&event)) {
     state_ = closed->void_epoch ? State::void_ticket : State::closed;

@@ -2,6 +2,7 @@
 
 #include "auth/publish_token.h"
 #include "base/edge_messages.h"
+#include "edge/ingest_budget.h"
 #include "edge/revocation_monitor.h"
 
 namespace zephyr {
@@ -36,7 +37,17 @@ class Publication {
   /// Starts a new generation. Ignored after an earlier `request_ticket` or `claim_stream`.
   void request_ticket();
   /// `ticket` comes from `handle_ticket`, at any edge. Ignored after an earlier `claim_stream`.
-  void claim_stream(Bytes ticket, uint32_t attempt, PublishOptions options);
+  /// A publication outlives its token's expiry, but starts no broadcast after the removal of its
+  /// key, unless `new_token` is valid. After an error the caller closes the publisher.
+  Result<void> claim_stream(Bytes ticket, uint32_t attempt, PublishOptions options,
+                            std::string_view new_token = {});
+
+  /// Adapters charge each frame as soon as it exists; see `IngestBudget::charge_frame`.
+  Result<void> charge_frame(const MediaFrame& frame, size_t input_bytes,
+                            const std::optional<SegmentPosition>& segment = std::nullopt);
+  Result<void> charge_overhead(int64_t overhead_bytes, size_t input_bytes);
+  /// See `IngestBudget::get_resume_time`.
+  [[nodiscard]] TimePoint get_resume_time() const { return budget_.get_resume_time(); }
 
   /// These are ignored unless `is_accepted`. `sequence` rises from 0; a hole becomes a gap.
   void publish_frame(FrameSequence sequence, TimePoint ingest_time, MediaFrame media,
@@ -59,6 +70,7 @@ class Publication {
  private:
   enum class State : uint8_t { idle, ticket_requested, claiming, accepted, void_ticket, closed };
 
+  [[nodiscard]] Result<void> verify_token_again(std::string_view new_token) const;
   void handle_revocation();
 
   Worker& worker_;
@@ -67,6 +79,9 @@ class Publication {
   PublicationListener& listener_;
   bool is_resume_only_;
   RecordingClaims recording_claims_;
+  /// Empty after the claim.
+  std::string token_;
+  IngestBudget budget_;
   State state_ = State::idle;
   RevocationWatch revocation_watch_;
 };

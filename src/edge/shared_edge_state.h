@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "base/token_bucket.h"
+#include "edge/ingest_budget.h"
 #include "edge/replay_memory.h"
 #include "edge/replay_ranking.h"
 
@@ -20,6 +21,8 @@ struct SharedEdgeState {
   /// See `ReplayQueue`.
   ReplayMemory replay_memory;
   ReplayRanking replay_ranking;
+  /// See `IngestBudget`.
+  IngestDebtTable ingest_debts;
 };
 
 }  // namespace zephyr

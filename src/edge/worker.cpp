@@ -28,6 +28,9 @@ constexpr Duration read_pause = 2ms;
 /// Frames beyond this many queued events are dropped, which viewers see as gaps.
 constexpr size_t max_queued_event_count = 500'000;
 
+/// A full worker with a higher mean makes room for further addresses.
+constexpr size_t max_mean_connections_per_address = 4;
+
 /// The maintenance timer keeps an idle worker active, so a longer inactivity is a pause.
 constexpr Duration maintenance_interval = LoopMonitor::sample_interval;
 constexpr Duration max_maintenance_delay = 10ms;
@@ -121,7 +124,10 @@ Connection* Worker::find_excess_connection(ClientKey newcomer) const {
   const size_t address_count = viewer_connections_.get_address_count() + connections_.size() -
                                viewer_connections_.get_item_count();
   const size_t newcomer_count = viewer_connections_.get_share({newcomer}).address_count + 1;
-  return count > std::max(address_count, newcomer_count) ? connection : nullptr;
+  const bool is_concentrated =
+      count > address_count ||
+      connections_.size() > max_mean_connections_per_address * address_count;
+  return is_concentrated && count > newcomer_count ? connection : nullptr;
 }
 
 bool Worker::try_reserve_connection(int descriptor) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <boost/asio/io_context.hpp>
@@ -118,7 +119,8 @@ class Worker {
   /// evicted.
   bool try_reserve_connection(int descriptor);
   /// Returns the oldest of `viewer_connections_` of the address that holds the most, if they
-  /// outnumber both this worker's addresses and what `newcomer` would hold. Otherwise null.
+  /// outnumber what `newcomer` would hold, and either outnumber this worker's addresses or those
+  /// are few for its connections. Otherwise null.
   [[nodiscard]] Connection* find_excess_connection(ClientKey newcomer) const;
   void run_event_loop();
   void run_handlers(TimePoint end_time);
@@ -189,6 +191,10 @@ class Worker {
   FairShareIndex<Connection, IdleConnectionHook> idle_connections_;
   /// Those with a viewer, a replay request or a tunnel, and without a publisher.
   FairShareIndex<Connection, IdleConnectionHook> viewer_connections_;
+  /// The connections that hold input beyond `Connection::unaccounted_input_bytes`, by that excess,
+  /// and its sum.
+  absl::btree_set<std::pair<size_t, Connection*>> input_holders_;
+  size_t held_input_bytes_ = 0;
   std::vector<std::shared_ptr<Connection>> connections_with_messages_;
   uint64_t next_id_ = 0;
 

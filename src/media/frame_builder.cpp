@@ -25,8 +25,8 @@ void FrameBuilder::update_announcements(const MediaFrame& frame) {
   if (std::chrono::abs(frame.decode_time - *other.announcement_time) >= track_start_timeout) {
     other = {
         .announcement = Announcement::withdrawn,
-        .withdrawn_codec = is_video ? configuration_->audio_codec : configuration_->video_codec,
-        .withdrawn_record = is_video ? configuration_->audio_record : configuration_->video_record};
+        .withdrawn_codec = is_video ? configuration_.audio_codec : configuration_.video_codec,
+        .withdrawn_record = is_video ? configuration_.audio_record : configuration_.video_record};
     update_configuration(other_track, Codec::none, {});
   }
 }
@@ -48,7 +48,7 @@ void FrameBuilder::interrupt_video() {
 }
 
 ByteSpan FrameBuilder::get_video_record(Codec codec) const {
-  return codec == configuration_->video_codec ? ByteSpan(configuration_->video_record) : ByteSpan();
+  return codec == configuration_.video_codec ? ByteSpan(configuration_.video_record) : ByteSpan();
 }
 
 std::optional<BuiltFrame> FrameBuilder::build_frame(Codec codec, MediaFrame frame) {
@@ -66,14 +66,17 @@ std::optional<BuiltFrame> FrameBuilder::build_frame(Codec codec, MediaFrame fram
     return std::nullopt;
   }
   update_announcements(frame);
-  if (configuration_->video_codec == Codec::none &&
+  if (configuration_.video_codec == Codec::none &&
       (!audio_keyframe_time_ ||
        std::chrono::abs(frame.decode_time - *audio_keyframe_time_) >= audio_keyframe_interval)) {
     audio_keyframe_time_ = frame.decode_time;
     frame.is_keyframe = true;
   }
+  if (is_configuration_changed_) {
+    shared_configuration_ = std::make_shared<const CodecConfiguration>(configuration_);
+  }
   if (std::exchange(is_configuration_changed_, false) || frame.is_keyframe) {
-    frame.configuration = configuration_;
+    frame.configuration = shared_configuration_;
   }
   return BuiltFrame{std::move(frame), std::exchange(lost_frame_count_, 0)};
 }
@@ -91,17 +94,17 @@ bool FrameBuilder::prepare_video_frame(Codec codec, MediaFrame& frame) {
       set_record(Track::video, codec, *updated_record);
     }
     has_video_started_ =
-        codec == configuration_->video_codec && !configuration_->video_record.empty();
+        codec == configuration_.video_codec && !configuration_.video_record.empty();
   }
-  return has_video_started_ && codec == configuration_->video_codec;
+  return has_video_started_ && codec == configuration_.video_codec;
 }
 
 bool FrameBuilder::prepare_audio_frame(Codec codec) {
   // Only AAC cannot be decoded without a record.
   if (codec == Codec::aac) {
-    return codec == configuration_->audio_codec && !configuration_->audio_record.empty();
+    return codec == configuration_.audio_codec && !configuration_.audio_record.empty();
   }
-  if (codec != configuration_->audio_codec) {
+  if (codec != configuration_.audio_codec) {
     set_record(Track::audio, codec, {});
   }
   return true;
@@ -122,15 +125,13 @@ void FrameBuilder::set_record(Track track, Codec codec, ByteSpan record) {
 
 void FrameBuilder::update_configuration(Track track, Codec codec, ByteSpan record) {
   const bool is_video = track == Track::video;
-  if (codec == (is_video ? configuration_->video_codec : configuration_->audio_codec) &&
+  if (codec == (is_video ? configuration_.video_codec : configuration_.audio_codec) &&
       std::ranges::equal(record,
-                         is_video ? configuration_->video_record : configuration_->audio_record)) {
+                         is_video ? configuration_.video_record : configuration_.audio_record)) {
     return;
   }
-  CodecConfiguration updated = *configuration_;
-  (is_video ? updated.video_codec : updated.audio_codec) = codec;
-  (is_video ? updated.video_record : updated.audio_record) = to_bytes(record);
-  configuration_ = std::make_shared<const CodecConfiguration>(std::move(updated));
+  (is_video ? configuration_.video_codec : configuration_.audio_codec) = codec;
+  (is_video ? configuration_.video_record : configuration_.audio_record) = to_bytes(record);
   is_configuration_changed_ = true;
 }
 

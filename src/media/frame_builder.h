@@ -70,7 +70,11 @@ class FrameBuilder {
   /// `frame` starts its own track's media, and may show that the other track never will.
   void update_announcements(const MediaFrame& frame);
 
-  std::shared_ptr<const CodecConfiguration> configuration_ = std::make_shared<CodecConfiguration>();
+  CodecConfiguration configuration_;
+  /// The copy that frames carry. Made only for a frame, since a change of one track's record must
+  /// not cost a copy of the other's.
+  std::shared_ptr<const CodecConfiguration> shared_configuration_ =
+      std::make_shared<CodecConfiguration>();
   bool is_configuration_changed_ = false;
   std::array<TrackState, 2> tracks_;
   NalUnitCarrier unit_carrier_;

@@ -169,16 +169,16 @@ std::optional<Bytes> update_decoder_record(Codec codec, ByteSpan record, ByteSpa
   if (record.empty()) {
     record = is_hevc ? ByteSpan(empty_hevc_record) : ByteSpan(empty_avc_record);
   }
+  ParameterSets in_band_sets =
+      find_parameter_sets(codec, read_length_size(codec, record), keyframe);
+  // A lone picture parameter set may add to the known ones, so it must not replace them.
+  if (!in_band_sets.contains(is_hevc ? hevc_sps : h264_sps)) {
+    return std::nullopt;
+  }
   ByteReader reader(record);
   Bytes output = to_bytes(reader.read_bytes(is_hevc ? hevc_header_size : avc_header_size));
   ParameterSets sets = read_parameter_sets(codec, reader);
   if (!reader.is_valid()) {
-    return std::nullopt;
-  }
-
-  ParameterSets in_band_sets = find_parameter_sets(codec, (output.back() & 3) + 1, keyframe);
-  // A lone picture parameter set may add to the known ones, so it must not replace them.
-  if (!in_band_sets.contains(is_hevc ? hevc_sps : h264_sps)) {
     return std::nullopt;
   }
   bool is_changed = false;

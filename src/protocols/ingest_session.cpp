@@ -84,14 +84,23 @@ void IngestSession::claim_before_start() {
 void IngestSession::claim_stream() {
   confirmation_time_ = never;
   is_claiming_ = true;
-  publication_->claim_stream(std::move(ticket_), 0,
-                             {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr,
-                              .has_timeline = true,
-                              .accepts_metadata = true});
+  const Result<void> result = publication_->claim_stream(
+      std::move(ticket_), 0,
+      {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr,
+       .has_timeline = true,
+       .accepts_metadata = true});
+  if (!result) {
+    publication_->close_publisher(/*ends_stream=*/false);
+    handle_closed({.reason = get_refusal_reason(result.error()), .detail = result.error().message});
+  }
 }
 
 Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_time) {
   MediaFrame& media = frame.media;
+  if (Result<void> result = publication_->charge_frame(media, media.count_payload_bytes());
+      !result) {
+    return result;
+  }
   const FrameSequence sequence =
       next_sequence_ + frame.lost_frame_count + std::exchange(unreported_frame_count_, 0);
   next_sequence_ = sequence + 1;

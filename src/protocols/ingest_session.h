@@ -53,7 +53,7 @@ class IngestSession final : private PublicationListener,
   /// Requires `Callbacks::get_connection_time`, and that `confirm_start` has not been called.
   void start_without_registrars();
 
-  /// Viewers get `frame.lost_frame_count` frames as a gap before it.
+  /// Viewers get `frame.lost_frame_count` frames as a gap before it. An error ends the session.
   Result<void> publish_frame(BuiltFrame frame, TimePoint ingest_time);
   /// Adds `item` to the next video frame, or counts it as skipped.
   void publish_metadata(const MetadataItem& item);
@@ -64,6 +64,8 @@ class IngestSession final : private PublicationListener,
   void close_session(bool ends_stream, uint64_t lost_frame_count = 0);
 
   [[nodiscard]] const StreamName& get_name() const { return publication_->get_name(); }
+  /// See `IngestBudget::get_resume_time`.
+  [[nodiscard]] TimePoint get_resume_time() const { return publication_->get_resume_time(); }
 
  private:
   struct PendingEnd {

@@ -137,6 +137,17 @@ TEST_F(TokenTest, OnlyAValidTokenWithTheClaimAndItsGrantReplayWithoutQuorum) {
   EXPECT_EQ(verifier.create_grant(token, other_name, {scope, now + 1h}, now), "");
 }
 
+TEST_F(TokenTest, GrantNeedsCredentialOfItsScopeAndStream) {
+  const Grant grant{TokenScope::replay, now + 1h};
+  const StreamName other_name = *StreamName::parse("other");
+  for (const std::string& token : {create_token(key, TokenScope::play, name, now + 60s),
+                                   create_token(key, grant.scope, other_name, now + 60s)}) {
+    EXPECT_EQ(verifier.create_grant(token, name, grant, now), "");
+  }
+  // A token can expire between the admission and the grant.
+  EXPECT_NE(verifier.create_grant(create_token(key, grant.scope, name, now), name, grant, now), "");
+}
+
 TEST_F(TokenTest, GrantCoversNoEarlierBroadcast) {
   constexpr TokenScope scope = TokenScope::replay;
   const std::string token = create_token(key, scope, name, now + 60s);

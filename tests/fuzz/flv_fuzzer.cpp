@@ -14,6 +14,7 @@ void run_fuzz_input(ByteSpan input) {
     read_flv_tag(reader);
   }
   FlvDemuxer demuxer;
+  IngestChecker checker;
   MetadataWriter metadata_writer;
   MetadataReader metadata_reader;
   for (const Bytes& chunk : split_into_chunks(input)) {
@@ -29,7 +30,9 @@ void run_fuzz_input(ByteSpan input) {
       continue;
     }
     const MediaFrame& frame = **result;
-    check_ingested_frame(frame);
+    if (!checker.check_frame(frame)) {
+      return;
+    }
     MediaFrame carrier = frame;
     metadata_writer.write_items(carrier);
     metadata_reader.read_frame(carrier);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/byte_codec.h"
+#include "edge/ingest_budget.h"
 #include "wire/media_codec.h"
 
 namespace zephyr {
@@ -40,5 +41,18 @@ inline void check_ingested_frame(const MediaFrame& frame) {
   require_property(parsed && parsed->payload == frame.payload, "the backbone accepts the frame");
   require_property(!frame.is_keyframe || frame.configuration, "a keyframe has a configuration");
 }
+
+/// Takes a parser's frames as an edge does: an error closes the publisher.
+class IngestChecker {
+ public:
+  Result<void> check_frame(const MediaFrame& frame) {
+    check_ingested_frame(frame);
+    return budget_.charge_frame(frame, frame.count_payload_bytes(), std::nullopt, TimePoint());
+  }
+
+ private:
+  IngestDebtTable debts_;
+  IngestBudget budget_{debts_, StreamId()};
+};
 
 }  // namespace zephyr

@@ -8,9 +8,9 @@ namespace zephyr {
 /// The datagrams of a WHIP publisher: STUN, SRTP and, as if decrypted, RTCP, and RTP with H.264 and
 /// Opus.
 void run_fuzz_input(ByteSpan input) {
-  const auto publish_frame = [](const BuiltFrame& frame, TimePoint /*ingest_time*/) {
-    check_ingested_frame(frame.media);
-    return Result<void>();
+  IngestChecker checker;
+  const auto publish_frame = [&](const BuiltFrame& frame, TimePoint /*ingest_time*/) {
+    return checker.check_frame(frame.media);
   };
   const auto send_rtcp = [](const Bytes& packet) {
     require_property(packet.size() % 4 == 0 && packet.size() <= 1200, "feedback fits a datagram");

@@ -7,16 +7,10 @@ namespace zephyr {
 void run_fuzz_input(ByteSpan input) {
   // Not a multiple of the packet size, so that packets span reads.
   constexpr size_t read_size = 1000;
-  TransportStreamDemuxer demuxer;
-  for (size_t offset = 0; offset < input.size(); offset += read_size) {
-    const auto frames =
-        demuxer.parse_data(input.subspan(offset, std::min(read_size, input.size() - offset)), {});
-    if (!frames) {
-      return;
-    }
-    for (const DemuxedFrame& frame : *frames) {
-      check_ingested_frame(frame.built.media);
-    }
+  IngestChecker checker;
+  TransportStreamDemuxer demuxer(
+      [&](const DemuxedFrame& frame) { return checker.check_frame(frame.built.media); });
+  while (!input.empty() && demuxer.parse_data(take_front(input, read_size), {})) {
   }
 }
 

@@ -155,6 +155,33 @@ TEST_F(StorageActorTest, FullQueueClosesPublisherAndKeepsItsAdmittedFrames) {
   EXPECT_EQ(count_replayed_frames(), frame_count);
 }
 
+TEST_F(StorageActorTest, FullQueueClosesOnlyThePublisherThatFilledIt) {
+  constexpr PublisherId flooder{2};
+  const StreamName other_name = *StreamName::parse("other");
+  start_session();
+  simulation.submit_command(ingest_node, RequestTicket{flooder, other_name});
+  simulation.run_for(1s);
+  simulation.submit_command(
+      ingest_node, ClaimStream{flooder, other_name, get_events<TicketIssued>().at(1).ticket});
+  simulation.run_for(1s);
+  simulation.pause_storage(ingest_node, 2s);
+  for (uint64_t index = 0; index < max_queued_bytes / frame_bytes + 2; ++index) {
+    simulation.submit_command(ingest_node,
+                              PublishFrame{.publisher = flooder,
+                                           .sequence = {index},
+                                           .ingest_time = simulation.get_node_time(ingest_node),
+                                           .media = {.is_keyframe = true,
+                                                     .configuration = configuration,
+                                                     .payload = SharedBytes(Bytes(frame_bytes))}});
+  }
+  simulation.run_for(100ms);
+  ASSERT_THAT(get_events<PublisherClosed>(), SizeIs(1));
+  EXPECT_EQ(get_events<PublisherClosed>()[0].publisher, flooder);
+  events.clear();
+  send_frames(40);
+  EXPECT_EQ(frame_count, 40);
+}
+
 TEST_F(StorageActorTest, SendsNoEventAfterPublisherHasClosed) {
   start_session({.has_client_segments = true});
   send_frames(20, true);

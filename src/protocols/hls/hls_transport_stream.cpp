@@ -35,9 +35,27 @@ Result<void> check_libav_code(int code) {
   return make_error("cannot write the segment as MPEG-TS: {}", text.data());
 }
 
+/// The muxer takes a length field of 1 for a start code, and then converts no frame. Such a unit
+/// ends the previous sequence or is filler, so the picture does not need it.
+SharedBytes remove_leading_short_units(const SharedBytes& payload, ByteSpan record) {
+  constexpr size_t short_unit_size = 5;
+  constexpr uint8_t record_version = 1;
+  size_t offset = 0;
+  // Another record consists of units with start codes, and so do its frames.
+  while (!record.empty() && record[0] == record_version &&
+         payload.size() - offset >= short_unit_size &&
+         ByteReader(payload.get_span().subspan(offset)).read_uint<4>() == 1) {
+    offset += short_unit_size;
+  }
+  return payload.get_slice(offset);
+}
+
 /// Returns the payload of `frame` in the form that libavformat needs for MPEG-TS.
 SharedBytes convert_payload(MediaFrame frame,
                             const std::shared_ptr<const CodecConfiguration>& configuration) {
+  if (frame.track == Track::video) {
+    frame.payload = remove_leading_short_units(frame.payload, configuration->video_record);
+  }
   const ByteSpan payload = frame.payload.get_span();
   if (frame.track == Track::audio && payload.size() == 1) {
     // The muxer refuses such packets. No AAC frame of that size has samples.

@@ -33,6 +33,7 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
       return;
     }
     input_.append(to_string_view(data));
+    received_bytes_ += data.size();
     if (state_ == State::reading) {
       parse_request();
     }
@@ -54,10 +55,17 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
       connection_.set_timer(backlog_poll_interval);
     } else {
       retained_states_.clear();
+      request_ = {};
+      input_.shrink_to_fit();
+      received_bytes_ = input_.size();
       state_ = State::reading;
       connection_.set_timer(connection_.get_worker().get_config().handshake_timeout);
       parse_request();
     }
+  }
+
+  [[nodiscard]] size_t count_held_input_bytes() const override {
+    return state_ == State::switched ? successor_->count_held_input_bytes() : received_bytes_;
   }
 
   void handle_status_change(const EdgeStatus& status) override {
@@ -137,7 +145,7 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     }
     send_header(header, content_type);
     state_ = State::streaming;
-    input_ = std::string();
+    std::string().swap(input_);
     connection_.cancel_timer();
     if (request_.method() == HttpMethod::head) {
       connection_.close_after_sending();
@@ -177,6 +185,8 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
   std::shared_ptr<const HttpRouter> router_;
   State state_ = State::reading;
   std::string input_;
+  /// Bounds what `input_`, `parser_` and `request_` hold.
+  size_t received_bytes_ = 0;
   HttpRequestParser parser_;
   HttpRequest request_;
   std::vector<std::shared_ptr<void>> retained_states_;

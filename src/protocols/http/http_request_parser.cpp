@@ -24,6 +24,10 @@ Result<std::optional<HttpRequestParser::Request>> HttpRequestParser::parse_reque
     offset += parse_part(std::string_view(input).substr(offset), error);
   }
   input.erase(0, offset);
+  if (std::distance(parser_->get().begin(), parser_->get().end()) > max_field_count) {
+    return make_error("invalid HTTP request: header limit exceeded (limit: {} fields)",
+                      max_field_count);
+  }
   if (error == http::error::need_more) {
     return std::nullopt;
   }

@@ -19,6 +19,8 @@ class HttpRequestParser {
   /// Also limits each chunk header, and the trailer.
   static constexpr size_t max_header_bytes = size_t{16} << 10;
   static constexpr size_t max_body_bytes = size_t{64} << 10;
+  /// With those of the trailer. A field takes about 80 bytes of memory beyond its text.
+  static constexpr int max_field_count = 128;
 
   explicit HttpRequestParser(size_t body_limit_bytes = max_body_bytes)
       : body_limit_bytes_(body_limit_bytes) {}

@@ -37,6 +37,9 @@ class NativeSession::PublisherChannel final : public PublicationListener {
     if (!frame) {
       return std::unexpected(frame.error());
     }
+    if (!check_budget(publication->charge_frame(frame->media, body.size(), frame->segment))) {
+      return {};
+    }
     // The client's bound can only age a frame.
     const TimePoint ingest_time =
         std::clamp(frame->latest_ingest_time, arrival_time - max_claimed_frame_age, arrival_time);
@@ -45,14 +48,19 @@ class NativeSession::PublisherChannel final : public PublicationListener {
     return {};
   }
 
-  void skip_frame() { publication->drop_frame(std::exchange(next_sequence_, next_sequence_ + 1)); }
+  void skip_frame() {
+    if (check_budget(publication->charge_overhead(IngestBudget::frame_overhead_bytes, 0))) {
+      publication->drop_frame(std::exchange(next_sequence_, next_sequence_ + 1));
+    }
+  }
 
   Result<void> handle_segment_chunk(ByteSpan body) {
     const Result<std::optional<uint32_t>> index = assemble_segment(upload_, body);
     if (!index) {
       return std::unexpected(index.error());
     }
-    if (index->has_value()) {
+    if (index->has_value() && check_budget(publication->charge_overhead(
+                                  IngestBudget::segment_overhead_bytes, upload_.size()))) {
       publication->upload_segment(**index, SharedBytes(std::exchange(upload_, {})));
     }
     return {};
@@ -111,10 +119,17 @@ class NativeSession::PublisherChannel final : public PublicationListener {
   }
 
   std::unique_ptr<Publication> publication;
-  /// The token that opened the channel.
-  std::string opening_token;
 
  private:
+  /// An error closes the channel, which destroys this object.
+  bool check_budget(const Result<void>& result) {
+    if (!result) {
+      session_.worker_.get_statistics().protocol_errors.add();
+      session_.send_closed(channel_, get_refusal_reason(result.error()), result.error().message);
+    }
+    return result.has_value();
+  }
+
   NativeSession& session_;
   ChannelId channel_;
   FrameSequence next_sequence_;
@@ -264,17 +279,22 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
       if (!publication) {
         return std::unexpected(publication.error());
       }
-      (*publication)
-          ->claim_stream(to_bytes(to_byte_span(claim.ticket())), claim.attempt(),
-                         {.record = claim.record(),
-                          .has_client_segments = true,
-                          .accepts_keyframe_requests = claim.accepts_keyframe_requests(),
-                          .prefers_low_delay = claim.prefers_low_delay(),
-                          .accepts_stored_segments = claim.accepts_stored_segments(),
-                          .has_timeline = claim.has_timeline(),
-                          .accepts_metadata = claim.accepts_metadata(),
-                          .has_closed_earlier_attempts = claim.has_closed_earlier_attempts(),
-                          .uploads_with_void_ticket = claim.uploads_with_void_ticket()});
+      const Result<void> result =
+          (*publication)
+              ->claim_stream(to_bytes(to_byte_span(claim.ticket())), claim.attempt(),
+                             {.record = claim.record(),
+                              .has_client_segments = true,
+                              .accepts_keyframe_requests = claim.accepts_keyframe_requests(),
+                              .prefers_low_delay = claim.prefers_low_delay(),
+                              .accepts_stored_segments = claim.accepts_stored_segments(),
+                              .has_timeline = claim.has_timeline(),
+                              .accepts_metadata = claim.accepts_metadata(),
+                              .has_closed_earlier_attempts = claim.has_closed_earlier_attempts(),
+                              .uploads_with_void_ticket = claim.uploads_with_void_ticket()},
+                             claim.token());
+      if (!result) {
+        return make_refusal(get_refusal_reason(result.error()), result.error().message);
+      }
       return {};
     }
     case ClientMessage::kListSegments:
@@ -402,23 +422,7 @@ void NativeSession::renew_play_grants() {
 std::expected<Publication*, PublisherClosed> NativeSession::acquire_publication(
     ChannelId channel, std::string_view stream, std::string_view token, bool has_ticket) {
   if (const auto entry = publishers_.find(channel); entry != publishers_.end()) {
-    Publication* const publication = entry->second->publication.get();
-    // An open channel outlives its token's expiry, but starts no broadcast after the key's removal.
-    if (const TokenVerifier* verifier = worker_.get_config().token_verifier;
-        verifier != nullptr && !publication->is_accepted()) {
-      const std::string& opening_token = entry->second->opening_token;
-      const StreamName& name = publication->get_name();
-      const WallTime now = worker_.get_clock().get_wall_time();
-      const Result<void> authorization =
-          verifier->verify_token(opening_token, TokenScope::publish, name, now);
-      if (!authorization &&
-          !verifier->has_only_expired(opening_token, TokenScope::publish, name, now) &&
-          !verifier->verify_token(token, TokenScope::publish, name, now)) {
-        worker_.get_statistics().refused_publishers.add();
-        return make_refusal(CloseReason::rejected, authorization.error().message);
-      }
-    }
-    return publication;
+    return entry->second->publication.get();
   }
   const auto name = validate_opening(channel, stream);
   if (!name) {
@@ -430,7 +434,6 @@ std::expected<Publication*, PublisherClosed> NativeSession::acquire_publication(
     return std::unexpected(publication.error());
   }
   publisher->publication = std::move(*publication);
-  publisher->opening_token = token;
   return publishers_.emplace(channel, std::move(publisher)).first->second->publication.get();
 }
 

@@ -62,6 +62,8 @@ class RtmpChunkReader {
 
   /// All incomplete messages together may hold twice this size.
   void set_max_message_bytes(size_t byte_count) { max_message_bytes_ = byte_count; }
+  /// Of incomplete messages.
+  [[nodiscard]] size_t get_buffered_bytes() const { return buffered_bytes_; }
 
   /// Passes each message that `data` completes to `handle_message`. Stops at the first error,
   /// after which the reader is unusable.

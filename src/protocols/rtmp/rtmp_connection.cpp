@@ -61,6 +61,13 @@ class RtmpConnection final : public ConnectionHandler {
     } else if (const auto byte_count = reader_.take_acknowledgement()) {
       connection_.send_bytes(serialize_rtmp_control(RtmpMessageType::acknowledgement, *byte_count));
     }
+    if (ingest_) {
+      connection_.pause_reading(ingest_->get_resume_time());
+    }
+  }
+
+  [[nodiscard]] size_t count_held_input_bytes() const override {
+    return reader_.get_buffered_bytes();
   }
 
   void handle_timer(TimePoint now) override {
@@ -188,7 +195,7 @@ class RtmpConnection final : public ConnectionHandler {
   Result<void> handle_aggregate(const RtmpMessage& message) {
     ByteReader reader(message.body.get_span());
     std::optional<uint32_t> offset_ms;
-    while (!reader.get_remaining().empty()) {
+    while (!reader.get_remaining().empty() && connection_.is_open()) {
       const FlvTag tag = read_flv_tag(reader);
       if (!reader.is_valid()) {
         return make_error("a {}-byte aggregate message ends within a tag", message.body.size());

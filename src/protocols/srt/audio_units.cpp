@@ -92,21 +92,37 @@ std::optional<AudioUnit> read_opus_unit(ByteReader& reader) {
   return AudioUnit{payload, get_opus_packet_duration(payload)};
 }
 
+/// True if `bytes`, which may be shorter, could start with a sync word.
+bool matches_sync_word(Codec codec, ByteSpan bytes) {
+  const bool is_aac = codec == Codec::aac;
+  return (bytes.empty() || bytes[0] == (is_aac ? 0xff : 0x7f)) &&
+         (bytes.size() < 2 || (is_aac ? (bytes[1] & 0xf6) == 0xf0 : bytes[1] >= 0xe0));
+}
+
 }  // namespace
 
-std::vector<AudioUnit> read_audio_units(Codec codec, ByteSpan& stream) {
+std::vector<AudioUnit> read_audio_units(Codec codec, ByteSpan& stream, size_t packet_offset,
+                                        bool& is_synchronized) {
   std::vector<AudioUnit> units;
+  const size_t stream_size = stream.size();
   while (!stream.empty()) {
+    const size_t offset = stream_size - stream.size();
     ByteReader reader(stream);
-    std::optional<AudioUnit> unit =
-        codec == Codec::aac ? read_adts_unit(reader) : read_opus_unit(reader);
-    if (!reader.is_valid()) {
+    std::optional<AudioUnit> unit;
+    if (matches_sync_word(codec, stream)) {
+      unit = codec == Codec::aac ? read_adts_unit(reader) : read_opus_unit(reader);
+    }
+    const ByteSpan successor = reader.get_remaining();
+    const bool needs_confirmation = unit && !is_synchronized && offset != packet_offset;
+    if (!reader.is_valid() || (needs_confirmation && successor.size() == 1)) {
       break;
     }
-    stream = unit ? reader.get_remaining() : ByteSpan();
-    if (unit) {
+    is_synchronized = unit && (!needs_confirmation || matches_sync_word(codec, successor));
+    if (is_synchronized) {
+      unit->offset = offset;
       units.push_back(std::move(*unit));
     }
+    stream = is_synchronized ? successor : stream.subspan(1);
   }
   return units;
 }

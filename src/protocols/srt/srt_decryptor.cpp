@@ -20,6 +20,8 @@ constexpr size_t counter_salt_bytes = 14;
 constexpr size_t counter_sequence_offset = 10;
 constexpr int derivation_iteration_count = 2048;
 constexpr size_t key_wrap_overhead_bytes = 8;
+/// After two derivations, one per interval.
+constexpr Duration derivation_interval = 10s;
 
 struct AesVariant {
   size_t key_bytes;
@@ -33,7 +35,25 @@ constexpr std::array<AesVariant, 3> aes_variants{{{16, EVP_aes_128_wrap, EVP_aes
 
 }  // namespace
 
-Result<void> SrtDecryptor::install_keys(ByteSpan message) {
+Result<void> SrtDecryptor::derive_wrapping_key(ByteSpan salt, size_t key_size, TimePoint now) {
+  if (key_size == wrapping_key_.size() && std::ranges::equal(salt, wrapping_key_salt_)) {
+    return {};
+  }
+  if (now < derivation_budget_.get_ready_time(derivation_interval)) {
+    return make_error("the salt changes more than once in {} s", derivation_interval / 1s);
+  }
+  derivation_budget_.consume_tokens(derivation_interval, now);
+  wrapping_key_.resize(key_size);
+  wrapping_key_salt_ = to_bytes(salt);
+  if (PKCS5_PBKDF2_HMAC_SHA1(passphrase_.data(), static_cast<int>(passphrase_.size()), salt.data(),
+                             static_cast<int>(salt.size()), derivation_iteration_count,
+                             static_cast<int>(key_size), wrapping_key_.data()) != 1) {
+    throw_error("cannot install an SRT key: OpenSSL's PBKDF2 failed");
+  }
+  return {};
+}
+
+Result<void> SrtDecryptor::install_keys(ByteSpan message, TimePoint now) {
   ByteReader reader(message);
   const uint64_t prefix = reader.read_uint<3>();
   const auto key_mask = static_cast<uint8_t>(reader.read_uint<1>() & 3);
@@ -51,15 +71,14 @@ Result<void> SrtDecryptor::install_keys(ByteSpan message) {
     return make_error("the key material is not that of AES-CTR with 128, 192 or 256 bits");
   }
 
-  Bytes wrapping_key(key_size);
+  if (Result<void> result = derive_wrapping_key(salt.last(derivation_salt_bytes), key_size, now);
+      !result) {
+    return result;
+  }
   Bytes keys(wrapped_keys.size() + key_wrap_overhead_bytes);
   int size = 0;
   const CipherContext unwrapper(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
-  if (PKCS5_PBKDF2_HMAC_SHA1(passphrase_.data(), static_cast<int>(passphrase_.size()),
-                             salt.last(derivation_salt_bytes).data(), derivation_salt_bytes,
-                             derivation_iteration_count, static_cast<int>(key_size),
-                             wrapping_key.data()) != 1 ||
-      EVP_DecryptInit(unwrapper.get(), variant->get_wrap_cipher(), wrapping_key.data(), nullptr) !=
+  if (EVP_DecryptInit(unwrapper.get(), variant->get_wrap_cipher(), wrapping_key_.data(), nullptr) !=
           1 ||
       EVP_DecryptUpdate(unwrapper.get(), keys.data(), &size, wrapped_keys.data(),
                         static_cast<int>(wrapped_keys.size())) != 1) {

@@ -100,7 +100,10 @@ bool SrtEndpoint::handle_handshake(const Caller& caller, const SrtHandshake& req
   if (const auto entry = local_ids_.find(std::pair(caller.address, caller.id));
       entry != local_ids_.end()) {
     connections_.at(entry->second).publisher->handle_repeated_conclusion(arrival_time);
+  } else if (!refusal_budget_.admits_caller(caller.address, now)) {
+    statistics_.refused_handshakes.add();
   } else if (const auto result = open_connection(caller, request, *cookie_time); !result) {
+    refusal_budget_.record_refusal(caller.address, worker_.get_time() - now, now);
     spdlog::debug("refusing an SRT caller: {}", result.error().reason);
     statistics_.refused_handshakes.add();
     send_handshake(caller, create_srt_rejection(request, host, result.error().code));

@@ -8,6 +8,7 @@
 #include "net/udp_socket.h"
 #include "protocols/srt/srt_cookie.h"
 #include "protocols/srt/srt_publisher.h"
+#include "protocols/srt/srt_refusal_budget.h"
 
 namespace zephyr {
 
@@ -69,6 +70,7 @@ class SrtEndpoint {
   std::atomic<int64_t>& edge_connection_count_;
   SrtStatistics statistics_;
   SrtCookieIssuer cookie_issuer_;
+  SrtRefusalBudget refusal_budget_;
   UdpSocket socket_;
   /// Does not own the socket's descriptor.
   boost::asio::posix::stream_descriptor waiter_;

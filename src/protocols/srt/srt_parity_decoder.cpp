@@ -19,6 +19,8 @@ constexpr size_t parity_header_bytes = 4;
 constexpr uint64_t retained_matrix_count = 2;
 /// Covers reordering if the matrix is small.
 constexpr uint64_t min_retained_packets = 256;
+/// A sender's parity covers each packet twice, so this suffices up to a loss of 75%.
+constexpr size_t scan_credit_per_packet = 8;
 
 }  // namespace
 
@@ -60,13 +62,15 @@ bool SrtParityDecoder::Group::contains_sequence(int64_t sequence) const {
 SrtParityDecoder::SrtParityDecoder(const SrtFecConfig& config)
     : config_(config),
       slots_(std::bit_ceil(std::max(
-          min_retained_packets, retained_matrix_count * config.column_count * config.row_count))) {}
+          min_retained_packets, retained_matrix_count * config.column_count * config.row_count))),
+      scan_credit_(slots_.size()) {}
 
 std::vector<SrtDataPacket> SrtParityDecoder::add_packet(int64_t sequence,
                                                         const SrtDataPacket& packet) {
   if (packet.is_parity) {
     add_parity(sequence, packet);
   } else {
+    scan_credit_ = std::min(scan_credit_ + scan_credit_per_packet, 2 * slots_.size());
     add_data(sequence, packet);
   }
   std::vector<SrtDataPacket> restored_packets;
@@ -93,6 +97,10 @@ void SrtParityDecoder::add_parity(int64_t last_sequence, const SrtDataPacket& pa
               .stride = is_row ? 1 : config_.column_count,
               .packet_count = is_row ? config_.column_count : config_.row_count,
               .parity = parity};
+  if (group.packet_count > scan_credit_) {
+    return;
+  }
+  scan_credit_ -= group.packet_count;
   for (uint32_t index = 0; index < group.packet_count; ++index) {
     const int64_t sequence = group.get_sequence(index);
     group.missing_count += get_slot(sequence).sequence != sequence ? 1 : 0;

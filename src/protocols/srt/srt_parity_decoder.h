@@ -67,6 +67,8 @@ class SrtParityDecoder {
   /// A ring by sequence number.
   std::vector<Slot> slots_;
   std::deque<Group> pending_groups_;
+  /// How many slots further parity packets may visit. Data packets add to it.
+  size_t scan_credit_;
 };
 
 }  // namespace zephyr

@@ -115,7 +115,7 @@ void SrtPublisher::run_timers(TimePoint now) {
     receiver_.run_timers(now);
     publish_messages(now);
     if (!receiver_.has_missing_packets()) {
-      publish_frames(demuxer_.complete_idle_video(now));
+      check_demuxer_result(demuxer_.complete_idle_video(now));
     }
     const auto timeout = worker_.get_config().unresponsive_peer_timeout;
     if (now - last_frame_time_ > timeout) {
@@ -135,28 +135,31 @@ void SrtPublisher::publish_messages(TimePoint now) {
       demuxer_.handle_loss();
     }
     worker_.get_statistics().received_bytes.add(static_cast<int64_t>(size));
-    publish_frames(demuxer_.parse_data(message->payload, message->arrival_time));
+    check_demuxer_result(demuxer_.parse_data(message->payload, message->arrival_time));
+    if (is_last_message_short_) {
+      demuxer_.record_flush();
+    }
   }
   if (receiver_.get_state() != SrtReceiver::State::connected) {
     const bool is_shutdown = receiver_.get_state() == SrtReceiver::State::shut_down;
-    publish_frames(demuxer_.finish_stream(is_shutdown && is_last_message_short_));
+    check_demuxer_result(demuxer_.finish_stream(is_shutdown && is_last_message_short_));
     close_connection(is_shutdown ? "the publisher disconnected" : "the publisher timed out",
                      is_shutdown);
   }
 }
 
-void SrtPublisher::publish_frames(Result<std::vector<DemuxedFrame>> frames) {
+Result<void> SrtPublisher::publish_frame(DemuxedFrame frame) {
+  last_frame_time_ = std::max(last_frame_time_, frame.arrival_time);
+  return is_closed_ ? Result<void>()
+                    : ingest_->publish_frame(std::move(frame.built), frame.arrival_time);
+}
+
+void SrtPublisher::check_demuxer_result(const Result<void>& result) {
   if (is_closed_) {
     return;
   }
   worker_.get_statistics().skipped_messages.add(
       static_cast<int64_t>(demuxer_.take_skipped_count()));
-  Result<void> result = frames ? Result<void>() : std::unexpected(frames.error());
-  for (size_t index = 0; result && index < frames->size(); ++index) {
-    DemuxedFrame& frame = (*frames)[index];
-    last_frame_time_ = std::max(last_frame_time_, frame.arrival_time);
-    result = ingest_->publish_frame(std::move(frame.built), frame.arrival_time);
-  }
   if (result) {
     ingest_->skip_frames(demuxer_.take_lost_frame_count());
   } else {

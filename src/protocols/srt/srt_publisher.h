@@ -43,14 +43,16 @@ class SrtPublisher {
   void handle_session_closed(const PublisherClosed& event);
   /// Then closes the connection if the caller has left.
   void publish_messages(TimePoint now);
-  void publish_frames(Result<std::vector<DemuxedFrame>> frames);
+  Result<void> publish_frame(DemuxedFrame frame);
+  /// Follows each call to `demuxer_`.
+  void check_demuxer_result(const Result<void>& result);
   void close_connection(std::string_view reason, bool ends_stream = false);
 
   Worker& worker_;
   SrtReceiver receiver_;
   Handshake handshake_;
   std::shared_ptr<IngestSession> ingest_;
-  TransportStreamDemuxer demuxer_;
+  TransportStreamDemuxer demuxer_{std::bind_front(&SrtPublisher::publish_frame, this)};
   TimePoint last_conclusion_time_;
   TimePoint last_frame_time_;
   size_t max_message_size_ = 0;

@@ -1,20 +1,30 @@
 #include "protocols/srt/srt_receive_buffer.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace zephyr {
 
 void SrtReceiveBuffer::add_packet(int64_t sequence, SrtDataPacket packet, TimePoint arrival_time,
                                   TimePoint now) {
-  if (sequence < next_sequence_) {
+  if (sequence < next_sequence_ || entries_.contains(sequence)) {
     return;
   }
   const auto successor = entries_.upper_bound(sequence);
   const bool is_reordered = successor != entries_.end();
   const Detection detection =
       is_reordered ? successor->second.detection : Detection{arrival_time, now};
-  entries_.try_emplace(successor, sequence, Entry{std::move(packet), detection, is_reordered});
+  const auto entry =
+      entries_.try_emplace(successor, sequence, Entry{std::move(packet), detection, is_reordered});
+  if (find_gap_start(entry) < sequence) {
+    gaps_.emplace(detection.last_request_time, sequence);
+  }
+  if (is_reordered && successor->first == sequence + 1) {
+    gaps_.erase({detection.last_request_time, successor->first});
+  }
+}
+
+int64_t SrtReceiveBuffer::find_gap_start(EntryIterator entry) const {
+  return entry == entries_.begin() ? next_sequence_ : std::prev(entry)->first + 1;
 }
 
 void SrtReceiveBuffer::abandon_packets(int64_t last_sequence) {
@@ -43,24 +53,24 @@ std::optional<SrtMessage> SrtReceiveBuffer::take_message(TimePoint now) {
   lost_packet_count_ += sequence - next_sequence_;
   next_sequence_ = sequence + 1;
   SrtMessage message{std::move(entry.packet.payload), arrival_time, follows_loss};
+  gaps_.erase({entry.detection.last_request_time, sequence});
   entries_.erase(entries_.begin());
   return message;
 }
 
 std::vector<SrtReceiveBuffer::SequenceRange> SrtReceiveBuffer::take_due_requests(
-    int64_t first_sequence, Duration repeat_interval, size_t max_range_count, TimePoint now) {
+    TimePoint max_request_time, size_t max_range_count, TimePoint now) {
   std::vector<SequenceRange> ranges;
-  for (auto& [sequence, entry] :
-       std::ranges::subrange(entries_.lower_bound(first_sequence), entries_.end())) {
-    if (ranges.size() == max_range_count) {
-      break;
-    }
-    if (sequence > first_sequence && entry.detection.last_request_time <= now - repeat_interval) {
-      ranges.push_back({first_sequence, sequence - 1});
-      entry.detection.last_request_time = now;
-    }
-    first_sequence = sequence + 1;
+  while (ranges.size() < max_range_count && !gaps_.empty() &&
+         gaps_.begin()->first <= max_request_time) {
+    const auto entry = entries_.find(gaps_.extract(gaps_.begin()).value().second);
+    ranges.push_back({find_gap_start(entry), entry->first - 1});
+    entry->second.detection.last_request_time = now;
   }
+  for (const SequenceRange& range : ranges) {
+    gaps_.emplace(now, range.last + 1);
+  }
+  std::ranges::sort(ranges, {}, &SequenceRange::first);
   return ranges;
 }
 

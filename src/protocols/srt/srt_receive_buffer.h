@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/time.h"
@@ -44,10 +45,10 @@ class SrtReceiveBuffer {
   /// Returns the next message, if it is in order or the wait for its predecessors has ended.
   std::optional<SrtMessage> take_message(TimePoint now);
 
-  /// Returns up to `max_range_count` missing ranges from `first_sequence` on that are new, or were
-  /// last returned at least `repeat_interval` ago.
-  std::vector<SequenceRange> take_due_requests(int64_t first_sequence, Duration repeat_interval,
-                                               size_t max_range_count, TimePoint now);
+  /// Returns up to `max_range_count` missing ranges, in order, that are new or were last returned
+  /// at `max_request_time` or earlier. Visits no other range and no received packet.
+  std::vector<SequenceRange> take_due_requests(TimePoint max_request_time, size_t max_range_count,
+                                               TimePoint now);
 
   /// Every earlier packet was taken or abandoned.
   [[nodiscard]] int64_t get_next_sequence() const { return next_sequence_; }
@@ -78,10 +79,17 @@ class SrtReceiveBuffer {
     uint32_t timestamp_us = 0;
   };
 
+  using EntryIterator = std::map<int64_t, Entry>::const_iterator;
+
+  /// Returns the first of the missing packets directly before `entry`, or its own sequence number.
+  [[nodiscard]] int64_t find_gap_start(EntryIterator entry) const;
+
   int64_t next_sequence_;
   Duration latency_;
   size_t max_packet_count_;
   std::map<int64_t, Entry> entries_;
+  /// The `last_request_time` and the sequence number of each entry that follows missing packets.
+  std::set<std::pair<TimePoint, int64_t>> gaps_;
   /// No packet before this one will be retransmitted.
   int64_t first_available_sequence_ = next_sequence_;
   std::optional<TakenPacket> last_packet_;

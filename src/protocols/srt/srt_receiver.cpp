@@ -47,7 +47,7 @@ std::expected<SrtReceiver, SrtRejection> SrtReceiver::create_receiver(
   }
   if (!config.passphrase.empty()) {
     const Result<void> result =
-        receiver.decryptor_.emplace(config.passphrase).install_keys(conclusion.key_material);
+        receiver.decryptor_.emplace(config.passphrase).install_keys(conclusion.key_material, now);
     if (!result) {
       return reject_srt_caller(SrtRejectCode::wrong_passphrase, result.error().message);
     }
@@ -90,7 +90,7 @@ void SrtReceiver::handle_data(SrtDataPacket packet, TimePoint arrival_time, Time
     buffer_packet(std::move(restored_packet), arrival_time, now);
   }
   if (sequence > expected_sequence) {
-    report_losses(expected_sequence, now);
+    report_losses(TimePoint::min(), now);
   }
 }
 
@@ -116,7 +116,7 @@ void SrtReceiver::handle_control(const SrtControlPacket& packet, TimePoint arriv
       buffer_.abandon_packets(last_sequence);
     }
   } else if (packet.type == SrtControlType::key_request && decryptor_ &&
-             decryptor_->install_keys(packet.body)) {
+             decryptor_->install_keys(packet.body, now)) {
     send_control({.type = SrtControlType::key_response, .body = packet.body}, now);
   }
 }
@@ -125,7 +125,11 @@ void SrtReceiver::run_timers(TimePoint now) {
   if (state_ == State::connected && now - last_arrival_time_ > idle_timeout) {
     state_ = State::timed_out;
   }
-  report_losses(buffer_.get_next_sequence(), now);
+  // The caller ignores a report within a round trip of its last retransmission, so the repetition
+  // after half of that time only replaces a lost report.
+  const Duration repeat_interval =
+      std::max(acknowledger_.get_retransmission_timeout() / 2, min_loss_report_interval);
+  report_losses(now - repeat_interval, now);
   if (auto packet = acknowledger_.create_acknowledgement(buffer_.get_next_sequence(), now)) {
     send_control(std::move(*packet), now);
   } else if (now - last_send_time_ >= keepalive_interval) {
@@ -143,18 +147,14 @@ void SrtReceiver::send_shutdown(TimePoint now) {
   }
 }
 
-void SrtReceiver::report_losses(int64_t first_sequence, TimePoint now) {
+void SrtReceiver::report_losses(TimePoint max_request_time, TimePoint now) {
   if (!uses_retransmissions_) {
     return;
   }
-  // The caller ignores a report within a round trip of its last retransmission, so the repetition
-  // after half of that time only replaces a lost report.
-  const Duration repeat_interval =
-      std::max(acknowledger_.get_retransmission_timeout() / 2, min_loss_report_interval);
   SrtControlPacket report{.type = SrtControlType::loss_report};
   ByteWriter writer(report.body);
   for (const auto [first, last] :
-       buffer_.take_due_requests(first_sequence, repeat_interval, max_loss_report_ranges, now)) {
+       buffer_.take_due_requests(max_request_time, max_loss_report_ranges, now)) {
     if (first < last) {
       writer.write_uint<4>(range_start_flag | (first & srt_sequence_mask));
     }

@@ -54,7 +54,8 @@ class SrtReceiver {
   void handle_data(SrtDataPacket packet, TimePoint arrival_time, TimePoint now);
   void handle_control(const SrtControlPacket& packet, TimePoint arrival_time, TimePoint now);
   void buffer_packet(SrtDataPacket packet, TimePoint arrival_time, TimePoint now);
-  void report_losses(int64_t first_sequence, TimePoint now);
+  /// See `SrtReceiveBuffer::take_due_requests`.
+  void report_losses(TimePoint max_request_time, TimePoint now);
   void send_control(SrtControlPacket packet, TimePoint now);
   [[nodiscard]] int64_t unwrap_sequence(uint64_t sequence) const;
 

@@ -17,7 +17,7 @@ constexpr size_t section_checksum_size = 4;
 constexpr size_t pes_prefix_size = 6;
 /// Leaves room for the PES header and an access unit delimiter.
 constexpr size_t max_pes_packet_bytes = max_frame_payload_bytes + 512;
-/// The longest unit that an ADTS header can declare.
+/// The longest unit that an ADTS header can declare, and a byte of the next header.
 constexpr size_t max_audio_unit_bytes = 8 << 10;
 
 /// After this much audio without a video packet, the video is paused.
@@ -52,8 +52,7 @@ size_t get_declared_pes_size(ByteSpan packet) {
 
 }  // namespace
 
-Result<std::vector<DemuxedFrame>> TransportStreamDemuxer::parse_data(ByteSpan data,
-                                                                     TimePoint arrival_time) {
+Result<void> TransportStreamDemuxer::parse_data(ByteSpan data, TimePoint arrival_time) {
   arrival_time_ = arrival_time;
   while (!data.empty()) {
     if (partial_packet_.empty() && data[0] != sync_byte) {
@@ -71,21 +70,24 @@ Result<std::vector<DemuxedFrame>> TransportStreamDemuxer::parse_data(ByteSpan da
       partial_packet_.clear();
     }
   }
-  return std::exchange(frames_, {});
+  return {};
 }
 
-Result<std::vector<DemuxedFrame>> TransportStreamDemuxer::complete_idle_video(TimePoint now) {
+void TransportStreamDemuxer::record_flush() {
+  ElementaryStream& video = get_stream(Track::video);
+  video.precedes_flush |= partial_packet_.empty() && last_pid_ == video.pid;
+}
+
+Result<void> TransportStreamDemuxer::complete_idle_video(TimePoint now) {
   const ElementaryStream& video = get_stream(Track::video);
-  if (video.ends_with_stuffing && get_declared_pes_size(video.packet) == 0 &&
+  if (video.may_be_complete() && get_declared_pes_size(video.packet) == 0 &&
       now - video.arrival_time >= min_video_idle_time) {
-    if (const Result<void> result = complete_packet(Track::video); !result) {
-      return std::unexpected(result.error());
-    }
+    return complete_packet(Track::video);
   }
-  return std::exchange(frames_, {});
+  return {};
 }
 
-Result<std::vector<DemuxedFrame>> TransportStreamDemuxer::finish_stream(bool is_flushed) {
+Result<void> TransportStreamDemuxer::finish_stream(bool is_flushed) {
   Result<void> result;
   if (const ElementaryStream& video = get_stream(Track::video);
       get_declared_pes_size(video.packet) == 0 &&
@@ -101,10 +103,7 @@ Result<std::vector<DemuxedFrame>> TransportStreamDemuxer::finish_stream(bool is_
       builder_.record_lost_frame();
     }
   }
-  if (!result) {
-    return std::unexpected(result.error());
-  }
-  return std::exchange(frames_, {});
+  return result;
 }
 
 void TransportStreamDemuxer::handle_loss() {
@@ -134,6 +133,7 @@ Result<void> TransportStreamDemuxer::parse_packet(ByteSpan packet) {
       reader.read_bytes(has_adaptation_field ? reader.read_uint<1>() : 0);
   const uint8_t flags = adaptation_field.empty() ? 0 : adaptation_field[0];
   const ByteSpan payload = reader.get_remaining();
+  last_pid_ = pid;
   if (has_error || !has_payload || payload.empty() || pid == null_pid) {
     return {};
   }
@@ -242,6 +242,11 @@ Result<void> TransportStreamDemuxer::append_payload(Track track, const Transport
   }
   stream.continuity_counter = packet.counter;
   stream.last_payload.assign(packet.payload.begin(), packet.payload.end());
+  // The frame was emitted at a flush that did not end it.
+  if (std::exchange(stream.precedes_flush, false) && !stream.ends_with_stuffing &&
+      !packet.is_start && stream.packet.empty() && builder_.has_video_started()) {
+    builder_.interrupt_video();
+  }
   stream.ends_with_stuffing = packet.has_stuffing;
   if (track == Track::video) {
     audio_duration_since_video_ = {};
@@ -275,6 +280,9 @@ void TransportStreamDemuxer::discard_packet(Track track) {
     builder_.interrupt_video();
   } else {
     partial_audio_unit_.clear();
+    audio_timestamps_.clear();
+    next_audio_time_.reset();
+    is_audio_synchronized_ = false;
   }
 }
 
@@ -287,25 +295,28 @@ Result<void> TransportStreamDemuxer::complete_packet(Track track) {
   const bool has_start_code = reader.read_uint<pes_prefix_size>() >> 24 == 1;
   const uint64_t timestamp_flags = reader.read_uint<2>() >> 6 & 3;
   ByteReader fields(reader.read_bytes(reader.read_uint<1>()));
-  const uint64_t presentation_ticks = read_pes_timestamp(fields);
+  const bool has_timestamp = timestamp_flags >= 2;
+  const uint64_t presentation_ticks = has_timestamp ? read_pes_timestamp(fields) : 0;
   const uint64_t decode_ticks =
       timestamp_flags == 3 ? read_pes_timestamp(fields) : presentation_ticks;
-  if (!has_start_code || timestamp_flags < 2 || !reader.is_valid() || !fields.is_valid() ||
-      packet.size() < get_declared_pes_size(packet)) {
+  if (!has_start_code || (!has_timestamp && track == Track::video) || !reader.is_valid() ||
+      !fields.is_valid() || packet.size() < get_declared_pes_size(packet)) {
     discard_packet(track);
     return {};
   }
-  const Duration decode_time = timestamps_.unwrap_timestamp(decode_ticks);
-  const Duration presentation_time = timestamps_.unwrap_timestamp(presentation_ticks);
   Result<void> result;
-  if (track == Track::video) {
-    result = add_video_frame(reader.get_remaining(), decode_time, presentation_time);
+  if (has_timestamp) {
+    const Duration decode_time = timestamps_.unwrap_timestamp(decode_ticks);
+    const Duration presentation_time = timestamps_.unwrap_timestamp(presentation_ticks);
+    result = track == Track::video
+                 ? add_video_frame(reader.get_remaining(), decode_time, presentation_time)
+                 : add_audio_frames(reader.get_remaining(), presentation_time);
   } else {
-    add_audio_frames(reader.get_remaining(), presentation_time);
+    result = add_audio_frames(reader.get_remaining(), std::nullopt);
   }
   packet.clear();
-  if (track == Track::audio && audio_duration_since_video_ >= min_video_pause &&
-      get_stream(Track::video).ends_with_stuffing) {
+  if (result && track == Track::audio && audio_duration_since_video_ >= min_video_pause &&
+      get_stream(Track::video).may_be_complete()) {
     return complete_packet(Track::video);
   }
   return result;
@@ -327,45 +338,66 @@ Result<void> TransportStreamDemuxer::add_video_frame(ByteSpan payload, Duration 
   frame.is_keyframe |= stream.is_random_access_point;
   frame.decode_time = decode_time;
   frame.composition_offset = presentation_time - decode_time;
-  if (!frame.payload.empty()) {
-    add_frame(stream.codec, std::move(frame));
-  }
-  return {};
+  return frame.payload.empty() ? Result<void>() : add_frame(stream.codec, std::move(frame));
 }
 
-void TransportStreamDemuxer::add_audio_frames(ByteSpan payload, Duration presentation_time) {
+Result<void> TransportStreamDemuxer::add_audio_frames(ByteSpan payload,
+                                                      std::optional<Duration> presentation_time) {
   const Codec codec = get_stream(Track::audio).codec;
   Bytes buffer = std::exchange(partial_audio_unit_, {});
-  // The timestamp belongs to the first unit that starts in the packet.
-  size_t carried_unit_count = buffer.empty() ? 0 : 1;
+  const size_t packet_offset = buffer.size();
+  if (presentation_time && !payload.empty()) {
+    audio_timestamps_.push_back({packet_offset, *presentation_time});
+  }
   ByteWriter(buffer).write_bytes(payload);
   ByteSpan remaining = buffer;
-  if (carried_unit_count == 0) {
-    next_audio_time_ = presentation_time;
-  }
-  for (const AudioUnit& unit : read_audio_units(codec, remaining)) {
+  for (const AudioUnit& unit :
+       read_audio_units(codec, remaining, packet_offset, is_audio_synchronized_)) {
+    apply_audio_timestamps(unit.offset);
     if (!unit.record.empty()) {
       builder_.set_record(Track::audio, codec, unit.record);
     }
-    add_frame(codec, {.track = Track::audio,
-                      .decode_time = next_audio_time_,
-                      .payload = SharedBytes(to_bytes(unit.payload))});
+    if (!next_audio_time_) {
+      ++skipped_count_;
+      continue;
+    }
+    const Duration time = std::exchange(*next_audio_time_, *next_audio_time_ + unit.duration);
     audio_duration_since_video_ += unit.duration;
-    next_audio_time_ = std::exchange(carried_unit_count, 0) > 0 ? presentation_time
-                                                                : next_audio_time_ + unit.duration;
+    if (Result<void> result = add_frame(codec, {.track = Track::audio,
+                                                .decode_time = time,
+                                                .payload = SharedBytes(to_bytes(unit.payload))});
+        !result) {
+      return result;
+    }
   }
-  if (remaining.size() <= max_audio_unit_bytes) {
-    partial_audio_unit_ = to_bytes(remaining);
+  if (remaining.size() > max_audio_unit_bytes) {
+    remaining = {};
+    is_audio_synchronized_ = false;
+  }
+  const size_t consumed_size = buffer.size() - remaining.size();
+  apply_audio_timestamps(consumed_size);
+  for (AudioTimestamp& timestamp : audio_timestamps_) {
+    timestamp.offset -= consumed_size;
+  }
+  partial_audio_unit_ = to_bytes(remaining);
+  return {};
+}
+
+void TransportStreamDemuxer::apply_audio_timestamps(size_t offset) {
+  for (; !audio_timestamps_.empty() && audio_timestamps_.front().offset <= offset;
+       audio_timestamps_.pop_front()) {
+    next_audio_time_ = audio_timestamps_.front().time;
   }
 }
 
-void TransportStreamDemuxer::add_frame(Codec codec, MediaFrame frame) {
+Result<void> TransportStreamDemuxer::add_frame(Codec codec, MediaFrame frame) {
   const TimePoint arrival_time = get_stream(frame.track).arrival_time;
-  if (std::optional<BuiltFrame> built = builder_.build_frame(codec, std::move(frame))) {
-    frames_.push_back({std::move(*built), arrival_time});
-  } else {
+  std::optional<BuiltFrame> built = builder_.build_frame(codec, std::move(frame));
+  if (!built) {
     ++skipped_count_;
+    return {};
   }
+  return handle_frame_({std::move(*built), arrival_time});
 }
 
 }  // namespace zephyr

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <array>
+#include <deque>
+#include <functional>
 #include <optional>
 #include <utility>
-#include <vector>
 
 #include "base/byte_codec.h"
 #include "base/error.h"
@@ -24,26 +25,35 @@ class TransportStreamDemuxer {
  public:
   static constexpr size_t packet_size = 188;
 
-  /// Returns the frames that `data` completes; it may start and end within a packet. A video frame
+  /// Gets each frame as soon as it is built. Its error ends the parsing.
+  using FrameHandler = std::function<Result<void>(DemuxedFrame)>;
+
+  explicit TransportStreamDemuxer(FrameHandler handle_frame)
+      : handle_frame_(std::move(handle_frame)) {}
+
+  /// Emits the frames that `data` completes; it may start and end within a packet. A video frame
   /// whose PES packet declares no length is complete when the next one starts, or when the video
   /// pauses.
-  Result<std::vector<DemuxedFrame>> parse_data(ByteSpan data, TimePoint arrival_time);
+  Result<void> parse_data(ByteSpan data, TimePoint arrival_time);
 
-  /// Returns the video frame that no packet has continued for 100 ms, if it ends with stuffing. At
-  /// a low frame rate, it would expire before the next one starts.
-  Result<std::vector<DemuxedFrame>> complete_idle_video(TimePoint now);
+  /// The sender has flushed its output after the last data. Like stuffing, that ends a frame.
+  void record_flush();
 
-  /// Returns the intact frames of the last PES packets. Video without a declared length is intact
+  /// Emits the video frame that no packet has continued for 100 ms, if it ends with stuffing or a
+  /// flush. At a low frame rate, it would expire before the next one starts.
+  Result<void> complete_idle_video(TimePoint now);
+
+  /// Emits the intact frames of the last PES packets. Video without a declared length is intact
   /// if it ends with stuffing, or if `is_flushed` says that the sender has sent all that it had.
-  Result<std::vector<DemuxedFrame>> finish_stream(bool is_flushed);
+  Result<void> finish_stream(bool is_flushed);
 
   /// Discards incomplete frames, and video up to the next keyframe.
   void handle_loss();
 
-  /// Returns the frames lost after the last returned one, which the next one then does not count.
+  /// Returns the frames lost after the last emitted one, which the next one then does not count.
   uint64_t take_lost_frame_count() { return builder_.take_lost_frame_count(); }
 
-  /// The lost and incomplete frames after the last returned one; a lower bound.
+  /// The lost and incomplete frames after the last emitted one; a lower bound.
   [[nodiscard]] uint64_t count_unpublished_frames() const;
 
   /// Returns the number of PES packets and frames skipped since the last call.
@@ -62,6 +72,15 @@ class TransportStreamDemuxer {
     /// These describe the last transport packet.
     Bytes last_payload;
     bool ends_with_stuffing = false;
+    bool precedes_flush = false;
+
+    [[nodiscard]] bool may_be_complete() const { return ends_with_stuffing || precedes_flush; }
+  };
+
+  /// Belongs to the first audio unit that starts at `offset` or later.
+  struct AudioTimestamp {
+    size_t offset = 0;
+    Duration time{};
   };
 
   struct TransportPacket {
@@ -84,24 +103,32 @@ class TransportStreamDemuxer {
   void discard_packet(Track track);
   Result<void> complete_packet(Track track);
   Result<void> add_video_frame(ByteSpan payload, Duration decode_time, Duration presentation_time);
-  void add_audio_frames(ByteSpan payload, Duration presentation_time);
-  void add_frame(Codec codec, MediaFrame frame);
+  Result<void> add_audio_frames(ByteSpan payload, std::optional<Duration> presentation_time);
+  /// Sets `next_audio_time_` for a unit that starts at `offset`.
+  void apply_audio_timestamps(size_t offset);
+  Result<void> add_frame(Codec codec, MediaFrame frame);
   ElementaryStream& get_stream(Track track) { return streams_[std::to_underlying(track)]; }
 
+  FrameHandler handle_frame_;
   /// Of the data that is being parsed.
   TimePoint arrival_time_;
   Bytes partial_packet_;
+  /// Of the last transport packet.
+  uint16_t last_pid_ = null_pid;
   Bytes association_section_;
   Bytes map_section_;
   uint16_t map_pid_ = null_pid;
   std::array<ElementaryStream, 2> streams_;
-  /// The start of an audio unit that continues in the next PES packet, and its time.
+  /// The start of an audio unit that continues in the next PES packet, and the timestamps of the
+  /// packets that start within it.
   Bytes partial_audio_unit_;
-  Duration next_audio_time_{};
+  std::deque<AudioTimestamp> audio_timestamps_;
+  /// Empty from a loss to the next timestamp.
+  std::optional<Duration> next_audio_time_;
+  bool is_audio_synchronized_ = false;
   Duration audio_duration_since_video_{};
   TimestampUnwrapper<33> timestamps_{ticks_per_second};
   FrameBuilder builder_;
-  std::vector<DemuxedFrame> frames_;
   size_t skipped_count_ = 0;
 };
 

@@ -66,7 +66,8 @@ bool RtpReceiver::insert_packet(Track track, RtpPacket packet, TimePoint arrival
     last_ssrc_ = header.ssrc;
     arrivals_.record_arrival(ByteReader(value).read_uint<2>(), arrival_time);
   }
-  VideoLayer* const layer = track == Track::video ? find_layer(packet, is_retransmission) : nullptr;
+  VideoLayer* const layer =
+      track == Track::video ? find_layer(packet, is_retransmission, arrival_time) : nullptr;
   if (track == Track::video && layer == nullptr) {
     return is_retransmission || packet.payload.empty();
   }
@@ -85,6 +86,9 @@ bool RtpReceiver::insert_packet(Track track, RtpPacket packet, TimePoint arrival
     }
     return true;
   }
+  if (state.is_replaced_by(packet, arrival_time)) {
+    remove_source(layer);
+  }
   if (!state.source && !packet.payload.empty()) {
     start_time_ = start_time_.value_or(arrival_time);
     state.source.emplace(track, header, arrival_time - *start_time_);
@@ -101,7 +105,25 @@ bool RtpReceiver::insert_packet(Track track, RtpPacket packet, TimePoint arrival
   return true;
 }
 
-RtpReceiver::VideoLayer* RtpReceiver::find_layer(const RtpPacket& packet, bool is_retransmission) {
+void RtpReceiver::remove_source(VideoLayer* layer) {
+  if (layer == nullptr) {
+    audio_ = {RtpReorderBuffer(max_audio_wait)};
+    last_audio_.reset();
+    ++lost_audio_count_;
+    return;
+  }
+  layer->buffer = RtpReorderBuffer(max_video_wait);
+  layer->source.reset();
+  layer->retransmission_ssrc.reset();
+  layer->depacketizer = {};
+  layer->timestamp.reset();
+  layer->pending_timestamp.reset();
+  layer->keyframe_due_time = TimePoint::min();
+  get_builder(*layer).interrupt_video();
+}
+
+RtpReceiver::VideoLayer* RtpReceiver::find_layer(const RtpPacket& packet, bool is_retransmission,
+                                                 TimePoint arrival_time) {
   if (!merger_) {
     return &layers_.front();
   }
@@ -111,7 +133,10 @@ RtpReceiver::VideoLayer* RtpReceiver::find_layer(const RtpPacket& packet, bool i
   for (size_t index = 0; index < layers_.size(); ++index) {
     std::optional<uint32_t>& ssrc =
         is_retransmission ? layers_[index].retransmission_ssrc : layers_[index].ssrc;
-    if (ssrc ? ssrc == packet.header.ssrc : !id.empty() && id == format.layer_ids[index]) {
+    const bool accepts_new_source =
+        !ssrc || (!is_retransmission && layers_[index].is_replaced_by(packet, arrival_time));
+    if (ssrc == packet.header.ssrc ||
+        (accepts_new_source && !id.empty() && id == format.layer_ids[index])) {
       ssrc = packet.header.ssrc;
       return &layers_[index];
     }

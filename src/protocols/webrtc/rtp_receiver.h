@@ -24,6 +24,9 @@ class RtpReceiver {
   /// Browsers send a keyframe only on request, but segments and replay need them periodically.
   static constexpr Duration keyframe_interval = 2s;
   static constexpr Duration min_keyframe_request_interval = 300ms;
+  /// A track continues with a new SSRC (RFC 3550, section 8.2) once its source has been silent for
+  /// this long. That exceeds the waits above, so none of the former source's packets is left.
+  static constexpr Duration source_timeout = 500ms;
 
   struct Callbacks {
     std::function<Result<void>(BuiltFrame frame, TimePoint ingest_time)> publish_frame;
@@ -80,6 +83,11 @@ class RtpReceiver {
   struct TrackState {
     RtpReorderBuffer buffer;
     std::optional<RtpSource> source;
+
+    [[nodiscard]] bool is_replaced_by(const RtpPacket& packet, TimePoint arrival_time) const {
+      return source && packet.header.ssrc != source->get_ssrc() && !packet.payload.empty() &&
+             arrival_time - source->get_last_arrival_time() >= source_timeout;
+    }
   };
 
   struct QueuedFrame {
@@ -124,7 +132,9 @@ class RtpReceiver {
   /// Returns false if the packet belongs to another track or source.
   bool insert_packet(Track track, RtpPacket packet, TimePoint arrival_time);
   /// Returns null if `packet` belongs to no known layer.
-  VideoLayer* find_layer(const RtpPacket& packet, bool is_retransmission);
+  VideoLayer* find_layer(const RtpPacket& packet, bool is_retransmission, TimePoint arrival_time);
+  /// Forgets the source of `layer`, or that of the audio if `layer` is null.
+  void remove_source(VideoLayer* layer);
   Result<void> release_packets(TimePoint now);
   /// Returns the decode time of an audio `packet`, after restoring a pause that precedes it.
   Duration convert_audio_timestamp(const OrderedPacket& packet);

@@ -33,6 +33,7 @@ class RtpSource {
   std::optional<Duration> find_wall_clock_offset();
 
   [[nodiscard]] uint32_t get_ssrc() const { return ssrc_; }
+  [[nodiscard]] TimePoint get_last_arrival_time() const { return last_arrival_time_; }
 
  private:
   /// The stream time minus the arrival time of the last packet.

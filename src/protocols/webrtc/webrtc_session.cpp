@@ -24,6 +24,8 @@ WebrtcSession::WebrtcSession(WebrtcEndpoint& endpoint, WebrtcRequest request)
       id_(generate_session_id(get_worker().get_index())),
       ice_password_(generate_secret()),
       resource_name_(format_session_id(id_) + generate_secret()),
+      grant_(get_worker().get_authorizer().create_play_grant(request_.name,
+                                                             request_.viewer_credential)),
       timer_(get_worker().get_io_context()),
       expiry_time_(get_worker().get_time() + get_worker().get_config().handshake_timeout) {}
 
@@ -42,10 +44,9 @@ void WebrtcSession::start_session() {
 }
 
 void WebrtcSession::add_grant_header(HttpResponse& response) {
-  const std::string grant =
-      get_worker().get_authorizer().create_play_grant(request_.name, request_.viewer_credential);
+  const std::string grant = get_worker().get_authorizer().create_play_grant(request_.name, grant_);
   if (!is_closed() && !grant.empty()) {
-    request_.viewer_credential = grant;
+    grant_ = grant;
     response.headers.emplace_back("Zephyr-Grant", grant);
   }
 }

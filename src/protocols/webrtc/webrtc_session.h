@@ -102,6 +102,8 @@ class WebrtcSession : public std::enable_shared_from_this<WebrtcSession> {
   WebrtcSessionId id_;
   std::string ice_password_;
   std::string resource_name_;
+  /// The latest one. Empty unless the viewer's admission has verified its credential.
+  std::string grant_;
   boost::asio::steady_timer timer_;
 
   std::vector<SocketAddress> addresses_;

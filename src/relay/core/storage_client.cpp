@@ -37,20 +37,22 @@ RecordingMode StorageClient::start_recording(PublisherId publisher, const Stream
   if (mode.is_recorded) {
     // The actor must select the mode from the same topology.
     handle_network_change();
-    close_publisher_on_overflow(publisher);
+    if (check_overflow(config_.max_queued_bytes)) {
+      close_publisher(publisher);
+    }
     queue_recording_command(StartRecording{publisher, name, epoch, options});
   }
   return mode;
 }
 
 void StorageClient::record_frame(const PublishFrame& frame, TimePoint now) {
-  close_publisher_on_overflow(frame.publisher);
+  close_publisher_on_overflow(frame.publisher, frame.media.payload.size());
   queue_recording_command(frame, frame.media.payload.size(),
                           is_likely_boundary(frame) ? now : now + max_frame_delay);
 }
 
 void StorageClient::hold_frame(const PublishFrame& frame, TimePoint now) {
-  close_publisher_on_overflow(frame.publisher);
+  close_publisher_on_overflow(frame.publisher, frame.media.payload.size());
   queue_recording_command(HoldFrame{frame, now}, frame.media.payload.size(), now + max_frame_delay);
 }
 
@@ -62,7 +64,7 @@ void StorageClient::resolve_held_frames(PublisherId publisher, TimePoint end_tim
 void StorageClient::spool_unclaimed_frame(const StreamName& name, PublishFrame frame,
                                           TimePoint now) {
   if (config_.is_recording_enabled) {
-    close_publisher_on_overflow(frame.publisher);
+    close_publisher_on_overflow(frame.publisher, frame.media.payload.size());
     const size_t size_bytes = frame.media.payload.size();
     queue_recording_command(
         SpoolUnclaimedFrame{std::make_shared<const StreamName>(name), std::move(frame)}, size_bytes,
@@ -173,11 +175,26 @@ bool StorageClient::check_overflow(uint64_t limit_bytes) {
   return is_full;
 }
 
-void StorageClient::close_publisher_on_overflow(PublisherId publisher) {
-  if (check_overflow(config_.max_queued_bytes)) {
-    overflowed_publishers_.push_back(publisher);
-    flush_time_ = TimePoint::min();
+void StorageClient::close_publisher_on_overflow(PublisherId publisher, size_t payload_bytes) {
+  const uint64_t limit_bytes = config_.max_queued_bytes;
+  if (queue_position_ - state_.queue_position < limit_bytes / 2) {
+    if (std::exchange(max_backlog_bytes_, 0) > 0) {
+      backlog_bytes_.clear();
+    }
+    return;
   }
+  const uint64_t backlog_bytes = backlog_bytes_[publisher] +=
+      sizeof(StorageCommand) + payload_bytes;
+  max_backlog_bytes_ = std::max(max_backlog_bytes_, backlog_bytes);
+  const bool is_large_holder = 2 * backlog_bytes >= max_backlog_bytes_;
+  if (check_overflow(is_large_holder ? limit_bytes : limit_bytes + limit_bytes / 4)) {
+    close_publisher(publisher);
+  }
+}
+
+void StorageClient::close_publisher(PublisherId publisher) {
+  overflowed_publishers_.push_back(publisher);
+  flush_time_ = TimePoint::min();
 }
 
 void StorageClient::deliver_event(StorageEvent& event, TimePoint now) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "forwarding/backbone.h"
 #include "relay/core/storage_actor.h"
 #include "storage/recording_mode.h"
@@ -94,8 +96,10 @@ class StorageClient {
                                TimePoint flush_time = TimePoint::min());
   /// Returns true, and counts an overflow, if the queue holds `limit_bytes`.
   bool check_overflow(uint64_t limit_bytes);
-  /// The listener is called by the next `advance_time`.
-  void close_publisher_on_overflow(PublisherId publisher);
+  /// Precedes a frame of `payload_bytes`. A full queue closes the publishers that have filled it,
+  /// and the others only if it keeps growing. The listener is called by the next `advance_time`.
+  void close_publisher_on_overflow(PublisherId publisher, size_t payload_bytes);
+  void close_publisher(PublisherId publisher);
   void deliver_event(StorageEvent& event, TimePoint now);
 
   const StorageConfig config_;
@@ -112,6 +116,9 @@ class StorageClient {
   uint64_t queue_position_ = 0;
   uint64_t recording_position_ = 0;
   std::vector<PublisherId> overflowed_publishers_;
+  /// What each publisher has queued since the queue became half full, and the maximum of that.
+  absl::flat_hash_map<PublisherId, uint64_t> backlog_bytes_;
+  uint64_t max_backlog_bytes_ = 0;
   /// Reused for each batch.
   std::vector<StorageEvent> events_;
   uint64_t overflow_count_ = 0;

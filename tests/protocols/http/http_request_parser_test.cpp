@@ -47,6 +47,16 @@ TEST(HttpRequestParserTest, ParsesBodiesInPiecesOfAnySize) {
   }
 }
 
+TEST(HttpRequestParserTest, LimitsNumberOfFields) {
+  std::string header = "GET / HTTP/1.1\r\n";
+  for (int count = 0; count < HttpRequestParser::max_field_count; ++count) {
+    header += "a:\r\n";
+  }
+  EXPECT_TRUE(parse_pieces(header + "\r\n", 100).value());
+  EXPECT_THAT(parse_pieces(header + "a:\r\n\r\n", 100).error().message,
+              testing::HasSubstr("limit: 128 fields"));
+}
+
 TEST(HttpRequestParserTest, LimitsHeaderChunkHeaderAndTrailer) {
   const std::string value(70'000, 'a');
   std::string fields;

@@ -50,18 +50,23 @@ class NativeSessionTest : public testing::Test {
   }
 
   /// Skips other messages. Throws at the end of the connection.
-  proto::native::Closed read_closed(uint32_t expected_channel) {
+  EdgeMessage read_control(uint32_t expected_channel, bool (EdgeMessage::*has_body)() const) {
     while (true) {
       uint8_t byte = 0;
       boost::asio::read(socket_, boost::asio::buffer(&byte, 1));
       ByteSpan input(&byte, 1);
       if (const std::optional<NativeMessage> message = reader_.read_message(input).value()) {
-        if (const auto control = parse_message<EdgeMessage>(message->body); control->has_closed()) {
+        if (const auto control = parse_message<EdgeMessage>(message->body);
+            ((*control).*has_body)()) {
           EXPECT_EQ(message->channel, ChannelId{expected_channel});
-          return control->closed();
+          return *control;
         }
       }
     }
+  }
+
+  proto::native::Closed read_closed(uint32_t expected_channel) {
+    return read_control(expected_channel, &EdgeMessage::has_closed).closed();
   }
 
   void expect_connection_error(const std::string& cause) {
@@ -152,6 +157,23 @@ TEST_F(NativeSessionTest, OpenChannelOutlivesItsTokenButNotItsKey) {
   send_control(2, set_claim);
   EXPECT_EQ(read_closed(2).detail(), "the token's signature is invalid");
   EXPECT_EQ(core_.get_commands<ClaimStream>().size(), 1);
+}
+
+TEST_F(NativeSessionTest, ClosesOnlyTheChannelThatExceedsItsIngestBudget) {
+  send_hello();
+  for (const uint32_t channel : {1, 2}) {
+    send_control(channel, [&](ClientMessage& message) {
+      message.mutable_claim()->set_stream(fmt::format("show{}", channel));
+    });
+  }
+  ASSERT_EQ(read_control(1, &EdgeMessage::has_accepted).accepted().epoch().generation(), 1);
+  Bytes bytes;
+  for (uint32_t index = 0; index < 20'000; ++index) {
+    append_published_frame(bytes, ChannelId{1}, {.segment = SegmentPosition{index, true, true}});
+  }
+  send_bytes(bytes);
+  EXPECT_THAT(read_closed(1).detail(), HasSubstr("small segments"));
+  EXPECT_TRUE(wait_until([&] { return core_.get_metric("edge_publishers") == 1; }));
 }
 
 TEST_F(NativeSessionTest, InvalidRequestClosesOnlyItsChannel) {

@@ -26,7 +26,9 @@ class RtmpConnectionTest : public testing::Test {
   void SetUp() override { start_server({.worker_count = 2}); }
 
   void start_server(EdgeConfig config) {
-    config.authorize_publisher = check_token;
+    if (!config.authorize_publisher) {
+      config.authorize_publisher = check_token;
+    }
     core_.emplace(std::move(config));
     const uint16_t port =
         core_->get_server().add_listener("rtmp", "127.0.0.1:0", create_rtmp_handler);
@@ -167,6 +169,70 @@ TEST_F(RtmpConnectionTest, SplitsAggregateMessages) {
   expect_stream_start(viewer);
   EXPECT_EQ(expect_body(viewer, parse_hex("17010000000000000165")), 100);
   EXPECT_EQ(expect_body(viewer, parse_hex("af0121")), 105);
+}
+
+/// Returns `count` messages with `body`; all but the first have a header of one byte.
+Bytes repeat_message(RtmpMessageType type, ByteSpan body, size_t count) {
+  Bytes bytes = serialize_rtmp_message({.type = type}, body);
+  ByteWriter writer(bytes);
+  for (; count > 1; --count) {
+    write_rtmp_continuation_header(writer, {.type = type});
+    writer.write_bytes(body);
+  }
+  return bytes;
+}
+
+TEST_F(RtmpConnectionTest, ClosesPublisherWhoseRecordDwarfsItsKeyframes) {
+  RtmpClient publisher = start_publisher();
+  Bytes record_tag = avc_header_tag;
+  record_tag.resize(60'000);
+  publisher.send_media(video, 0, record_tag);
+  publisher.send_bytes(repeat_message(video, make_avc_tag(true, 2), 200));
+  EXPECT_THAT(publisher.read_status().description, HasSubstr("decoder configuration records"));
+  EXPECT_LT(core_->get_metric("edge_published_frames_total"), 50);
+}
+
+TEST_F(RtmpConnectionTest, ClosesPublisherWhoseAggregateMessageHasTooManyFrames) {
+  RtmpClient publisher = start_publisher();
+  const Bytes tag = parse_hex("08 000003 000000 00 000000 af0121 0000000e");
+  Bytes body;
+  for (int count = 0; count < 400'000; ++count) {
+    ByteWriter(body).write_bytes(tag);
+  }
+  publisher.send_media(RtmpMessageType::aggregate, 0, body);
+  EXPECT_THAT(publisher.read_status().description, HasSubstr("small frames"));
+}
+
+TEST_F(RtmpConnectionTest, PausesUploadOfSmallFramesAndLosesNone) {
+  constexpr size_t frame_count = 50'000;
+  RtmpClient publisher = start_publisher();
+  const TimePoint start_time = core_->get_clock().get_time();
+  for (const size_t count : {frame_count, size_t{1}}) {
+    const double expected_count = core_->get_metric("edge_published_frames_total") + count;
+    publisher.send_bytes(repeat_message(audio, aac_frame_tag, count));
+    ASSERT_TRUE(wait_until(
+        [&] { return core_->get_metric("edge_published_frames_total") == expected_count; }));
+  }
+  EXPECT_GE(core_->get_clock().get_time() - start_time, 1s);
+}
+
+TEST_F(RtmpConnectionTest, StartsNoBroadcastAfterRemovalOfTokenKey) {
+  const Bytes key(32, 1);
+  TokenVerifier verifier({.keys = {key}});
+  start_server({.authorize_publisher = [](auto&&...) { return Result<void>(); },
+                .token_verifier = &verifier});
+  RtmpClient publisher = connect_client();
+  publisher.ignore_pings();
+  const std::string token = create_token(key, TokenScope::publish, *StreamName::parse("a"),
+                                         core_->get_clock().get_wall_time() + 1h);
+  ASSERT_EQ(publisher.start_publishing("a?token=" + token).code, "NetStream.Publish.Start");
+  verifier.set_policy({.keys = {Bytes(32, 2)}});
+  publisher.send_media(video, 0, avc_header_tag);
+  publisher.send_media(video, 0, make_avc_tag(true));
+  EXPECT_TRUE(wait_until([&] { return !core_->get_commands<ClosePublisher>().empty(); }));
+  EXPECT_TRUE(core_->get_commands<ClaimStream>().empty());
+  core_.reset();
+  EXPECT_EQ(publisher.read_status().description, "the token's signature is invalid");
 }
 
 TEST_F(RtmpConnectionTest, WrongTokensNeverReachTheCore) {

@@ -4,7 +4,9 @@
 #include <rapidcheck/gtest.h>
 
 #include "base/byte_codec.h"
+#include "base/thread_cpu_time.h"
 #include "protocols/srt/srt_cookie.h"
+#include "protocols/srt/srt_refusal_budget.h"
 
 namespace zephyr {
 namespace {
@@ -217,6 +219,118 @@ TEST(SrtReceiveBufferTest, AbandonsMissingPacketAtItsLimit) {
     buffer.add_packet(sequence, {}, start_time, start_time);
   }
   EXPECT_TRUE(buffer.take_message(start_time).value().follows_loss);
+}
+
+RC_GTEST_PROP(SrtReceiveBufferTest, RequestsExactlyTheMissingPackets, ()) {
+  SrtReceiveBuffer buffer(0, 5ms, 100);
+  std::set<int64_t> received_sequences;
+  TimePoint now = start_time;
+  for (const int sequence : *rc::gen::container<std::vector<int>>(rc::gen::inRange(0, 40))) {
+    now += 1ms;
+    received_sequences.insert(sequence);
+    buffer.add_packet(sequence, {}, now, now);
+    while (buffer.take_message(now)) {
+    }
+    std::vector<int64_t> missing_sequences;
+    for (int64_t next = buffer.get_next_sequence(); next < buffer.get_end_sequence(); ++next) {
+      if (!received_sequences.contains(next)) {
+        missing_sequences.push_back(next);
+      }
+    }
+    std::vector<int64_t> requested_sequences;
+    for (auto [first, last] : buffer.take_due_requests(now, 100, now)) {
+      RC_ASSERT(first <= last);
+      for (; first <= last; ++first) {
+        requested_sequences.push_back(first);
+      }
+    }
+    RC_ASSERT(requested_sequences == missing_sequences);
+  }
+}
+
+TEST_F(SrtReceiverTest, TimersCostLessThanOnePassOverTheWaitingPackets) {
+  const Duration initial_time = read_thread_cpu_time(pthread_self());
+  for (int index = 1; index < 60'000; ++index) {
+    receive_packet({{}, SrtDataPacket{.sequence = get_sequence(index)}}, 0ms);
+  }
+  const Duration filled_time = read_thread_cpu_time(pthread_self());
+  for (int count = 0; count < 400; ++count) {
+    receiver_->run_timers(start_time + count * SrtReceiver::timer_interval);
+  }
+  EXPECT_LT(read_thread_cpu_time(pthread_self()) - filled_time, filled_time - initial_time);
+}
+
+TEST_F(SrtReceiverTest, IgnoresParityThatFarExceedsTheData) {
+  connect_caller({.filter_config = "fec,cols:3,arq:never"});
+  receive_data(0, 0ms);
+  for (int count = 0; count < 1000; ++count) {
+    receive_packet({{}, make_parity_packet(0xff, {9, 10, 11})}, 0ms);
+  }
+  receive_data(2, 0ms);
+  receive_packet({{}, make_parity_packet(0xff, {0, 1, 2})}, 0ms);
+  EXPECT_THAT(take_messages(0ms), ElementsAre(0, 1, 2));
+  for (const int index : {3, 5}) {
+    receive_data(index, 0ms);
+  }
+  for (int count = 0; count < 10; ++count) {
+    receive_packet({{}, make_parity_packet(0xff, {9, 10, 11})}, 0ms);
+  }
+  receive_packet({{}, make_parity_packet(0xff, {3, 4, 5})}, 0ms);
+  EXPECT_THAT(take_messages(0ms), ElementsAre(3));
+}
+
+/// Returns a key material message with an even key of 128 bits, for the passphrase `0123456789`.
+Bytes create_key_material(uint8_t salt_byte) {
+  Bytes message = {0x12, 0x20, 0x29, 1, 0, 0, 0, 0, 2, 0, 2, 0, 0, 0, 4, 4};
+  message.resize(16 + 16 + 24, salt_byte);
+  std::array<uint8_t, 16> key{};
+  PKCS5_PBKDF2_HMAC_SHA1("0123456789", 10, &message[24], 8, 2048, key.size(), key.data());
+  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(
+      EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  int size = 0;
+  EVP_EncryptInit(context.get(), EVP_aes_128_wrap(), key.data(), nullptr);
+  EVP_EncryptUpdate(context.get(), &message[32], &size, key.data(), key.size());
+  return message;
+}
+
+TEST(SrtDecryptorTest, DerivesKeysOnlyForNewSaltsAndRarely) {
+  SrtDecryptor decryptor("0123456789");
+  for (const uint8_t salt_byte : {1, 1, 1, 2, 2, 2}) {
+    EXPECT_TRUE(decryptor.install_keys(create_key_material(salt_byte), start_time));
+  }
+  EXPECT_FALSE(decryptor.install_keys(create_key_material(3), start_time + 9s));
+  EXPECT_TRUE(decryptor.install_keys(create_key_material(3), start_time + 10s));
+}
+
+TEST(SrtRefusalBudgetTest, BoundsTimeOfAnyFloodAndAdmitsOtherCallers) {
+  constexpr Duration refusal_time = 100us;
+  constexpr Duration flood_duration = 10s;
+  for (const auto& [host_count, port_count] : {std::pair{1, 1}, {1, 50'000}, {250, 200}}) {
+    std::vector<SocketAddress> hosts;
+    hosts.reserve(host_count);
+    for (int index = 0; index < host_count; ++index) {
+      hosts.push_back(*SocketAddress::resolve(fmt::format("192.0.2.{}:1", index)));
+    }
+    SrtRefusalBudget budget;
+    Duration spent_time{};
+    TimePoint now = start_time;
+    for (int index = 0; now < start_time + flood_duration; ++index) {
+      now += refusal_time;
+      const SocketAddress caller =
+          hosts[index % host_count].with_port(1 + index / host_count % port_count);
+      if (budget.admits_caller(caller, now)) {
+        budget.record_refusal(caller, refusal_time, now);
+        spent_time += refusal_time;
+      }
+    }
+    EXPECT_LT(spent_time, flood_duration / 5);
+    int admitted_count = 0;
+    for (int index = 0; index < 200; ++index) {
+      const auto other = SocketAddress::resolve(fmt::format("198.51.100.{}:1", index));
+      admitted_count += budget.admits_caller(*other, now) ? 1 : 0;
+    }
+    EXPECT_GT(admitted_count, host_count == 1 ? 190 : 100);
+  }
 }
 
 RC_GTEST_FIXTURE_PROP(SrtReceiverTest, KeepsOrderAndDatesNoPacketAfterItsArrival, ()) {

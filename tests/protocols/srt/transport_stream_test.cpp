@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "media/opus_format.h"
 #include "protocols/flv/flv_test_tags.h"
 #include "protocols/hls/hls_transport_stream.h"
@@ -18,6 +19,35 @@ constexpr size_t packet_size = TransportStreamDemuxer::packet_size;
 constexpr Duration picture_interval = 40ms;
 constexpr size_t keyframe_period = 5;
 
+/// Returns the frames that each call emits.
+class BufferingDemuxer : public TransportStreamDemuxer {
+ public:
+  using Frames = Result<std::vector<DemuxedFrame>>;
+
+  BufferingDemuxer()
+      : TransportStreamDemuxer([this](DemuxedFrame frame) {
+          emitted_frames_.push_back(std::move(frame));
+          return Result<void>();
+        }) {}
+
+  Frames parse_data(ByteSpan data, TimePoint arrival_time) {
+    return take_frames(TransportStreamDemuxer::parse_data(data, arrival_time));
+  }
+  Frames complete_idle_video(TimePoint now) {
+    return take_frames(TransportStreamDemuxer::complete_idle_video(now));
+  }
+  Frames finish_stream(bool is_flushed) {
+    return take_frames(TransportStreamDemuxer::finish_stream(is_flushed));
+  }
+
+ private:
+  Frames take_frames(const Result<void>& result) {
+    return result ? Frames(std::exchange(emitted_frames_, {})) : std::unexpected(result.error());
+  }
+
+  std::vector<DemuxedFrame> emitted_frames_;
+};
+
 /// libavformat writes the transport stream. A last frame is added to complete the one before it.
 Bytes mux_video_frames(size_t frame_count, Duration start_time, size_t frame_size = 1000) {
   std::vector<MediaFrame> frames;
@@ -30,7 +60,7 @@ Bytes mux_video_frames(size_t frame_count, Duration start_time, size_t frame_siz
 }
 
 std::vector<MediaFrame> demux_frames(ByteSpan stream, size_t read_size = 7 * packet_size) {
-  TransportStreamDemuxer demuxer;
+  BufferingDemuxer demuxer;
   std::vector<MediaFrame> frames;
   for (size_t offset = 0; offset < stream.size(); offset += read_size) {
     const ByteSpan data = stream.subspan(offset, std::min(read_size, stream.size() - offset));
@@ -96,7 +126,7 @@ TEST(TransportStreamTest, CountsLostAndSkippedFramesAtNextKeyframe) {
     const auto packet = with_loss.begin() + lost_packet_index * packet_size;
     with_loss.erase(packet, packet + packet_size);
     std::vector<uint64_t> counts;
-    std::ranges::transform(TransportStreamDemuxer().parse_data(with_loss, {}).value(),
+    std::ranges::transform(BufferingDemuxer().parse_data(with_loss, {}).value(),
                            std::back_inserter(counts),
                            [](const DemuxedFrame& frame) { return frame.built.lost_frame_count; });
     return counts;
@@ -107,7 +137,7 @@ TEST(TransportStreamTest, CountsLostAndSkippedFramesAtNextKeyframe) {
 
 TEST(TransportStreamTest, CountsLostAndIncompleteFramesAfterTheLastReturnedOne) {
   const Bytes stream = mux_video_frames(3, 0s, 20 * packet_size);
-  TransportStreamDemuxer demuxer;
+  BufferingDemuxer demuxer;
   ASSERT_EQ(demuxer.parse_data(ByteSpan(stream).first(35 * packet_size), {})->size(), 1);
   demuxer.handle_loss();
   ASSERT_EQ(demuxer.parse_data(ByteSpan(stream).subspan(36 * packet_size), {})->size(), 0);
@@ -117,7 +147,7 @@ TEST(TransportStreamTest, CountsLostAndIncompleteFramesAfterTheLastReturnedOne) 
 TEST(TransportStreamTest, KeepsFramesAcrossEncoderRestartAtAnyContinuityCounter) {
   for (size_t packet_count = 1; packet_count <= 32; ++packet_count) {
     const Bytes stream = mux_video_frames(0, 0s, packet_count * 184);
-    TransportStreamDemuxer demuxer;
+    BufferingDemuxer demuxer;
     EXPECT_TRUE(demuxer.parse_data(stream, {})->empty());
     Bytes restarted_stream = mux_video_frames(0, 1s, packet_count * 184);
     for (size_t offset = 0; offset < restarted_stream.size(); offset += packet_size) {
@@ -134,7 +164,7 @@ TEST(TransportStreamTest, KeepsFramesAcrossEncoderRestartAtAnyContinuityCounter)
 
 TEST(TransportStreamTest, DoesNotFinishTruncatedLastFrame) {
   const Bytes stream = mux_video_frames(0, 0s, 20 * packet_size);
-  TransportStreamDemuxer demuxer;
+  BufferingDemuxer demuxer;
   EXPECT_TRUE(demuxer.parse_data(ByteSpan(stream).first(14 * packet_size), {})->empty());
   EXPECT_TRUE(demuxer.finish_stream(false)->empty());
   EXPECT_EQ(demuxer.count_unpublished_frames(), 1);
@@ -143,7 +173,7 @@ TEST(TransportStreamTest, DoesNotFinishTruncatedLastFrame) {
 TEST(TransportStreamTest, DatesVideoFrameByItsLastPacketAndNotByItsSuccessor) {
   const Bytes stream = mux_video_frames(1, 0s, 20 * packet_size);
   const size_t first_frame_size = mux_video_frames(0, 0s, 20 * packet_size).size();
-  TransportStreamDemuxer demuxer;
+  BufferingDemuxer demuxer;
   ByteSpan remaining = stream;
   ASSERT_TRUE(demuxer.parse_data(take_front(remaining, 10 * packet_size), TimePoint(1s))->empty());
   ASSERT_TRUE(
@@ -154,7 +184,7 @@ TEST(TransportStreamTest, DatesVideoFrameByItsLastPacketAndNotByItsSuccessor) {
 
 TEST(TransportStreamTest, CompletesIdleVideoOnlyAfterStuffing) {
   const Bytes stream = mux_video_frames(0, 0s, 20 * packet_size);
-  TransportStreamDemuxer demuxer;
+  BufferingDemuxer demuxer;
   ByteSpan remaining = stream;
   ASSERT_TRUE(demuxer.parse_data(take_front(remaining, 14 * packet_size), TimePoint(1s))->empty());
   EXPECT_TRUE(demuxer.complete_idle_video(TimePoint(2s))->empty());
@@ -164,13 +194,62 @@ TEST(TransportStreamTest, CompletesIdleVideoOnlyAfterStuffing) {
   EXPECT_TRUE(demuxer.complete_idle_video(TimePoint(3s))->empty());
 }
 
+/// Returns a transport stream of one picture that ends exactly with its last packet.
+Bytes mux_unstuffed_picture() {
+  for (size_t frame_size = 1000;; ++frame_size) {
+    Bytes stream = mux_video_frames(0, 0s, frame_size);
+    if ((stream[stream.size() - packet_size + 3] & 0x20) == 0) {
+      return stream;
+    }
+  }
+}
+
+TEST(TransportStreamTest, CompletesIdleVideoWithoutStuffingAfterFlush) {
+  BufferingDemuxer demuxer;
+  ASSERT_TRUE(demuxer.parse_data(mux_unstuffed_picture(), TimePoint(1s))->empty());
+  demuxer.record_flush();
+  EXPECT_EQ(demuxer.complete_idle_video(TimePoint(1100ms))->size(), 1);
+}
+
+TEST(TransportStreamTest, KnownIssueCompletesIdleVideoWithoutStuffingOrFlush) {
+  BufferingDemuxer demuxer;
+  ASSERT_TRUE(demuxer.parse_data(mux_unstuffed_picture(), TimePoint(1s))->empty());
+  expect_known_issue([&] { EXPECT_EQ(demuxer.complete_idle_video(TimePoint(1400ms))->size(), 1); });
+}
+
+TEST(TransportStreamTest, ReportsLossIfFrameContinuesAfterFlush) {
+  const Bytes stream = mux_video_frames(0, 0s, 20 * packet_size);
+  BufferingDemuxer demuxer;
+  ByteSpan remaining = stream;
+  ASSERT_TRUE(demuxer.parse_data(take_front(remaining, 14 * packet_size), TimePoint(1s))->empty());
+  demuxer.record_flush();
+  ASSERT_EQ(demuxer.complete_idle_video(TimePoint(2s))->size(), 1);
+  ASSERT_TRUE(demuxer.parse_data(remaining, TimePoint(2s))->empty());
+  EXPECT_EQ(demuxer.take_lost_frame_count(), 1);
+}
+
+TEST(TransportStreamTest, StopsWithinPacketAtErrorOfFrameHandler) {
+  const std::vector<MediaFrame> source(
+      5, {.track = Track::audio,
+          .configuration = std::make_shared<CodecConfiguration>(
+              CodecConfiguration{.audio_codec = Codec::aac, .audio_record = {0x14, 0x08}}),
+          .payload = SharedBytes(Bytes(10))});
+  size_t frame_count = 0;
+  TransportStreamDemuxer demuxer([&](const DemuxedFrame&) -> Result<void> {
+    ++frame_count;
+    return make_error("over budget");
+  });
+  EXPECT_EQ(demuxer.parse_data(*mux_transport_stream(source), {}).error().message, "over budget");
+  EXPECT_EQ(frame_count, 1);
+}
+
 TEST(TransportStreamTest, CountsLossInStreamWithoutVideo) {
   const MediaFrame frame{.track = Track::audio,
                          .configuration = std::make_shared<CodecConfiguration>(CodecConfiguration{
                              .audio_codec = Codec::aac, .audio_record = {0x14, 0x08}}),
                          .payload = SharedBytes(Bytes(240))};
   const Bytes stream = *mux_transport_stream({&frame, 1});
-  TransportStreamDemuxer demuxer;
+  BufferingDemuxer demuxer;
   EXPECT_EQ(demuxer.parse_data(stream, {})->at(0).built.lost_frame_count, 0);
   demuxer.handle_loss();
   EXPECT_EQ(demuxer.parse_data(stream, {})->at(0).built.lost_frame_count, 1);
@@ -178,10 +257,9 @@ TEST(TransportStreamTest, CountsLossInStreamWithoutVideo) {
 
 TEST(TransportStreamTest, AcceptsLargeKeyframeAndNamesLimitAndWrongFormat) {
   EXPECT_GT(demux_frames(mux_video_frames(1, 0s, 4 << 20)).at(0).payload.size(), 4 << 20);
-  EXPECT_THAT(
-      TransportStreamDemuxer().parse_data(mux_video_frames(0, 0s, 9 << 20), {}).error().message,
-      HasSubstr("limit of 8388608 bytes"));
-  EXPECT_THAT(TransportStreamDemuxer().parse_data(to_byte_span("FLV"), {}).error().message,
+  EXPECT_THAT(BufferingDemuxer().parse_data(mux_video_frames(0, 0s, 9 << 20), {}).error().message,
+              HasSubstr("limit of 8388608 bytes"));
+  EXPECT_THAT(BufferingDemuxer().parse_data(to_byte_span("FLV"), {}).error().message,
               HasSubstr("not MPEG-TS"));
 }
 
@@ -238,13 +316,111 @@ TEST(TransportStreamTest, WritesParameterSetsBeforeRecoveryPoint) {
               testing::AllOf(HasSubstr("\x01\x67\x42\xe0\x1f"), HasSubstr("\x01\x68\xce")));
 }
 
+TEST(TransportStreamTest, MuxerKeepsPicturesAfterLeadingUnitOfOneByte) {
+  std::vector<MediaFrame> frames;
+  for (size_t index = 0; index < 4; ++index) {
+    frames.push_back(make_h264_frame(index == 0, 100, index));
+    frames.back().decode_time = picture_interval * index;
+  }
+  // An end of sequence, whose length field looks like a start code.
+  Bytes payload = parse_hex("00000001 0a");
+  ByteWriter(payload).write_bytes(frames[0].payload.get_span());
+  frames[0].payload = SharedBytes(std::move(payload));
+  EXPECT_EQ(demux_frames(mux_transport_stream(frames).value()).size(), 3);
+}
+
+/// AAC units of 64 ms and `unit_size` bytes, whose payloads consist of their indexes.
+class AudioPacketTest : public testing::Test {
+ protected:
+  static constexpr size_t unit_size = 100;
+  static constexpr size_t unit_count = 40;
+
+  AudioPacketTest() {
+    for (uint8_t index = 0; index < unit_count; ++index) {
+      ByteWriter(units_).write_uint<7>(0xfff1'6040'001f'fc | uint64_t{unit_size} << 13);
+      units_.resize(unit_size * (index + 1), index);
+    }
+  }
+
+  /// Cuts `units_` into PES packets of `pes_size` bytes, with a timestamp in every
+  /// `timestamp_period`-th. Returns the indexes of the demuxed units, and checks their times.
+  std::vector<size_t> demux_units(size_t pes_size, size_t timestamp_period,
+                                  std::optional<size_t> lost_index = std::nullopt) {
+    const MediaFrame frame{.track = Track::audio,
+                           .configuration = std::make_shared<CodecConfiguration>(CodecConfiguration{
+                               .audio_codec = Codec::aac, .audio_record = {0x14, 0x08}}),
+                           .payload = SharedBytes(Bytes(1 + 1))};
+    // Only the tables remain.
+    Bytes stream = *mux_transport_stream({&frame, 1});
+    stream.resize(stream.size() - packet_size);
+    for (size_t index = 0; index * pes_size < units_.size(); ++index) {
+      const size_t offset = index * pes_size;
+      const uint64_t ticks = (offset + unit_size - 1) / unit_size * 5760;
+      if (index != lost_index) {
+        append_packet(stream, index,
+                      ByteSpan(units_).subspan(offset, std::min(pes_size, units_.size() - offset)),
+                      index % timestamp_period == 0 ? std::optional(ticks) : std::nullopt);
+      }
+    }
+    std::vector<size_t> indexes;
+    for (const MediaFrame& unit : demux_frames(stream)) {
+      indexes.push_back(unit.payload.get_span().back());
+      EXPECT_EQ(unit.payload, SharedBytes(Bytes(unit_size - 7, indexes.back())));
+      EXPECT_EQ(unit.decode_time, indexes.back() * 64ms);
+    }
+    return indexes;
+  }
+
+  /// Appends one transport packet with a whole PES packet.
+  static void append_packet(Bytes& stream, size_t counter, ByteSpan payload,
+                            std::optional<uint64_t> ticks) {
+    const size_t end_size = stream.size() + packet_size;
+    const size_t field_size = ticks ? 5 : 0;
+    ByteWriter writer(stream);
+    writer.write_uint<4>(0x4741'0110 | counter % 16);
+    writer.write_uint<4>(0x1c0);
+    writer.write_uint<2>(3 + field_size + payload.size());
+    writer.write_uint<3>((ticks ? 0x80'8000 : 0x80'0000) | field_size);
+    if (ticks) {
+      writer.write_uint<5>(0x21'0001'0001 | *ticks >> 15 << 17 | (*ticks & 0x7fff) << 1);
+    }
+    writer.write_bytes(payload);
+    stream.resize(end_size, 0xff);
+  }
+
+  Bytes units_;
+};
+
+TEST_F(AudioPacketTest, TimesUnitsOfPacketsWithoutTimestamp) {
+  for (const size_t pes_size : {30, 100, 103, 170}) {
+    EXPECT_EQ(demux_units(pes_size, 4).size(), unit_count) << pes_size;
+  }
+}
+
+TEST_F(AudioPacketTest, ResumesAtNextHeaderAfterLostPacket) {
+  for (const size_t pes_size : {31, 103, 167}) {
+    for (const size_t lost_index : {0, 5, 6}) {
+      const size_t damaged_count =
+          ((lost_index + 1) * pes_size - 1) / unit_size - lost_index * pes_size / unit_size + 1;
+      EXPECT_EQ(demux_units(pes_size, 1, lost_index).size(), unit_count - damaged_count)
+          << pes_size << " " << lost_index;
+    }
+  }
+}
+
+TEST_F(AudioPacketTest, IgnoresFalseHeaderAfterLostPacket) {
+  std::copy_n(units_.begin(), 7, units_.begin() + 320);
+  EXPECT_EQ(demux_units(103, 1, 2).size(), unit_count - 2);
+}
+
 TEST(AudioUnitsTest, LeavesIncompleteUnitAndConsumesInvalidHeader) {
   const Bytes bytes = {0x7f, 0xe0, 2, 0xfc, 1, 0x7f, 0xe0, 3, 0xfc};
   ByteSpan stream = bytes;
-  EXPECT_EQ(read_audio_units(Codec::opus, stream).size(), 1);
+  bool is_synchronized = false;
+  EXPECT_EQ(read_audio_units(Codec::opus, stream, 0, is_synchronized).size(), 1);
   EXPECT_EQ(stream.size(), 4);
   stream = bytes;
-  EXPECT_TRUE(read_audio_units(Codec::aac, stream).empty());
+  EXPECT_TRUE(read_audio_units(Codec::aac, stream, 0, is_synchronized).empty());
   EXPECT_TRUE(stream.empty());
 }
 

@@ -123,6 +123,42 @@ TEST_F(RtpMediaTest, CarriesEveryFrameSizeAcrossSequenceAndTimestampWrap) {
   EXPECT_THAT(missing_sequences_, IsEmpty());
 }
 
+TEST_F(RtpMediaTest, FollowsNewSourceOnlyAfterSilenceOfTheFormerOne) {
+  const auto receive_from_new_source = [&](std::vector<Bytes> packets) {
+    for (Bytes& packet : packets) {
+      // The sequence number, the timestamp and the SSRC.
+      for (const size_t offset : {2, 4, 8}) {
+        packet[offset] ^= 0x80;
+      }
+    }
+    receive_packets(packets);
+  };
+  for (int count = 0; count < 30; ++count) {
+    const std::vector<Bytes> packets = send_video(count == 0);
+    receive_packets(packets);
+    receive_from_new_source(packets);
+  }
+  ASSERT_EQ(frames_.size(), 30);
+  for (int count = 0; count < 20; ++count) {
+    receive_from_new_source(send_video(false));
+  }
+  EXPECT_GT(keyframe_request_count_, 0);
+  receive_from_new_source(send_video(true));
+  ASSERT_EQ(frames_.size(), 31);
+  EXPECT_GT(lost_frame_counts_.back(), 0);
+  EXPECT_LE(std::chrono::abs(get_last_time_step() - 21 * rtp_frame_interval), 1ms);
+}
+
+TEST_F(RtpMediaTest, FollowsNewAudioSource) {
+  receive_audio(0s);
+  now_ += 1s;
+  Bytes packet(rtp_header_size + 1);
+  write_rtp_packet({false, 111, 40'000, 123'456, 10}, {to_byte_span("b")}, packet);
+  receive_packets({packet});
+  ASSERT_EQ(frames_.size(), 2);
+  EXPECT_EQ(get_last_time_step(), 1s);
+}
+
 TEST_F(RtpMediaTest, GivesAllFragmentsOfUnitOneSize) {
   send_video(true);
   EXPECT_THAT(send_video(false, 3002), testing::Each(testing::SizeIs(rtp_header_size + 2 + 1001)));

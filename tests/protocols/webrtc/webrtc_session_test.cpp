@@ -185,6 +185,32 @@ TEST_F(WebrtcSessionTest, ServesAdmittedViewerThatConnectsAfterEdgeStopsAdmittin
   }));
 }
 
+TEST_F(WebrtcSessionTest, IssuesGrantOnlyForCredentialThatAdmissionVerified) {
+  const Bytes key(32, 1);
+  TokenVerifier verifier({.keys = {key}});
+  start_server({.token_verifier = &verifier});
+  const auto fetch_header = [&](const std::string& request_line, const std::string& body = "") {
+    boost::asio::ip::tcp::iostream stream("127.0.0.1", std::to_string(ports_.http.plain));
+    stream << request_line << " HTTP/1.0\r\nHost: 127.0.0.1\r\nContent-Type: application/sdp\r\n"
+           << "Content-Length: " << body.size() << "\r\n\r\n"
+           << body << std::flush;
+    return std::string(std::istreambuf_iterator<char>(stream), {});
+  };
+  const auto open_session = [&](WallTime expiry) {
+    const std::string token = create_token(key, TokenScope::play, *StreamName::parse("a"), expiry);
+    const std::string header = fetch_header("POST /live/a/whep?token=" + token, create_offer());
+    const size_t offset = header.find("/live/a/whep/");
+    return header.substr(offset, header.find('\r', offset) - offset);
+  };
+  const std::string anonymous_path = open_session(WallTime());
+  verifier.set_policy({.keys = {key}, .allows_anonymous_play = false});
+  EXPECT_THAT(fetch_header("GET " + anonymous_path),
+              testing::AllOf(HasSubstr("200 OK"), testing::Not(HasSubstr("Zephyr-Grant"))));
+  EXPECT_THAT(fetch_header("GET " + open_session(core_->get_clock().get_wall_time() + 1h)),
+              HasSubstr("Zephyr-Grant"));
+  core_.reset();
+}
+
 TEST_F(WebrtcSessionTest, RefusesInvalidOffersAndViewersBeyondLimit) {
   start_server({.max_viewer_count = 1});
   EXPECT_THAT(request_answer("{}").error().message, HasSubstr("400"));
