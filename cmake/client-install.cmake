@@ -12,7 +12,8 @@ install(TARGETS zephyr_client_c EXPORT zephyr-targets
 target_compile_features(zephyr_client INTERFACE cxx_std_23)
 install(DIRECTORY src/base src/net src/wire src/media src/last_mile src/client
                   ${PROJECT_BINARY_DIR}/generated/wire
-        DESTINATION ${include_directory} FILES_MATCHING PATTERN *.h PATTERN c_api EXCLUDE)
+        DESTINATION ${include_directory} FILES_MATCHING PATTERN *.h PATTERN c_api EXCLUDE
+        PATTERN cell_codec.h EXCLUDE)
 install(EXPORT zephyr-targets NAMESPACE zephyr:: DESTINATION ${package_directory})
 write_basic_package_version_file(zephyr-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES packaging/zephyr-config.cmake cmake/client-dependencies.cmake

@@ -6,7 +6,6 @@
 #include "relay/daemon.h"
 #include "relay/log_file_writer.h"
 #include "relay/non_blocking_log_sink.h"
-#include "relay/service_manager.h"
 
 namespace zephyr {
 namespace {
@@ -31,7 +30,6 @@ void define_relay_command(CLI::App& command) {
     // Static, so that it also writes the message of an exception that ends the relay.
     static const LogFileWriter log_file_writer;
     spdlog::default_logger()->sinks() = {std::make_shared<NonBlockingLogSink>(stderr)};
-    notify_service_manager();
     run_daemon(*arguments);
   });
 }

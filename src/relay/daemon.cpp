@@ -16,6 +16,7 @@
 #include "relay/admin/topology_api.h"
 #include "relay/config_reloader.h"
 #include "relay/relay.h"
+#include "relay/service_manager.h"
 
 namespace zephyr {
 namespace {
@@ -64,6 +65,8 @@ std::optional<LocalConfiguration> run_relay(const RelayArguments& arguments,
   const RelayConfig config = load_relay_config(arguments);
   record_token_key_source(arguments.data_directory, config.token_key_source);
   if (config.join_request) {
+    // The wait for the deployment has no bound.
+    notify_service_manager();
     return join_deployment(config, signal_descriptor);
   }
 
@@ -109,6 +112,7 @@ std::optional<LocalConfiguration> run_relay(const RelayArguments& arguments,
       "relay {} listens on ports native {}, RTMP {}, HTTP {}, SRT {}, WebRTC {}; admin http://{}",
       config.topology.format_node(config.node), ports.native.plain, ports.rtmp.plain,
       ports.http.plain, ports.srt, ports.webrtc, admin_address.to_string());
+  notify_service_manager();
   const std::optional<LocalConfiguration> configuration = relay.run_until_stopped();
   control_context.stop();
   control_thread.join();

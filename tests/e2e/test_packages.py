@@ -75,6 +75,22 @@ def test_service_is_not_reloaded_before_the_relay_handles_signals(installed_pref
     assert "Type=notify" in unit
 
 
+def test_service_manager_cuts_no_start_or_drain_short(installed_prefix):
+    unit = (installed_prefix / "lib/systemd/system/zephyr.service").read_text().splitlines()
+    assert {"TimeoutStartSec=infinity", "TimeoutStopSec=infinity"} <= set(unit)
+
+
+def test_installed_headers_include_only_installed_ones(installed_prefix):
+    directory = installed_prefix / "include/zephyr"
+    included_names = {
+        name
+        for header in directory.rglob("*.h")
+        for name in re.findall(r'^#include "(.+)"', header.read_text(), re.MULTILINE)
+    }
+    assert "base/frame.h" in included_names
+    assert [name for name in included_names if not (directory / name).exists()] == []
+
+
 def test_service_restarts_without_a_start_limit(installed_prefix):
     unit = (installed_prefix / "lib/systemd/system/zephyr.service").read_text().splitlines()
     assert "StartLimitIntervalSec=0" in unit[: unit.index("[Service]")]

@@ -3,6 +3,7 @@
 import secrets
 import signal
 import socket
+import subprocess
 
 import pytest
 from relay_launcher import LISTENERS
@@ -29,3 +30,14 @@ def test_reload_right_after_the_notification_is_applied(
     relay.send_signal(signal.SIGHUP)
     wait_until(lambda: relay.poll() is not None or "reloaded" in log_path.read_text())
     assert relay.poll() is None
+
+
+def test_relay_that_cannot_start_sends_no_notification(zephyr_binary, monkeypatch, tmp_path):
+    name = f"zephyr-test-{secrets.token_hex(8)}"
+    monkeypatch.setenv("NOTIFY_SOCKET", f"@{name}")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(f"\0{name}")
+        command = [zephyr_binary, "relay", f"--data-dir={tmp_path}", "--set=node.unknown=1"]
+        assert subprocess.run(command, timeout=30).returncode == 1
+        with pytest.raises(BlockingIOError):
+            manager.recv(100, socket.MSG_DONTWAIT)
