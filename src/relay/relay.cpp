@@ -13,6 +13,7 @@
 #include "relay/recovery_declaration.h"
 #include "relay/stored_configuration.h"
 #include "storage/catalog/rocks_catalog_database.h"
+#include "storage/spool/spool_check.h"
 
 namespace zephyr {
 namespace {
@@ -90,7 +91,10 @@ void Relay::collect_metrics(MetricsBuffer core_metrics, MetricsSink& sink) const
 
 NodeCoreConfig Relay::create_core_config(const std::filesystem::path& data_directory) {
   NodeCoreConfig core = config_.core;
-  core.session.declared_incarnation = read_recovery_declaration(data_directory);
+  // Before the core, which rewrites these files.
+  report_damaged_configuration(data_directory, damage_report_);
+  check_spool_files(data_directory, damage_report_);
+  core.session.declared_incarnation = read_recovery_declaration(data_directory, &damage_report_);
   core.revocation.is_loss_declared = core.session.declared_incarnation != 0;
   core.session.remove_declaration = [this, data_directory] {
     post_file_write([data_directory] {

@@ -33,11 +33,8 @@ Bytes read_file_identity(const std::filesystem::path& file) {
   return identity;
 }
 
-}  // namespace
-
-LocalConfiguration read_stored_configuration(const std::filesystem::path& data_directory) {
-  const std::filesystem::path file = data_directory / configuration_file_name;
-  const bool is_declared = read_recovery_declaration(data_directory) != 0;
+Result<LocalConfiguration> read_configuration_file(const std::filesystem::path& file,
+                                                   bool is_declared) {
   try {
     if (!exists(file)) {
       return {};
@@ -54,9 +51,24 @@ LocalConfiguration read_stored_configuration(const std::filesystem::path& data_d
     }
     return local;
   } catch (const std::runtime_error& error) {
-    spdlog::error("{} is damaged, so the node asks its peers for the configuration: {}",
-                  file.string(), error.what());
-    return {};
+    return make_error("{}", error.what());
+  }
+}
+
+}  // namespace
+
+LocalConfiguration read_stored_configuration(const std::filesystem::path& data_directory) {
+  return read_configuration_file(data_directory / configuration_file_name,
+                                 read_recovery_declaration(data_directory) != 0)
+      .value_or(LocalConfiguration());
+}
+
+void report_damaged_configuration(const std::filesystem::path& data_directory,
+                                  DamageReport& damage_report) {
+  const std::filesystem::path file = data_directory / configuration_file_name;
+  if (const auto local = read_configuration_file(file, /*is_declared=*/false); !local) {
+    damage_report.add_file(
+        file, "the node asks its peers for the configuration: " + local.error().message);
   }
 }
 

@@ -4,14 +4,17 @@
 
 #include "base/key_value_store.h"
 #include "configuration/local_configuration.h"
+#include "storage/damage_report.h"
 
 /// The configuration document in a data directory. The file ends with its own identity in the file
 /// system, by which a restored copy is recognized.
 namespace zephyr {
 
-/// Has no document if the file is missing or damaged, and logs the latter. A copy is marked as
+/// Has no document if the file is missing or damaged. A copy is marked as
 /// restored, unless the operator has declared a recovery.
 LocalConfiguration read_stored_configuration(const std::filesystem::path& data_directory);
+void report_damaged_configuration(const std::filesystem::path& data_directory,
+                                  DamageReport& damage_report);
 Result<void> write_stored_configuration(const std::filesystem::path& data_directory,
                                         ByteSpan state);
 

@@ -229,3 +229,46 @@ def test_cell_recovers_from_metadata_damage(deployment, short_clip, damaged_site
     assert replay_streams(deployment, "n1") == recordings
     later = deployment.publish_clip("n1", STREAMS, short_clip)
     assert [stream for stream in STREAMS if later[stream] <= earlier[stream]] == []
+
+
+@pytest.mark.parametrize("kind", ["unreadable", "flipped", "truncated", "absent"])
+def test_relay_starts_and_reports_damage_to_every_other_file(
+    deployment, clip, kind  # noqa: F811
+):
+    """Only the log file stays intact, and suffices for the replay."""
+    deployment.write_topology({"north": ["n1"]})
+    deployment.start_relays()
+    deployment.publish_clip("n1", STREAMS, clip)
+    recordings = replay_streams(deployment, "n1")
+    deployment.kill_relays()
+    # The second boot finishes the summary, and writes a table of the catalog.
+    deployment.start_relays()
+    assert deployment.list_damaged_files("n1") == []
+    deployment.kill_relays()
+    directory, generator = deployment.get_data_directory("n1"), random.Random(SEED)
+    (directory / "declared-incarnation").write_text("damaged")
+    for path in sorted(directory.rglob("*")):
+        if not path.is_file() or path.match("segments/*.log") or path.name == "journal-marker":
+            continue
+        size = len(path.read_bytes().rstrip(b"\0"))
+        if kind in ("absent", "unreadable"):
+            path.unlink()
+            if kind == "unreadable":
+                # A read then fails with EISDIR, which counts like EIO.
+                path.mkdir()
+        elif size > 0 and kind == "flipped":
+            # The end of configuration.bin is the identity of the file, which has no checksum.
+            flip_bit(path, generator.randrange(size // 2 + 1))
+        elif size > 0:
+            os.truncate(path, size // 2 | 1)
+    if kind == "unreadable":
+        # Unlike a file with a bad sector, a directory cannot be overwritten.
+        (directory / "metadata/commit-count").rmdir()
+    deployment.start_relays()
+    assert replay_streams(deployment, "n1") == recordings
+    reported_names = {name.split(".")[0] for name in deployment.list_damaged_files("n1")}
+    expected_names = {"journal"} if kind == "absent" else {
+        "0000000001", "manifest", "metadata-commits", "catalog-commits", "configuration",
+        "declared-incarnation",
+    }
+    assert expected_names <= reported_names
