@@ -68,3 +68,10 @@ The lists that came with the changes named most changes, but seldom the lost ass
 | [A jump in B-frames](publisher-timeline.md#what-cannot-be-decided) | Yes | For live viewers, and a next frame after 500 ms. From 250 to 500 ms it is a choice, and a recording has no deadline that would force the error. |
 | [An undeclared rollback](incarnations.md#what-cannot-be-detected) | Yes, if whole data directories are restored | The first version also failed after a restore of only the metadata, which 0.3.1 had detected. That is fixed. Two choices remain: a witness writes only once per second, and larger cells ignore a late one. |
 | [Held frames after two takeovers](spool.md) | Not an impossibility | The registrars could keep a history of epochs, as the entry says. The frames are kept apart instead. |
+
+## The policy of an absent holder
+
+| Test | Replacement | Why |
+| --- | --- | --- |
+| `ReplacedHolderPreventsNoTrim` | `ReplacedHolderKeepsItsPolicyUntilItLeavesTheTopology` | Reversed: it pinned the [loss](bugs/bug-absent-holder-lost-its-recordings.md). The same trim is asserted after the removal. |
+| The three `ReplacedHolderTest`s | The same assertions | Their set-up needs a trim while a holder is absent. That holder now states a policy that allows it, the wiped metadata keeps the policies, and the full stores have size limits. |

@@ -7,6 +7,7 @@ import time
 import types
 
 import pytest
+from control_client import ControlClient
 from http_tools import fetch_json, fetch_url
 from media_tools import decode_video
 from restartable_deployment import deployment, ports  # noqa: F401
@@ -235,6 +236,24 @@ def test_full_disks_state_their_loss(
     result = run_replay(deployment, "other", tmp_path / "replay.flv")
     assert result.returncode == 1 and "3 of 4 segments" in result.stderr
     assert decode_video(tmp_path / "replay.flv") == clip.checksums[:50]
+
+
+def test_full_disk_still_commits_a_deletion(
+    deployment, start_process, wait_until, clip  # noqa: F811
+):
+    publish_while_disks_fill(deployment, start_process, wait_until, clip, free_mib=0)
+    # A restart needs new blocks for the catalog, whatever room its log had left.
+    deployment.kill_relays()
+    deployment.launch_relays(deployment.sites, [DEFAULT_RESERVE])
+    client = ControlClient(deployment.get_admin_url("other"))
+
+    def is_deleted():
+        with contextlib.suppress(OSError):
+            target = f"/v1/streams/{STREAM}/recordings"
+            return client.send_request("DELETE", target)[0] == 200
+
+    wait_until(is_deleted)
+    assert deployment.read_metrics("other")["storage_stored_segments"] == 0
 
 
 def test_killed_edge_replays_its_open_segment(deployment, wait_until, clip):  # noqa: F811

@@ -1,5 +1,6 @@
 // Deletions of single broadcasts, and of media outside the stores. See also retention_test.cpp.
 
+#include "known_issue.h"
 #include "storage/deletion/recording_deleter.h"
 #include "storage/retention_fixture.h"
 
@@ -141,6 +142,22 @@ TEST_F(DeletionTest, AbsentNodeIsPendingAndErasesItsMediaWhenItReturns) {
   cluster->run_for(10s);
   EXPECT_THAT(cluster->find_holders(ids[1]), IsEmpty());
   EXPECT_THAT(get_spool().recovered_segments, ElementsAre(Key(ids[0])));
+}
+
+TEST_F(DeletionTest, KnownIssueRestoredNodeErasesARecoveredRecordingAfterALaterTrim) {
+  start_cluster({.retention_age = 20s});
+  const SegmentId id = record_broadcast(1);
+  const Backup backup = create_backup(1);
+  ASSERT_THAT(delete_recordings(2).value().pending_nodes, IsEmpty());
+  record_broadcast(2);
+  cluster->run_for(30s);
+  restore_backup(1, backup);
+  MemorySpoolDisk& spool = cluster->get_node(1).spool;
+  spool.restore_snapshot(
+      {.recovered_segments = {{id, {}}}, .recovered_names = {{name.get_id(), name}}});
+  cluster->start_node(1);
+  cluster->run_for(10s);
+  expect_known_issue([&] { EXPECT_THAT(spool.get_snapshot().recovered_segments, IsEmpty()); });
 }
 
 TEST_F(DeletionTest, OneHolderKeepsADeletedBroadcastThatAllOthersHaveRestored) {

@@ -1,3 +1,4 @@
+#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 namespace zephyr {
@@ -410,6 +411,16 @@ TEST_F(RepairTest, StopsCopyingWhenEveryStoreRefusesTheExtentAndResumesWhenOneHa
   EXPECT_EQ(cluster->get_metric(0, "storage_unrepairable_segments"), 0);
   EXPECT_EQ(count_copies(), 6);
   EXPECT_EQ(get_single_region_count(), 0);
+}
+
+TEST_F(RepairTest, KnownIssueRestoresTheSecondCopyIfNoStoreHasRoomForIt) {
+  start_cluster();
+  cluster->get_node(record_segments(0, 1)).disk.restore_snapshot({});
+  for (size_t site = 3; site < 9; ++site) {
+    restart_node(site, {.retention_bytes = 1000});
+  }
+  cluster->run_for(60s);
+  expect_known_issue([&] { EXPECT_EQ(cluster->count_regions(ids[0]), 2); });
 }
 
 TEST_F(RepairTest, TriesEveryStoreWhenSeveralTargetsTimeOut) {
