@@ -76,8 +76,8 @@ def test_address_space_limit_sets_no_healthy_database_aside(launcher, wait_until
     relay.process.terminate()
     relay.process.wait(timeout=60)
     database = (tmp_path / "metadata/data.mdb").read_bytes()
+    paths = sorted(tmp_path.glob("metadata/*"))
     relay = launcher.launch_relay(tmp_path, prefix=["prlimit", f"--as={16 << 30}"])
     assert "cannot use the metadata database" in relay.read_log()
-    names = sorted(path.name for path in tmp_path.glob("metadata/*"))
-    assert names == ["catalog", "catalog-commits", "catalog-reserve", "commit-count", "data.mdb"]
+    assert sorted(tmp_path.glob("metadata/*")) == paths
     assert (tmp_path / "metadata/data.mdb").read_bytes() == database
