@@ -93,7 +93,7 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
     if (connections.size() > max_anonymous_connection_count) {
       if (const auto oldest = connections.extract(connections.begin()).mapped().lock()) {
         error_code error;
-        oldest->socket().shutdown(tcp::socket::shutdown_both, error);
+        std::ignore = oldest->socket().shutdown(tcp::socket::shutdown_both, error);
       }
     }
     if constexpr (std::is_same_v<Stream, TlsStream>) {

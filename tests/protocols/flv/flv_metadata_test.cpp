@@ -29,7 +29,7 @@ std::string create_nested_json(int depth, const std::string& value) {
 
 /// The least processor time of several calls, which other processes do not change.
 template <typename Function>
-std::clock_t measure_processor_time(Function function) {
+std::clock_t measure_processor_time(const Function& function) {
   std::clock_t least_time = std::numeric_limits<std::clock_t>::max();
   for (int run = 0; run < 5; ++run) {
     const std::clock_t start_time = std::clock();
