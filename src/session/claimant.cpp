@@ -11,6 +11,8 @@ namespace {
 /// After a collision, a ticket request skips up to this many generations. The random choice keeps
 /// simultaneous requests from colliding again.
 constexpr uint64_t max_generation_skip = 64;
+/// Bounds one iteration when every request of an unreachable cell times out together.
+constexpr size_t max_step_deadline_count = 1024;
 
 bool is_void_ticket_refusal(session_proto::RefusalReason reason) {
   return reason == session_proto::REFUSAL_DELETED_NAME ||
@@ -548,7 +550,8 @@ void Claimant::flush_heartbeats(Cell& cell, bool is_heartbeat_due, TimePoint now
 }
 
 void Claimant::advance_time(TimePoint now) {
-  while (deadlines_.get_next_wakeup() <= now) {
+  for (size_t count = 0; count < max_step_deadline_count && deadlines_.get_next_wakeup() <= now;
+       ++count) {
     handle_deadline(requests_.at(deadlines_.get_timers().begin()->key), now);
   }
   for (auto& [region, cell] : cells_) {

@@ -61,6 +61,19 @@ TEST_F(LargeTableTest, SlowBootWaitsForItsLinksBeforeItCountsAsIsolated) {
   EXPECT_TRUE(cluster_.get_sessions(registrar_a).is_isolated());
 }
 
+TEST_F(LargeTableTest, EdgeClosesTheRequestsOfAnUnreachableCellInBoundedSteps) {
+  constexpr size_t request_count = 5000;
+  cluster_.isolate_node(first_edge);
+  const PublisherId first_publisher = cluster_.request_ticket(first_edge, stream);
+  for (size_t index = 1; index < request_count; ++index) {
+    cluster_.request_ticket(first_edge, stream);
+  }
+  ASSERT_TRUE(cluster_.run_until([&] { return find_close_reason(first_publisher).has_value(); }));
+  EXPECT_GT(cluster_.get_metric(first_edge, "session_requests"), request_count / 2);
+  cluster_.run_for(10ms);
+  EXPECT_EQ(cluster_.get_metric(first_edge, "session_requests"), 0);
+}
+
 TEST_F(LargeTableTest, RestoredMemberForgetsDeletedNamesInBoundedSteps) {
   const PublisherId publisher = establish_session(first_edge, 0);
   session_proto::FloorState floor;
