@@ -136,7 +136,10 @@ LocalConfiguration Relay::load_configuration() const {
   LocalConfiguration local = config_.configuration;
   if (!config_.older_release_site_ids.empty()) {
     migrate_configuration(config_.older_release_site_ids, metadata_, local);
+  } else if (!config_.is_standalone && !exists(data_directory_ / configuration_file_name)) {
+    reject_lone_relay_history(data_directory_, metadata_, config_.topology);
   }
+  reject_other_deployment(data_directory_, config_.previous_deployment_id, local);
   return local;
 }
 
@@ -146,6 +149,9 @@ LocalConfiguration Relay::copy_configuration() const {
 }
 
 void Relay::store_state(Bytes state, KeyValueStore::CommitCallback callback) {
+  // If the topology file names no deployment, the first document does.
+  reject_other_deployment(data_directory_, config_.previous_deployment_id,
+                          core_.get_configuration().get_local());
   {
     const std::scoped_lock lock(configuration_mutex_);
     configuration_copy_ = core_.get_configuration().get_local();

@@ -131,7 +131,14 @@ void read_configuration(const std::optional<path>& topology_file, const std::str
                         RelayConfig& config) {
   LocalConfiguration& local = config.configuration;
   const path& directory = arguments.data_directory;
-  local = arguments.configuration ? *arguments.configuration : read_stored_configuration(directory);
+  local = read_stored_configuration(directory);
+  if (const Configuration* stored = local.find_configuration();
+      stored != nullptr && !stored->topology.parse_node(name)) {
+    config.previous_deployment_id = stored->deployment_id;
+  }
+  if (arguments.configuration) {
+    local = *arguments.configuration;
+  }
   SiteIds known_ids;
   if (const Configuration* stored = local.find_configuration()) {
     known_ids = stored->site_ids;

@@ -47,6 +47,8 @@ struct RelayConfig {
   LocalConfiguration configuration;
   /// Not empty if the data directory is that of release 0.3.1, which has stored cells too.
   SiteIds older_release_site_ids;
+  /// The deployment of the stored document if that lacks this node, and otherwise 0.
+  uint64_t previous_deployment_id = 0;
   /// Set if the node has neither a document nor a file. `topology` and `node` are then unset.
   std::optional<JoinRequest> join_request;
   /// The relay has no topology file and no peers, and stores no document.

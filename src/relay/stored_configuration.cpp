@@ -1,7 +1,6 @@
 #include "relay/stored_configuration.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -10,6 +9,7 @@
 #include "base/byte_codec.h"
 #include "base/file_io.h"
 #include "relay/recovery_declaration.h"
+#include "session/entry_table.h"
 #include "session/older_release_cells.h"
 #include "topology/site_id_file.h"
 
@@ -92,6 +92,37 @@ Result<void> write_stored_configuration(const std::filesystem::path& data_direct
     return {};
   } catch (const std::runtime_error& error) {
     return make_error("{}", error.what());
+  }
+}
+
+void reject_other_deployment(const std::filesystem::path& data_directory,
+                             uint64_t previous_deployment_id, const LocalConfiguration& local) {
+  const Configuration* configuration = local.find_configuration();
+  const uint64_t file_id = local.find_file() != nullptr ? local.find_file()->deployment_id : 0;
+  const uint64_t id = configuration != nullptr ? configuration->deployment_id : file_id;
+  if (previous_deployment_id != 0 && id != 0 && id != previous_deployment_id) {
+    throw_error(
+        "{} has the data of deployment {:016x}, but this node belongs to deployment {:016x}; empty "
+        "that directory, or use another --data-dir",
+        data_directory.string(), previous_deployment_id, id);
+  }
+}
+
+void reject_lone_relay_history(const std::filesystem::path& data_directory,
+                               const KeyValueStore& metadata, const Topology& topology) {
+  constexpr std::string_view lone_region = "local";
+  if (std::ranges::count(topology.sites, lone_region, &SiteSpec::region) != 0) {
+    return;
+  }
+  bool has_stream = false;
+  metadata.scan_prefix(format_entry_key_prefix(lone_region),
+                       [&](std::string_view, ByteSpan) { has_stream = true; });
+  if (has_stream) {
+    throw_error(
+        "{} has the streams of a lone relay, which cannot become part of a deployment; download "
+        "the recordings that you need from that relay, and empty the directory, or use another "
+        "--data-dir",
+        data_directory.string());
   }
 }
 

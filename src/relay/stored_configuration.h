@@ -18,6 +18,17 @@ void report_damaged_configuration(const std::filesystem::path& data_directory,
 Result<void> write_stored_configuration(const std::filesystem::path& data_directory,
                                         ByteSpan state);
 
+// The generations of two deployments are unrelated, so the deletions in one's data directory would
+// delete the other's recordings. The next two functions throw for such a directory.
+
+/// `previous_deployment_id` is that of the stored data, or 0. `local` may not know its own yet.
+void reject_other_deployment(const std::filesystem::path& data_directory,
+                             uint64_t previous_deployment_id, const LocalConfiguration& local);
+/// For a node of `topology` that has never stored a document. A lone relay without any stream may
+/// join.
+void reject_lone_relay_history(const std::filesystem::path& data_directory,
+                               const KeyValueStore& metadata, const Topology& topology);
+
 /// Gives `local`, which has a file and no document, version 1 from the site ids and the cells that
 /// release 0.3.1 has stored. No effect without stored cells. Throws if the file contradicts them.
 void migrate_configuration(const SiteIds& site_ids, const KeyValueStore& metadata,

@@ -1,8 +1,10 @@
 """Data directories of the last release, their permissions, and the limit of clock drift."""
 
+import shutil
 import subprocess
 
 import pytest
+from control_client import ControlClient
 from releases import RELEASE_PATHS, find_release
 from restartable_deployment import deployment, encode_short_clip  # noqa: F401
 
@@ -81,3 +83,38 @@ def test_address_space_limit_sets_no_healthy_database_aside(launcher, wait_until
     assert "cannot use the metadata database" in relay.read_log()
     assert sorted(tmp_path.glob("metadata/*")) == paths
     assert (tmp_path / "metadata/data.mdb").read_bytes() == database
+
+
+def check_refusal(deployment, site, message):  # noqa: F811
+    """The second start shows that the first has left the data directory as it was."""
+    for _ in range(2):
+        deployment.launch_relays([site])
+        assert deployment.processes.pop(site).wait(timeout=30) == 1
+        assert message in deployment.read_log(site)
+
+
+def test_node_refuses_the_streams_of_a_lone_relay(deployment, launcher, wait_until):  # noqa: F811
+    deployment.write_topology({"north": ["used", "unused"]})
+    for site in deployment.sites:
+        relay = launcher.launch_relay(deployment.get_data_directory(site))
+        wait_until(lambda: "has recovered" in relay.read_log())
+        if site == "used":
+            client = ControlClient(relay.get_http_url("admin"))
+            client.call_operation("POST", "/v1/streams/show/stop")
+        relay.process.terminate()
+        relay.process.wait(timeout=60)
+    check_refusal(deployment, "used", "has the streams of a lone relay")
+    shutil.rmtree(deployment.get_data_directory("used"))
+    deployment.start_relays()
+
+
+def test_node_refuses_the_data_of_another_deployment(deployment):  # noqa: F811
+    deployment.write_topology({"staging": ["old"]})
+    deployment.start_relays()
+    deployment.kill_relays()
+    deployment.write_topology({"north": ["n1", "n2", "n3"]})
+    deployment.start_relays()
+    deployment.kill_relays(["n3"])
+    shutil.rmtree(deployment.get_data_directory("n3"))
+    deployment.get_data_directory("old").rename(deployment.get_data_directory("n3"))
+    check_refusal(deployment, "n3", "has the data of deployment")
