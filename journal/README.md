@@ -83,6 +83,7 @@ Each entry records a design decision: the problem, the options with their number
 - [A recording that no reader decides](reader-independent-recordings.md)
 - [A journal for open segments](frame-journal.md)
 - [Damaged data files](damaged-files.md)
+- [Erasing only on proof, and one rule for damage](erasure-on-proof.md)
 - [HLS replay of irregular broadcasts](hls-timeline.md)
 - [A playlist as a function of the catalog](playlist-from-catalog.md)
 - [The order in which a full store deletes recordings](recording-order.md)
