@@ -93,5 +93,20 @@ TEST(RenamedRegionTest, KeepsStoringTheRecordingsThatAreLimitedToIt) {
             storage::RegionLimit{"renamed"});
 }
 
+TEST(RemovedStoreTest, ListsNothingWithoutARemainingMember) {
+  StorageCluster cluster({}, 2, 1);
+  const StreamName name = make_stream_name("r0.show");
+  cluster.upload_segment(0, name, 0, 100);
+  cluster.run_for(1s);
+  cluster.topology.leaving_nodes = {StorageCluster::get_node_id(1)};
+  cluster.announce_change();
+  EXPECT_TRUE(cluster.check_replay(1, name));
+  // The version that removes a node never reaches it.
+  cluster.set_isolated(1, true);
+  cluster.run_for(40s);
+  EXPECT_FALSE(cluster.list_segments(1, name));
+  EXPECT_TRUE(cluster.check_replay(0, name));
+}
+
 }  // namespace
 }  // namespace zephyr

@@ -92,8 +92,19 @@ pb::Request CatalogClient::create_request(const StreamName& name) const {
 
 void CatalogClient::read_range(const StreamName& name, CatalogRange range, ReadCallback callback,
                                TimePoint now) {
+  // The members that widen a small cell leave without a step, and never learn that they have left.
+  HolderSet remaining_members;
+  const Topology& topology = view_.get_topology();
+  if (!topology.leaving_nodes.empty() &&
+      shards_.get_cells().get_home_cell(name).members.size() < 3) {
+    for (const NodeId member : shards_.get_members(name)) {
+      if (!topology.is_leaving(member)) {
+        remaining_members.insert(member);
+      }
+    }
+  }
   start_quorum_read(rpc_, create_request(name), name.get_id(), shards_.get_members(name),
-                    std::move(range), std::move(callback), now);
+                    std::move(remaining_members), std::move(range), std::move(callback), now);
 }
 
 void CatalogClient::merge_record(const StreamName& name, const CatalogRecord& delta,

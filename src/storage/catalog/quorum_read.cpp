@@ -32,7 +32,8 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
         range_(std::move(range)),
         callback_(std::move(callback)) {}
 
-  void start_members(const HolderSet& members, TimePoint now) {
+  void start_members(const HolderSet& members, HolderSet required_voters, TimePoint now) {
+    required_voters_ = std::move(required_voters);
     for (const NodeId member : members) {
       members_[member].range_count = 1;
       request_page(member, range_.first, range_.end, range_.includes_order, now);
@@ -165,14 +166,19 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     }
     const size_t write_quorum_size =
         exclude_older_members(get_write_quorum_size(members_.size()), members_.size(), older_count);
+    const bool has_required_voter =
+        required_voters_.empty() || std::ranges::any_of(result_.voters, [&](NodeId node) {
+          return required_voters_.contains(node);
+        });
     if (finished_count < members_.size() &&
-        (result_.voters.size() < write_quorum_size || !has_history)) {
+        (result_.voters.size() < write_quorum_size || !has_history || !has_required_voter)) {
       return;
     }
     const size_t read_quorum_size =
         needs_write_quorum_ ? write_quorum_size
                             : std::min(write_quorum_size, get_read_quorum_size(members_.size()));
-    result_.has_quorum = has_history && result_.voters.size() >= read_quorum_size;
+    result_.has_quorum =
+        has_history && has_required_voter && result_.voters.size() >= read_quorum_size;
     result_.has_deletions = answer_count >= read_quorum_size;
     result_.is_order_committed = order_vote_count >= write_quorum_size && !is_order_stale_;
     result_.are_entries_committed = entry_vote_count >= write_quorum_size;
@@ -186,6 +192,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
   /// Empty after the result.
   CatalogClient::ReadCallback callback_;
   std::map<NodeId, Member> members_;
+  HolderSet required_voters_;
   CatalogRead result_;
   /// The `compute_entry_digest` of each merged extent, by its stored digest.
   absl::flat_hash_map<uint64_t, uint64_t> entry_digests_;
@@ -197,11 +204,11 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
 }  // namespace
 
 void start_quorum_read(RpcEndpoint& rpc, pb::Request request, StreamId stream,
-                       const HolderSet& members, CatalogRange range,
+                       const HolderSet& members, HolderSet required_voters, CatalogRange range,
                        CatalogClient::ReadCallback callback, TimePoint now) {
   std::make_shared<QuorumRead>(rpc, std::move(request), stream, std::move(range),
                                std::move(callback))
-      ->start_members(members, now);
+      ->start_members(members, std::move(required_voters), now);
 }
 
 }  // namespace zephyr::storage
