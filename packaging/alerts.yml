@@ -99,6 +99,12 @@ groups:
         labels: {severity: warning, promise: durability}
         annotations:
           summary: Segments of {{ $labels.instance }} have no copy in another region; remove no node.
+      - alert: ZephyrSegmentsMissing
+        expr: zephyr_storage_missing_segments > 0
+        for: 10m
+        labels: {severity: critical, promise: durability}
+        annotations:
+          summary: The catalog of {{ $labels.instance }} has segments without a copy; discard no disk.
       - alert: ZephyrSegmentsUnrepairable
         expr: zephyr_storage_unrepairable_segments > 0
         for: 10m

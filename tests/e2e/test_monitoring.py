@@ -69,6 +69,7 @@ def build_disk_series(free_gb, retention_h, retention_gb=0):
         ({"single_region_segments": "0x475 3x5"}, None),
         ({"unrepairable_segments": "0x460 1x20"}, "ZephyrSegmentsUnrepairable"),
         ({"unrepairable_segments": "0x480"}, None),
+        ({"missing_segments": "0x460 1x20"}, "ZephyrSegmentsMissing"),
         (
             {"refused_writes_total": "0x478 1x2", "refused_chunks_total": "0x480"},
             "ZephyrSegmentsRefused",
