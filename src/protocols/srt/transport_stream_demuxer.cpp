@@ -75,7 +75,8 @@ Result<void> TransportStreamDemuxer::parse_data(ByteSpan data, TimePoint arrival
 
 void TransportStreamDemuxer::record_flush() {
   ElementaryStream& video = get_stream(Track::video);
-  video.precedes_flush |= partial_packet_.empty() && last_pid_ == video.pid;
+  video.precedes_flush |=
+      !has_flushed_within_frame_ && partial_packet_.empty() && last_pid_ == video.pid;
 }
 
 Result<void> TransportStreamDemuxer::complete_idle_video(TimePoint now) {
@@ -242,10 +243,12 @@ Result<void> TransportStreamDemuxer::append_payload(Track track, const Transport
   }
   stream.continuity_counter = packet.counter;
   stream.last_payload.assign(packet.payload.begin(), packet.payload.end());
-  // The frame was emitted at a flush that did not end it.
-  if (std::exchange(stream.precedes_flush, false) && !stream.ends_with_stuffing &&
-      !packet.is_start && stream.packet.empty() && builder_.has_video_started()) {
-    builder_.interrupt_video();
+  if (std::exchange(stream.precedes_flush, false) && !packet.is_start) {
+    has_flushed_within_frame_ = true;
+    // The frame was emitted without its end.
+    if (stream.packet.empty()) {
+      builder_.interrupt_video();
+    }
   }
   stream.ends_with_stuffing = packet.has_stuffing;
   if (track == Track::video) {
@@ -276,6 +279,7 @@ void TransportStreamDemuxer::discard_packet(Track track) {
   skipped_count_ += stream.packet.empty() ? 0 : 1;
   stream.packet.clear();
   stream.continuity_counter.reset();
+  stream.precedes_flush = false;
   if (track == Track::video) {
     builder_.interrupt_video();
   } else {

@@ -36,7 +36,8 @@ class TransportStreamDemuxer {
   /// pauses.
   Result<void> parse_data(ByteSpan data, TimePoint arrival_time);
 
-  /// The sender has flushed its output after the last data. Like stuffing, that ends a frame.
+  /// The sender has flushed its output after the last data. Like stuffing, that ends a frame,
+  /// unless this sender has ever flushed within one.
   void record_flush();
 
   /// Emits the video frame that no packet has continued for 100 ms, if it ends with stuffing or a
@@ -115,6 +116,7 @@ class TransportStreamDemuxer {
   Bytes partial_packet_;
   /// Of the last transport packet.
   uint16_t last_pid_ = null_pid;
+  bool has_flushed_within_frame_ = false;
   Bytes association_section_;
   Bytes map_section_;
   uint16_t map_pid_ = null_pid;

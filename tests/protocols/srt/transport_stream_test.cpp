@@ -217,7 +217,7 @@ TEST(TransportStreamTest, KnownIssueCompletesIdleVideoWithoutStuffingOrFlush) {
   expect_known_issue([&] { EXPECT_EQ(demuxer.complete_idle_video(TimePoint(1400ms))->size(), 1); });
 }
 
-TEST(TransportStreamTest, ReportsLossIfFrameContinuesAfterFlush) {
+TEST(TransportStreamTest, ReportsLossAndDistrustsFlushesIfFrameContinuesAfterOne) {
   const Bytes stream = mux_video_frames(0, 0s, 20 * packet_size);
   BufferingDemuxer demuxer;
   ByteSpan remaining = stream;
@@ -226,6 +226,9 @@ TEST(TransportStreamTest, ReportsLossIfFrameContinuesAfterFlush) {
   ASSERT_EQ(demuxer.complete_idle_video(TimePoint(2s))->size(), 1);
   ASSERT_TRUE(demuxer.parse_data(remaining, TimePoint(2s))->empty());
   EXPECT_EQ(demuxer.take_lost_frame_count(), 1);
+  ASSERT_TRUE(demuxer.parse_data(ByteSpan(stream).first(14 * packet_size), TimePoint(3s))->empty());
+  demuxer.record_flush();
+  EXPECT_TRUE(demuxer.complete_idle_video(TimePoint(4s))->empty());
 }
 
 TEST(TransportStreamTest, StopsWithinPacketAtErrorOfFrameHandler) {
