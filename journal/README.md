@@ -113,6 +113,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Admission by predicted utilization](predicted-admission.md)
 - [Renditions as derived streams with shared sequence numbers](renditions.md)
 - [Sharing an edge with a flooding client](request-floods.md)
+- [One budget for what a publisher costs](ingest-budget.md)
 - [SRT ingest](srt-ingest.md)
 - [Timeline normalization](timeline-normalization.md)
 - [Gaps at the start and the end of a session](unreported-gaps.md)
