@@ -91,6 +91,7 @@ Each entry records a design decision: the problem, the options with their number
 - [The speed of a replay from another region](replay-throughput.md)
 - [Two copies and an extent index](segment-durability.md)
 - [Writing segments at the disk's rate](segment-log.md)
+- [Retries and back pressure in storage](retries-and-backpressure.md)
 - [The spool](spool.md)
 - [Start-up with a million segments, and popular replays](storage-scale.md)
 - [Storage on its own thread](storage-thread.md)
