@@ -39,7 +39,8 @@ MUTATIONS = {
             "lease_table.cpp",
             "*renewal.add_revocations() = lease.revocations[index].refusal;",
             "*renewal.add_revocations() = std::exchange(lease.revocations[index].refusal, {});"
-            "if (!renewal.revocations(index - offset).request_id()) { renewal.clear_revocations(); break; }",
+            "if (!renewal.revocations(index - offset).request_id())"
+            " { renewal.clear_revocations(); break; }",
         ),
     ],
     "UnsafeShortcutTest.TimesTheLeaseFromTheHeartbeat": [
