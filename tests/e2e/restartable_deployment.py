@@ -191,7 +191,8 @@ class RestartableDeployment:
                 return await asyncio.wait_for(receive_reply(edge), 30)
 
         segments = {}
-        for key in asyncio.run(send_request(native.LIST, encode_field(2, token), receive_listing)):
+        keys, _ = asyncio.run(send_request(native.LIST, encode_field(2, token), receive_listing))
+        for key in keys:
             fields = encode_field(2, native.encode_triple(key)) + encode_field(3, token)
             with contextlib.suppress(ConnectionError):
                 segments[key] = asyncio.run(send_request(native.FETCH, fields, receive_segment))
