@@ -26,6 +26,7 @@ Every exemption has unit tests of its documented case and of the nearest cases t
 | The testbed's second verdict | Waits of load threads beside the machine's own relays | Only on a machine without relays |
 
 The audit also gained an upgrade from 0.4.0, bans of 48 idle names, stops of later broadcasts, revoked tokens after the run, and publishers that start together.
+Release 0.4.0, which copies bans to other names, passed the first version of that workload. It failed two of two runs once every idle name had been stopped once and each relay restarted before the last reads.
 
 One exemption is new. Since an edge stores the open segment of a stopped native publisher, a replay can have the start of a segment that the publisher holds whole.
 The audit accepts exactly that: in a moderated run, an intact prefix of a segment that was not confirmed before the fetch.

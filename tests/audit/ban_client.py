@@ -49,6 +49,8 @@ async def change_ban(stream: StreamContext, ban_s: int) -> None:
 
 async def change_and_read_ban(stream: StreamContext, change_count: int) -> None:
     """A request that times out is repeated at another node, and stays queued at a paused one."""
+    # Registrars store nothing for a name before its first broadcast or stop.
+    await send_until_confirmed(stream, "POST", f"/v1/streams/{stream.name}/stop")
     index = 0
     while True:
         if index < change_count:

@@ -5,6 +5,7 @@ import itertools
 import time
 from collections.abc import Callable, Sequence
 
+from .carrier import Carrier
 from .deployment import Node
 from .history import REFUSED_TICKET_REASON
 from .library_publisher import LibrarySession
@@ -20,6 +21,7 @@ SWITCH_INTERVAL_RANGE_S = (8.0, 50.0)
 DIRECTED_SWITCH_OFFSET_RANGE_S = (-0.6, 0.2)
 MIN_DIRECTED_SWITCH_INTERVAL_S = 3.5
 RETRY_DELAY_S = 0.01
+CONCURRENT_PUBLISHER_COUNT = 3
 # How long a replaced session stays connected, unless the edge closes it.
 OLD_SESSION_LIFETIME_S = 10.0
 OBSOLETE_CLAIM_DELAY_S = 3.0
@@ -50,10 +52,12 @@ class Broadcaster:
         ratio = self.stream.concurrent_start_ratio
         self.has_concurrent_start = bool(ratio) and self.stream.generator.random() < ratio
 
-    def start_concurrent_publisher(self) -> None:
-        session = NativeSession(self.stream, self.edges.choose_edge(), Broadcast())
-        task = self.tasks.create_task(session.run_session("concurrent"))
-        asyncio.get_running_loop().call_later(OLD_SESSION_LIFETIME_S, task.cancel)
+    def start_concurrent_publishers(self) -> None:
+        for _ in range(CONCURRENT_PUBLISHER_COUNT):
+            session = NativeSession(self.stream, self.edges.choose_edge(), Broadcast())
+            session.carrier = Carrier(None, False)  # A handshake would separate the requests.
+            task = self.tasks.create_task(session.run_session("concurrent"))
+            asyncio.get_running_loop().call_later(OLD_SESSION_LIFETIME_S, task.cancel)
         self.has_concurrent_start = False
 
     def create_session(self) -> PublisherSession:
@@ -75,7 +79,7 @@ class Broadcaster:
             session = self.create_session()
             task = self.tasks.create_task(session.run_session(cause))
             if self.has_concurrent_start:
-                self.start_concurrent_publisher()
+                self.start_concurrent_publishers()
             await asyncio.wait([session.failure], timeout=self.choose_switch_interval())
             cause = "switch"
             if session.failure.done():

@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import signal
 from pathlib import Path
 
 from .ban_client import read_final_bans, run_ban_workload
@@ -56,6 +57,10 @@ def run_local_audit(
             injection.result()
     wait_until_healthy(relays)
     if is_moderated:
+        for relay in relays:  # The final checks read what the disks have stored.
+            relay.stop_relay(signal.SIGTERM)
+            relay.start_relay()
+            wait_until_healthy(relays)
         asyncio.run(read_final_bans(deployment, directory))
         asyncio.run(probe_revocations(deployment, directory, stream_numbers))
     if deletes_recordings:

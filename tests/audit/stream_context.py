@@ -26,7 +26,7 @@ class StreamContext:
     quic_probability: float = 0
     # Of the native reconnects, those that set Claim.has_closed_earlier_attempts.
     closing_ratio: float = 0
-    # Of the new broadcasts, those at whose start another publisher starts one too.
+    # Of the new broadcasts, those at whose start other publishers start too.
     concurrent_start_ratio: float = 0
     # Its recordings are deleted only in this first part of a run with deletions.
     deletion_period_ratio: float = 1
