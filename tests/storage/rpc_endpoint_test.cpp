@@ -131,10 +131,11 @@ TEST_F(RpcEndpointTest, BacksOffWhileLaterRequestsOvertakeEarlierOnes) {
   mode = Mode::keep;
   start_calls(1000);
   run_for(10ms);
-  mode = Mode::answer;
   for (int index = 0; index < 90; ++index) {
     start_calls(1);
-    run_for(100ms);
+    run_for(10ms);
+    server.endpoint.send_status(callers.back(), pb::STATUS_OK, now);
+    run_for(90ms);
   }
   EXPECT_LT(client.sent_count, 9000);
 }

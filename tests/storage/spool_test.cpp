@@ -153,6 +153,20 @@ TEST_F(SpoolTest, RetriesOfGapsDoNotGrowWithTheirNumber) {
   EXPECT_LT(merge_count, 1000);
 }
 
+TEST_F(SpoolTest, AllPublishersShareOneGroupCommit) {
+  constexpr uint64_t publisher_count = 500;
+  for (uint64_t index = 0; index < publisher_count; ++index) {
+    get_storage().start_recording(PublisherId{index},
+                                  make_stream_name(fmt::format("r1.s{}", index)), {1, 7}, {});
+    get_storage().hold_frame({.publisher = PublisherId{index}, .media = make_keyframe(0s, 10, 0)},
+                             cluster.now, cluster.now);
+  }
+  cluster.get_node(0).is_disk_stalled = true;
+  cluster.run_for(510ms);
+  cluster.get_node(0).spool.complete_operations(cluster.now);
+  EXPECT_EQ(get_spool().files.size(), publisher_count);
+}
+
 TEST_F(SpoolTest, SlowDiskHoldsBackNewSegmentsAndLosesNone) {
   set_stores_full(true);
   cluster.set_hung(0, true);
