@@ -134,7 +134,9 @@ void Viewer::check_join(TimePoint now) {
   if (!source_ || sequencer_.get_position()) {
     return;
   }
-  if (client_.get_edge_health(source_->address).last_receive_time < join_time_ ||
+  // The kernel completes the TCP handshake of a paused edge, which is then suspected.
+  const EdgeConnection::Health health = client_.get_edge_health(source_->address);
+  if (std::max(health.last_receive_time, health.last_connect_time) < join_time_ ||
       source_->channel.get_connection().is_suspected()) {
     sequencer_.record_late_subscription();
     flow_.record_late_subscription();

@@ -1,6 +1,7 @@
 """Clients behind a long or lossy last mile, with real kernel TCP."""
 
 import pathlib
+import re
 import subprocess
 
 import pytest
@@ -49,4 +50,6 @@ def test_first_tls_connection_succeeds_at_long_round_trip(
     )
     wait_until(lambda: edge.read_metric(ADMIN_URL, "edge_viewers") == [1])
     viewer.terminate()
-    assert "[warning]" not in viewer.stderr.read()
+    warnings = re.findall(r"\[warning\] (.*)", viewer.stderr.read())
+    # Two round trips of handshakes exceed the 1 s after which a new stream is overdue.
+    assert warnings == (["frames are overdue"] if 2 * round_trip_ms > 1000 else [])
