@@ -10,4 +10,4 @@ Known from [an earlier fix](bug-one-address-holds-every-connection.md), by arith
 
 **Cost.** A full edge whose clients share few addresses moves some of them to another edge, instead of refusing a newcomer from another address.
 
-**Test.** `test_square_root_of_addresses_cannot_hold_every_connection`, `test_held_requests_have_a_total_memory_limit`, `LimitsNumberOfFields`.
+**Test.** `test_square_root_of_addresses_cannot_hold_every_connection`, `EvictsLargestHoldersOfInputBeyondTheirTotalLimit`, `LimitsNumberOfFields`.

@@ -130,25 +130,6 @@ def test_square_root_of_addresses_cannot_hold_every_connection(start_relay):
     assert [status for status, _ in others] == [200] * 15
 
 
-def test_held_requests_have_a_total_memory_limit(start_relay):
-    """Each body exceeds the unaccounted 16 KiB by 48 KiB, and all together the limit of 128 MiB."""
-    relay = start_relay("edge.workers=1")
-    _, viewer = open_flv_request(relay, "show")
-    host, port = relay.get_address("HTTP").split(":")
-    request = b"GET /live/show.flv HTTP/1.1\r\nContent-Length: 65536\r\n\r\n" + bytes(65536)
-    flood = []
-    for _ in range(3000):
-        flood.append(socket.create_connection((host, int(port)), 30))
-        flood[-1].sendall(request)
-    for connection in flood:
-        with contextlib.suppress(ConnectionResetError):
-            connection.recv(1)
-    assert 250 < read_metric(relay, "edge_evicted_connections_total") < 300
-    viewer.setblocking(False)
-    with pytest.raises(BlockingIOError):
-        viewer.recv(1)
-
-
 def test_whep_offers_that_never_connect_give_way(dedicated_cores, start_relay, publish_stream):
     relay = start_relay("edge.workers=1", "edge.max_connections=4200")
     publish_stream(relay.create_publish_url("show"))

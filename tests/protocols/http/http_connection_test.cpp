@@ -90,11 +90,44 @@ class HttpConnectionTest : public testing::Test {
 
   boost::asio::io_context io_context_;
   LoopbackCore core_{
-      {.authorize_publisher = check_token,
+      {.max_held_input_bytes = 256 << 10,
+       .authorize_publisher = check_token,
        .authorize_viewer = check_token,
        .find_alternate_edge = [] { return NodeSpec{.http_url = "http://other.invalid"}; }}};
   ClientListenerPorts ports_;
 };
+
+TEST_F(HttpConnectionTest, EvictsLargestHoldersOfInputBeyondTheirTotalLimit) {
+  const auto count_evictions = [&] { return core_.get_metric("edge_evicted_connections_total"); };
+  const std::string header = "GET /cpu HTTP/1.0\r\nContent-Length: 65536\r\n\r\n";
+  tcp::socket small_client = send_request(header + std::string(20'000, 'a'));
+  // The limit has room for five of these.
+  std::vector<tcp::socket> large_clients;
+  large_clients.reserve(8);
+  for (int count = 0; count < 8; ++count) {
+    large_clients.push_back(send_request(header + std::string(65'000, 'a')));
+  }
+  ASSERT_TRUE(wait_until([&] { return count_evictions() >= 3; }));
+  boost::asio::write(small_client, boost::asio::buffer(std::string(45'536, 'a')));
+  std::string response;
+  boost::asio::read_until(small_client, boost::asio::dynamic_buffer(response), "\r\n");
+  EXPECT_THAT(response, HasSubstr("200 OK"));
+
+  large_clients.clear();
+  ASSERT_TRUE(wait_until([&] { return core_.get_metric("edge_connections") <= 1; }));
+  const double earlier_count = count_evictions();
+  const Bytes command =
+      serialize_rtmp_message({.type = RtmpMessageType::amf0_command}, Bytes(65'000));
+  std::vector<RtmpClient> rtmp_clients;
+  rtmp_clients.reserve(8);
+  for (int count = 0; count < 8; ++count) {
+    rtmp_clients.emplace_back(
+        io_context_, *SocketAddress::resolve(fmt::format("127.0.0.1:{}", ports_.rtmp.plain)),
+        "live");
+    rtmp_clients.back().send_bytes(ByteSpan(command).first(command.size() - 1));
+  }
+  EXPECT_TRUE(wait_until([&] { return count_evictions() >= earlier_count + 3; }));
+}
 
 TEST_F(HttpConnectionTest, FormatsLongPlaylistOutsideWorker) {
   std::vector<SegmentInfo> segments(72h / 2s);
