@@ -6,6 +6,8 @@ namespace {
 /// Further streams get their positions at the next verification of their extents.
 constexpr size_t max_assigned_stream_count = 65'536;
 constexpr size_t max_assigning_listing_count = 16;
+/// More waiting extents of one stream share a listing.
+constexpr size_t max_separate_extent_count = 16;
 /// A listing reads the whole record, and each segment behind a hole would start one.
 constexpr Duration assigning_listing_interval = 1s;
 constexpr Duration assignment_retry_delay = 2s;
@@ -77,6 +79,11 @@ void PositionAssigner::read_next_extent(const StreamPtr& stream, TimePoint now) 
     finish_extent(stream, /*is_committed=*/false, 0s, now);
     return;
   }
+  if (stream->waiting_extents.size() > max_separate_extent_count) {
+    waiting_listings_.push_back(stream);
+    start_listings(now);
+    return;
+  }
   CatalogRange range = get_extent_range(stream->active_id);
   range.includes_order = true;
   context_.catalog.read_range(stream->name, std::move(range),
@@ -134,6 +141,7 @@ void PositionAssigner::start_listings(TimePoint now) {
     const RequestId request{++listing_count_};
     const StreamPtr stream = active_listings_[request] = std::move(waiting_listings_.front());
     waiting_listings_.pop_front();
+    stream->covered_extents = std::exchange(stream->waiting_extents, {});
     lister_.list_segments({request, stream->name}, now);
   }
 }
@@ -141,21 +149,23 @@ void PositionAssigner::start_listings(TimePoint now) {
 void PositionAssigner::handle_listing(const SegmentsListed& listing) {
   const bool is_committed =
       listing.segments && !listing.is_order_provisional && !listing.is_order_stale;
+  // The entries of an order at its limit can get no positions, so nothing waits for those.
+  const bool is_full = listing.is_order_provisional && !listing.unavailability.value().is_temporary;
   // The timer supplies the current time.
   context_.timers.schedule_timer(
-      TimePoint::min(), [this, request = listing.request, is_committed](TimePoint now) {
+      TimePoint::min(), [this, request = listing.request, is_committed, is_full](TimePoint now) {
         const StreamPtr stream = active_listings_.extract(request).mapped();
         if (is_committed) {
           verify_order(stream, assigning_listing_interval, now);
         } else {
-          finish_extent(stream, /*is_committed=*/false, 0s, now);
+          finish_extent(stream, /*is_committed=*/is_full, assigning_listing_interval, now);
         }
         start_listings(now);
       });
 }
 
 void PositionAssigner::verify_order(const StreamPtr& stream, Duration delay, TimePoint now) {
-  if (stream->active_callbacks.empty()) {
+  if (stream->active_callbacks.empty() && stream->covered_extents.empty()) {
     finish_extent(stream, /*is_committed=*/true, delay, now);
     return;
   }
@@ -170,6 +180,10 @@ void PositionAssigner::finish_extent(const StreamPtr& stream, bool is_committed,
                                      TimePoint now) {
   if (!is_committed) {
     stream->waiting_extents.try_emplace(stream->active_id);
+  }
+  for (auto& [id, callbacks] : std::exchange(stream->covered_extents, {})) {
+    std::ranges::move(callbacks, std::back_inserter(is_committed ? stream->active_callbacks
+                                                                 : stream->waiting_extents[id]));
   }
   run_callbacks(stream->active_callbacks, is_committed, now);
   context_.timers.schedule_timer(

@@ -32,6 +32,9 @@ class PositionAssigner {
     absl::btree_map<ExtentId, std::vector<Callback>> waiting_extents;
     /// Of the step in progress.
     ExtentId active_id;
+    /// Were waiting when the step's listing started, which covers them too. They share only its
+    /// success.
+    absl::btree_map<ExtentId, std::vector<Callback>> covered_extents;
     std::vector<Callback> active_callbacks;
   };
   using StreamPtr = std::shared_ptr<Stream>;

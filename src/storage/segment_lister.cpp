@@ -13,7 +13,7 @@ constexpr size_t max_lookups_per_stream = 4;
 constexpr size_t max_order_attempt_count = 8;
 /// A listing states a loss only if two probes in a row have found it, or after this many.
 constexpr size_t max_probe_attempt_count = 4;
-/// The order must fit in a message. A stream with more has only partial playlists.
+/// The order must fit in a message. The running playlists of a stream with more are partial.
 constexpr size_t max_committed_run_count = 3000;
 
 /// The committed segments that no store has listed, although one of their holders has answered.
@@ -495,15 +495,17 @@ void SegmentLister::finish_without_commit(Listing& listing, TimePoint now) {
   SegmentsListed event = build_listing_result(context_, listing, now);
   if (!listing.is_provisional) {
     event.is_order_provisional = true;
-    event.unavailability = Error{
+    event.unavailability =
         record.order.runs.size() > max_committed_run_count
-            ? fmt::format(
-                  "stream {} has over {} broadcasts and gaps, whose order the catalog cannot "
-                  "commit; add partial=1, or delete its earlier recordings",
-                  name.get_text(), max_committed_run_count)
-            : fmt::format("the catalog of stream {} could not commit the order of its segments; "
-                          "retry later",
-                          name.get_text())};
+            ? Error{fmt::format(
+                  "stream {} has over {} broadcasts and gaps, whose order the catalog "
+                  "cannot commit for a running playlist; add partial=1, or delete its "
+                  "earlier recordings with last_generation=",
+                  name.get_text(), max_committed_run_count)}
+            : Error{fmt::format("the catalog of stream {} could not commit the order of its "
+                                "segments; retry later",
+                                name.get_text()),
+                    /*is_temporary=*/true};
   }
   send_result(std::move(event));
 }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/timeline_normalizer.h"
+#include "media/audio_record.h"
 #include "media/display_orientation.h"
 #include "wire/segment_format.h"
 
@@ -16,6 +17,24 @@ constexpr Duration default_frame_duration = 20ms;
 constexpr Duration max_frame_duration = 400ms;
 /// Keeps sums of timestamps from overflowing.
 constexpr Duration max_start_time{int64_t{1} << 52};
+/// In place of the audio's keyframe position, which nothing reads. Every release stores that byte.
+constexpr KeyframePosition mixed_audio_marker{3};
+
+bool has_audio_format_change(std::span<const MediaFrame> frames) {
+  const CodecConfiguration* previous = nullptr;
+  for (const MediaFrame& frame : frames) {
+    const CodecConfiguration* configuration = frame.configuration.get();
+    if (frame.track != Track::audio || configuration == nullptr || configuration == previous ||
+        configuration->audio_codec == Codec::none) {
+      continue;
+    }
+    if (previous != nullptr && !has_same_audio_format(*previous, *configuration)) {
+      return true;
+    }
+    previous = configuration;
+  }
+  return false;
+}
 
 /// Empty unless `track` has two frames.
 std::optional<Duration> find_median_interval(std::span<const MediaFrame> frames, Track track) {
@@ -141,7 +160,16 @@ const MediaFrame* find_middle_frame(std::span<const MediaFrame> frames, Track tr
 
 MediaInfo compute_media_info(std::vector<MediaFrame> frames) {
   frames = normalize_segment_frames(std::move(frames));
-  return {{compute_track_info(frames, Track::video), compute_track_info(frames, Track::audio)}};
+  MediaInfo info{
+      {compute_track_info(frames, Track::video), compute_track_info(frames, Track::audio)}};
+  if (has_audio_format_change(frames)) {
+    info.audio.keyframe_position = mixed_audio_marker;
+  }
+  return info;
+}
+
+bool has_mixed_audio(const MediaInfo& info) {
+  return info.audio.keyframe_position == mixed_audio_marker;
 }
 
 Duration correct_segment_duration(Duration header_duration, const MediaInfo& info) {

@@ -26,6 +26,10 @@ const MediaFrame* find_middle_frame(std::span<const MediaFrame> frames, Track tr
 /// Requires at least one frame.
 MediaInfo compute_media_info(std::vector<MediaFrame> frames);
 
+/// The audio of the segment has more than one format. False for one that release 0.4.0 has
+/// recorded.
+bool has_mixed_audio(const MediaInfo& info);
+
 /// Returns `header_duration`, which measures only the video, unless a pause of the video or a
 /// timestamp jump made it wrong.
 Duration correct_segment_duration(Duration header_duration, const MediaInfo& info);

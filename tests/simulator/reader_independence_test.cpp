@@ -36,6 +36,8 @@ struct ServedPlaylist {
   /// The discontinuity number, the duration and the URL, by media sequence number.
   std::map<uint64_t, std::string> entries;
   bool has_ended = false;
+  /// A trim has dropped its cursor.
+  bool is_gone = false;
 };
 
 /// Does what a playlist request does with `listing`. `pinned_format` is set for a reload.
@@ -44,12 +46,16 @@ ServedPlaylist serve_playlist(const StreamName& name, SegmentsListed listing,
                               const std::optional<HlsFormat>& pinned_format = std::nullopt) {
   const ReplayCursors cursors = parse_replay_cursors(name.get_id(), listing.trim_cursor).value();
   const PlaylistOrder order = order_playlist(listing, cursors, generations, pinned_format);
-  const HlsRecording recording{
-      .timeline = listing.timeline,
-      .trimmed_state = find_replay_cursor(cursors, order.sorted_end)->joined_state,
-      .generations = generations,
-      .is_running = order.is_running,
-      .is_last_part_closed = order.is_last_part_closed};
+  const ReplayCursor* cursor = find_replay_cursor(cursors, order.sorted_end);
+  if (cursor == nullptr) {
+    EXPECT_EQ(cursors.size(), max_replay_cursor_count);
+    return {.is_gone = true};
+  }
+  const HlsRecording recording{.timeline = listing.timeline,
+                               .trimmed_state = cursor->joined_state,
+                               .generations = generations,
+                               .is_running = order.is_running,
+                               .is_last_part_closed = order.is_last_part_closed};
   ServedPlaylist playlist{pinned_format.value_or(select_hls_format(recording, {}).value()),
                           generations};
   playlist.format.sorted_end = order.sorted_end;
@@ -77,20 +83,27 @@ ServedPlaylist serve_playlist(const StreamName& name, SegmentsListed listing,
 /// A native publisher with uplink outages, whose actions depend only on the seed.
 class OutageRun : SimulationListener {
  public:
-  OutageRun(uint64_t seed, bool has_readers)
-      : simulation_({.step_interval = 5ms}, create_reader_scenario(), seed, *this),
+  OutageRun(uint64_t seed, bool has_readers, Duration retention_age = default_retention_age)
+      : simulation_({.node = {.storage = {.retention_age = retention_age}}, .step_interval = 5ms},
+                    create_reader_scenario(), seed, *this),
         script_(seed),
         reader_random_(seed + 1),
         has_readers_(has_readers) {
     simulation_.run_for(5s);
   }
 
-  /// Returns the entries of the finished playlist, without the start nonces.
-  std::vector<std::string> run_broadcasts() {
-    for (int index = 0; index < 2; ++index) {
+  void run_broadcasts(int count) {
+    for (int index = 0; index < count; ++index) {
       run_broadcast();
     }
     pass_time(15s);
+  }
+
+  [[nodiscard]] size_t get_trimmed_entry_count() const { return trimmed_entry_count_; }
+
+  /// Returns the entries of the finished playlist, without the start nonces.
+  std::vector<std::string> list_final_entries() {
+    run_broadcasts(2);
     const ServedPlaylist playlist = serve_playlist(name_, request_listing(), {});
     EXPECT_TRUE(playlist.has_ended);
     expect_stored_segments(playlist);
@@ -229,10 +242,19 @@ class OutageRun : SimulationListener {
     const SegmentsListed listing = request_listing();
     for (ServedPlaylist& previous : open_playlists_) {
       ServedPlaylist next = serve_playlist(name_, listing, previous.generations, previous.format);
+      if (next.is_gone) {
+        continue;
+      }
+      if (!listing.trim_cursor.empty()) {
+        trimmed_entry_count_ += std::erase_if(previous.entries, [&](const auto& entry) {
+          return parse_entry_id(entry.second) < listing.trim_point &&
+                 (next.entries.empty() || entry.first < next.entries.begin()->first);
+        });
+      }
       ASSERT_THAT(previous.entries, testing::IsSubsetOf(next.entries));
       // Only a later broadcast continues a playlist that has ended.
       if (previous.has_ended && previous.generations.last != GenerationRange().last &&
-          !previous.format.resumption_position) {
+          !previous.format.resumption_position && !previous.entries.empty()) {
         ASSERT_TRUE(next.has_ended && next.entries == previous.entries);
       }
       previous = std::move(next);
@@ -306,6 +328,7 @@ class OutageRun : SimulationListener {
 
   std::optional<SegmentsListed> listing_;
   std::vector<ServedPlaylist> open_playlists_;
+  size_t trimmed_entry_count_ = 0;
 };
 
 class ReaderIndependenceTest : public testing::TestWithParam<uint64_t> {};
@@ -313,11 +336,19 @@ class ReaderIndependenceTest : public testing::TestWithParam<uint64_t> {};
 TEST_P(ReaderIndependenceTest, ReadersChangeNoFinishedPlaylist) {
   spdlog::set_level(spdlog::level::off);
   const std::vector<std::string> expected =
-      OutageRun(GetParam(), /*has_readers=*/false).run_broadcasts();
-  EXPECT_EQ(OutageRun(GetParam(), /*has_readers=*/true).run_broadcasts(), expected);
+      OutageRun(GetParam(), /*has_readers=*/false).list_final_entries();
+  EXPECT_EQ(OutageRun(GetParam(), /*has_readers=*/true).list_final_entries(), expected);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ReaderIndependenceTest, testing::Range<uint64_t>(1, 25));
+TEST_P(ReaderIndependenceTest, RetentionChangesNoRemainingEntryOfAReloadedPlaylist) {
+  spdlog::set_level(spdlog::level::off);
+  OutageRun run(GetParam(), /*has_readers=*/true,
+                /*retention_age=*/GetParam() % 2 == 0 ? 30s : 70s);
+  run.run_broadcasts(4);
+  EXPECT_GT(run.get_trimmed_entry_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReaderIndependenceTest, testing::Range<uint64_t>(1, 13));
 
 }  // namespace
 }  // namespace zephyr

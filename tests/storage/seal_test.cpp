@@ -583,6 +583,22 @@ TEST(LongOrderTest, PositionsBeyondTheLimitOfRunsNeedThePartialOption) {
   EXPECT_THAT(listing.unavailability.value().message, testing::HasSubstr("over 3000 broadcasts"));
 }
 
+TEST(LongOrderTest, TwoSitesAcknowledgeBeyondTheLimitOfRuns) {
+  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/1);
+  const StreamName name = make_stream_name("r0.show");
+  for (uint32_t index = 0; index <= 3000; index += 2) {
+    cluster.upload_segment(0, name, index, 100);
+    cluster.run_for(5ms);
+  }
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.request_listing(0, {.name = name}).is_order_provisional);
+  const SegmentId id = cluster.upload_segment(0, name, 1, 100);
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.outcomes[SegmentOutcome::acknowledged].back(), id.index);
+}
+
 TEST_F(TwoSiteSealTest, LossOfTheSoleRegistrarReopensNoBroadcast) {
   cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
   cluster.run_for(1s);

@@ -46,7 +46,7 @@ class DownloadRequest final : public HlsRequest,
                                         error.value_or(describe_unreadable_cursor())));
       return;
     }
-    is_listing_partial_ = listing.is_partial || listing.is_order_provisional;
+    is_listing_partial_ = listing.is_partial;
     sort_recording(listing);
     remove_deleted_broadcasts(listing);
     const auto plan_download = [download = download_, timeline = std::move(listing.timeline),

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "wire/segment_format.h"
+#include "wire/segment_timeline.h"
 
 namespace zephyr {
 namespace {
@@ -22,12 +23,18 @@ struct RecordingSummary {
       if (!source || source->id < entry.first_id || !generations.contains(source->id.generation)) {
         continue;
       }
-      has_audio_change |= track == Track::audio && !sources.audio.empty() &&
-                          !source->has_same_configuration(sources.audio.front());
       if (!has_codec(track, source->codec)) {
         sources[track].push_back(*source);
       }
     }
+  }
+
+  /// Follows `add_entry`, whose source is only the first of the entry's stored segments.
+  void add_segment(const MediaInfo& info) {
+    has_audio_change |=
+        !sources.audio.empty() && is_track_source(Track::audio, info) &&
+        (has_mixed_audio(info) || !sources.audio.front().has_same_configuration(
+                                      {{}, info.audio.codec, info.audio.record_checksum}));
   }
 
   [[nodiscard]] bool has_codec(Track track, Codec codec) const {
@@ -99,6 +106,11 @@ Result<HlsFormat> select_hls_format(const HlsRecording& recording, const HlsPlay
   bool has_described_segment = false;
   visit_hls_entries(recording, AudioSelection::all, [&](const JoinedEntry& entry, auto segments) {
     summary.add_entry(entry, recording.generations);
+    for (const TimelineEntry& segment : segments) {
+      if (segment.info.media_info) {
+        summary.add_segment(*segment.info.media_info);
+      }
+    }
     has_described_segment |= !entry.segment_start_times.empty();
     summary.has_undescribed_segment |=
         entry.segment_start_times.empty() && has_media(segments.front());

@@ -132,11 +132,6 @@ class PlaylistRequest final : public HlsRequest {
   void request_listing() { list_segments(std::bind_front(&PlaylistRequest::handle_listing, this)); }
 
   void handle_listing(SegmentsListed listing) {
-    if (const auto error =
-            find_listing_error(listing, selection_.generations, format_.has_value())) {
-      send_playlist_response(make_error_response(HttpStatus::service_unavailable, *error));
-      return;
-    }
     const std::optional<ReplayCursors> cursors =
         parse_replay_cursors(name_.get_id(), listing.trim_cursor);
     if (!cursors) {
@@ -145,6 +140,12 @@ class PlaylistRequest final : public HlsRequest {
       return;
     }
     const PlaylistOrder order = order_playlist(listing, *cursors, selection_.generations, format_);
+    const bool needs_positions = format_ || order.sorted_end != UINT64_MAX;
+    if (const auto error = find_listing_error(listing, selection_.generations, needs_positions,
+                                              format_.has_value())) {
+      send_playlist_response(make_error_response(HttpStatus::service_unavailable, *error));
+      return;
+    }
     const ReplayCursor* cursor = find_replay_cursor(*cursors, order.sorted_end);
     if (cursor == nullptr) {
       send_playlist_response(make_error_response(
@@ -157,7 +158,7 @@ class PlaylistRequest final : public HlsRequest {
     const auto is_selected = [this](const SegmentId& id) {
       return selection_.generations.contains(id.generation);
     };
-    is_listing_partial_ = listing.is_partial || listing.is_order_provisional;
+    is_listing_partial_ = listing.is_partial || (needs_positions && listing.is_order_provisional);
     lost_segment_count_ = std::ranges::count_if(listing.timeline, [&](const TimelineEntry& entry) {
       return entry.state == SegmentState::lost && is_selected(entry.info.id);
     });

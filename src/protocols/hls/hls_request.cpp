@@ -65,13 +65,13 @@ void HlsRequest::list_segments(std::function<void(SegmentsListed)> callback) {
 
 std::optional<Error> HlsRequest::find_listing_error(const SegmentsListed& listing,
                                                     const GenerationRange& generations,
-                                                    bool is_reloaded) const {
+                                                    bool needs_positions, bool is_reloaded) const {
   if (!listing.segments) {
     return listing.segments.error();
   }
   const auto is_selected = [&](const SegmentId& id) { return generations.contains(id.generation); };
   const bool is_affected =
-      listing.is_order_provisional ||
+      (needs_positions && listing.is_order_provisional) ||
       (!is_reloaded && std::ranges::any_of(listing.missing_segments, is_selected));
   return is_affected && !allows_partial_ ? listing.unavailability : std::nullopt;
 }

@@ -42,9 +42,11 @@ class HlsRequest {
   void list_segments(std::function<void(SegmentsListed)> callback);
 
   /// Returns why `listing` cannot be served for `generations`. A playlist that `is_reloaded` keeps
-  /// unavailable segments listed; ffmpeg would skip them in any other, and exit with 0.
+  /// unavailable segments listed; ffmpeg would skip them in any other, and exit with 0. Only a
+  /// response that `needs_positions` needs a committed order.
   [[nodiscard]] std::optional<Error> find_listing_error(const SegmentsListed& listing,
                                                         const GenerationRange& generations,
+                                                        bool needs_positions = false,
                                                         bool is_reloaded = false) const;
   [[nodiscard]] Error describe_unreadable_cursor() const;
   /// For a recording that has no entry of `generation` in `clip`.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "media/audio_format.h"
+#include "media/audio_record.h"
 #include "media/opus_format.h"
 #include "media/recovery_point.h"
 #include "wire/segment_format.h"
@@ -389,7 +390,7 @@ HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
     if (!is_video && has_fixed_audio_configuration &&
         frame.configuration != compared_configuration) {
       compared_configuration = frame.configuration;
-      has_other_record = frame.configuration->audio_record != source.configuration->audio_record;
+      has_other_record = !has_same_audio_format(*frame.configuration, *source.configuration);
     }
     return has_other_record;
   });

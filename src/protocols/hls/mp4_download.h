@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/display_orientation.h"
 #include "protocols/hls/hls_recording.h"
 #include "protocols/hls/hls_segment_builder.h"
 
@@ -34,21 +35,46 @@ class Mp4Download {
   /// `first_index` is 0, or the `end_index` of a part that is not the last.
   [[nodiscard]] Part select_part(size_t first_index) const;
   /// The first part starts with the file's header. `segments` has all of `part.segment_ids`.
-  [[nodiscard]] Result<Bytes> mux_part(const Part& part, const StoredSegments& segments) const;
+  /// Fails if frames of the clip have another audio format or rotation than that header.
+  [[nodiscard]] Result<Bytes> mux_part(const Part& part, const StoredSegments& segments);
   /// True if `part` accepts the incomplete version of the segment `id`.
   [[nodiscard]] bool accepts_incomplete(const Part& part, const SegmentId& id) const;
 
  private:
+  struct TimedSegment {
+    SegmentId id;
+    /// Comparable with `clip_`.
+    Duration start_offset{};
+  };
+
   struct Entry {
     HlsSegmentPlan plan;
+    /// That of the first stored segment.
+    Duration start_offset{};
     size_t size_bytes = 0;
+
+    [[nodiscard]] TimedSegment get_segment(size_t index) const {
+      SegmentId id = plan.first_id;
+      id.index += index;
+      return {id, start_offset + plan.start_times[index] - plan.start_times.front()};
+    }
   };
 
   [[nodiscard]] std::span<const Entry> get_entries(const Part& part) const {
     return std::span(entries_).subspan(part.first_index, part.end_index - part.first_index);
   }
 
+  [[nodiscard]] Result<void> check_format(const TimedSegment& segment,
+                                          const StoredFrames& frames) const;
+
   std::vector<Entry> entries_;
+  ClipRange clip_;
+  /// Their `MediaInfo` shows a new configuration, which may be another format. The first part
+  /// checks them, so that the response has a status that says so.
+  std::vector<TimedSegment> probed_segments_;
+  /// Of the header; the first part sets them.
+  DisplayOrientation orientation_;
+  std::shared_ptr<const CodecConfiguration> audio_configuration_;
   /// On the playlist's timeline.
   Duration start_time_{};
   Duration duration_{};

@@ -164,6 +164,18 @@ TEST_F(HlsListingTest, ServesNoOrderThatIsNotCommitted) {
   EXPECT_THAT(read_response(request_playlist(query)), StartsWith("HTTP/1.0 503"));
 }
 
+TEST_F(HlsListingTest, FinishedPlaylistNeedsNoCommittedOrder) {
+  SegmentsListed listing = create_listing(make_timeline(4));
+  listing.is_order_provisional = true;
+  listing.unavailability = Error{"the catalog could not commit the order"};
+  core_.set_listing(listing);
+  EXPECT_THAT(read_response(request_playlist()),
+              AllOf(StartsWith("HTTP/1.0 200"), Not(HasSubstr("Partial"))));
+  listing.is_finished = false;
+  core_.set_listing(listing);
+  EXPECT_THAT(read_response(request_playlist()), StartsWith("HTTP/1.0 503"));
+}
+
 TEST_F(HlsListingTest, PartialParameterReachesEveryListingAndFetch) {
   SegmentsListed listing = create_listing(make_timeline(3), /*is_running=*/true);
   core_.set_listing(listing);
