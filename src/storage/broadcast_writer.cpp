@@ -146,8 +146,8 @@ void BroadcastWriter::fence_broadcast(const OutgoingSegment& segment, const Fenc
 }
 
 CatalogClient::WriteCallback BroadcastWriter::adopt_broadcast(
-    const StreamName& name, uint64_t generation, FencePtr fence,
-    CatalogClient::WriteCallback callback) {
+    const StreamName& name, uint64_t generation, const FencePtr& fence,
+    const CatalogClient::WriteCallback& callback) {
   return [=, this](const CatalogWrite& result, TimePoint now) {
     const SegmentId id = get_first_id(name.get_id(), generation);
     context_.region_limits.merge_limit(id, result.record.get_region_limit(generation));

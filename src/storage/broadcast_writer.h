@@ -89,8 +89,8 @@ class BroadcastWriter {
   /// Returns the callback for a merge of the broadcast. It adopts the region limit and a deletion,
   /// and then calls `callback`.
   CatalogClient::WriteCallback adopt_broadcast(const StreamName& name, uint64_t generation,
-                                               FencePtr fence,
-                                               CatalogClient::WriteCallback callback);
+                                               const FencePtr& fence,
+                                               const CatalogClient::WriteCallback& callback);
   void try_commit_seal(const SegmentId& id, TimePoint now);
   [[nodiscard]] Duration get_wall_time(TimePoint now) const;
 

@@ -11,7 +11,8 @@ constexpr Duration erasure_timeout = 10s;
 constexpr uint32_t max_trimmed_position_count = 1 << 19;
 
 void trim_in_steps(StorageContext& context, const StreamName& name, const SegmentId& previous_point,
-                   const SegmentId& point, CatalogClient::WriteCallback callback, TimePoint now) {
+                   const SegmentId& point, const CatalogClient::WriteCallback& callback,
+                   TimePoint now) {
   auto commit_step = [=, &context](const CatalogRead& read, TimePoint time) {
     const SegmentId step =
         select_trim_step(read.record.order, previous_point, point, max_trimmed_position_count);
@@ -182,7 +183,7 @@ SegmentId select_trim_step(const SegmentOrder& order, const SegmentId& previous_
 void commit_deletions(StorageContext& context, const StreamName& name, const Deletions& deletions,
                       CatalogClient::WriteCallback callback, TimePoint now) {
   if (deletions.generations.empty()) {
-    trim_in_steps(context, name, {}, deletions.trim_point, std::move(callback), now);
+    trim_in_steps(context, name, {}, deletions.trim_point, callback, now);
     return;
   }
   CatalogRecord delta;
