@@ -32,10 +32,10 @@ Recovery Recovery::create_merge(SessionContext& context, const CellSpec& cell,
 }
 
 Recovery Recovery::create_ban_restore(SessionContext& context, const CellSpec& cell,
-                                      TimePoint now) {
+                                      std::span<const NodeId> silent_nodes, TimePoint now) {
   CellSpec sources{.members = context.view.get_topology().list_nodes()};
   std::erase_if(sources.members, [&](NodeId node) {
-    return !context.view.find_node_status(node) ||
+    return std::ranges::count(silent_nodes, node) > 0 || !context.view.find_node_status(node) ||
            !context.view.supports_protocol_version(node, ProtocolVersion::release_0_5);
   });
   Recovery restore(context, std::move(sources), now);

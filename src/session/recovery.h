@@ -33,8 +33,10 @@ class Recovery {
   static Recovery create_merge(SessionContext& context, const CellSpec& cell,
                                const CellSpec& previous_cell, TimePoint now);
 
-  /// For the sole member of `cell`: fetches from the reachable nodes; see `BanBackup`.
-  static Recovery create_ban_restore(SessionContext& context, const CellSpec& cell, TimePoint now);
+  /// For the sole member of `cell`: fetches from the reachable nodes but `silent_nodes`; see
+  /// `BanBackup`.
+  static Recovery create_ban_restore(SessionContext& context, const CellSpec& cell,
+                                     std::span<const NodeId> silent_nodes, TimePoint now);
 
   [[nodiscard]] const CellSpec& get_cell() const { return cell_; }
 

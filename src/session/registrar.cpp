@@ -47,6 +47,11 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   import_.reset();
   cleanup_position_.reset();
   ban_backup_.select_recipient(cell_, now);
+  if (ban_restore_) {
+    // Its sources answer no request that names the previous cell.
+    ban_restore_.emplace(
+        Recovery::create_ban_restore(context_, cell_, survey_.list_silent_nodes(), now));
+  }
   is_merge_source_ = keeps_voting && !is_member_;
   if (!keeps_voting) {
     merge_.reset();

@@ -28,7 +28,7 @@ void Registrar::handle_survey_reply(TimePoint now) {
   if (is_voting() && cold_start_) {
     if (cold_start_->try_reset_sole_member()) {
       revoke_void_tickets(now);
-      ban_restore_.emplace(Recovery::create_ban_restore(context_, cell_, now));
+      ban_restore_.emplace(Recovery::create_ban_restore(context_, cell_, {}, now));
     }
     announcer_.handle_network_change();
   }
@@ -197,7 +197,8 @@ void Registrar::advance_recovery(TimePoint now) {
     if (is_cell_committed() && cold_start_.value().try_reset_cell(*recovery_)) {
       recovery_.emplace(context_, cell_, now);
       if (cell_.members.size() == 1) {
-        ban_restore_.emplace(Recovery::create_ban_restore(context_, cell_, now));
+        ban_restore_.emplace(
+            Recovery::create_ban_restore(context_, cell_, survey_.list_silent_nodes(), now));
       }
     }
     if (!can_finish_recovery()) {

@@ -68,6 +68,29 @@ TEST_F(BanBackupTest, BansOutlastEachDiskInTurn) {
   }
 }
 
+TEST_F(BanBackupTest, RestoreContinuesAfterAChangeOfTheCell) {
+  moderate_stream("show", ban_end_s);
+  cluster_.set_delay_function([](size_t, size_t, const session_proto::Message& message) {
+    return message.state_request().is_ban_restore() ? std::nullopt : std::optional<Duration>(10ms);
+  });
+  cluster_.stop_node(sole_member);
+  cluster_.get_disk(sole_member).restore_snapshot({});
+  cluster_.restart_node(sole_member);
+  ASSERT_FALSE(cluster_.run_until_ready());
+  for (const size_t node : {sole_member, other_node}) {
+    cluster_.reload_members(node, 2, {sole_member, other_node});
+  }
+  cluster_.set_delay_function({});
+  ASSERT_TRUE(cluster_.run_until_ready());
+  EXPECT_EQ(moderate_stream("show"), ban_end_s);
+}
+
+TEST_F(BanBackupTest, DeclarationOverridesANodeThatIsReachableButSilent) {
+  cluster_.pause_node(other_node, 1h);
+  cluster_.restart_node(sole_member, /*declared_incarnation=*/5);
+  EXPECT_TRUE(cluster_.run_until_ready());
+}
+
 TEST_F(BanBackupTest, BanThatWaitsForItsCopyIsConfirmedOnceTheOtherNodeHasLeft) {
   cluster_.pause_node(other_node, 10s);
   bool is_confirmed = false;
