@@ -164,10 +164,13 @@ void Spool::flush_writes() {
 void Spool::schedule_group() {
   if (!write_queue_.empty() && (written_entries_.empty() || is_flushing_) &&
       !std::exchange(is_group_scheduled_, true)) {
-    timers_.schedule_timer(TimePoint::min(), [this](TimePoint) {
-      is_group_scheduled_ = false;
-      write_group();
-      schedule_group();
+    // The first timer supplies the current time, at which the second follows all that are due.
+    timers_.schedule_timer(TimePoint::min(), [this](TimePoint now) {
+      timers_.schedule_timer(now, [this](TimePoint) {
+        is_group_scheduled_ = false;
+        write_group();
+        schedule_group();
+      });
     });
   }
 }
