@@ -58,6 +58,7 @@ Each entry records a design decision: the problem, the options with their number
 ## Configuration and operations
 
 - [One replicated configuration](configuration.md)
+- [The handover of a leaving node](node-handover.md)
 - [Reloads and key files](configuration-inputs.md)
 - [The dashboard, and cutting links from it](dashboard.md)
 - [Heap growth under churn](heap-growth.md)
