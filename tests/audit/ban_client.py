@@ -49,8 +49,6 @@ async def change_ban(stream: StreamContext, ban_s: int) -> None:
 
 async def change_and_read_ban(stream: StreamContext, change_count: int) -> None:
     """A request that times out is repeated at another node, and stays queued at a paused one."""
-    # Registrars store nothing for a name before its first broadcast or stop.
-    await send_until_confirmed(stream, "POST", f"/v1/streams/{stream.name}/stop")
     index = 0
     while True:
         if index < change_count:
@@ -64,7 +62,14 @@ async def run_ban_workload(deployment: Deployment, directory: Path, duration_s: 
     recorder = Recorder(directory / BANS_FILE)
     with contextlib.closing(recorder.file), contextlib.suppress(TimeoutError):
         async with asyncio.timeout(duration_s), asyncio.TaskGroup() as tasks:
-            for index, stream in enumerate(create_contexts(deployment, recorder)):
+            streams = create_contexts(deployment, recorder)
+            # Registrars store nothing for a name before its first broadcast or stop.
+            await asyncio.gather(
+                *(send_until_confirmed(s, "POST", f"/v1/streams/{s.name}/stop") for s in streams)
+            )
+            # Before an upgrade, release 0.4.0 would copy a ban to the other names of its commit.
+            await asyncio.sleep(min(PAUSE_RANGE_S))
+            for index, stream in enumerate(streams):
                 change_count = CHANGE_COUNTS[index % len(CHANGE_COUNTS)]
                 tasks.create_task(change_and_read_ban(stream, change_count))
 
