@@ -20,24 +20,22 @@ constexpr Duration picture_interval = 40ms;
 constexpr size_t keyframe_period = 5;
 
 /// Returns the frames that each call emits.
-class BufferingDemuxer : public TransportStreamDemuxer {
+class BufferingDemuxer {
  public:
   using Frames = Result<std::vector<DemuxedFrame>>;
 
-  BufferingDemuxer()
-      : TransportStreamDemuxer([this](DemuxedFrame frame) {
-          emitted_frames_.push_back(std::move(frame));
-          return Result<void>();
-        }) {}
-
   Frames parse_data(ByteSpan data, TimePoint arrival_time) {
-    return take_frames(TransportStreamDemuxer::parse_data(data, arrival_time));
+    return take_frames(demuxer_.parse_data(data, arrival_time));
   }
   Frames complete_idle_video(TimePoint now) {
-    return take_frames(TransportStreamDemuxer::complete_idle_video(now));
+    return take_frames(demuxer_.complete_idle_video(now));
   }
-  Frames finish_stream(bool is_flushed) {
-    return take_frames(TransportStreamDemuxer::finish_stream(is_flushed));
+  Frames finish_stream(bool is_flushed) { return take_frames(demuxer_.finish_stream(is_flushed)); }
+  void record_flush() { demuxer_.record_flush(); }
+  void handle_loss() { demuxer_.handle_loss(); }
+  uint64_t take_lost_frame_count() { return demuxer_.take_lost_frame_count(); }
+  [[nodiscard]] uint64_t count_unpublished_frames() const {
+    return demuxer_.count_unpublished_frames();
   }
 
  private:
@@ -46,6 +44,10 @@ class BufferingDemuxer : public TransportStreamDemuxer {
   }
 
   std::vector<DemuxedFrame> emitted_frames_;
+  TransportStreamDemuxer demuxer_{[this](DemuxedFrame frame) {
+    emitted_frames_.push_back(std::move(frame));
+    return Result<void>();
+  }};
 };
 
 /// libavformat writes the transport stream. A last frame is added to complete the one before it.
