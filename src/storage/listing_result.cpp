@@ -40,14 +40,6 @@ bool has_unknown_session(const ListingState& listing) {
          std::ranges::any_of(listing.answers.recording_generations, is_unknown);
 }
 
-/// Release 0.4.0 seals a broadcast at the first listing after its end, and reopens none.
-bool has_node_before_release_0_5(const StorageContext& context) {
-  return std::ranges::any_of(context.view.get_topology().list_nodes(), [&](NodeId node) {
-    const std::optional<ProtocolVersion> version = context.view.find_protocol_version(node);
-    return version && *version < ProtocolVersion::release_0_5;
-  });
-}
-
 class ResultBuilder {
  public:
   ResultBuilder(const StorageContext& context, const ListingState& listing, TimePoint now)
@@ -223,6 +215,13 @@ class ResultBuilder {
 
 }  // namespace
 
+bool has_node_before_release_0_5(const StorageContext& context) {
+  return std::ranges::any_of(context.view.get_topology().list_nodes(), [&](NodeId node) {
+    const std::optional<ProtocolVersion> version = context.view.find_protocol_version(node);
+    return version && *version < ProtocolVersion::release_0_5;
+  });
+}
+
 OrderHints derive_order_hints(const StorageContext& context, const ListingState& listing) {
   OrderHints hints{.pending_ids = listing.answers.pending_ids,
                    .first_unstored_id = listing.answers.first_unstored_id,
@@ -249,11 +248,11 @@ OrderHints derive_order_hints(const StorageContext& context, const ListingState&
     const bool is_denied = !is_live && (session.has_quorum || !is_last);
     // An f418d12 node reports segments that it cannot register as being recorded until its upgrade.
     const bool is_superseded = listing.catalog.has_older_release && !is_last;
-    if ((broadcast.is_sealed || is_denied) &&
+    if ((broadcast.has_current_seal() || is_denied) &&
         (is_superseded || !is_being_recorded(listing, generation))) {
       hints.ended_generations.insert(generation);
       // An imported broadcast has no nodes, and no monitor knows it.
-      if (broadcast.is_sealed || broadcast.nodes.empty() || !is_last ||
+      if (broadcast.has_current_seal() || broadcast.nodes.empty() || !is_last ||
           session.live_generation > generation || !needs_seal) {
         hints.sealed_generations.insert(generation);
       }

@@ -24,6 +24,9 @@ struct ListingState {
   uint64_t sealed_generation_end = UINT64_MAX;
 };
 
+/// Release 0.4.0 seals a broadcast at the first listing after its end, and reopens none.
+bool has_node_before_release_0_5(const StorageContext& context);
+
 /// The registrars say whether a broadcast runs. It has ended if a quorum of them has no session for
 /// it, or if it has a seal or a successor, and no reachable ingest node has segments of it to
 /// store.

@@ -139,7 +139,10 @@ class OutageRun : SimulationListener {
       simulation_.submit_command(edge_, ClosePublisher{publisher_, ends_stream});
       // The outage is within the orphan timeout, beyond it, or beyond the seal.
       const Duration outage = script_.draw_element(std::vector{4s, 16s, 50s});
+      // A playlist that has missed an earlier end learns of it during the session before.
+      is_outage_short_ = attempt < 3 && outage < 40s;
       pass_time(outage);
+      is_outage_short_ = false;
       for (Duration rest = outage; rest > 0s; rest -= 8s) {
         backlog_.push_back(next_index_++);
       }
@@ -240,23 +243,32 @@ class OutageRun : SimulationListener {
   /// Reloads the open playlists, and may open another.
   void read_playlists() {
     const SegmentsListed listing = request_listing();
+    // A listing can learn of a trim from a store, after it has read the order.
+    SegmentId first_id = listing.trim_point;
+    for (const TimelineEntry& entry : listing.timeline) {
+      if (SegmentId id = entry.info.id; entry.state == SegmentState::deleted) {
+        ++id.index;
+        first_id = std::max(first_id, id);
+      }
+    }
     for (ServedPlaylist& previous : open_playlists_) {
       ServedPlaylist next = serve_playlist(name_, listing, previous.generations, previous.format);
       if (next.is_gone) {
         continue;
       }
-      if (!listing.trim_cursor.empty()) {
-        trimmed_entry_count_ += std::erase_if(previous.entries, [&](const auto& entry) {
-          return parse_entry_id(entry.second) < listing.trim_point &&
-                 (next.entries.empty() || entry.first < next.entries.begin()->first);
-        });
-      }
+      trimmed_entry_count_ += std::erase_if(previous.entries, [&](const auto& entry) {
+        return parse_entry_id(entry.second) < first_id &&
+               (next.entries.empty() || entry.first < next.entries.begin()->first);
+      });
       ASSERT_THAT(previous.entries, testing::IsSubsetOf(next.entries));
       // Only a later broadcast continues a playlist that has ended.
       if (previous.has_ended && previous.generations.last != GenerationRange().last &&
-          !previous.format.resumption_position && !previous.entries.empty()) {
+          !previous.entries.empty()) {
         ASSERT_TRUE(next.has_ended && next.entries == previous.entries);
       }
+      ASSERT_FALSE(next.has_ended && !previous.has_ended && is_outage_short_ &&
+                   previous.generations.last == epoch_.generation && !next.entries.empty())
+          << "a short outage has ended a playlist";
       previous = std::move(next);
     }
     const GenerationRange generations = reader_random_.draw_chance(50)
@@ -320,6 +332,7 @@ class OutageRun : SimulationListener {
   Bytes ticket_;
   Epoch epoch_;
   bool is_session_open_ = false;
+  bool is_outage_short_ = false;
   FrameSequence next_sequence_;
   uint32_t next_index_ = 0;
   std::deque<uint32_t> backlog_;

@@ -1,4 +1,6 @@
 #include "known_issue.h"
+#include "storage/catalog/segment_order.h"
+#include "storage/catalog/test_records.h"
 #include "storage/listing_fixture.h"
 #include "wire/replay_order.h"
 
@@ -581,6 +583,23 @@ TEST(LongOrderTest, PositionsBeyondTheLimitOfRunsNeedThePartialOption) {
   EXPECT_EQ(listing.segments.value().size(), 1501);
   EXPECT_TRUE(listing.is_order_provisional);
   EXPECT_THAT(listing.unavailability.value().message, testing::HasSubstr("over 3000 broadcasts"));
+}
+
+TEST(TrimOrderTest, CursorDoesNotDependOnWhetherTheEntriesHavePositions) {
+  using namespace storage;
+  const StreamId stream{1};
+  CatalogRecord entries;
+  for (uint32_t index = 0; index < 10; ++index) {
+    const SegmentId id{stream, 1, 7, index};
+    entries.entries[id] = make_typical_entry(id, {StorageCluster::get_node_id(0)});
+  }
+  CatalogRecord record;
+  record.merge_record(entries);
+  const SegmentId trim_point{stream, 1, 7, 6};
+  const std::string unlisted_cursor = trim_order(record, trim_point).trim_cursor;
+  record.order = extend_order(stream, record, {}).order;
+  ASSERT_FALSE(record.order.runs.empty());
+  EXPECT_EQ(unlisted_cursor, trim_order(record, trim_point).trim_cursor);
 }
 
 TEST(LongOrderTest, TwoSitesAcknowledgeBeyondTheLimitOfRuns) {

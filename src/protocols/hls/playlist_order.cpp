@@ -49,7 +49,9 @@ PlaylistOrder order_playlist(SegmentsListed& listing, const ReplayCursors& curso
       select_reloaded_entries(timeline, generations, order.resumption_position);
   const auto can_add_entries = [&](const BroadcastInfo& broadcast) {
     if (broadcast.is_closed()) {
-      return broadcast.is_resuming && entries.awaits_resumption;
+      // A session that has lapsed can be followed by another, so only a final state ends the wait.
+      return entries.awaits_resumption && broadcast.end_time == 0s &&
+             broadcast.generation == listing.broadcasts.back().generation;
     }
     // A broadcast that was reopened after the end of this playlist does not continue it.
     return timeline.size() == entries.count ||

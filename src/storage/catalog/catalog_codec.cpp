@@ -26,6 +26,10 @@ void encode_broadcast(uint64_t generation, const Broadcast& broadcast,
   output->mutable_regions()->Add(broadcast.regions.begin(), broadcast.regions.end());
   output->set_is_deleted(broadcast.is_deleted);
   encode_key(broadcast.last_id, output->mutable_last_id());
+  // Other broadcasts keep the digests of release 0.4.0.
+  if (broadcast.sealed_id != SegmentId()) {
+    encode_key(broadcast.sealed_id, output->mutable_sealed_id());
+  }
 }
 
 Broadcast decode_broadcast(StreamId stream, const catalog_pb::Broadcast& broadcast) {
@@ -37,7 +41,8 @@ Broadcast decode_broadcast(StreamId stream, const catalog_pb::Broadcast& broadca
           .fence = Ballot{broadcast.fence()},
           .is_sealed = broadcast.is_sealed(),
           .is_deleted = broadcast.is_deleted(),
-          .last_id = decode_point(stream, broadcast.last_id())};
+          .last_id = decode_point(stream, broadcast.last_id()),
+          .sealed_id = decode_point(stream, broadcast.sealed_id())};
 }
 
 }  // namespace

@@ -59,6 +59,7 @@ void Broadcast::merge_broadcast(const Broadcast& other) {
   is_sealed |= other.is_sealed;
   is_deleted |= other.is_deleted;
   last_id = std::max(last_id, other.last_id);
+  sealed_id = std::max(sealed_id, other.sealed_id);
 }
 
 void CatalogHead::merge_head(const CatalogHead& other) {

@@ -65,7 +65,13 @@ struct Broadcast {
   bool is_deleted = false;
   /// The highest id of an entry, apart from incomplete ids.
   SegmentId last_id;
+  /// `last_id` at the monitor's latest seal. Empty if it was written beside release 0.4.0.
+  SegmentId sealed_id;
 
+  /// Sealed, and not resumed with further entries since.
+  [[nodiscard]] bool has_current_seal() const {
+    return has_final_seal() || (is_sealed && (sealed_id == SegmentId() || sealed_id >= last_id));
+  }
   [[nodiscard]] bool has_final_seal() const { return is_sealed && end_time != 0s; }
   void merge_broadcast(const Broadcast& other);
 

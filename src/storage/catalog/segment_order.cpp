@@ -413,7 +413,20 @@ absl::btree_set<uint64_t> list_unpositioned_generations(const CatalogRecord& rec
 
 SegmentOrder trim_order(const CatalogRecord& record, const SegmentId& trim_point) {
   SegmentOrder order = record.order;
-  const std::vector<TimelineEntry> timeline = build_trimmed_timeline(record, trim_point);
+  std::vector<TimelineEntry> timeline = build_trimmed_timeline(record, trim_point);
+  const size_t position_count = timeline.size();
+  // The clips of a broadcast count its trimmed entries, also those that nobody has listed.
+  const SegmentId first_id =
+      std::max(order.next_id, get_first_id(trim_point.stream, trim_point.generation));
+  for (const auto* version : first_id < trim_point
+                                 ? list_current_versions(record)
+                                 : std::vector<const CatalogEntries::value_type*>()) {
+    if (const auto& [id, entry] = *version;
+        first_id <= get_complete_id(id) && get_complete_id(id) < trim_point) {
+      timeline.push_back(describe_position(record, create_run(id, entry, /*is_late=*/false), id,
+                                           entry, UINT64_MAX));
+    }
+  }
   // A position whose entry was missing can have outlasted an earlier trim.
   if (trim_point > order.trim_point ||
       (!timeline.empty() && timeline.front().info.id < trim_point)) {
@@ -422,7 +435,7 @@ SegmentOrder trim_order(const CatalogRecord& record, const SegmentId& trim_point
   order.next_id = std::max(order.next_id, trim_point);
   order.trim_point = std::max(order.trim_point, trim_point);
   auto run = order.runs.begin();
-  for (const TimelineEntry& entry : timeline) {
+  for (const TimelineEntry& entry : std::span(timeline).first(position_count)) {
     if (entry.info.id >= trim_point) {
       break;
     }

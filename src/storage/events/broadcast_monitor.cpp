@@ -3,6 +3,7 @@
 #include "storage/broadcast_writer.h"
 #include "storage/catalog/catalog_codec.h"
 #include "storage/catalog/segment_order.h"
+#include "storage/listing_result.h"
 #include "storage/node_loss.h"
 #include "storage/session_lookup.h"
 #include "wire/common_codec.h"
@@ -303,11 +304,14 @@ void BroadcastMonitor::seal_recording(const CheckedRecording& recording, TimePoi
     };
     if (const auto broadcast = read.record.broadcasts.find(recording.generation);
         !read.has_quorum || broadcast == read.record.broadcasts.end() ||
-        broadcast->second.is_sealed) {
+        broadcast->second.has_final_seal()) {
       handle_seal({.is_visible = read.has_quorum}, time);
     } else {
       CatalogRecord delta;
       delta.broadcasts[recording.generation].is_sealed = true;
+      if (!has_node_before_release_0_5(context_)) {
+        delta.broadcasts[recording.generation].sealed_id = broadcast->second.last_id;
+      }
       commit_seals(context_, recording.name, delta, handle_seal, time);
     }
   };

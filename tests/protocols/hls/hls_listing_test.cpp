@@ -455,7 +455,16 @@ TEST_F(HlsListingTest, ResumptionContinuesOnlyThePlaylistsThatHaveNotEnded) {
   core_.set_listing(listing);
   const std::string second_query = request_redirect();
   EXPECT_EQ(read_body(first_query), ended_playlist);
-  EXPECT_THAT(read_body(second_query), Not(HasSubstr("ENDLIST")));
+  const std::string waiting_playlist = read_body(second_query);
+  EXPECT_THAT(waiting_playlist, Not(HasSubstr("ENDLIST")));
+  // The session lapses before its first segment.
+  listing.is_finished = true;
+  listing.broadcasts[0] = {.generation = 1, .is_finished = true};
+  core_.set_listing(listing);
+  EXPECT_EQ(read_body(second_query), waiting_playlist);
+  listing.broadcasts[0].end_time = 1s;
+  core_.set_listing(listing);
+  EXPECT_THAT(read_body(second_query), HasSubstr("ENDLIST"));
   core_.set_listing(create_listing(timeline, /*is_running=*/true));
   EXPECT_EQ(read_body(first_query), ended_playlist);
   EXPECT_THAT(read_body(second_query), AllOf(HasSubstr("-4.m4s"), Not(HasSubstr("ENDLIST"))));
