@@ -20,13 +20,15 @@ Every exemption has unit tests of its documented case and of the nearest cases t
 | A missed keyframe | Any number of waits, without a fault, also from WHIP, which takes requests | One for each viewer, session and fault, of a publisher without requests |
 | Listings | An omitted segment beyond the fault limit; `is_missing` always | An omission never; `is_missing` only beyond the limit |
 | The fault limit of replay | Any fault within 120 s of a removal or a lost disk; a name's move | Only another site's failure, and for a removal only until it is complete |
+| A name's move to an added region | A stall of any length | The 2 s of a reconnect; two such moves stalled viewers for at most 0.4 s |
 | Revocations | A restarted edge; a pending site under any partition | A paused or cut-off edge; a partition between it and the request's node |
 | A late part | Any pictures that were seen before | The start of one group, from its keyframe |
 | Scripts | A harness error; an open bug that did not show | Both fail, except three intermittent scripts, and an open bug's harness error after a host stall |
 | The testbed's second verdict | Waits of load threads beside the machine's own relays | Only on a machine without relays |
 
 The audit also gained an upgrade from 0.4.0, bans of 48 idle names, stops of later broadcasts, revoked tokens after the run, and publishers that start together.
-Release 0.4.0, which copies bans to other names, passed the first version of that workload. It failed two of two runs once every idle name had been stopped once and each relay restarted before the last reads.
+Release 0.4.0, which copies bans to other names, passed the first version of that workload. It failed four of four runs once every idle name had been stopped once and each relay restarted before the last reads.
+Its shared generations did not show in any run, so only a unit test proves that rule.
 
 One exemption is new. Since an edge stores the open segment of a stopped native publisher, a replay can have the start of a segment that the publisher holds whole.
 The audit accepts exactly that: in a moderated run, an intact prefix of a segment that was not confirmed before the fetch.

@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 
 from .check_targets import TARGET
 from .history import (
-    ENCODER_PROTOCOLS, HARMLESS_FAULTS, History, Viewer, Violation, has_edge_failed,
+    ENCODER_PROTOCOLS, HARMLESS_FAULTS, NAME_MOVE, History, Viewer, Violation, has_edge_failed,
     is_single_failure,
 )
 from .media import FrameType
@@ -163,7 +163,10 @@ class TimingChecker:
             ):
                 continue  # These clients have no failover; check_reconnects covers the publishers.
             promise, rule, bound_s = "stall", "stall", MAX_STALL_S
-            if any(s.cause != "failure" and s.accept_time > ingest_time for s in sessions):
+            is_name_move = [fault.kind for fault in faults] == [NAME_MOVE]
+            if is_name_move or any(
+                s.cause != "failure" and s.accept_time > ingest_time for s in sessions
+            ):
                 promise, rule, bound_s = "single_publisher", "switch_stall", MAX_RECONNECT_S
             if start_time == viewer.start_time:
                 rule, bound_s = "join", bound_s + KEYFRAME_INTERVAL_S
@@ -174,7 +177,7 @@ class TimingChecker:
                 rule, bound_s = "keyframe_wait", bound_s + KEYFRAME_INTERVAL_S
             idle_s = self.history.measure_idle_time(start_time, end_time)
             stall_s = self.measure_duration(start_time, end_time, bound_s + idle_s) - idle_s
-            if not is_single_failure(faults):
+            if not (is_single_failure(faults) or is_name_move):
                 self.measurements.update_maximum("stall_s/multiple_failures", stall_s)
                 continue
             self.measurements.update_maximum(f"{rule}_s", stall_s)

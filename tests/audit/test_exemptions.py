@@ -12,6 +12,7 @@ TRANSIT_FAILURE = Fault("kill", 0, 20, ["transit-0"], [])
 OTHER_FAILURE = Fault("kill", 0, 20, ["other-0"], [])
 EARLIER_DISK_LOSS = Fault("lost_disk", -30, 1, ["other-0"], [])
 LINK_FAILURE = Fault("link_removal", 0, 20, ["transit-0"], ["other-0"])
+NAME_MOVE = Fault("name_move", 2, 0, [], [])
 
 
 def set_publisher_protocol(protocol: str) -> Mutation:
@@ -94,6 +95,12 @@ def test_only_an_unconfirmed_segment_of_a_moderated_stream_may_be_truncated(
         ),
     )
     assert ("durability/wrong_bytes" in rules) == is_violation
+
+
+@pytest.mark.parametrize("end_index, is_violation", [(90, False), (110, True)])
+def test_move_of_a_name_has_the_bound_of_a_reconnect(end_index: int, is_violation: bool) -> None:
+    rules = find_rules(expire_frames(range(50, end_index)), faults=(NAME_MOVE,))
+    assert rules == ({"single_publisher/switch_stall"} if is_violation else set())
 
 
 def test_no_fault_excuses_a_listing_that_omits_a_segment() -> None:
