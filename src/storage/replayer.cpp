@@ -16,6 +16,13 @@ constexpr Duration fetch_retry_delay = 250ms;
 /// Far above the timeout of a download, which each further attempt at a hung disk costs.
 constexpr Duration avoidance_duration = 1min;
 
+/// Retention puts the trim point after a segment, and a request at the start of a generation.
+bool has_requested_deletion(const CatalogRecord& record, const SegmentId& id) {
+  return record.is_broadcast_deleted(id.generation) ||
+         (record.is_trimmed(id) &&
+          record.trim_point == get_first_id(id.stream, record.trim_point.generation));
+}
+
 /// Returns the segment with the id that clients know.
 Result<SharedBytes> assign_complete_id(const SharedBytes& bytes) {
   const Result<Segment> segment = parse_segment(bytes);
@@ -123,7 +130,8 @@ void Replayer::start_round(const FetchPtr& fetch, const ExtentRead& read, TimePo
   }
   const bool allows_partial =
       fetch->allows_partial && (read->has_deletions || !fetch->requires_deletion_check);
-  if (read->record.is_trimmed(fetch->id) ||
+  if ((fetch->omits_bytes ? has_requested_deletion(read->record, fetch->id)
+                          : read->record.is_trimmed(fetch->id)) ||
       context_.deletion_fence.contains(fetch->name.get_text(), fetch->id)) {
     fetch->holders.clear();
     fetch->is_expected = false;

@@ -5,6 +5,8 @@
 #include <future>
 #include <thread>
 
+#include "relay/admin/recordings_api.h"
+
 namespace zephyr {
 namespace {
 
@@ -80,6 +82,14 @@ TEST_F(SegmentListResponderTest, ReadsLongListsOneAtATimeBesideShortOnes) {
   responder.handle_listing({commands.front().request});
   ASSERT_EQ(commands.size(), 3);
   EXPECT_EQ(commands.back().max_segment_count, SIZE_MAX);
+}
+
+TEST(BroadcastListTest, OmitsARunningBroadcastWithoutASegment) {
+  const SegmentsListed listing{.segments = std::vector<SegmentInfo>{{.id = {.generation = 1}}},
+                               .broadcasts = {{.generation = 1}, {.generation = 2}}};
+  const auto body = nlohmann::json::parse(describe_broadcasts(listing, /*is_partial=*/false).body);
+  ASSERT_EQ(body.at("broadcasts").size(), 1);
+  EXPECT_EQ(body.at("broadcasts").at(0).at("generation"), 1);
 }
 
 }  // namespace

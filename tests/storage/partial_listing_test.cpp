@@ -63,6 +63,16 @@ TEST_F(DeletionCheckTest, MemberThatIsCatchingUpCountsForAPartialReplay) {
   EXPECT_TRUE(fetch_segment(0));
 }
 
+TEST_F(DeletionCheckTest, FetchWithoutBytesSucceedsAfterTheExpiry) {
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    restart_node(site, {.retention_age = 10s});
+    cluster.run_for(3s);
+  }
+  cluster.run_for(100s);
+  ASSERT_FALSE(fetch_segment(2));
+  EXPECT_TRUE(fetch_segment(2, /*omits_bytes=*/true));
+}
+
 TEST_F(DeletionCheckTest, FetchWithoutBytesFailsAfterTheDeletion) {
   EXPECT_TRUE(fetch_segment(2, /*omits_bytes=*/true).value().empty());
   delete_recording();

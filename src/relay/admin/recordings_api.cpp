@@ -130,7 +130,7 @@ AdminResponse describe_broadcasts(const SegmentsListed& listing, bool is_partial
   }
   json broadcasts = json::array();
   for (const BroadcastInfo& broadcast : listing.broadcasts) {
-    if (broadcast.is_finished && !totals.contains(broadcast.generation)) {
+    if (!totals.contains(broadcast.generation)) {
       continue;
     }
     const BroadcastTotals& total = totals[broadcast.generation];
