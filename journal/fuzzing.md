@@ -43,3 +43,13 @@ found them.
 `make fuzz` ran the 15 targets for 10 minutes each, `path_code`, `last_mile` and `whep_feedback` among them, with no finding. They
 executed from 0.2 million (`link`) to 58 million (`websocket`) inputs, and none used over 630 MB. The `segment` input that once took
 1.9 GB did not recur in 1.1 million inputs.
+
+## Time
+
+A timeout of 10 s for 16 KiB missed every input that costs a thousand times its size. The common entry now fails at 100 ms plus 10 us per byte of CPU time, as the least of three runs,
+and reports the time of each size class through libFuzzer's extra counters. With libFuzzer's default growth, most inputs stayed below 2 KB for 200 s and showed nothing, so
+they now have any length up to 64 KiB from the start.
+
+`flv`, `rtmp`, `rtp`, `srt`, `transport_stream` and `whep_feedback` ran for up to 5 minutes that way, and `sdp` and `websocket` for 2 with the default growth.
+`flv` stopped at 3,940 bytes that took 0.14 s: the target made a metadata item of each of 1,229 empty reads, and keyframes repeated them. The first was the target's fault, and the second
+[a bug](bugs/bug-repeated-metadata-amplifies-keyframes.md). We first blamed a sum over all pending items for each new one; a running total gained little. The other targets have not run with the limit.

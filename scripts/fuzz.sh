@@ -20,7 +20,8 @@ case $name in
     ;;
 esac
 
-if "build/fuzz/bin/${name}_fuzzer" "$corpus" -max_total_time="${2:-600}" -max_len=16384 -timeout=10 \
+if "build/fuzz/bin/${name}_fuzzer" "$corpus" -max_total_time="${2:-600}" -timeout=10 \
+  -max_len=65536 -len_control=0 \
   -malloc_limit_mb=256 -rss_limit_mb=1200 -close_fd_mask=3 -artifact_prefix="$directory/" \
   2>"$directory/log"; then
   echo "$name: $(grep DONE "$directory/log")"

@@ -55,7 +55,7 @@ Result<void> MetadataWriter::add_admitted_item(const MetadataItem& item) {
     return result;
   }
   std::string text = item.name + ' ' + absl::Base64Escape(item.data);
-  if (count_bytes(written_count_, entries_.size()) + text.size() > max_pending_bytes) {
+  if (pending_bytes_ + text.size() > max_pending_bytes) {
     return make_error("{} metadata items wait for a frame of H.264, HEVC or AV1 video",
                       entries_.size() - written_count_);
   }
@@ -64,6 +64,7 @@ Result<void> MetadataWriter::add_admitted_item(const MetadataItem& item) {
     ids_.push_back(item.id);
   }
   source_ = last_number_ == 0 ? generate_random_uint64() : source_;
+  pending_bytes_ += metadata_entry_overhead_bytes + text.size();
   entries_.push_back({++last_number_, std::move(text), std::nullopt});
   return {};
 }
@@ -92,6 +93,9 @@ void MetadataWriter::write_items(MediaFrame& frame) {
     has_reference_picture |= is_writable(rendition, index) && !rendition.is_disposable;
     has_keyframe |= rendition.is_keyframe;
   }
+  repetition_credit_bytes_ = std::min(
+      repetition_credit_bytes_ + max_repetition_amplification * frame.count_payload_bytes(),
+      max_repetition_credit_bytes);
   if (last_number_ == 0 || frame.track != Track::video) {
     return;
   }
@@ -122,14 +126,18 @@ void MetadataWriter::write_items(MediaFrame& frame) {
   }
   entries_.erase(entries_.begin(), first);
   written_count_ = entries_.size();
+  pending_bytes_ = 0;
 }
 
-void MetadataWriter::write_rendition(MediaFrame& frame, size_t rendition, Duration time) const {
+void MetadataWriter::write_rendition(MediaFrame& frame, size_t rendition, Duration time) {
   if (!is_writable(frame, rendition)) {
     return;
   }
+  const size_t repeated_bytes = frame.is_keyframe ? count_bytes(0, written_count_) : 0;
+  const bool repeats_items = frame.is_keyframe && repeated_bytes <= repetition_credit_bytes_;
+  repetition_credit_bytes_ -= repeats_items ? repeated_bytes : 0;
   std::vector<std::string> lines;
-  for (const Entry& entry : std::span(entries_).subspan(frame.is_keyframe ? 0 : written_count_)) {
+  for (const Entry& entry : std::span(entries_).subspan(repeats_items ? 0 : written_count_)) {
     const Duration delay = std::max(time - entry.time.value_or(time), Duration::zero());
     lines.push_back(fmt::format("{} {} {} {}", source_, entry.number, delay / 1ms, entry.text));
   }

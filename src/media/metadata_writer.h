@@ -31,6 +31,10 @@ class MetadataWriter {
   static constexpr size_t max_repeated_bytes = 64 << 10;
   /// An item is repeated up to the first keyframe after this time.
   static constexpr Duration repetition_time = 4s;
+  /// Repetitions take at most this many times the size of the frames, which can save up
+  /// `max_repetition_credit_bytes`. A keyframe beyond that has only the new items.
+  static constexpr size_t max_repetition_amplification = 64;
+  static constexpr size_t max_repetition_credit_bytes = 4 * max_repeated_bytes;
   static constexpr size_t max_id_count = 1024;
 
   /// Checks `item` and the rate, and queues it.
@@ -52,7 +56,7 @@ class MetadataWriter {
 
   [[nodiscard]] size_t count_bytes(size_t first_index, size_t end_index) const;
   [[nodiscard]] bool is_writable(const MediaFrame& frame, size_t rendition) const;
-  void write_rendition(MediaFrame& frame, size_t rendition, Duration time) const;
+  void write_rendition(MediaFrame& frame, size_t rendition, Duration time);
 
   MetadataRateLimit rate_limit_;
   std::array<VideoUnitFormat, max_rendition_count> formats_;
@@ -62,6 +66,9 @@ class MetadataWriter {
   /// Oldest first. The first `written_count_` have been in a frame.
   std::vector<Entry> entries_;
   size_t written_count_ = 0;
+  /// Of the other entries.
+  size_t pending_bytes_ = 0;
+  size_t repetition_credit_bytes_ = max_repetition_credit_bytes;
   /// Oldest first.
   std::vector<std::string> ids_;
 };

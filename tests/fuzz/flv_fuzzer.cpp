@@ -19,8 +19,11 @@ void run_fuzz_input(ByteSpan input) {
   MetadataReader metadata_reader;
   for (const Bytes& chunk : split_into_chunks(input)) {
     demuxer.parse_script_tag(chunk);
-    std::ignore = metadata_writer.add_admitted_item(parse_metadata_tag(chunk).value_or(
-        MetadataItem{"onCuePoint", std::string(to_string_view(chunk))}));
+    // No protocol has a shorter message with an item.
+    if (constexpr size_t min_item_bytes = 16; chunk.size() >= min_item_bytes) {
+      std::ignore = metadata_writer.add_admitted_item(parse_metadata_tag(chunk).value_or(
+          MetadataItem{"onCuePoint", std::string(to_string_view(chunk))}));
+    }
     ByteReader reader(chunk);
     const Track track = reader.read_uint<1>() % 2 == 0 ? Track::video : Track::audio;
     const auto timestamp_ms = static_cast<uint32_t>(reader.read_uint<4>());

@@ -83,6 +83,25 @@ TEST_P(TimedMetadataTest, DeliversItemsOfAGapWithTheNextKeyframe) {
   EXPECT_THAT(read_frame(write_frame(true)), IsEmpty());
 }
 
+TEST_P(TimedMetadataTest, RepeatsItemsOnlyInProportionToTheFrames) {
+  read_frame(write_frame(true));
+  for (int count = 0; count < 10; ++count) {
+    add_item(std::string(MetadataItem::max_data_bytes, 'a'));
+  }
+  constexpr size_t frame_count = 1000;
+  size_t written_bytes = 0;
+  size_t item_count = 0;
+  for (size_t count = 0; count < frame_count; ++count) {
+    // Items never expire while the decode time stands still.
+    now_ = TimePoint(1s);
+    const MediaFrame frame = write_frame(true);
+    written_bytes += frame.payload.size();
+    item_count += read_frame(frame).size();
+  }
+  EXPECT_EQ(item_count, 10);
+  EXPECT_LT(written_bytes, (400 << 10) + 100 * frame_count * create_picture().size());
+}
+
 TEST_P(TimedMetadataTest, SkipsDisposableFramesAndRepeatedIds) {
   read_frame(write_frame(true));
   add_item("a", "first");
