@@ -15,3 +15,5 @@ acknowledgement of the old connection, and that causes a second reset. Only Linu
 **Still open.** Shorter outages, and bytes that wait in a queue of the network or of the player: [measurements and proof](../deadline-limits.md#bytes-in-a-tcp-connection).
 
 **Tests.** `test_outage_closes_the_viewer_without_a_late_frame`, `test_paused_player_keeps_its_connection`, `flv_viewer_gets_late_frames`.
+
+The first version of the reset also closed every viewer behind an MTU black hole, which the kernel passes only after about 3 s; `test_packaged_setting_gets_tcp_through_black_hole` failed. Silence now counts once the peer has acknowledged 1,500 bytes.

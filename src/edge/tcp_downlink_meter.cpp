@@ -13,6 +13,10 @@
 namespace zephyr {
 namespace {
 
+/// Until this much is acknowledged, silence may be an MTU black hole, which the kernel needs
+/// seconds to pass, and which every new connection would meet again.
+constexpr uint64_t full_packet_bytes = 1500;
+
 /// Between samples of a path without a queue: before its capacity is known, and afterward.
 constexpr Duration idle_sample_interval = 150ms;
 constexpr Duration busy_sample_interval = 15ms;
@@ -61,19 +65,20 @@ TcpSample read_tcp_sample(int descriptor) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {
-      .delivered_bytes = info.tcpi_bytes_acked + uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss,
-      .unsent_bytes = info.tcpi_notsent_bytes,
-      .window_packets = info.tcpi_snd_cwnd,
-      .retransmitted_packets = info.tcpi_total_retrans,
-      // The minimum is all ones before the first measurement.
-      .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
-      .smoothed_round_trip = Duration(info.tcpi_rtt),
-      .is_receive_window_closed = info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0 &&
-                                  info.tcpi_snd_wnd < info.tcpi_snd_mss,
-      .acknowledgement_silence = std::chrono::milliseconds(
-          info.tcpi_unacked > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss ? info.tcpi_last_ack_recv
-                                                                          : 0)};
+  return {.delivered_bytes = info.tcpi_bytes_acked + uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss,
+          .unsent_bytes = info.tcpi_notsent_bytes,
+          .window_packets = info.tcpi_snd_cwnd,
+          .retransmitted_packets = info.tcpi_total_retrans,
+          // The minimum is all ones before the first measurement.
+          .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+          .smoothed_round_trip = Duration(info.tcpi_rtt),
+          .is_receive_window_closed = info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0 &&
+                                      info.tcpi_snd_wnd < info.tcpi_snd_mss,
+          .acknowledgement_silence = std::chrono::milliseconds(
+              info.tcpi_unacked > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss &&
+                      info.tcpi_bytes_acked >= full_packet_bytes
+                  ? info.tcpi_last_ack_recv
+                  : 0)};
 }
 
 void TcpDownlinkMeter::record_write(uint64_t total_bytes, TimePoint now) {

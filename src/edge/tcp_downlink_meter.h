@@ -19,7 +19,8 @@ struct TcpSample {
   /// Nothing is in flight, because the peer's receive window has no room for the unsent bytes.
   bool is_receive_window_closed = false;
   /// Since the peer's last acknowledgement, duplicates included. 0 if none is expected, because
-  /// nothing is in flight or the peer has closed its receive window.
+  /// nothing is in flight or the peer has closed its receive window, and before the first full
+  /// packet has passed.
   Duration acknowledgement_silence{};
 };
 
