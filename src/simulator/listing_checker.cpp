@@ -42,8 +42,10 @@ void ListingChecker::check_acknowledged_segments(const SegmentsListed& listing,
   for (const TimelineEntry& entry : listing.timeline) {
     positioned_ids.insert(entry.info.id);
   }
-  if (std::ranges::any_of(listing.broadcasts, &BroadcastInfo::is_awaiting_seal)) {
-    for (const TimelineEntry& entry : listing.waiting_entries) {
+  for (const TimelineEntry& entry : listing.waiting_entries) {
+    const auto broadcast =
+        std::ranges::find(listing.broadcasts, entry.info.id.generation, &BroadcastInfo::generation);
+    if (broadcast != listing.broadcasts.end() && broadcast->is_awaiting_seal) {
       positioned_ids.insert(entry.info.id);
     }
   }

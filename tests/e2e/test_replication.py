@@ -120,7 +120,7 @@ def test_upgrade_reveals_recording_that_oldest_release_hides(start_mesh, source_
     for region in ("west", "east"):
         lose_holder(cluster, sites, region, wait_until)
     # One member of the catalog is lost, and the others restart.
-    replay_url = cluster.get_replay_url(sites[-1], STREAM) + create_partial_query(cluster)
+    replay_url = cluster.get_replay_url(sites[-1], STREAM) + "?partial=1"
     for fault in ("kill_site", "restart_site"):
         for site in reversed(sites):
             cluster.apply_fault(type=fault, site=site)

@@ -381,19 +381,19 @@ TEST_P(CatalogProtocolTest, ListsEveryAcknowledgedSegmentAtOnePosition) {
   }
   run_for(15s);
   collect_results();
-  // A listing ends no broadcast that repair has first committed during that listing.
+  // No monitor runs here, so the session of a successor closes the last broadcast. A listing ends
+  // no broadcast that repair has first committed during that listing.
   SegmentsListed listing;
-  for (int count = 0; count < 2; ++count) {
+  for (int count = 0; count < 3; ++count) {
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      cluster.get_node(site).live_generation = count < 2 ? std::optional(UINT64_MAX) : std::nullopt;
+    }
     listing = cluster.request_listing(0, {.name = name, .allows_partial = true});
     check_entries(listing, knowledge);
     check_positions(listing, knowledge);
   }
   EXPECT_TRUE(listing.is_finished);
   if (deletion == Deletion::none) {
-    // No monitor runs here that would seal a resumable broadcast.
-    if (std::ranges::any_of(listing.broadcasts, &BroadcastInfo::is_awaiting_seal)) {
-      std::ranges::copy(listing.waiting_entries, std::back_inserter(listing.timeline));
-    }
     std::set<SegmentId> positioned_ids;
     for (const TimelineEntry& entry : listing.timeline) {
       positioned_ids.insert(entry.info.id);
