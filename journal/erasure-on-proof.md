@@ -17,7 +17,8 @@ An absent holder's policy was dropped once two others were reachable. The catalo
 | --- | --- |
 | After any failed move | The old rule, which also skipped the move if both holders were full. A restart of the only store with room deleted recordings. |
 | Never while a holder is absent, refusing writes instead | Built, and failed three `StaleHolderTest`s: with equal limits and one site down, acknowledgements stopped. |
-| **Not while a store without a limit could take the copy. For an absent holder, wait 30 s above the limit, and keep accepting writes.** | Chosen. Only stated policies count: a node that has never answered must not stop all size retention. |
+| Not while a store without a limit could ever take the copy | Built. One dead or full node [stopped all acknowledgements](bugs/bug-unavailable-store-stopped-size-retention.md). |
+| **Not while a store without a limit could take the copy. For an absent holder, or such a store that is down or full, wait 30 s above the limit, and keep accepting writes.** | Chosen. Only stated policies count: a node that has never answered must not stop all size retention. |
 
 The other options for a second copy that no store has room for are to exceed `retention_bytes` without a bound, or to delete newer recordings. Both are worse, so that case stays open.
 
@@ -29,7 +30,7 @@ It is not always the highest: they forget names, and those of 0.4.0 state none. 
 Committing the broadcast at its acceptance was not enough, since that write can fail. It does carry the start time and the region limit. Fencing every resumed session to learn that limit failed `StoresSegmentsThatEndTogether`, whose 38 fences
 preempted each other; a session that chooses its own boundaries now only reads.
 
-Damaged bytes that belong to no record may be any stream's. Staying pending for them would let one torn write block every confirmation, so a deletion erases them. Unreadable bytes may be intact, so for those the node does stay pending.
+Damaged bytes that belong to no record may be any stream's. Erasing them at every deletion [destroyed other streams' media](bugs/bug-deletion-ignored-the-owner-of-damaged-bytes.md), so the summary now tells their owner. The node stays pending for bytes without one, except zeros. A comparison of the file's time with the broadcast's start was not built, since it would trust two wall clocks.
 
 ## Lost commits of the catalog
 

@@ -74,4 +74,5 @@ The lists that came with the changes named most changes, but seldom the lost ass
 | Test | Replacement | Why |
 | --- | --- | --- |
 | `ReplacedHolderPreventsNoTrim` | `ReplacedHolderKeepsItsPolicyUntilItLeavesTheTopology` | Reversed: it pinned the [loss](bugs/bug-absent-holder-lost-its-recordings.md). The same trim is asserted after the removal. |
+| `FullStoreWaitsForAnAbsentStoreWithoutALimit` | The same faults and assertions with a `replacement_delay` of 90 s, and the stores stay writable | It pinned the [unbounded wait](bugs/bug-unavailable-store-stopped-size-retention.md). Not checked independently yet. |
 | The three `ReplacedHolderTest`s | The same assertions | Their set-up needs a trim while a holder is absent. That holder now states a policy that allows it, the wiped metadata keeps the policies, and the full stores have size limits. |

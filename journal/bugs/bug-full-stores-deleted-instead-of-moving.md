@@ -8,6 +8,6 @@ Found by independent testing of the catalog.
 
 **Fix.** A trim by size follows a failed move, and only if no store without a size limit could complete that move later.
 
-**Cost.** A full store refuses writes while that store is down or full.
+**Cost.** A full store refused writes while that store was down or full, until [the wait got a bound](bug-unavailable-store-stopped-size-retention.md).
 
 **Tests.** `MixedSizeLimitTest`.

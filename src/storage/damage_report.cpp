@@ -22,8 +22,8 @@ void DamageReport::add_file(const std::filesystem::path& file, const std::string
   }
 }
 
-bool DamageReport::try_set_aside_file(const std::filesystem::path& file,
-                                      const std::string& description) {
+std::optional<std::filesystem::path> DamageReport::try_set_aside_file(
+    const std::filesystem::path& file, const std::string& description) {
   std::filesystem::path target;
   std::error_code error;
   for (int number = 1; target.empty() || std::filesystem::exists(target, error); ++number) {
@@ -32,12 +32,12 @@ bool DamageReport::try_set_aside_file(const std::filesystem::path& file,
   std::filesystem::rename(file, target, error);
   if (error) {
     add_file(file, description);
-    return false;
+    return std::nullopt;
   }
   add_file(target, description + "; the file has been set aside under this name");
   const std::lock_guard lock(mutex_);
   descriptions_.erase(file);
-  return true;
+  return target;
 }
 
 void DamageReport::add_set_aside_files(const std::filesystem::path& directory) {

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "base/metrics.h"
 
@@ -18,8 +19,9 @@ class DamageReport {
   void add_file(const std::filesystem::path& file, const std::string& description);
 
   /// Renames `file` to an unused name with the extension `.damaged`, and reports that name instead.
-  /// Returns false if the rename fails.
-  bool try_set_aside_file(const std::filesystem::path& file, const std::string& description);
+  /// Returns that name, unless the rename fails.
+  std::optional<std::filesystem::path> try_set_aside_file(const std::filesystem::path& file,
+                                                          const std::string& description);
 
   /// Adds the files that earlier boots have set aside in `directory`.
   void add_set_aside_files(const std::filesystem::path& directory);

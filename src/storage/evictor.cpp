@@ -65,6 +65,7 @@ void Evictor::schedule_expiry(const ExtentId& id, const StoredExtent& extent, Ti
 }
 
 void Evictor::check_quota(TimePoint now) {
+  update_unavailable_stores(now);
   const auto previous_extents = std::exchange(excess_extents_, {});
   bool is_blocked = false;
   for (const ExtentId& id : store_.list_excess_extents(max_excess_extent_count)) {
@@ -80,6 +81,17 @@ void Evictor::check_quota(TimePoint now) {
   store_.set_quota_exceeded(is_blocked);
   context_.timers.schedule_timer(now + quota_interval,
                                  [this](TimePoint time) { check_quota(time); });
+}
+
+void Evictor::update_unavailable_stores(TimePoint now) {
+  const auto previous_stores = std::exchange(unavailable_stores_, {});
+  for (const NodeId node : trimmer_.get_policies().list_unlimited_stores(Duration::zero())) {
+    if (const auto status = context_.view.find_node_status(node);
+        !status || !status->is_store_writable) {
+      const auto previous = previous_stores.find(node);
+      unavailable_stores_[node] = previous == previous_stores.end() ? now : previous->second;
+    }
+  }
 }
 
 void Evictor::start_eviction(const ExtentId& id, TimePoint now) {
@@ -154,26 +166,39 @@ void Evictor::continue_eviction(Eviction eviction, const ExtentStatus& status, T
     // stop the acknowledgements at each restart of a node.
     excess_extents_[eviction.id] = now;
     finish_eviction(eviction.id, max_retry_delay, now);
-  } else if (is_over_quota && !std::exchange(eviction.has_tried_size_trim, true) &&
-             !can_move_later(eviction.id, status, unreplaced_segments, now)) {
-    trim_extent(eviction, status, /*is_over_quota=*/true, now);
+  } else if (is_over_quota && !std::exchange(eviction.has_tried_size_trim, true)) {
+    const auto targets = list_move_targets(eviction.id, status, unreplaced_segments, now);
+    eviction.awaits_move_target = std::ranges::any_of(
+        targets, [this](NodeId node) { return unavailable_stores_.contains(node); });
+    if (targets.empty() || eviction.awaits_move_target) {
+      trim_extent(eviction, status, /*is_over_quota=*/true, now);
+    } else {
+      finish_eviction(eviction.id, max_retry_delay, now);
+    }
   } else {
     finish_eviction(eviction.id, context_.config.get_verification_interval(), now);
   }
 }
 
-bool Evictor::can_move_later(const ExtentId& id, const ExtentStatus& status,
-                             const SegmentSet& segments, TimePoint now) const {
+std::vector<NodeId> Evictor::list_move_targets(const ExtentId& id, const ExtentStatus& status,
+                                               const SegmentSet& segments, TimePoint now) const {
   if (segments.none()) {
-    return false;
+    return {};
   }
   const HolderCopies* retained_copy = find_retained_copy(id, status, segments);
   const Duration age = store_.get_age(*store_.find_extent(id), now).minimum;
-  return std::ranges::any_of(trimmer_.get_policies().list_unlimited_stores(age), [&](NodeId node) {
-    return context_.may_store(id.first_segment, node) &&
-           (retained_copy == nullptr ||
-            context_.are_independent(id.first_segment, node, retained_copy->holder));
-  });
+  std::vector<NodeId> targets;
+  for (const NodeId node : trimmer_.get_policies().list_unlimited_stores(age)) {
+    const auto outage = unavailable_stores_.find(node);
+    if ((outage == unavailable_stores_.end() ||
+         now - outage->second < context_.config.replacement_delay) &&
+        context_.may_store(id.first_segment, node) &&
+        (retained_copy == nullptr ||
+         context_.are_independent(id.first_segment, node, retained_copy->holder))) {
+      targets.push_back(node);
+    }
+  }
+  return targets;
 }
 
 void Evictor::trim_extent(const Eviction& eviction, const ExtentStatus& status, bool is_over_quota,
@@ -184,13 +209,18 @@ void Evictor::trim_extent(const Eviction& eviction, const ExtentStatus& status, 
         (result == TrimResult::too_recent && excess_extents_.contains(eviction.id))) {
       continue_eviction(eviction, status, time);
     } else {
+      // Only the wait for a store's return delays this trim, which must not stop acknowledgements.
+      if (result == TrimResult::trimmed && eviction.awaits_move_target &&
+          excess_extents_.contains(eviction.id)) {
+        excess_extents_[eviction.id] = time;
+      }
       finish_eviction(eviction.id, max_retry_delay, time);
     }
   };
-  trimmer_.trim_stream(
-      {store_.find_extent(eviction.id)->name,
-       eviction.id.get_segment_id(*find_last_index(eviction.id, segments)), is_over_quota},
-      handle_result, now);
+  trimmer_.trim_stream({store_.find_extent(eviction.id)->name,
+                        eviction.id.get_segment_id(*find_last_index(eviction.id, segments)),
+                        is_over_quota, /*is_dry_run=*/eviction.awaits_move_target},
+                       handle_result, now);
 }
 
 void Evictor::move_segments(Eviction eviction, const ExtentStatus& status,

@@ -30,11 +30,14 @@ class Evictor {
     bool has_tried_age_trim = false;
     bool has_tried_move = false;
     bool has_tried_size_trim = false;
+    /// An unavailable store may return in time for the move, so the trim by size is a dry run.
+    bool awaits_move_target = false;
   };
 
   void schedule_expiry(const ExtentId& id, const StoredExtent& extent, TimePoint now);
   /// Selects the oldest extents that exceed `retention_bytes`.
   void check_quota(TimePoint now);
+  void update_unavailable_stores(TimePoint now);
 
   void start_eviction(const ExtentId& id, TimePoint now);
   void verify_copies(const Eviction& eviction, TimePoint now);
@@ -51,10 +54,12 @@ class Evictor {
   /// The local segments for which the other stores do not keep enough copies.
   [[nodiscard]] SegmentSet get_unreplaced_segments(const ExtentId& id,
                                                    const ExtentStatus& status) const;
-  /// The move of `segments` has failed, but can succeed once a store without a size
-  /// limit accepts writes again. No trim by size may then replace it.
-  [[nodiscard]] bool can_move_later(const ExtentId& id, const ExtentStatus& status,
-                                    const SegmentSet& segments, TimePoint now) const;
+  /// The stores without a size limit that can complete the failed move of `segments`: they accept
+  /// writes, or did so within `replacement_delay`. No trim by size may then replace that move.
+  [[nodiscard]] std::vector<NodeId> list_move_targets(const ExtentId& id,
+                                                      const ExtentStatus& status,
+                                                      const SegmentSet& segments,
+                                                      TimePoint now) const;
 
   StorageContext& context_;
   SegmentStore& store_;
@@ -65,6 +70,8 @@ class Evictor {
   absl::btree_map<ExtentId, TimePoint> excess_extents_;
   /// Of the extents whose last eviction has failed.
   absl::btree_map<ExtentId, Duration> retry_delays_;
+  /// The stores without a size limit that are absent or refuse writes, and since when.
+  absl::btree_map<NodeId, TimePoint> unavailable_stores_;
   uint64_t moved_extent_count_ = 0;
 };
 

@@ -73,6 +73,10 @@ class DirectoryScanner {
         continue;
       } else if (name.ends_with(".summary")) {
         summary_numbers.push_back(number);
+      } else if (name.ends_with(owner_list_extension)) {
+        if (std::error_code error; is_file_absent(directory_ / entry.path().stem())) {
+          std::filesystem::remove(entry.path(), error);
+        }
       } else if (entry.path() == get_log_path(directory_, number)) {
         unread_numbers_.insert(number);
         result_.last_file_number = std::max(result_.last_file_number, number);
@@ -209,8 +213,7 @@ class DirectoryScanner {
       } else {
         LogFileContent& content = result_.files.at(get_file_number(location));
         --content.record_count;
-        content.fragments.push_back(
-            {get_file_offset(location), get_log_record_size(record.size_bytes), record.id.stream});
+        content.fragments.push_back(create_record_fragment(record, get_file_offset(location)));
         content.remainder = std::max(content.remainder, LogRemainder::damaged);
       }
     }

@@ -11,6 +11,39 @@ namespace {
 
 constexpr size_t crc_bytes = 4;
 
+std::vector<LogFragment> create_record_fragments(
+    const std::vector<std::pair<SegmentRecord, uint64_t>>& records) {
+  std::vector<LogFragment> fragments;
+  fragments.reserve(records.size());
+  for (const auto& [record, offset] : records) {
+    fragments.push_back(create_record_fragment(record, offset));
+  }
+  return fragments;
+}
+
+/// For a log file that cannot be opened. Only a finished summary, or one that has every block of
+/// the file, excludes further broadcasts.
+std::vector<LogFragment> list_summary_fragments(const std::filesystem::path& path,
+                                                std::optional<uint64_t> manifest_salt) {
+  const std::optional<uint64_t> summary_salt = read_summary_salt(path);
+  if (const auto entries =
+          summary_salt ? read_summary_entries(path, *summary_salt) : std::nullopt) {
+    return create_record_fragments(parse_summary_entries(*entries));
+  }
+  std::vector<LogFragment> fragments;
+  if (manifest_salt) {
+    fragments = create_record_fragments(read_verified_records(path, *manifest_salt));
+  }
+  uint64_t end_offset = log_block_bytes;
+  for (const LogFragment& fragment : fragments) {
+    end_offset += fragment.offset == end_offset ? fragment.size_bytes : 0;
+  }
+  if (std::error_code error; std::filesystem::file_size(path, error) > end_offset || error) {
+    fragments.push_back({.is_unreadable = true});
+  }
+  return fragments;
+}
+
 class LogScanner {
  public:
   LogScanner(std::filesystem::path path, LogFile file, uint64_t file_bytes, DamageReport& report)
@@ -35,7 +68,7 @@ class LogScanner {
       is_salt_known_ = header_.is_intact || manifest_salt;
       is_salt_replaced_ = !header_.is_intact && manifest_salt && manifest_salt != header_.salt;
       header_.salt = is_salt_replaced_ ? *manifest_salt : header_.salt;
-      scan_blocks();
+      scan_blocks(create_record_fragments(read_verified_records(path_, header_.salt)));
       finish_scan();
     }
     if (file_bytes_ < log_block_bytes) {
@@ -48,9 +81,9 @@ class LogScanner {
   std::vector<LogFragment> list_fragments() && {
     header_ = parse_file_header(read_bytes(0, log_header_bytes).get_span());
     is_salt_known_ = header_.is_intact;
-    scan_blocks();
+    scan_blocks(read_owner_list(path_));
     for (const auto& [record, offset] : scan_.records) {
-      scan_.fragments.push_back({offset, get_log_record_size(record.size_bytes), record.id.stream});
+      scan_.fragments.push_back(create_record_fragment(record, offset));
     }
     return std::move(scan_.fragments);
   }
@@ -122,7 +155,17 @@ class LogScanner {
     return true;
   }
 
-  void scan_blocks() {
+  /// `owned_ranges` give the owners of the blocks outside any record.
+  void scan_blocks(std::vector<LogFragment> owned_ranges) {
+    std::ranges::sort(owned_ranges, {}, &LogFragment::offset);
+    const auto find_owner = [&](uint64_t position) -> std::optional<FragmentOwner> {
+      const auto next = std::ranges::upper_bound(owned_ranges, position, {}, &LogFragment::offset);
+      if (next == owned_ranges.begin()) {
+        return std::nullopt;
+      }
+      const LogFragment& range = *std::prev(next);
+      return position < range.offset + range.size_bytes ? range.owner : std::nullopt;
+    };
     uint64_t offset = log_block_bytes;
     uint64_t last_record_end = offset;
     // Reached from the start of the file or from a valid tag, through whole records.
@@ -159,16 +202,27 @@ class LogScanner {
       } else {
         scan_.remainder = std::max(scan_.remainder, LogRemainder::damaged);
         ++unassigned_block_count_;
-        add_fragment(offset);
+        add_fragment(offset, find_owner(offset));
         offset += log_block_bytes;
       }
     }
   }
 
-  void add_fragment(uint64_t offset) {
+  [[nodiscard]] bool is_zero_block(uint64_t offset) {
+    const SharedBytes block = read_bytes(offset, std::min(log_block_bytes, file_bytes_ - offset));
+    return !block.empty() &&
+           to_string_view(block.get_span()).find_first_not_of('\0') == std::string_view::npos;
+  }
+
+  void add_fragment(uint64_t offset, std::optional<FragmentOwner> owner) {
+    // Zeros, which a power failure or the copy of a hole leaves, are no media.
+    if (!owner && is_zero_block(offset)) {
+      return;
+    }
     std::vector<LogFragment>& fragments = scan_.fragments;
-    if (fragments.empty() || fragments.back().offset + fragments.back().size_bytes != offset) {
-      fragments.push_back({offset});
+    if (fragments.empty() || fragments.back().offset + fragments.back().size_bytes != offset ||
+        fragments.back().owner != owner) {
+      fragments.push_back({offset, 0, owner});
     }
     fragments.back().size_bytes += log_block_bytes;
     fragments.back().is_unreadable = scan_.remainder == LogRemainder::unreadable;
@@ -310,7 +364,8 @@ LogScan scan_log_file(const std::filesystem::path& path, std::optional<uint64_t>
   const uint64_t file_bytes = std::filesystem::file_size(path, error);
   if (!file || error) {
     damage_report.add_file(path, file ? error.message() : file.error().message);
-    return {.remainder = LogRemainder::unreadable, .fragments = {{.is_unreadable = true}}};
+    return {.remainder = LogRemainder::unreadable,
+            .fragments = list_summary_fragments(path, manifest_salt)};
   }
   return LogScanner(path, std::move(*file), file_bytes, damage_report).scan_file(manifest_salt);
 }

@@ -76,6 +76,22 @@ std::vector<std::pair<SegmentRecord, uint64_t>> parse_summary_entries(ByteSpan e
   return records;
 }
 
+std::vector<std::pair<SegmentRecord, uint64_t>> read_verified_records(
+    const std::filesystem::path& log_path, uint64_t salt) {
+  const std::string content = read_summary_file(log_path);
+  ByteReader reader(to_byte_span(content));
+  std::ignore = reader.read_bytes(summary_header_bytes);
+  std::vector<std::pair<SegmentRecord, uint64_t>> records;
+  while (reader.is_valid() &&
+         reader.get_remaining().size() >= sizeof(uint64_t) + log_header_bytes) {
+    const uint64_t offset = reader.read_uint<8>();
+    if (auto record = parse_log_header(reader.read_bytes(log_header_bytes), salt + offset)) {
+      records.emplace_back(std::move(*record), offset);
+    }
+  }
+  return records;
+}
+
 std::map<uint64_t, uint64_t> read_synced_ranges(const std::filesystem::path& log_path) {
   const std::string content = read_summary_file(log_path);
   ByteReader reader(to_byte_span(content));

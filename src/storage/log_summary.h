@@ -23,6 +23,11 @@ std::optional<Bytes> read_summary_entries(const std::filesystem::path& log_path,
 /// Returns the records in the result of `read_summary_entries`, with their offsets.
 std::vector<std::pair<SegmentRecord, uint64_t>> parse_summary_entries(ByteSpan entries);
 
+/// Returns the records whose entries have a valid checksum for `salt`, with their offsets. The
+/// summary may be unfinished or damaged, so the log file may have further records.
+std::vector<std::pair<SegmentRecord, uint64_t>> read_verified_records(
+    const std::filesystem::path& log_path, uint64_t salt);
+
 /// Returns the end of each synced record by its offset, as far as an unfinished summary tells.
 std::map<uint64_t, uint64_t> read_synced_ranges(const std::filesystem::path& log_path);
 

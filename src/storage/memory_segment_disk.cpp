@@ -53,7 +53,8 @@ void MemorySegmentDisk::erase_segments(StreamId /*stream*/, std::vector<DiskRang
   });
 }
 
-void MemorySegmentDisk::sync_changes(StreamId /*stream*/, bool /*erases_fragments*/,
+void MemorySegmentDisk::sync_changes(StreamId /*stream*/,
+                                     std::optional<DeletedGenerations> /*deleted_generations*/,
                                      SyncCallback callback) {
   pending_.emplace_back(std::bind_front(std::move(callback), Result<void>()));
 }

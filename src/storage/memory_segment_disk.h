@@ -23,7 +23,8 @@ class MemorySegmentDisk final : public SegmentDisk {
   void read_segment(DiskRange range, ReadCallback callback) override;
   void report_corruption(DiskRange /*range*/) override {}
   void erase_segments(StreamId stream, std::vector<DiskRange> ranges) override;
-  void sync_changes(StreamId stream, bool erases_fragments, SyncCallback callback) override;
+  void sync_changes(StreamId stream, std::optional<DeletedGenerations> deleted_generations,
+                    SyncCallback callback) override;
   [[nodiscard]] bool is_hung() const override { return is_hung_; }
   [[nodiscard]] bool is_writable() const override { return !is_full_ && !is_hung_; }
 

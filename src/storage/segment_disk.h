@@ -55,6 +55,12 @@ struct LocationInterval {
   DiskLocation end{};
 };
 
+/// Includes both bounds.
+struct DeletedGenerations {
+  uint64_t first = 0;
+  uint64_t last = 0;
+};
+
 /// A node's durable segment bytes. Callbacks run on the caller's thread, after the call returns.
 class SegmentDisk {
  public:
@@ -92,9 +98,10 @@ class SegmentDisk {
   virtual void erase_segments(StreamId stream, std::vector<DiskRange> ranges) = 0;
 
   /// `callback` follows those of the earlier writes. Succeeds once all earlier erasures of
-  /// `stream` are durable. `erases_fragments` adds the damaged bytes that belong to no known
-  /// record, and so may be those of `stream`.
-  virtual void sync_changes(StreamId stream, bool erases_fragments, SyncCallback callback) = 0;
+  /// `stream` are durable. Also erases the damaged bytes of `deleted_generations` outside any
+  /// usable record, and then fails while there are such bytes of an unknown broadcast.
+  virtual void sync_changes(StreamId stream, std::optional<DeletedGenerations> deleted_generations,
+                            SyncCallback callback) = 0;
 
   /// True while a write, a read or a periodic check does not return.
   [[nodiscard]] virtual bool is_hung() const = 0;

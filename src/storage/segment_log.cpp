@@ -105,9 +105,10 @@ class SegmentLog final : public SegmentDisk {
     }
   }
 
-  void sync_changes(StreamId stream, bool erases_fragments, SyncCallback callback) override {
+  void sync_changes(StreamId stream, std::optional<DeletedGenerations> deleted_generations,
+                    SyncCallback callback) override {
     writer_.submit_operation(
-        std::vector<Erasure>{Sync{stream, erases_fragments, std::move(callback)}});
+        std::vector<Erasure>{Sync{stream, deleted_generations, std::move(callback)}});
   }
 
   [[nodiscard]] bool is_hung() const override {
@@ -146,7 +147,7 @@ class SegmentLog final : public SegmentDisk {
   };
   struct Sync {
     StreamId stream{};
-    bool erases_fragments = false;
+    std::optional<DeletedGenerations> deleted_generations;
     SyncCallback callback;
   };
   using Erasure = std::variant<RecordErasure, Sync>;
@@ -410,7 +411,9 @@ class SegmentLog final : public SegmentDisk {
     results.reserve(syncs.size());
     for (const Sync& sync : syncs) {
       const Result<void> erased = repeat_erasures(sync.stream);
-      results.push_back(erased && sync.erases_fragments ? erase_fragments(sync.stream) : erased);
+      results.push_back(erased && sync.deleted_generations
+                            ? erase_fragments(sync.stream, *sync.deleted_generations)
+                            : erased);
     }
     const Result<void> synced = syncs.empty() ? Result<void>() : sync_erasures();
     for (size_t index = 0; index < syncs.size(); ++index) {
@@ -478,12 +481,13 @@ class SegmentLog final : public SegmentDisk {
     std::ignore = repeat_erasures(retried_stream_);
   }
 
-  Result<void> erase_fragments(StreamId stream) {
+  Result<void> erase_fragments(StreamId stream, DeletedGenerations generations) {
     Result<void> result;
     const auto erase_in_file = [&](const std::filesystem::path& path,
                                    std::vector<storage::LogFragment>& fragments) {
       extend_operation_deadline();
-      const Result<void> erased = storage::erase_log_fragments(path, stream, fragments);
+      const Result<void> erased =
+          storage::erase_log_fragments(path, stream, generations, fragments);
       result = result ? erased : result;
     };
     for (auto& [number, state] : files_) {
@@ -526,9 +530,13 @@ class SegmentLog final : public SegmentDisk {
           state.remainder == LogRemainder::unreadable) {
         return false;
       }
-      if (state.remainder == LogRemainder::damaged &&
-          !damage_report_.try_set_aside_file(get_path(number), "no usable record remains")) {
-        return false;
+      if (state.remainder == LogRemainder::damaged) {
+        const auto set_aside_path =
+            damage_report_.try_set_aside_file(get_path(number), "no usable record remains");
+        if (!set_aside_path) {
+          return false;
+        }
+        storage::write_owner_list(*set_aside_path, state.fragments);
       }
       groups.insert(get_group_start(number));
       return LogFile::remove_file(get_path(number));

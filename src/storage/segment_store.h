@@ -65,8 +65,9 @@ class SegmentStore {
   void add_deletions(const std::string& stream_name, pb::Response& response) const;
   [[nodiscard]] const TrimPointCache& get_trim_points() const { return trim_points_; }
   /// See `SegmentDisk::sync_changes`.
-  void sync_disk(StreamId stream, bool erases_fragments, SegmentDisk::SyncCallback callback) {
-    disk_.sync_changes(stream, erases_fragments, std::move(callback));
+  void sync_disk(StreamId stream, std::optional<DeletedGenerations> deleted_generations,
+                 SegmentDisk::SyncCallback callback) {
+    disk_.sync_changes(stream, deleted_generations, std::move(callback));
   }
 
   /// Completes the entry of `id`, if there is one. The record header does not change.

@@ -60,7 +60,7 @@ void Trimmer::decide_trim(const TrimRequest& request, const CatalogRead& read,
       result = std::max(result, check_entry(request.is_over_quota, entry));
     }
   }
-  if (result == TrimResult::trimmed) {
+  if (result == TrimResult::trimmed && !request.is_dry_run) {
     commit_trim(request.name, point, read.record, std::move(callback), now);
   } else {
     callback(result, now);

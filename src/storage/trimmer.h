@@ -11,6 +11,8 @@ struct TrimRequest {
   SegmentId last_id;
   /// A store exceeds its `retention_bytes`, so holders with a size limit accept any age.
   bool is_over_quota = false;
+  /// Reports whether the policies allow the trim, and commits nothing.
+  bool is_dry_run = false;
 };
 
 enum class TrimResult : uint8_t {

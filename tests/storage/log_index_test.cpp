@@ -88,7 +88,7 @@ class LogIndexTest : public DiskFixture {
       written_records.erase(ranges.at(index).location);
     }
     bool is_synced = false;
-    log->sync_changes(StreamId{}, /*erases_fragments=*/false,
+    log->sync_changes(StreamId{}, /*deleted_generations=*/std::nullopt,
                       [&](const Result<void>&, TimePoint) { is_synced = true; });
     wait_until([&] { return is_synced; });
   }

@@ -246,14 +246,15 @@ TEST_F(RetentionTest, PolicyOfAHolderThatTheLocalTopologyLacksApplies) {
 class MixedSizeLimitTest : public RetentionTest {
  protected:
   /// Both holders of the result are full, and exceed their limit from their next start on.
-  SegmentId record_at_limited_stores() {
+  SegmentId record_at_limited_stores(
+      Duration replacement_delay = StorageConfig().replacement_delay) {
     start_cluster({}, /*region_count=*/2, /*sites_per_region=*/2);
     cluster->set_full(3, true);
     const SegmentId id = record_segment(0, 0);
     cluster->set_full(3, false);
     EXPECT_THAT(cluster->find_holders(id), ElementsAre(0, 2));
-    restart_node(0, {.retention_bytes = 15'000});
-    restart_node(2, {.retention_bytes = 15'000});
+    restart_node(0, {.retention_bytes = 15'000, .replacement_delay = replacement_delay});
+    restart_node(2, {.retention_bytes = 15'000, .replacement_delay = replacement_delay});
     return id;
   }
 
@@ -274,15 +275,25 @@ TEST_F(MixedSizeLimitTest, StoresThatAreFullTogetherMoveTheirCopies) {
 }
 
 TEST_F(MixedSizeLimitTest, FullStoreWaitsForAnAbsentStoreWithoutALimit) {
-  const SegmentId id = record_at_limited_stores();
+  const SegmentId id = record_at_limited_stores(/*replacement_delay=*/90s);
   cluster->kill_node(3);
   cluster->set_full(1, true);
   exceed_limits();
+  EXPECT_TRUE(is_writable(0) && is_writable(2));
   cluster->start_node(3);
   cluster->set_full(1, false);
   cluster->run_for(20s);
   EXPECT_THAT(cluster->find_holders(id), ElementsAre(1, 3));
   EXPECT_TRUE(cluster->check_replay(0, name));
+  EXPECT_TRUE(is_writable(0) && is_writable(2));
+}
+
+TEST_F(MixedSizeLimitTest, DeadOrFullStoreWithoutALimitStopsNoWrites) {
+  const SegmentId id = record_at_limited_stores();
+  cluster->kill_node(3);
+  cluster->set_full(1, true);
+  exceed_limits();
+  EXPECT_THAT(cluster->find_holders(id), IsEmpty());
   EXPECT_TRUE(is_writable(0) && is_writable(2));
 }
 

@@ -73,9 +73,9 @@ class SegmentLogTest : public DiskFixture {
     return *result;
   }
 
-  Result<void> sync_changes(StreamId stream) {
+  Result<void> sync_changes(StreamId stream, DeletedGenerations generations = {0, 1}) {
     std::optional<Result<void>> result;
-    log->sync_changes(stream, /*erases_fragments=*/true,
+    log->sync_changes(stream, generations,
                       [&](const Result<void>& value, TimePoint) { result = value; });
     wait_until([&] { return result.has_value(); });
     return result.value();
@@ -477,6 +477,10 @@ TEST_F(SegmentLogTest, DeletionErasesTheBytesOfNoKnownRecord) {
     }
     const std::string file = first_file.string() + (is_set_aside ? ".1.damaged" : "");
     ASSERT_THAT(read_file(file), testing::HasSubstr(fragment));
+    const std::string content = read_file(file);
+    EXPECT_TRUE(sync_changes(StreamId{1}));
+    EXPECT_TRUE(sync_changes(name.get_id(), {2, 2}));
+    EXPECT_TRUE(read_file(file) == content);
     EXPECT_TRUE(sync_changes(name.get_id()));
     EXPECT_EQ(read_file(file).substr(storage::log_block_bytes, record_bytes),
               std::string(record_bytes, '\0'));
@@ -495,6 +499,30 @@ TEST_F(SegmentLogTest, DeletionErasesAnIntactSegmentWithoutANameOnlyForItsStream
     EXPECT_EQ(read_file(first_file.string() + ".1.damaged").contains("ZSEG"),
               stream != name.get_id());
   }
+}
+
+TEST_F(SegmentLogTest, DeletionKeepsTheBytesOfAnUnknownBroadcastAndFailsUnlessTheyAreZeros) {
+  for (const char value : {'\0', 'x'}) {
+    log.reset();
+    std::filesystem::remove_all(directory);
+    write_three_segments();
+    overwrite_bytes(storage::log_block_bytes + 3 * record_bytes, std::string(record_bytes, value));
+    reopen_log();
+    const std::string content = read_file(first_file);
+    EXPECT_EQ(sync_changes(name.get_id()).has_value(), value == '\0');
+    EXPECT_TRUE(read_file(first_file) == content);
+  }
+}
+
+TEST_F(SegmentLogTest, UnreadableLogFileDelaysOnlyTheDeletionsOfTheBroadcastsInItsSummary) {
+  write_three_segments();
+  reopen_log();
+  log.reset();
+  make_file_unreadable(first_file);
+  reopen_log();
+  EXPECT_TRUE(sync_changes(StreamId{1}));
+  EXPECT_TRUE(sync_changes(name.get_id(), {2, 2}));
+  EXPECT_FALSE(sync_changes(name.get_id()));
 }
 
 TEST_F(SegmentLogTest, UnreadableLogFileConfirmsNoDeletionUntilItIsRemoved) {

@@ -53,7 +53,9 @@ void RecordingEraser::erase_media(const StreamName& name, const pb::EraseRecordi
   const uint64_t first_generation = request.first_generation();
   const uint64_t last_generation = request.committed_generation();
   const Deletions deletions = create_deletions(name.get_id(), first_generation, last_generation);
+  std::optional<DeletedGenerations> deleted_generations;
   if (last_generation != 0) {
+    deleted_generations = {first_generation, last_generation};
     context_.deletion_fence.add_deletions(name, deletions);
   }
   replayer_.evict_deleted_segments(name.get_id(), deletions);
@@ -66,11 +68,11 @@ void RecordingEraser::erase_media(const StreamName& name, const pb::EraseRecordi
                                  });
   };
   // The first sync awaits the writes that have passed the fence.
-  store_.sync_disk(
-      name.get_id(), /*erases_fragments=*/false, [=, this](const Result<void>&, TimePoint time) {
-        store_.erase_deleted_segments(name, deletions, time);
-        store_.sync_disk(name.get_id(), /*erases_fragments=*/last_generation != 0, erase_spool);
-      });
+  store_.sync_disk(name.get_id(), /*deleted_generations=*/std::nullopt,
+                   [=, this](const Result<void>&, TimePoint time) {
+                     store_.erase_deleted_segments(name, deletions, time);
+                     store_.sync_disk(name.get_id(), deleted_generations, erase_spool);
+                   });
 }
 
 uint64_t RecordingEraser::find_highest_generation(const StreamName& name, uint64_t last_generation,
