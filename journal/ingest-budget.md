@@ -20,6 +20,8 @@ however small the input. One publish token was enough for a factor of 3,700 on d
 RTMP stops reading at a debt of 2 s. SRT and WHIP have no back pressure, and a native client takes a silent edge for dead, so those are closed at 16 s, like RTMP within one message.
 The debt is kept for the stream's name: otherwise each reconnect would bring 250,000 free frames.
 
+An uploaded segment counts as one frame; at 8 KiB, [a backlog closed its publisher](bugs/bug-backlog-exceeds-ingest-budget.md).
+
 ## Measurements
 
 One relay on three cores, with another stream of 25 frames per second.

@@ -59,8 +59,9 @@ class NativeSession::PublisherChannel final : public PublicationListener {
     if (!index) {
       return std::unexpected(index.error());
     }
+    // A backlog arrives in one burst and has no rate limit, so only its queue entries are charged.
     if (index->has_value() && check_budget(publication->charge_overhead(
-                                  IngestBudget::segment_overhead_bytes, upload_.size()))) {
+                                  IngestBudget::frame_overhead_bytes, upload_.size()))) {
       publication->upload_segment(**index, SharedBytes(std::exchange(upload_, {})));
     }
     return {};

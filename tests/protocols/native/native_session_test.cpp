@@ -176,6 +176,23 @@ TEST_F(NativeSessionTest, ClosesOnlyTheChannelThatExceedsItsIngestBudget) {
   EXPECT_TRUE(wait_until([&] { return core_.get_metric("edge_publishers") == 1; }));
 }
 
+TEST_F(NativeSessionTest, ForwardsWholeBacklogOfSmallSegments) {
+  // Over nine hours of 2 s segments.
+  constexpr uint32_t segment_count = 16'800;
+  send_hello();
+  send_control(1, [](ClientMessage& message) { message.mutable_claim()->set_stream("show"); });
+  ASSERT_EQ(read_control(1, &EdgeMessage::has_accepted).accepted().epoch().generation(), 1);
+  const Bytes segment(200);
+  Bytes bytes;
+  for (uint32_t index = 0; index < segment_count; ++index) {
+    append_segment_chunk(bytes, ChannelId{1}, {.index = index, .is_last = true, .bytes = segment});
+  }
+  send_bytes(bytes);
+  EXPECT_TRUE(
+      wait_until([&] { return core_.get_commands<UploadSegment>().size() == segment_count; }));
+  EXPECT_EQ(core_.get_metric("edge_publishers"), 1);
+}
+
 TEST_F(NativeSessionTest, InvalidRequestClosesOnlyItsChannel) {
   send_hello();
   send_subscribe(5, "../etc");
