@@ -251,6 +251,11 @@ bool EdgeConnection::is_expired(TimePoint now) const {
   return channels_.empty() && (has_failed_ || now - last_use_time_ >= unused_connection_timeout);
 }
 
+void EdgeConnection::handle_tcp_handshake() {
+  health_.last_tcp_handshake_time = stream_->refresh_time(open_time_);
+  access_monitor_.record_round_trip(open_time_);
+}
+
 void EdgeConnection::handle_connect(TimePoint now) {
   handshake_duration_ = now - open_time_;
   health_.last_connect_time = last_receive_time_ = now;

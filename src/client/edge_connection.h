@@ -62,6 +62,8 @@ class EdgeConnection final : private ByteStreamListener {
     TimePoint last_receive_time = TimePoint::min();
     /// When a connection last completed its handshake.
     TimePoint last_connect_time = TimePoint::min();
+    /// The same for the TCP handshake alone, which the kernel of a paused edge completes too.
+    TimePoint last_tcp_handshake_time = TimePoint::min();
     /// If the last failure was silence: when the probes of other edges started.
     std::optional<TimePoint> probe_start_time;
     /// From the latest session that got a ticket.
@@ -121,7 +123,7 @@ class EdgeConnection final : private ByteStreamListener {
     bool is_confirmed = false;
   };
 
-  void handle_tcp_handshake() override { access_monitor_.record_round_trip(open_time_); }
+  void handle_tcp_handshake() override;
   void handle_connect(TimePoint now) override;
   void handle_frame_drop(const MessageTraits& traits, TimePoint now) override;
   void handle_bytes(ByteSpan bytes, TimePoint now) override;

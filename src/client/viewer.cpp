@@ -16,8 +16,8 @@ constexpr size_t max_held_frame_count = 64;
 constexpr Duration max_edge_join_duration = 600ms;
 /// No frame is awaited from an unavailable edge that has delivered none for this long.
 constexpr Duration max_draining_silence = 400ms;
-/// A handshake and a reply on the longest path.
-constexpr Duration max_first_reply_delay = 600ms;
+/// Exceeds the longest round trip, in which a handshake or a ping gets its next answer.
+constexpr Duration max_join_silence = 700ms;
 constexpr Duration join_check_interval = 100ms;
 
 GapReason parse_gap_reason(uint32_t value) {
@@ -126,7 +126,7 @@ void Viewer::start_watching(TimePoint now) {
 void Viewer::start_join(TimePoint now) {
   flow_.record_start(now);
   join_time_ = now;
-  join_timer_.set_expiry(now + max_first_reply_delay);
+  join_timer_.set_expiry(now + max_join_silence);
 }
 
 void Viewer::check_join(TimePoint now) {
@@ -134,10 +134,10 @@ void Viewer::check_join(TimePoint now) {
   if (!source_ || sequencer_.get_position()) {
     return;
   }
-  // The kernel completes the TCP handshake of a paused edge, which is then suspected.
   const EdgeConnection::Health health = client_.get_edge_health(source_->address);
-  if (std::max(health.last_receive_time, health.last_connect_time) < join_time_ ||
-      source_->channel.get_connection().is_suspected()) {
+  const TimePoint progress_time = std::max({join_time_, health.last_tcp_handshake_time,
+                                            health.last_connect_time, health.last_receive_time});
+  if (now >= progress_time + max_join_silence || source_->channel.get_connection().is_suspected()) {
     sequencer_.record_late_subscription();
     flow_.record_late_subscription();
   } else if (now < join_time_ + 2 * max_join_delay) {

@@ -1,7 +1,6 @@
 """Clients behind a long or lossy last mile, with real kernel TCP."""
 
 import pathlib
-import re
 import subprocess
 
 import pytest
@@ -43,6 +42,8 @@ def test_first_tls_connection_succeeds_at_long_round_trip(
         + ["-keyout", certificate, "-out", certificate]
     )
     start_lone_relay(edge, "native.tls_listen=0.0.0.0:7443", f"tls.certificate_file={certificate}")
+    # Resolves the link address, which otherwise adds a round trip of silence to the connection.
+    phone.run_command(["sh", "-c", "curl --silent http://10.0.1.1:1 || true"])
     viewer = phone.start_process(
         [zephyr_binary, "watch", STREAM, "--edge=tls://10.0.1.1:7443", f"--ca-file={certificate}"],
         stderr=subprocess.PIPE,
@@ -50,6 +51,4 @@ def test_first_tls_connection_succeeds_at_long_round_trip(
     )
     wait_until(lambda: edge.read_metric(ADMIN_URL, "edge_viewers") == [1])
     viewer.terminate()
-    warnings = re.findall(r"\[warning\] (.*)", viewer.stderr.read())
-    # Two round trips of handshakes exceed the 1 s after which a new stream is overdue.
-    assert warnings == (["frames are overdue"] if 2 * round_trip_ms > 1000 else [])
+    assert "[warning]" not in viewer.stderr.read()
