@@ -360,7 +360,6 @@ Result<void> TokenVerifier::check_revocation(const TokenIdentity& identity) cons
     return make_error("{}", revoked_token_message);
   }
   if (!is_complete && !identity.keys.empty()) {
-    revocations_->record_refused_token();
     return std::unexpected(
         Error{"this edge has just started and is fetching the token revocations; retry, or connect "
               "to another edge",

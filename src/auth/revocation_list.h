@@ -48,9 +48,6 @@ class RevocationList {
   /// The list of a node that has just booted may lack revocations.
   void set_complete(bool is_complete) { is_complete_ = is_complete; }
   [[nodiscard]] bool is_complete() const { return is_complete_; }
-  /// A token has been refused because the list was incomplete.
-  void record_refused_token() const { has_refused_token_ = true; }
-  [[nodiscard]] bool has_refused_token() const { return has_refused_token_; }
 
   [[nodiscard]] bool is_revoked(const TokenIdentity& identity) const;
   /// Returns one that revokes every token that `revocation` does, for at least as long.
@@ -62,7 +59,6 @@ class RevocationList {
   mutable std::shared_mutex mutex_;
   absl::btree_set<Revocation> revocations_;
   std::atomic<bool> is_complete_ = true;
-  mutable std::atomic<bool> has_refused_token_ = false;
 };
 
 }  // namespace zephyr

@@ -62,7 +62,7 @@ class EdgeConnection final : private ByteStreamListener {
     TimePoint last_receive_time = TimePoint::min();
     /// When a connection last completed its handshake.
     TimePoint last_connect_time = TimePoint::min();
-    /// The same for the TCP handshake alone, which the kernel of a paused edge completes too.
+    /// The same for a step of a TLS connection's handshakes.
     TimePoint last_tcp_handshake_time = TimePoint::min();
     /// If the last failure was silence: when the probes of other edges started.
     std::optional<TimePoint> probe_start_time;

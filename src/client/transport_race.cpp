@@ -144,6 +144,10 @@ class RacingTransport::Stream final : public ByteStream {
 
     void handle_connect(TimePoint now) override {
       is_connected = true;
+      // The listener otherwise learns of no progress until the edge's offer, a round trip later.
+      if (race.address_.starts_with(tls_address_prefix)) {
+        handle_tcp_handshake();
+      }
       race.evaluate_attempts(now);
     }
 

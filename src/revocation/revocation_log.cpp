@@ -6,6 +6,8 @@ namespace zephyr {
 namespace {
 
 constexpr std::string_view revocation_key_prefix = "revocation/1/";
+/// Written with the first revocation, so a database that has replaced another at run time lacks it.
+constexpr std::string_view revocation_start_key = "revocation/start";
 constexpr Duration failed_commit_delay = 250ms;
 /// Bounds the time that the control thread spends serializing one commit.
 constexpr size_t max_commit_change_count = 2048;
@@ -41,6 +43,9 @@ RevocationLog::RevocationLog(KeyValueStore& store, uint64_t local_origin) : stor
   bool has_lost_entries = false;
   store.scan_prefix(metadata_loss_key,
                     [&](std::string_view, ByteSpan) { has_lost_entries = true; });
+  store.scan_prefix(revocation_start_key,
+                    [&](std::string_view, ByteSpan) { has_start_key_ = true; });
+  has_lost_entries &= !has_start_key_;
   std::vector<KeyValueWrite> writes;
   store.scan_prefix(revocation_key_prefix, [&](std::string_view key, ByteSpan value) {
     const auto entry = parse_message<revocation_proto::Entry>(value);
@@ -56,7 +61,8 @@ RevocationLog::RevocationLog(KeyValueStore& store, uint64_t local_origin) : stor
       origins_.at(revocation->origin).stored_sequence = revocation->sequence;
     }
   });
-  if (!writes.empty()) {
+  if (!origins_.empty() && !std::exchange(has_start_key_, true)) {
+    writes.push_back({std::string(revocation_start_key), Bytes()});
     store.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
   }
 }
@@ -120,6 +126,9 @@ void RevocationLog::advance_time(TimePoint now) {
   for (size_t index = 0; index < change_count; ++index) {
     writes.push_back(create_write(changes_[index]));
   }
+  if (!has_start_key_) {
+    writes.push_back({std::string(revocation_start_key), Bytes()});
+  }
   next_commit_time_ = never;
   store_.commit_writes(std::move(writes),
                        std::bind_front(&RevocationLog::handle_commit, this, change_count));
@@ -131,6 +140,7 @@ void RevocationLog::handle_commit(size_t change_count, const Result<void>& resul
     ++failed_commit_count_;
     return;
   }
+  has_start_key_ = true;
   for (; change_count > 0; --change_count, changes_.pop_front()) {
     uint64_t& stored_sequence = origins_.at(changes_.front().first).stored_sequence;
     stored_sequence = std::max(stored_sequence, changes_.front().second);

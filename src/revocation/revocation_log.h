@@ -23,8 +23,8 @@ class RevocationLog {
     absl::btree_map<uint64_t, Revocation> revocations;
   };
 
-  /// Loads the revocations of `store`, which outlives this object. A store that has lost entries
-  /// may have holes, so its revocations become the first ones of `local_origin`.
+  /// Loads the revocations of `store`, which outlives this object. A store that was replaced while
+  /// the node ran may have holes, so its revocations become the first ones of `local_origin`.
   RevocationLog(KeyValueStore& store, uint64_t local_origin);
 
   [[nodiscard]] const RevocationList& get_list() const { return list_; }
@@ -64,6 +64,7 @@ class RevocationLog {
   /// `never` during a commit.
   TimePoint next_commit_time_ = TimePoint::min();
   uint64_t failed_commit_count_ = 0;
+  bool has_start_key_ = false;
 };
 
 /// These omit `Revocation::origin`.

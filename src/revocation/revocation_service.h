@@ -59,10 +59,8 @@ class RevocationService {
 
   /// For any thread.
   [[nodiscard]] const RevocationList& get_list() const { return log_.get_list(); }
-  /// The node may lack revocations, and either has just started or has had to refuse a token.
-  [[nodiscard]] bool is_catching_up() const {
-    return is_incomplete() && (!has_waited_for_peers_ || get_list().has_refused_token());
-  }
+  /// The node may lack revocations, and reachable nodes may still be sending them.
+  [[nodiscard]] bool is_catching_up() const { return is_incomplete() && !has_waited_for_peers_; }
 
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);
   void advance_time(TimePoint now);

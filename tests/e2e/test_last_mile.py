@@ -42,8 +42,6 @@ def test_first_tls_connection_succeeds_at_long_round_trip(
         + ["-keyout", certificate, "-out", certificate]
     )
     start_lone_relay(edge, "native.tls_listen=0.0.0.0:7443", f"tls.certificate_file={certificate}")
-    # Resolves the link address, which otherwise adds a round trip of silence to the connection.
-    phone.run_command(["sh", "-c", "curl --silent http://10.0.1.1:1 || true"])
     viewer = phone.start_process(
         [zephyr_binary, "watch", STREAM, "--edge=tls://10.0.1.1:7443", f"--ca-file={certificate}"],
         stderr=subprocess.PIPE,

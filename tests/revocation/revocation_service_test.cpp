@@ -207,7 +207,7 @@ TEST_F(RevocationServiceTest, IsolatedNodeCatchesUpOnlyWhenItReturns) {
   await_catch_up({distant_node}, 1);
 }
 
-TEST_F(RevocationServiceTest, IncompleteNodeIsUnhealthyOnceItHasRefusedAToken) {
+TEST_F(RevocationServiceTest, IncompleteNodeServesOtherTokensAfterFiveSeconds) {
   set_site_isolated(distant_node.site, true);
   simulation_.restart_node(distant_node);
   const RevocationService& service = simulation_.find_core(distant_node)->get_revocations();
@@ -215,8 +215,7 @@ TEST_F(RevocationServiceTest, IncompleteNodeIsUnhealthyOnceItHasRefusedAToken) {
   EXPECT_TRUE(service.is_catching_up());
   simulation_.run_for(2s);
   EXPECT_FALSE(service.is_catching_up());
-  service.get_list().record_refused_token();
-  EXPECT_TRUE(service.is_catching_up());
+  EXPECT_FALSE(service.get_list().is_complete());
 }
 
 TEST_F(RevocationServiceTest, SlowStartShortensNoWaitForOtherNodes) {
@@ -257,6 +256,19 @@ TEST_F(RevocationServiceTest, FetchesWhatItsDatabaseLostWhileItRan) {
     EXPECT_TRUE(list.find_covering_revocation({.key = compute_token_key("1")}));
     EXPECT_TRUE(list.find_covering_revocation({.key = compute_token_key("2")}));
   }
+}
+
+TEST_F(RevocationServiceTest, RestoredDatabaseAddsNoRevocation) {
+  revoke_token(origin, 1);
+  simulation_.run_for(2s);
+  simulation_.get_metadata_store(distant_node)
+      .commit_writes({{std::string(metadata_loss_key), Bytes()}},
+                     [](const Result<void>&, TimePoint) {});
+  revoke_token(origin, 2);
+  simulation_.run_for(2s);
+  simulation_.restart_node(distant_node);
+  simulation_.run_for(6s);
+  expect_count_everywhere(2);
 }
 
 TEST(DeclaredRevocationLossTest, NodeServesWithItsOwnRevocations) {
