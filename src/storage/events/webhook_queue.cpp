@@ -19,6 +19,10 @@ constexpr uint64_t unknown_skipped_sequence = UINT64_MAX;
 /// After a full batch, the limit grows by this fraction. Each failure at a receiver's own limit
 /// costs an attempt, and halves it.
 constexpr size_t batch_growth_divisor = 8;
+/// One of this many failures repeats its batch whole, which shows whether the size was the cause.
+/// With fewer failures between two deliveries, one such repetition succeeds; with this many, the
+/// batch reaches a single event, whose failure also resets the limit.
+constexpr uint64_t whole_batch_retry_period = 5;
 
 using PeerStatuses = std::vector<std::pair<NodeId, event_pb::WebhookStatus>>;
 
@@ -207,17 +211,19 @@ void WebhookQueue::post_page(event_pb::Page page, TimePoint now) {
   target_->post_events(
       std::move(events), [this, page, page_size](bool is_delivered, TimePoint time) {
         if (is_delivered) {
-          retry_count_ = 0;
-          if (page_size == batch_limit_) {
+          const bool is_retry = std::exchange(retry_count_, 0) > 0;
+          if (is_retry && failure_count_ % whole_batch_retry_period == 0) {
+            batch_limit_ = EventLog::max_page_event_count;
+          } else if (page_size == batch_limit_) {
             batch_limit_ += batch_limit_ / batch_growth_divisor + 1;
           }
           read_page(page, time);
         } else {
-          // The batch may exceed the receiver's body limit, or what it handles
-          // within the timeout.
+          // The batch may exceed the receiver's body limit, or what it handles within the timeout.
           // The failure of a single event has another cause.
-          batch_limit_ = page_size > 1 ? page_size / 2 : EventLog::max_page_event_count;
-          ++failure_count_;
+          if (++failure_count_ % whole_batch_retry_period != 0) {
+            batch_limit_ = page_size > 1 ? page_size / 2 : EventLog::max_page_event_count;
+          }
           schedule_retry(time);
         }
       });

@@ -43,7 +43,8 @@ class EventTransferTest : public testing::Test {
   void enable_webhook(size_t site) {
     const auto post_events = [this](const std::vector<event_pb::Event>& events,
                                     const WebhookTarget::Callback& callback) {
-      const bool is_accepted = events.size() <= max_batch_size_;
+      const bool is_accepted =
+          ++request_count_ % success_period_ == 0 && events.size() <= max_batch_size_;
       for (const event_pb::Event& event : events) {
         if (is_accepted) {
           delivered_streams_[event.id()] = event.stream();
@@ -68,6 +69,9 @@ class EventTransferTest : public testing::Test {
   }
 
   StorageCluster cluster_{{}, 1, 3};
+  /// The receiver fails all but one of this many requests.
+  size_t success_period_ = 1;
+  size_t request_count_ = 0;
   /// The receiver refuses larger batches.
   size_t max_batch_size_ = 0;
   /// By event id.
@@ -161,6 +165,22 @@ TEST_F(EventTransferTest, BacklogDrainsToAReceiverThatTakesOnlySmallBatches) {
   run_broadcasts(0, 800);
   cluster_.run_for(30s);
   EXPECT_EQ(delivered_streams_.size(), 1600);
+}
+
+TEST_F(EventTransferTest, BacklogDrainsToAReceiverThatFailsSomeRequestsOfAnySize) {
+  enable_webhook(member_sites[0]);
+  max_batch_size_ = SIZE_MAX;
+  size_t stream_count = 0;
+  for (const size_t period : {2, 3, 4, 6}) {
+    success_period_ = period;
+    for (const size_t end_index = stream_count + 300; stream_count < end_index; ++stream_count) {
+      add_fact(stream_count, StreamState::live);
+      add_fact(stream_count, StreamState::ended);
+      cluster_.run_for(100ms);
+    }
+    cluster_.run_for(30s);
+    ASSERT_EQ(delivered_streams_.size(), 2 * stream_count) << period;
+  }
 }
 
 TEST(TwoMemberEventTest, LogsAnAdoptedFactAfterTheEarlierEventsOfItsSender) {
