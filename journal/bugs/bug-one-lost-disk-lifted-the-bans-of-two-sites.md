@@ -8,6 +8,6 @@ Found by independent testing of the operator's procedures.
 
 **Fix.** `BanBackup` copies each ban and lifting to another node before the reply, and a reset reads them back. A cell of two members would have needed both sites for every claim.
 
-**Cost.** One more round trip and sync for a ban. While the other node is reachable and cannot write, the request gets 503, although the ban is in force. While it is down, a ban has one copy.
+**Cost.** One more round trip and sync for a ban. While the other node is down or [cannot write](bug-full-disk-of-another-node-failed-bans.md), a ban has one copy.
 
 **Tests.** `BanBackupTest`.

@@ -13,6 +13,9 @@ class BanBackupTest : public testing::Test {
   static constexpr size_t other_node = 1;
   static constexpr uint64_t ban_end_s = uint64_t{1} << 40;
 
+  explicit BanBackupTest(size_t node_count = 2)
+      : cluster_(node_count, 1, {.max_batch_size = 2, .max_page_bytes = 1}) {}
+
   void SetUp() override { ASSERT_TRUE(cluster_.run_until_ready()); }
 
   /// Bans `name`, lifts its ban with 0, or only reads. Returns the end of the ban at the reply.
@@ -34,7 +37,12 @@ class BanBackupTest : public testing::Test {
     ASSERT_TRUE(cluster_.run_until_ready());
   }
 
-  SessionCluster cluster_{2, 1, {.max_batch_size = 2, .max_page_bytes = 1}};
+  SessionCluster cluster_;
+};
+
+class ThreeNodeBanBackupTest : public BanBackupTest {
+ protected:
+  ThreeNodeBanBackupTest() : BanBackupTest(3) {}
 };
 
 TEST_F(BanBackupTest, ReplyFollowsTheCopyOfABanAndOfItsLifting) {
@@ -102,6 +110,54 @@ TEST_F(BanBackupTest, BanThatWaitsForItsCopyIsConfirmedOnceTheOtherNodeHasLeft) 
   EXPECT_FALSE(cluster_.run_until([&] { return is_confirmed; }, 1s));
   cluster_.stop_node(other_node);
   EXPECT_TRUE(cluster_.run_until([&] { return is_confirmed; }, 100ms));
+}
+
+TEST_F(BanBackupTest, NodeWithAFullDiskDelaysOneRequestAndGetsTheBansLater) {
+  cluster_.get_disk(other_node).set_full(true);
+  EXPECT_EQ(moderate_stream("lifted", ban_end_s), ban_end_s);
+  const TimePoint start_time = cluster_.get_time();
+  EXPECT_EQ(moderate_stream("show", ban_end_s), ban_end_s);
+  moderate_stream("lifted", 0);
+  EXPECT_LT(cluster_.get_time() - start_time, 500ms);
+
+  cluster_.run_for(5s);
+  cluster_.get_disk(other_node).set_full(false);
+  cluster_.run_for(1s);
+  // The reply follows the copy again.
+  cluster_.set_delay_function([](size_t, size_t, const session_proto::Message& message) {
+    return std::optional<Duration>(message.has_ban_copy() ? 500ms : 10ms);
+  });
+  moderate_stream("later", ban_end_s);
+  replace_disk(sole_member);
+  EXPECT_EQ(moderate_stream("show"), ban_end_s);
+  EXPECT_EQ(moderate_stream("later"), ban_end_s);
+  EXPECT_EQ(moderate_stream("lifted"), 0);
+}
+
+TEST_F(BanBackupTest, NewBanIsCopiedBeforeTheEarlierOnes) {
+  for (size_t index = 0; index < 100; ++index) {
+    moderate_stream(std::to_string(index), ban_end_s);
+  }
+  cluster_.set_path_delay(100ms);
+  cluster_.restart_node(other_node);
+  const TimePoint start_time = cluster_.get_time();
+  for (const char* name : {"a", "b", "c"}) {
+    moderate_stream(name, ban_end_s);
+  }
+  // The earlier bans take 50 round trips, or 10 s.
+  EXPECT_LT(cluster_.get_time() - start_time, 4s);
+}
+
+TEST_F(ThreeNodeBanBackupTest, AnotherNodeReplacesOneWithAFullDisk) {
+  moderate_stream("earlier", ban_end_s);
+  cluster_.get_disk(other_node).set_full(true);
+  moderate_stream("show", ban_end_s);
+  cluster_.stop_node(sole_member);
+  cluster_.get_disk(other_node).set_full(false);
+  cluster_.restart_node(other_node);
+  replace_disk(sole_member);
+  EXPECT_EQ(moderate_stream("earlier"), ban_end_s);
+  EXPECT_EQ(moderate_stream("show"), ban_end_s);
 }
 
 }  // namespace
