@@ -74,6 +74,8 @@ That is 10 of the 12 on a lossy, slow, distant or briefly interrupted downlink, 
 A player that pauses or reads slowly is not reset either: it has already acknowledged the frames that it will present late.
 `flv_viewer_gets_late_frames_after_short_outage` shows what remains.
 
+These viewers had no NAT. Behind one, [the reset does not reach the player](bugs/bug-outage-reset-does-not-reach-player.md), which hangs until its own read timeout.
+
 ## Before the edge
 
 The deadline starts at a frame's arrival at the edge. If the edge has stopped reading, its own pause delays that arrival, so it dates an RTMP publisher's backlog

@@ -8,7 +8,7 @@ A known limit of [frame selection](../frame-selection.md), confirmed by independ
 `TCP_USER_TIMEOUT` does not make that distinction, and would close paused players.
 
 The outage loses the reset too, and a player that only reads would then wait forever. So the socket connects again from the same port: the kernel repeats the SYN, the player's kernel answers it with an
-acknowledgement of the old connection, and that causes a second reset. Only Linux peers without a NAT were tested; behind a firewall that drops the SYN, the player needs its own timeout.
+acknowledgement of the old connection, and that causes a second reset. Only Linux peers were tested. [Behind a NAT](bug-outage-reset-does-not-reach-player.md), the player needs its own timeout.
 
 **Cost.** A player that does not reconnect stops after an outage of 1 s, and often after one of 0.7 s, because TCP's next retransmission comes later. Each viewer has one more timer and `TCP_INFO` call per second.
 

@@ -36,6 +36,8 @@ constexpr Duration linger_timeout = 3s;
 /// See `enable_outage_reset`. This is the bound of the `stall` promise: a shorter timeout would end
 /// playback on ordinary mobile downlinks (journal/deadline-limits.md).
 constexpr Duration outage_timeout = 1s;
+/// Below the kernel's first SYN timeout of 1 s, so that each attempt sends one SYN.
+constexpr Duration reset_repetition_interval = 900ms;
 
 std::optional<SocketAddress> find_peer_address(int descriptor) {
   sockaddr_in6 storage{};
@@ -523,6 +525,8 @@ void Connection::check_for_outage() {
   downlink_meter_.record_silence(read_tcp_sample(socket_.get_value()), now);
   const Duration remaining_time = downlink_meter_.get_silence_start() + outage_timeout - now;
   if (remaining_time <= Duration::zero()) {
+    spdlog::debug("resetting the connection of {}: it has acknowledged nothing for {} ms",
+                  get_peer_address(), outage_timeout / 1ms);
     reset_socket();
     return;
   }
@@ -535,10 +539,19 @@ void Connection::check_for_outage() {
 }
 
 void Connection::reset_socket() {
-  spdlog::debug("resetting the connection of {}: it has acknowledged nothing for {} ms",
-                get_peer_address(), outage_timeout / 1ms);
-  if (!reset_tcp_connection(socket_.get_value())) {
+  const int descriptor = socket_.get_value();
+  const bool is_repetition = state_ == State::resetting;
+  if (!(is_repetition ? repeat_tcp_reset(descriptor) : reset_tcp_connection(descriptor))) {
     close_socket();
+    return;
+  }
+  outage_timer_->expires_after(reset_repetition_interval);
+  outage_timer_->async_wait([weak_self = weak_from_this()](boost::system::error_code) {
+    if (const auto self = weak_self.lock(); self && self->state_ == State::resetting) {
+      self->reset_socket();
+    }
+  });
+  if (is_repetition) {
     return;
   }
   state_ = State::resetting;

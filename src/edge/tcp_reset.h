@@ -11,4 +11,8 @@ namespace zephyr {
 /// reports an error once the peer has closed its end. Returns false if that attempt cannot start.
 [[nodiscard]] bool reset_tcp_connection(int descriptor);
 
+/// Restarts the connection attempt of `reset_tcp_connection`, which sends a SYN at once, regardless
+/// of the kernel's backoff. Returns false if the attempt cannot start.
+[[nodiscard]] bool repeat_tcp_reset(int descriptor);
+
 }  // namespace zephyr

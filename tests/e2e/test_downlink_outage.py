@@ -27,15 +27,21 @@ def read_tcp_bytes(host):
 def start_viewer(network, start_lone_relay, noise_clip, wait_until):
     """start_viewer(url) returns the viewer's host and its player, once that receives media."""
 
-    def start(url):
+    def start(url, has_nat=False, options=()):
         edge, host = network.add_host(), network.add_host()
-        network.connect_hosts(edge, host)
+        gateway = edge
+        if has_nat:
+            gateway = network.add_router()
+            network.connect_hosts(edge, gateway)
+            chain = "type nat hook postrouting priority 100; oifname link1 masquerade"
+            gateway.run_command(["nft", f"table ip nat {{ chain translate {{ {chain}; }}; }}"])
+        network.connect_hosts(gateway, host)
         # A paused player then closes its receive window within a second.
         host.write_sysctl("net/ipv4/tcp_rmem", "4096 65536 131072")
         start_lone_relay(edge, "http.listen=[::]:8080")
         publish_clip(edge, noise_clip)
         player = host.start_process(
-            FFMPEG + ["-analyzeduration", "1", "-i", url, "-c", "copy", "-f", "flv", "-"],
+            [*FFMPEG, *options, "-analyzeduration", "1", "-i", url, "-c", "copy", "-f", "flv", "-"],
             stdout=subprocess.DEVNULL,
         )
         wait_until(lambda: (read_tcp_bytes(host) or 0) > 100_000)
@@ -44,13 +50,19 @@ def start_viewer(network, start_lone_relay, noise_clip, wait_until):
     return start
 
 
+def run_outage(host, duration_s):
+    """Drop the TCP input of `host` for `duration_s`. Return the bytes received before."""
+    host.filter_packets("input", "meta l4proto tcp drop")
+    byte_count = read_tcp_bytes(host)
+    time.sleep(duration_s)
+    host.run_command(["nft", "flush ruleset"])
+    return byte_count
+
+
 @pytest.mark.parametrize("protocol", URLS)
 def test_outage_closes_the_viewer_without_a_late_frame(start_viewer, wait_until, protocol):
     host, player = start_viewer(URLS[protocol])
-    host.filter_packets("input", "meta l4proto tcp drop")
-    byte_count = read_tcp_bytes(host)
-    time.sleep(2.5)
-    host.run_command(["nft", "flush ruleset"])
+    byte_count = run_outage(host, 2.5)
 
     def is_closed():
         current_count = read_tcp_bytes(host)
@@ -58,6 +70,29 @@ def test_outage_closes_the_viewer_without_a_late_frame(start_viewer, wait_until,
         return current_count is None
 
     wait_until(is_closed)
+    wait_until(lambda: player.poll() is not None)
+
+
+def test_outage_beyond_the_syn_backoff_closes_the_viewer(start_viewer, wait_until):
+    """The kernel alone repeats a SYN 15 to 19 s after the first, and then only after 31 s."""
+    host, player = start_viewer(URLS["rtmp"])
+    run_outage(host, 22)
+    wait_until(lambda: player.poll() is not None)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.TimeoutExpired, reason="a NAT forwards no inbound SYN"
+)
+def test_outage_closes_the_viewer_behind_a_nat(start_viewer):
+    host, player = start_viewer(URLS["rtmp"], has_nat=True)
+    run_outage(host, 2.5)
+    player.wait(timeout=5)
+
+
+@pytest.mark.parametrize("protocol", ["http-flv", "rtmp"])
+def test_read_timeout_ends_the_player_behind_a_nat(start_viewer, wait_until, protocol):
+    host, player = start_viewer(URLS[protocol], has_nat=True, options=["-rw_timeout", "5000000"])
+    run_outage(host, 2.5)
     wait_until(lambda: player.poll() is not None)
 
 
