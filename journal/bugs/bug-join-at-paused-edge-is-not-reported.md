@@ -6,8 +6,8 @@
 
 **Cause.** The edge times a join from its reading of the subscription, and the library took a join for late only if it changed edges.
 
-**Fix.** An edge that is suspected, or silent for 700 ms of a join, makes the join late. Each step of a handshake counts as an answer; the first version counted only messages, and took a first TLS connection on a long path for late. The library then keeps the deadline itself. Starting that timer for every join would report `overdue` to each viewer of a stream that is not live, a round trip before the edge's `idle`.
+**Fix.** An edge that is silent for 700 ms before it has answered the subscription makes the join late. Taking one overdue ping for that gave false gaps on links with jitter, as independent testing showed. Each step of a handshake counts as an answer; the first version counted only messages, and took a first TLS connection on a long path for late. The library then keeps the deadline itself. Starting that timer for every join would report `overdue` to each viewer of a stream that is not live, a round trip before the edge's `idle`.
 
 **Cost.** None.
 
-**Tests.** `ViewerTest.ReportsAJoinThatWaitsForAPausedEdge` and `LeavesTheStateOfAJoinToAnEdgeThatAnswers`.
+**Tests.** `ViewerTest.ReportsAJoinThatWaitsForAPausedEdge`, `StallAfterTheEdgeHasReadTheSubscriptionIsNoLateJoin` and `LeavesTheStateOfAJoinToAnEdgeThatAnswers`.

@@ -33,6 +33,7 @@ struct Viewer::Source final : ChannelListener {
       : viewer(owner), address(edge_address), channel(owner.client_, edge_address, *this, now) {}
 
   void handle_control(const proto::native::EdgeMessage& message, TimePoint now) override {
+    has_answered = true;
     viewer.handle_control(*this, message, now);
   }
 
@@ -85,6 +86,8 @@ struct Viewer::Source final : ChannelListener {
   /// During a handover: the time from which the edge no longer skips frames.
   TimePoint join_end_time = never;
   std::optional<TimePoint> last_frame_time;
+  /// The edge has read the subscription, and times the join itself.
+  bool has_answered = false;
   /// The edge fell silent, so a handover has started, which its next timely frame cancels.
   bool is_suspected = false;
   /// During a prefetch: the edge has left out a frame that its next one may need.
@@ -137,8 +140,10 @@ void Viewer::check_join(TimePoint now) {
   const EdgeConnection::Health health = client_.get_edge_health(source_->address);
   const TimePoint progress_time = std::max({join_time_, health.last_tcp_handshake_time,
                                             health.last_connect_time, health.last_receive_time});
-  if (now >= progress_time + max_join_silence || source_->channel.get_connection().is_suspected()) {
-    sequencer_.record_late_subscription();
+  if (now >= progress_time + max_join_silence) {
+    if (!source_->has_answered) {
+      sequencer_.record_late_subscription();
+    }
     flow_.record_late_subscription();
   } else if (now < join_time_ + 2 * max_join_delay) {
     join_timer_.set_expiry(now + join_check_interval);

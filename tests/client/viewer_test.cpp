@@ -725,6 +725,23 @@ TEST_F(ViewerTest, ReportsABroadcastThatHasEndedDuringItsSearchForAnEdge) {
   EXPECT_THAT(events, ElementsAre(HasSubstr("unknown")));
 }
 
+TEST_F(ViewerTest, StallAfterTheEdgeHasReadTheSubscriptionIsNoLateJoin) {
+  edges["b"].is_paused = true;
+  for (const Duration stall : {400ms, 900ms}) {
+    start_viewer({"a", "b"});
+    send_control("a", [](auto& message) { message.mutable_stream_status(); });
+    advance_time(500ms);
+    edges["a"].is_paused = true;
+    advance_time(stall);
+    edges["a"].is_paused = false;
+    advance_time(500ms);
+    EXPECT_EQ(std::exchange(flow_states, {}).empty(), stall == 400ms);
+    send_frame("a", {50, true});
+    EXPECT_THAT(std::exchange(events, {}), ElementsAre("1:50"));
+    flow_states.clear();
+  }
+}
+
 TEST_F(ViewerTest, LeavesTheStateOfAJoinToAnEdgeThatAnswers) {
   start_viewer({"a"});
   advance_time(2s);

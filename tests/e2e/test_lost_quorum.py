@@ -102,7 +102,7 @@ def test_lone_relay_repeats_no_generation_after_a_restore(deployment, clip, tmp_
 @pytest.mark.parametrize("subdirectory", ["metadata", ""], ids=["metadata", "data_directory"])
 @pytest.mark.parametrize("sites", [["a"], ["a", "b", "c"]], ids=["lone_relay", "cell_of_three"])
 def test_superseded_ticket_is_refused_after_an_undeclared_restore(
-    deployment, clip, tmp_path, sites, subdirectory  # noqa: F811
+    deployment, clip, tmp_path, request, sites, subdirectory  # noqa: F811
 ):
     deployment.write_topology({"europe": sites})
     deployment.start_relays()
@@ -125,7 +125,9 @@ def test_superseded_ticket_is_refused_after_an_undeclared_restore(
         claim_stream(deployment, ticket, attempt=3)
     generation = deployment.publish_clip("a", [STREAM], clip, "--no-record")[STREAM]
     # The backup precedes the last cold start, which only files outside `metadata` remember.
-    assert generation > later_generation or not subdirectory
+    if not subdirectory:
+        request.applymarker(pytest.mark.xfail(reason="known issue: generations repeat"))
+    assert generation > later_generation
 
 
 @pytest.mark.parametrize("edge", ["b", "a"], ids=["other_edge", "edge_of_the_registrar"])

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "edge/virtual_worker.h"
+#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -452,6 +453,32 @@ TEST(SubscriptionTest, ReportsNothingOfASessionAfterItsUnknownEnd) {
   worker.deliver_watermark(1, 800, SessionState::closed);
   worker.deliver_frame(2, 0, keyframe);
   EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:unknown failover", "ended", "2:0"));
+}
+
+TEST(SubscriptionTest, KnownIssueReportsABroadcastThatIsMissedBetweenTwoOthers) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 0, keyframe);
+  worker.deliver_state(1, StreamState::ended, 1);
+  worker.get_stream().set_state(
+      {worker.name.get_id(), {1}, StreamState::ended, {1}, /*is_current=*/false}, worker.now);
+  worker.advance_time(5s);
+  ASSERT_EQ(viewer.flow_states.back(), FlowState::overdue);
+  worker.deliver_frame(3, 0, keyframe);
+  expect_known_issue(
+      [&] { EXPECT_THAT(viewer.events, testing::Contains(testing::HasSubstr("unknown"))); });
+}
+
+TEST(SubscriptionTest, KnownIssueReportsNoGapOfACompleteBroadcastAfterItsEnd) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 0, keyframe);
+  worker.deliver_state(1, StreamState::ended, 1);
+  worker.advance_time(5s);
+  worker.deliver_state(2, StreamState::ended, 9);
+  worker.advance_time(1s);
+  expect_known_issue(
+      [&] { EXPECT_THAT(viewer.events, ElementsAre("1:0", "ended", "2:0-8 expired", "ended")); });
 }
 
 TEST(SubscriptionTest, ReportsNoLossOfASessionThatWasSilentSinceTheJoin) {
