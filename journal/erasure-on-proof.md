@@ -25,7 +25,7 @@ The other options for a second copy that no store has room for are to exceed `re
 ## What a deletion covers
 
 The catalog and the nodes that answer cannot know of a broadcast whose only edge is down. The registrars do, so their last generation is both the lower and the upper bound of "every broadcast so far".
-It is not always the highest: they forget names, and those of 0.4.0 state none. If the catalog or a node has a higher one, the request reads the registrars again. An unchanged answer proves that no broadcast has started meanwhile.
+It is not always the highest: they forget names, and those of 0.4.0 state none. If the catalog or a node has a higher one, the request reads the registrars again. An unchanged answer proves that no broadcast has started meanwhile. If only registrars of 0.4.0 answered the first read, the second is [as of the request's arrival](bugs/bug-deletion-failed-during-the-upgrade.md).
 
 Committing the broadcast at its acceptance was not enough, since that write can fail. It does carry the start time and the region limit. Fencing every resumed session to learn that limit failed `StoresSegmentsThatEndTogether`, whose 38 fences
 preempted each other; a session that chooses its own boundaries now only reads.

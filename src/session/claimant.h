@@ -62,7 +62,7 @@ class Claimant {
     /// The highest that a member has refused a stop for.
     uint64_t known_generation = 0;
     /// The highest that a member has reported to a read.
-    uint64_t epoch_generation = 0;
+    std::optional<uint64_t> epoch_generation;
     size_t attempt_count = 0;
     /// The newest that a member has reported.
     Ban ban;

@@ -1,4 +1,5 @@
 #include <cassert>
+#include <ranges>
 
 #include "base/session_tag.h"
 #include "base/stop_epoch.h"
@@ -59,8 +60,10 @@ bool Claimant::merge_answer_ban(Request& request, const session_proto::Answer& a
   const Ban ban = from_proto(answer.ban());
   if (request.moderation) {
     request.moderation->ban = std::max(request.moderation->ban, ban);
-    request.moderation->epoch_generation =
-        std::max(request.moderation->epoch_generation, answer.epoch_generation());
+    if (answer.has_conflict_age_us()) {
+      request.moderation->epoch_generation =
+          std::max(request.moderation->epoch_generation.value_or(0), answer.epoch_generation());
+    }
     // A registrar of release 0.3.1 answers without storing the ban.
     return ban >= request.ban;
   }
@@ -77,27 +80,34 @@ bool Claimant::check_moderation_order(Request& request, const RegistrarChannel& 
   if (!request.moderation || request.epoch.generation > 0 || !answer.has_conflict_age_us()) {
     return true;
   }
-  if (const ModerateStream& command = request.moderation->command;
-      command.is_read_only() && !command.reads_generation) {
+  const ModerateStream& command = request.moderation->command;
+  if (command.is_read_only() && !command.reads_generation) {
     return true;
   }
   const Duration age(answer.conflict_age_us());
   const double rate_factor = std::max(context_.config.lease_wait_factor, 1.0);
-  const TimePoint arrival_time = request.moderation->arrival_time;
+  const TimePoint arrival_time =
+      command.request_arrival_time.value_or(request.moderation->arrival_time);
+  const auto get_round_trip_time = [&](const RegistrarChannel& member) -> Duration {
+    return 2 * context_.view.find_path_delay(member.get_registrar().site).value_or(0ms);
+  };
   // An undelayed first answer arrives within this time, and reflects only simultaneous requests.
-  const Duration tolerance =
-      2 * context_.view.find_path_delay(channel.get_registrar().site).value_or(0ms) +
-      context_.config.heartbeat_interval;
+  Duration tolerance = get_round_trip_time(channel) + context_.config.heartbeat_interval;
+  // The second round of a stop starts once a quorum has answered the first. Each reconnect of an
+  // encoder causes such a round, and is also its conflict.
+  if (request.target_level != 0 && command.stops_stream && !command.ban_end_time_s) {
+    tolerance +=
+        std::ranges::max(request.cell->channels | std::views::transform(get_round_trip_time));
+  }
   if (now - age / rate_factor <= arrival_time + tolerance) {
     return true;
   }
   // Otherwise `answer` may have been delayed, and the answer to the retransmission decides.
   if (channel.get_answered_heartbeat_time() - age * rate_factor > arrival_time) {
-    finish_moderation(
-        request,
-        make_error("the request was delayed, and could affect a later {}",
-                   request.moderation->command.ban_end_time_s ? "change of the ban" : "broadcast"),
-        now);
+    finish_moderation(request,
+                      make_error("the request was delayed, and could affect a later {}",
+                                 command.ban_end_time_s ? "change of the ban" : "broadcast"),
+                      now);
   }
   return false;
 }
@@ -105,9 +115,12 @@ bool Claimant::check_moderation_order(Request& request, const RegistrarChannel& 
 void Claimant::advance_moderation(Request& request, TimePoint now) {
   const std::shared_ptr<Moderation> moderation = request.moderation;
   if (request.epoch.generation > 0 || moderation->command.is_read_only()) {
-    const uint64_t generation = moderation->command.reads_generation ? moderation->epoch_generation
-                                                                     : request.epoch.generation;
-    finish_moderation(request, ModerationResult{generation, moderation->ban.end_time_s}, now);
+    ModerationResult result{request.epoch.generation, moderation->ban.end_time_s};
+    if (moderation->command.reads_generation) {
+      result.generation = moderation->epoch_generation.value_or(0);
+      result.is_generation_reported = moderation->epoch_generation.has_value();
+    }
+    finish_moderation(request, result, now);
     return;
   }
   // With the reservation at a quorum, every later request overrides this one even if it fails.

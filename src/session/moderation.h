@@ -28,6 +28,8 @@ struct ModerateStream {
   std::optional<uint64_t> ban_end_time_s;
   /// A read also yields `ModerationResult::generation`, and fails if a broadcast overtakes it.
   bool reads_generation = false;
+  /// If the command is a later step of a request: when that arrived. Conflicts count from then.
+  std::optional<TimePoint> request_arrival_time;
 
   [[nodiscard]] bool is_read_only() const { return !stops_stream && !ban_end_time_s; }
 };
@@ -39,6 +41,9 @@ struct ModerationResult {
   uint64_t generation = 0;
   /// Of the name's ban, which may have passed; 0 for none.
   uint64_t ban_end_time_s = 0;
+  /// False if only registrars of release 0.4.0 or older have answered, which report no generation
+  /// to a read.
+  bool is_generation_reported = true;
 };
 
 /// A request fails if it was delayed and could override a later one. After an error it may still

@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import pytest
+from control_client import ControlClient
 from http_tools import fetch_json, fetch_status
 from media_tools import decode_video, encode_clip
 from releases import find_release
@@ -155,6 +156,24 @@ def test_rolled_back_cell_lists_the_segments_of_upgraded_stores(
         deployment.kill_relays([site])
         deployment.start_relays([site], binary=previous_binary)
         assert deployment.replay_segments("a", STREAM) == segments, f"after the rollback of {site}"
+
+
+def test_deletion_works_with_one_upgraded_registrar(deployment, wait_until, tmp_path):  # noqa: F811
+    deployment.write_topology({"europe": ["a", "b", "c", "d"]}, cells={"europe": ["a", "b", "c"]})
+    deployment.start_relays(binary=find_release("0.4.0"))
+    for site in ("c", "d"):
+        deployment.kill_relays([site])
+        deployment.start_relays([site])
+    # The registrars that answer first, and so the releases in a quorum, vary between reads.
+    streams = [f"{STREAM}-{index}" for index in range(40)]
+    generations = deployment.publish_clip("d", streams, encode_short_clip(tmp_path / "clip.flv", 1))
+
+    client = ControlClient(deployment.get_admin_url("d"))
+    first_path = f"/v1/streams/{streams.pop()}/recordings"
+    wait_until(lambda: client.send_request("DELETE", first_path)[0] == 200, 20, "a catalog quorum")
+    for stream in streams:
+        reply = client.call_operation("DELETE", f"/v1/streams/{stream}/recordings")
+        assert reply["last_generation"] == generations[stream]
 
 
 @pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])

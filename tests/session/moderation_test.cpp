@@ -218,6 +218,53 @@ TEST_F(ModerationTest, UnansweredStopKeepsALaterBroadcast) {
   EXPECT_TRUE(keeps_lease_for(publisher, 2s));
 }
 
+TEST_F(ModerationTest, SecondRoundOfAStopFailsBesideALaterTicketOnlyIfItIsDelayed) {
+  cluster_.set_path_delay(125ms);
+  for (const Duration pause_duration : {0ms, 1500ms}) {
+    cluster_.run_for(3s);
+    // Only one member has this reservation, so the stop needs a second round.
+    cluster_.disconnect_node(second_edge, {registrar_b, registrar_c});
+    const PublisherId publisher = cluster_.request_ticket(second_edge, stream);
+    cluster_.run_for(300ms);
+    cluster_.close_publisher(publisher, /*ends_stream=*/false);
+    cluster_.restore_links();
+    cluster_.disconnect_node(third_edge, {registrar_c});
+    const Reply stop = start_moderation(third_edge, true, std::nullopt);
+    cluster_.run_for(200ms);
+    cluster_.pause_node(third_edge, pause_duration);
+    cluster_.run_for(pause_duration / 2);
+    cluster_.request_ticket(first_edge, stream);
+    EXPECT_EQ(await_reply(stop).has_value(), pause_duration == 0ms);
+    cluster_.restore_links();
+  }
+}
+
+TEST_F(ModerationTest, ReadCountsConflictsFromTheArrivalOfItsRequest) {
+  const auto read_generation = [&](TimePoint arrival_time) {
+    const auto reply = std::make_shared<Reply::element_type>();
+    cluster_.get_sessions(third_edge)
+        .moderate_stream(
+            {.name = StreamName::parse(stream).value(),
+             .stops_stream = false,
+             .reads_generation = true,
+             .request_arrival_time = arrival_time},
+            [reply](const Result<ModerationResult>& result) { *reply = result; },
+            cluster_.get_node_time(third_edge));
+    return await_reply(reply);
+  };
+  establish_session(first_edge, 0);
+  cluster_.run_for(1s);
+  const TimePoint arrival_time = cluster_.get_node_time(third_edge);
+  // Longer than `quorum_timeout`, which counts from the read.
+  cluster_.run_for(6s);
+  const ModerationResult result = read_generation(arrival_time).value();
+  EXPECT_EQ(result.generation, 1);
+  EXPECT_TRUE(result.is_generation_reported);
+  ticket_ = cluster_.obtain_ticket(first_edge, stream);
+  establish_session(first_edge, 0);
+  EXPECT_FALSE(read_generation(arrival_time));
+}
+
 TEST_F(ModerationTest, ReadYieldsNoGenerationThatIsLaterThanItsArrival) {
   const auto start_read = [&] {
     const auto reply = std::make_shared<Reply::element_type>();

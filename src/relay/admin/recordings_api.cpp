@@ -49,19 +49,27 @@ class DeletionRequest : public std::enable_shared_from_this<DeletionRequest> {
                   AdminResponder respond)
       : core_(core), tasks_(tasks), deletion_(std::move(deletion)), respond_(std::move(respond)) {}
 
-  void start_request(TimePoint now) { read_generation(&DeletionRequest::set_first_bound, now); }
+  void start_request(TimePoint now) {
+    arrival_time_ = now;
+    read_generation(&DeletionRequest::set_first_bound, now);
+  }
 
  private:
   using Step = void (DeletionRequest::*)(const Result<ModerationResult>&);
 
   void read_generation(Step step, TimePoint now) {
-    core_.moderate_stream({.name = deletion_.name, .stops_stream = false, .reads_generation = true},
-                          std::bind_front(step, shared_from_this()), now);
+    core_.moderate_stream(
+        {.name = deletion_.name,
+         .stops_stream = false,
+         .reads_generation = true,
+         .request_arrival_time = is_bound_missing_ ? std::optional(arrival_time_) : std::nullopt},
+        std::bind_front(step, shared_from_this()), now);
   }
 
   void set_first_bound(const Result<ModerationResult>& result) {
     if (result) {
       deletion_.issued_generation = deletion_.max_generation = result->generation;
+      is_bound_missing_ = !result->is_generation_reported;
     } else if (deletion_.last_generation == UINT64_MAX) {
       report_error(result.error());
       return;
@@ -94,6 +102,8 @@ class DeletionRequest : public std::enable_shared_from_this<DeletionRequest> {
   void confirm_bound(const Result<ModerationResult>& result) {
     if (!result) {
       report_error(result.error());
+    } else if (is_bound_missing_ && result->generation != 0) {
+      set_first_bound(result);
     } else if (result->generation == deletion_.issued_generation) {
       run_deletion();
     } else if (deletion_.first_generation == 0 && deletion_.issued_generation != 0) {
@@ -113,6 +123,9 @@ class DeletionRequest : public std::enable_shared_from_this<DeletionRequest> {
   DeleteRecordings deletion_;
   const AdminResponder respond_;
   std::optional<Error> registrar_error_;
+  TimePoint arrival_time_;
+  /// Only registrars of release 0.4.0 have answered, so the next read is as of `arrival_time_`.
+  bool is_bound_missing_ = false;
 };
 
 }  // namespace
