@@ -113,10 +113,11 @@ class Relay:
                     f"rtmp.listen=127.0.0.1:{self.rtmp_port}",
                     f"http.listen=0.0.0.0:{self.http_port}",
                     f"admin.listen=127.0.0.1:{self.admin_port}", *self.settings]
+        configuration_name = f"relay-{self.site[0]}-{self.site[1:] or 0}.toml"
         with self.log_path.open("a") as output:
             self.process = start_process(
                 [self.program, "relay", "--config",
-                 self.cluster.configuration_directory / f"relay-{self.site}-0.toml",
+                 self.cluster.configuration_directory / configuration_name,
                  "--data-dir", self.data_directory, *(f"--set={item}" for item in settings)],
                 stdin=subprocess.DEVNULL, stdout=output, stderr=output)
 
@@ -134,7 +135,10 @@ class Relay:
 
 
 class Cluster:
-    """One node for each entry of site_regions, with a full mesh of links by default."""
+    """One node for each entry of site_regions, with a full mesh of links by default.
+
+    The key "a" is the node a/0; keys "a1" and "a2" that follow it are a/1 and a/2.
+    """
 
     def __init__(self, directory, site_regions=THREE_REGIONS, settings=(), capacity_mbps=1000,
                  links=None, extra_topology=""):
@@ -144,13 +148,16 @@ class Cluster:
                        for index, site in enumerate(site_regions)}
         text = ""
         for index, (site, relay) in enumerate(self.relays.items()):
-            text += (f'[[sites]]\nname = "{site}"\nregion = "{site_regions[site]}"\n'
-                     f"latitude = 10.0\nlongitude = {10.0 * index}\n[[sites.nodes]]\n"
+            if len(site) == 1:
+                text += (f'[[sites]]\nname = "{site}"\nregion = "{site_regions[site]}"\n'
+                         f"latitude = 10.0\nlongitude = {10.0 * index}\n")
+            text += ("[[sites.nodes]]\n"
                      f'backbone_address = "127.0.0.1:{relay.backbone_port}"\n'
                      f'native_address = "{relay.address}"\n'
                      f'rtmp_url = "rtmp://127.0.0.1:{relay.rtmp_port}"\n'
                      f'http_url = "http://127.0.0.1:{relay.http_port}"\n')
-        for pair in links or itertools.combinations(site_regions, 2):
+        site_names = [site for site in site_regions if len(site) == 1]
+        for pair in links or itertools.combinations(site_names, 2):
             text += f"[[links]]\nsites = {json.dumps(list(pair))}\n"
             text += f"capacity_mbps = {capacity_mbps}\n"
         (directory / "source.toml").write_text(text + extra_topology)
@@ -373,17 +380,20 @@ class NativeConnection:
             pass
 
 
+def create_segment(stream, session, index):
+    start_us = index * 2_000_000
+    frames = [encode_media(start_us, b"k", True), encode_media(start_us, b"a", is_audio=True),
+              encode_media(start_us + 1_000_000, b"d"),
+              encode_media(start_us + 1_600_000, b"a", is_audio=True)]
+    return encode_segment(stream, (*session, index), frames, 2_000_000)
+
+
 def record_long_broadcast(cluster, site, stream, segment_count, ends_broadcast=True):
     """Upload segment_count minimal 2 s segments as backfill, and await their acknowledgements."""
     connection = NativeConnection(cluster[site].native_port)
     session = connection.claim_stream(stream, cluster.create_token("publish", stream))
     for index in range(segment_count):
-        start_us = index * 2_000_000
-        frames = [encode_media(start_us, b"k", True), encode_media(start_us, b"a", is_audio=True),
-                  encode_media(start_us + 1_000_000, b"d"),
-                  encode_media(start_us + 1_600_000, b"a", is_audio=True)]
-        connection.upload_segment(
-            index, encode_segment(stream, (*session, index), frames, 2_000_000))
+        connection.upload_segment(index, create_segment(stream, session, index))
         if index % 256 == 0:
             wait_until(lambda: index - len(connection.acknowledged_keys) < 2048, 60,
                        f"acknowledgements follow upload {index}")
@@ -393,6 +403,22 @@ def record_long_broadcast(cluster, site, stream, segment_count, ends_broadcast=T
         connection.end_broadcast()
         connection.close_connection()
     return connection, session
+
+
+def drop_backbone_packets(relay):
+    run_command("nft", "add table ip faults; "
+                "add chain ip faults input { type filter hook input priority 0; }")
+    for side in ("sport", "dport"):
+        run_command("nft", f"add rule ip faults input udp {side} {relay.backbone_port} drop")
+
+
+def start_broadcast(cluster, site, stream, segment_count):
+    """Upload segment_count 2 s segments without awaiting their acknowledgements."""
+    connection = NativeConnection(cluster[site].native_port)
+    session = connection.claim_stream(stream, cluster.create_token("publish", stream))
+    for index in range(segment_count):
+        connection.upload_segment(index, create_segment(stream, session, index))
+    return connection
 
 
 def get_listing(relay, stream):
