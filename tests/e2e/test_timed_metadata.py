@@ -18,6 +18,8 @@ from scripted_broadcast import H264, ScriptedPublisher, encode_amf_string, encod
 
 STREAM = "europe.show"
 TARGET = f"/v1/streams/{STREAM}/metadata"
+EMPTY_ITEM = {"name": "gift", "data": ""}
+QUORUM_ERROR = 'no quorum of the registrars of region "europe" answered'
 VIDEO_ENCODERS = {
     "h264": H264,
     "hevc": "libx265 -preset ultrafast -x265-params log-level=none:open-gop=0:pools=1",
@@ -49,6 +51,17 @@ def parse_recorded_items(content):
     """Return the data of the items in a container, by their numbers."""
     lines = re.findall(rb"zephyr\.metadata1\d+ (\d+) \d+ \S+ ([\w+/=]*)", content)
     return {int(number): base64.b64decode(data).decode() for number, data in lines}
+
+
+def wait_for_registrar_quorum(client, wait_until):
+    """A node is healthy with a quorum of any cell, which need not be the cell of STREAM."""
+
+    def has_quorum():
+        status, reply = client.send_request("POST", TARGET, EMPTY_ITEM)
+        assert status == 409 or (status, reply["error"]) == (503, QUORUM_ERROR), reply
+        return status == 409
+
+    wait_until(has_quorum, timeout_s=2, description="a registrar quorum of region europe")
 
 
 def count_viewers(node):
@@ -90,7 +103,8 @@ def test_posted_items_reach_viewers_and_the_replay_once(
     clip = encode_clip(tmp_path / "clip.flv", "testsrc2", "160x90", duration_s=60)
     cluster = start_cluster("small")
     client = ControlClient(cluster.get_node("cgk")["admin_url"])
-    assert client.send_request("POST", TARGET, {"name": "gift", "data": ""})[0] == 409
+    wait_for_registrar_quorum(client, wait_until)
+    assert client.send_request("POST", TARGET, EMPTY_ITEM)[0] == 409
     for field, value in (("name", "a b"), ("data", "\u00e4" * 2049)):
         status, reply = client.send_request("POST", TARGET, {"name": "a", "data": "", field: value})
         assert (status, reply["field"]) == (400, field)
@@ -135,11 +149,11 @@ def test_posted_items_reach_viewers_and_the_replay_once(
 def test_cut_off_registrar_does_not_deny_a_stream(start_cluster, wait_until):
     cluster = start_cluster("small")
     client = ControlClient(cluster.get_node("sin")["admin_url"])
-    body = {"name": "gift", "data": ""}
-    assert client.send_request("POST", TARGET, body)[0] == 409
+    wait_for_registrar_quorum(client, wait_until)
+    assert client.send_request("POST", TARGET, EMPTY_ITEM)[0] == 409
     cluster.apply_fault(type="partition", sides=[["sin"], ["cgk", "fra", "lon"]])
     wait_until(lambda: read_metrics(cluster.get_node("sin")["admin_url"])["session_isolated"])
-    assert client.send_request("POST", TARGET, body)[0] == 503
+    assert client.send_request("POST", TARGET, EMPTY_ITEM)[0] == 503
 
 
 def test_items_arrive_once_and_in_order_through_faults(
