@@ -1,0 +1,9 @@
+# Runs at scale for release 0.5.0
+
+[Where the time goes](where-the-time-goes.md) has the table of the latest run at full size. This entry has the questions, every run, and the traces of the stalls.
+
+## The questions
+
+Each was written down before its cluster started. 32 cores hold about 100 relays of the scale scenario with their clients, and have one scheduler and no queue in the network, so they answer none of them.
+
+1. After the bug fixes and before any work on speed, which promises do 300 relays on separate machines keep, where does their time go, and what causes the stalls that have no stalled machine at either end?
