@@ -50,6 +50,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Session bugs that remain open](open-session-bugs.md)
 - [When an RTMP publisher is told to start](rtmp-claim.md)
 - [How long a lease lasts](session-leases.md)
+- [Heartbeats in bundles](heartbeat-bundles.md)
 - [One publisher per stream: a max-register with leases](session-protocol.md)
 - [A stream is its name, not its id](stream-identity.md)
 - [Where a new session learns its destinations](takeover-destinations.md)

@@ -77,7 +77,7 @@ A registrar spends about 10 µs on a heartbeat and its renewal in the simulator'
 | One path to near registrars | Halves the packets of a region's own publishers, but only 7% of those after the switches. |
 | One path to all | A trunk's round trip plus its suspicion exceeds the 200 ms that a lease tolerates, so each failure or loss there would hold frames. |
 | Heartbeats every 200 ms to far cells | Adds 105 ms to the takeovers that are already slowest. |
-| Two nodes of each site bundle its heartbeats | About a tenth of the packets at 11 nodes per site, and safe, since it only delays messages. It needs aligned heartbeats. This is the next step; not built. |
+| Two nodes of each site bundle its heartbeats | About a tenth of the packets at 11 nodes per site, and safe, since it only delays messages. It needs aligned heartbeats. [Built since](heartbeat-bundles.md). |
 
 ## Joins at one cell
 

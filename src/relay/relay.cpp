@@ -107,6 +107,7 @@ NodeCoreConfig Relay::create_core_config(const std::filesystem::path& data_direc
   };
   core.storage.get_wall_time = [clock = clock_](TimePoint) { return clock.get_wall_time(); };
   core.session.get_wall_time = core.storage.get_wall_time;
+  core.session.get_receive_time = [clock = clock_](TimePoint) { return clock.get_time(); };
   return core;
 }
 

@@ -156,7 +156,8 @@ Claimant::Request& Claimant::add_request(PublisherId publisher, const StreamName
       requests_[id] = {.id = id, .publisher = publisher, .name = name, .cell = &cell};
   cell.request_ids.insert(id);
   cell.undecided_request_ids.insert(id);
-  cell.next_heartbeat = std::min(cell.next_heartbeat, now + context_.config.heartbeat_interval);
+  cell.next_heartbeat =
+      std::min(cell.next_heartbeat, context_.bundler.get_next_heartbeat_time(now));
   set_deadline(request, now + context_.config.quorum_timeout);
   return request;
 }
@@ -289,6 +290,7 @@ void Claimant::handle_renewal(const std::string& region, NodeId source,
   cell.needs_flush = true;
 
   const bool had_lease = channel->get_lease_expiry() > now;
+  channel->check_lease_slack(now);
   channel->apply_renewal(renewal, [&](const auto& revocation) {
     handle_refusal(cell, member_index, revocation, /*is_revocation=*/true, now);
   });
@@ -560,7 +562,7 @@ void Claimant::advance_time(TimePoint now) {
     }
     const bool is_heartbeat_due = cell.next_heartbeat <= now;
     if (is_heartbeat_due) {
-      cell.next_heartbeat = now + context_.config.heartbeat_interval;
+      cell.next_heartbeat = context_.bundler.get_next_heartbeat_time(now);
     }
     if (std::exchange(cell.needs_flush, false) || is_heartbeat_due) {
       flush_heartbeats(cell, is_heartbeat_due, now);

@@ -48,15 +48,16 @@ TimePoint LeaseTable::convert_edge_time(const ClockAnchor& anchor, int64_t edge_
 }
 
 Duration LeaseTable::compute_duration(Lease& lease, const session_proto::Heartbeat& heartbeat,
-                                      TimePoint now) const {
+                                      TimePoint arrival_time) const {
   const SessionConfig& config = context_.config;
   Duration duration(heartbeat.lease_us());
   // An older heartbeat has taken the second path, and says nothing about the first.
   if (heartbeat.send_time_us() >= lease.heartbeat_time_us) {
-    if (!lease.anchor || now <= convert_edge_time(*lease.anchor, heartbeat.send_time_us())) {
-      lease.anchor = {now, heartbeat.send_time_us(), duration};
+    if (!lease.anchor ||
+        arrival_time <= convert_edge_time(*lease.anchor, heartbeat.send_time_us())) {
+      lease.anchor = {arrival_time, heartbeat.send_time_us(), duration};
     } else {
-      const Duration added_delay = now - lease.anchor->arrival_time -
+      const Duration added_delay = arrival_time - lease.anchor->arrival_time -
                                    Duration(heartbeat.send_time_us() - lease.anchor->send_time_us);
       // The edge asks for a longer lease only after a renewal over the longer path, and the
       // requested one would end before its renewal arrives.
@@ -68,7 +69,7 @@ Duration LeaseTable::compute_duration(Lease& lease, const session_proto::Heartbe
 }
 
 bool LeaseTable::renew_lease(const EdgeId& edge, const session_proto::Heartbeat& heartbeat,
-                             TimePoint now) {
+                             const MessageArrival& arrival) {
   if (!leases_.contains(edge)) {
     if (leases_.size() >= max_lease_count) {
       ++context_.counters.overflows;
@@ -80,9 +81,14 @@ bool LeaseTable::renew_lease(const EdgeId& edge, const session_proto::Heartbeat&
   } else if (leases_.at(edge).last_sequence == heartbeat.sequence()) {
     return false;
   }
-  Lease& lease = get_changed_lease(edge);
+  Lease& lease = leases_.at(edge);
   const SessionConfig& config = context_.config;
-  const Duration duration = compute_duration(lease, heartbeat, now);
+  const Duration duration = compute_duration(lease, heartbeat, arrival.time);
+  if (!heartbeat.defers_renewal()) {
+    changed_edges_.insert(edge);
+    // An extended lease has no slack for the wait at an aggregator.
+    lease.is_renewal_urgent |= !arrival.is_bundled || duration > Duration(heartbeat.lease_us());
+  }
   lease.last_sequence = heartbeat.sequence();
   lease.heartbeat_time_us = std::max(lease.heartbeat_time_us, heartbeat.send_time_us());
   lease.edge_expiry_us =
@@ -112,7 +118,9 @@ bool LeaseTable::try_accept_request(const EdgeId& edge, const session_proto::Hea
 
 LeaseTable::Lease& LeaseTable::get_changed_lease(const EdgeId& edge) {
   changed_edges_.insert(edge);
-  return leases_.at(edge);
+  Lease& lease = leases_.at(edge);
+  lease.is_renewal_urgent = true;
+  return lease;
 }
 
 session_proto::Answer& LeaseTable::add_answer(const EdgeId& edge, uint64_t request_id,
@@ -227,6 +235,7 @@ void LeaseTable::flush_renewals(const CellSpec& cell, TimePoint now) {
     do {
       send_renewal(cell, edge, lease, offset, now);
     } while (!lease.answers.empty() || !lease.refusals.empty());
+    lease.is_renewal_urgent = false;
   }
 }
 
@@ -248,7 +257,11 @@ void LeaseTable::send_renewal(const CellSpec& cell, const EdgeId& edge, Lease& l
   }
   move_batch(lease.answers, batch_size, *renewal.mutable_answers());
   move_batch(lease.refusals, batch_size, *renewal.mutable_refusals());
-  context_.send_message(edge.node, cell, message, now);
+  if (lease.is_renewal_urgent || !lease.revocations.empty()) {
+    context_.send_message(edge.node, cell, message, now);
+  } else {
+    context_.send_bundled_message(edge.node, cell, message, now);
+  }
 }
 
 }  // namespace zephyr

@@ -40,7 +40,8 @@ class LeaseTable {
 
   /// Extends the edge's lease and applies its acknowledgement. Returns false if the heartbeat is a
   /// copy of the previous one or the table is full; its requests are then ignored.
-  bool renew_lease(const EdgeId& edge, const session_proto::Heartbeat& heartbeat, TimePoint now);
+  bool renew_lease(const EdgeId& edge, const session_proto::Heartbeat& heartbeat,
+                   const MessageArrival& arrival);
 
   /// Returns false for a claim that its own release may have overtaken; the edge resends it if it
   /// is still needed. `edge` is in the table.
@@ -103,6 +104,8 @@ class LeaseTable {
     std::pair<int64_t, uint64_t> release_position{std::numeric_limits<int64_t>::min(), 0};
     uint64_t max_released_request_id = 0;
     bool has_reclaimed = false;
+    /// The next renewal must not wait for a bundle.
+    bool is_renewal_urgent = false;
     /// Unacknowledged, in deadline order; at most one per vote.
     std::deque<Revocation> revocations;
     uint64_t first_revocation_index = 0;
@@ -120,7 +123,8 @@ class LeaseTable {
   [[nodiscard]] TimePoint convert_edge_time(const ClockAnchor& anchor, int64_t edge_time_us) const;
   /// The lease to grant for `heartbeat`. Updates `lease.anchor`.
   Duration compute_duration(Lease& lease, const session_proto::Heartbeat& heartbeat,
-                            TimePoint now) const;
+                            TimePoint arrival_time) const;
+  /// Schedules an urgent renewal.
   Lease& get_changed_lease(const EdgeId& edge);
   void acknowledge_revocations(Lease& lease, uint64_t applied_count);
   void remove_blocker(EntryKey key);

@@ -82,7 +82,7 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
 }
 
 void Registrar::handle_message(NodeId source, const session_proto::Message& message,
-                               TimePoint now) {
+                               const MessageArrival& arrival, TimePoint now) {
   time_s_ = context_.get_time_s(now);
   const bool is_outdated = message.cell().version() < cell_.version;
   if (message.has_heartbeat() && is_voting() && !awaits_witness(source)) {
@@ -90,7 +90,7 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
     // After a pause of this node, a queued heartbeat must not preserve the votes of an edge that
     // has stopped resending their releases.
     leases_.expire_leases_before(edge, message.heartbeat(), now);
-    if (leases_.renew_lease(edge, message.heartbeat(), now)) {
+    if (leases_.renew_lease(edge, message.heartbeat(), arrival)) {
       for (const session_proto::Request& request : message.heartbeat().requests()) {
         if (leases_.try_accept_request(edge, message.heartbeat(), request)) {
           handle_request(edge, request, now);

@@ -60,7 +60,8 @@ class Registrar {
   /// Handles a state reply whose `importing_region` is that of this cell.
   void handle_import_reply(NodeId source, const session_proto::Message& message, TimePoint now);
   /// Handles every message of the cell but renewals.
-  void handle_message(NodeId source, const session_proto::Message& message, TimePoint now);
+  void handle_message(NodeId source, const session_proto::Message& message,
+                      const MessageArrival& arrival, TimePoint now);
 
   [[nodiscard]] std::optional<StreamRecord> find_record(const StreamName& name) const;
   [[nodiscard]] size_t get_entry_count() const { return table_.get_entries().size(); }

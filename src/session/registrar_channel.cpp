@@ -1,6 +1,14 @@
 #include "session/registrar_channel.h"
 
 namespace zephyr {
+namespace {
+
+/// Bundling stops for `bundling_hold_down` once less of a lease is left. It starts only while twice
+/// as much is left, since the difference covers the wait at an aggregator.
+constexpr Duration min_lease_slack = 50ms;
+constexpr Duration bundling_hold_down = 2s;
+
+}  // namespace
 
 void RegistrarChannel::enqueue_request(uint64_t request_id) {
   in_flight_requests_.erase(request_id);
@@ -48,6 +56,15 @@ void RegistrarChannel::apply_renewal(const session_proto::Renewal& renewal,
   schedule_retransmissions();
 }
 
+void RegistrarChannel::check_lease_slack(TimePoint now) {
+  const Duration interval = context_->config.heartbeat_interval;
+  const bool is_bundling = now >= bundling_resume_time_ && lease_expiry_ > now - interval;
+  if (lease_expiry_ < now + (is_bundling ? 1 : 2) * min_lease_slack) {
+    bundling_resume_time_ =
+        std::max(bundling_resume_time_, now + (is_bundling ? bundling_hold_down : 2 * interval));
+  }
+}
+
 // Driven by renewals instead of a timer, so that a dead registrar receives only heartbeats.
 void RegistrarChannel::schedule_retransmissions() {
   if (answered_heartbeat_time_ < next_retransmission_scan_) {
@@ -67,8 +84,11 @@ void RegistrarChannel::schedule_retransmissions() {
 
 void RegistrarChannel::flush_heartbeats(const CellSpec& cell, bool is_heartbeat_due,
                                         RequestWriter write_request, TimePoint now) {
-  bool must_send = std::exchange(needs_acknowledgement_, false) || is_heartbeat_due;
-  while (std::exchange(must_send, false) || has_sendable_request()) {
+  check_lease_slack(now);
+  const bool can_bundle =
+      !needs_acknowledgement_ && !has_sendable_request() && now >= bundling_resume_time_;
+  bool needs_renewal = std::exchange(needs_acknowledgement_, false) || is_heartbeat_due;
+  while (needs_renewal || has_sendable_request()) {
     session_proto::Message message;
     session_proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
     heartbeat.set_edge_boot_id(std::to_underlying(context_->boot_id));
@@ -78,6 +98,7 @@ void RegistrarChannel::flush_heartbeats(const CellSpec& cell, bool is_heartbeat_
     *heartbeat.mutable_grant() = grant_;
     heartbeat.set_applied_revocation_count(applied_revocation_count_);
     heartbeat.set_has_reclaimed(has_reclaimed());
+    heartbeat.set_defers_renewal(!std::exchange(needs_renewal, false) && lease_expiry_ > now);
     while (has_sendable_request() &&
            std::cmp_less(heartbeat.requests_size(), context_->config.max_batch_size)) {
       // Newest first: under overload the oldest requests are those whose clients time out next, and
@@ -87,7 +108,11 @@ void RegistrarChannel::flush_heartbeats(const CellSpec& cell, bool is_heartbeat_
       in_flight_requests_.emplace(request_id, now);
       write_request(request_id, *heartbeat.add_requests());
     }
-    context_->send_message(registrar_, cell, message, now);
+    if (can_bundle) {
+      context_->send_bundled_message(registrar_, cell, message, now);
+    } else {
+      context_->send_message(registrar_, cell, message, now);
+    }
   }
 }
 

@@ -36,6 +36,10 @@ class RegistrarChannel {
   /// Reports each new revocation, then extends the lease if no revocation is missing.
   void apply_renewal(const session_proto::Renewal& renewal, RevocationHandler handle_revocation);
 
+  /// Suspends the bundling of heartbeats if too little of the lease is left at `now`. Call it
+  /// before `apply_renewal`, when the least is left.
+  void check_lease_slack(TimePoint now);
+
   /// Sends heartbeats if one is due, requests fit the window or revocations are unacknowledged.
   void flush_heartbeats(const CellSpec& cell, bool is_heartbeat_due, RequestWriter write_request,
                         TimePoint now);
@@ -56,6 +60,8 @@ class RegistrarChannel {
   /// The send time of the newest heartbeat that the registrar has answered.
   TimePoint answered_heartbeat_time_ = TimePoint::min();
   TimePoint next_retransmission_scan_ = TimePoint::min();
+  /// Until this time heartbeats bypass the aggregators; see `MessageBundler`.
+  TimePoint bundling_resume_time_ = TimePoint::min();
   uint64_t sequence_ = 0;
   uint64_t applied_revocation_count_ = 0;
   bool needs_acknowledgement_ = false;

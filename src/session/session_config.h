@@ -55,6 +55,10 @@ struct SessionConfig {
     return WallTime(now.time_since_epoch());
   };
 
+  /// Reads the monotonic clock. The `now` of a message may precede its arrival by a pause of the
+  /// thread, and a lease that a registrar timed from it would end too early.
+  std::function<TimePoint(TimePoint now)> get_receive_time = [](TimePoint now) { return now; };
+
   /// Tickets of this cluster secret are valid too, while the secret is being rotated.
   std::optional<Bytes> secondary_secret;
 

@@ -28,17 +28,31 @@ bool SessionContext::can_reach_quorum(const CellSpec& cell) const {
                                 get_quorum_size(cell));
 }
 
-void SessionContext::send_message(NodeId destination, const CellSpec& cell,
-                                  session_proto::Message& message, TimePoint now) const {
+Bytes SessionContext::serialize_with_header(const CellSpec& cell,
+                                            session_proto::Message& message) const {
   message.set_protocol_version(session_protocol_version);
   message.set_generation_floor(generation_floor);
   message.set_deleted_generation(deleted_generation);
   message.set_void_generation(get_void_generation(cell.region));
   to_proto(cell, message.mutable_cell());
   write_cell_status(cell, cell_map, view.get_topology(), message.mutable_cell_status());
+  return serialize_message(message);
+}
+
+void SessionContext::send_message(NodeId destination, const CellSpec& cell,
+                                  session_proto::Message& message, TimePoint now) const {
   const SendOptions options{.lifetime = config.max_lease,
                             .use_two_paths = message.has_heartbeat() || message.has_renewal()};
-  sender.send_message(destination, Service::session, serialize_message(message), options, now);
+  sender.send_message(destination, Service::session, serialize_with_header(cell, message), options,
+                      now);
+}
+
+void SessionContext::send_bundled_message(NodeId destination, const CellSpec& cell,
+                                          session_proto::Message& message, TimePoint now) {
+  const NodeId edge = message.has_renewal() ? destination : view.get_local_node();
+  if (!bundler.try_add_message(edge, destination, serialize_with_header(cell, message), now)) {
+    send_message(destination, cell, message, now);
+  }
 }
 
 }  // namespace zephyr

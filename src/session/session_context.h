@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/message_sender.h"
+#include "session/message_bundler.h"
 #include "session/moderation.h"
 #include "session/session_config.h"
 #include "session/session_listener.h"
@@ -67,6 +68,7 @@ struct SessionContext {
   bool has_lost_metadata = false;
   /// The version of `view` and the result of the last `has_older_release`.
   mutable std::optional<std::pair<uint64_t, bool>> older_release_cache;
+  MessageBundler bundler{config, view, sender};
 
   /// Seconds since 1970.
   [[nodiscard]] uint64_t get_time_s(TimePoint now) const {
@@ -81,6 +83,18 @@ struct SessionContext {
   /// Adds the protocol version, the generation floor and the membership of `cell`.
   void send_message(NodeId destination, const CellSpec& cell, session_proto::Message& message,
                     TimePoint now) const;
+  /// The same for a heartbeat or renewal that can wait for a bundle; see `MessageBundler`.
+  void send_bundled_message(NodeId destination, const CellSpec& cell,
+                            session_proto::Message& message, TimePoint now);
+  /// Serializes `message` with the fields that `send_message` adds.
+  Bytes serialize_with_header(const CellSpec& cell, session_proto::Message& message) const;
+};
+
+/// How a message has reached the local node.
+struct MessageArrival {
+  /// On the local clock; not earlier than the moment at which the source sent the message.
+  TimePoint time;
+  bool is_bundled = false;
 };
 
 inline Ban from_proto(const session_proto::Ban& ban) {

@@ -174,6 +174,24 @@ std::optional<std::vector<CellSpec>> Sessions::take_older_release_cells() {
 
 void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
   auto message = parse_message<session_proto::Message>(payload);
+  const TimePoint receive_time = context_->config.get_receive_time(now);
+  if (!message || !message->has_bundle()) {
+    dispatch_message(source, std::move(message), {receive_time}, now);
+    return;
+  }
+  context_->bundler.handle_bundle(
+      source, message->bundle(), receive_time,
+      [&](NodeId item_source, ByteSpan item_payload, Duration hold_time) {
+        // The aggregator's clock may be faster than the local one.
+        const Duration local_hold_time = std::chrono::floor<Duration>(
+            hold_time / std::max(context_->config.lease_wait_factor, 1.0));
+        dispatch_message(item_source, parse_message<session_proto::Message>(item_payload),
+                         {receive_time - local_hold_time, /*is_bundled=*/true}, now);
+      });
+}
+
+void Sessions::dispatch_message(NodeId source, std::optional<session_proto::Message> message,
+                                const MessageArrival& arrival, TimePoint now) {
   if (message && message->has_provisional_cell()) {
     *message->mutable_cell() = message->provisional_cell();
   }
@@ -212,7 +230,7 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
   } else if (message->has_renewal()) {
     claimant_->handle_renewal(message->cell().region(), source, message->renewal(), now);
   } else {
-    registrar->handle_message(source, *message, now);
+    registrar->handle_message(source, *message, arrival, now);
   }
 }
 
@@ -283,6 +301,7 @@ void Sessions::advance_time(TimePoint now) {
   finish_boot();
   floor_->advance_time(now);
   witness_->advance_time(now);
+  context_->bundler.advance_time(now);
 }
 
 void Sessions::finish_boot() {
@@ -313,9 +332,10 @@ void Sessions::advance_survey(TimePoint now) {
 }
 
 TimePoint Sessions::get_next_wakeup() const {
-  TimePoint wakeup = std::min({first_isolation_check_, claimant_->get_next_wakeup(),
-                               floor_->get_next_wakeup(), witness_->get_next_wakeup(),
-                               survey_->get_next_wakeup(), older_release_->get_next_wakeup()});
+  TimePoint wakeup =
+      std::min({first_isolation_check_, claimant_->get_next_wakeup(), floor_->get_next_wakeup(),
+                witness_->get_next_wakeup(), survey_->get_next_wakeup(),
+                older_release_->get_next_wakeup(), context_->bundler.get_next_wakeup()});
   for (const auto& registrar : registrars_) {
     wakeup = std::min(wakeup, registrar->get_next_wakeup());
   }

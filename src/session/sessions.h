@@ -14,6 +14,10 @@
 
 namespace zephyr {
 
+namespace proto::session {
+class Message;
+}  // namespace proto::session
+
 class CellTable;
 class Claimant;
 class DiskWitness;
@@ -21,6 +25,7 @@ class GenerationFloor;
 class NodeSurvey;
 class OlderReleaseCells;
 class Registrar;
+struct MessageArrival;
 struct SessionContext;
 
 /// Publisher sessions of one node: the claims of its edge, and its registrars. Sans-I/O; see
@@ -96,6 +101,9 @@ class Sessions {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  /// `message` is empty if its payload is malformed.
+  void dispatch_message(NodeId source, std::optional<proto::session::Message> message,
+                        const MessageArrival& arrival, TimePoint now);
   Registrar* find_registrar(std::string_view region);
   void handle_cell_change(const CellSpec& cell, bool is_single_step, TimePoint now);
   [[nodiscard]] bool can_reach_cell_quorum(const CellSpec& cell) const;

@@ -10,8 +10,8 @@ namespace {
 
 constexpr Duration step_duration = 1ms;
 
-NodeId to_node_id(size_t node) {
-  return {static_cast<SiteId>(node), 0};
+size_t to_node_number(NodeId node) {
+  return std::to_underlying(node.site) + node.index;
 }
 
 }  // namespace
@@ -24,18 +24,21 @@ class SessionCluster::Node final : public NetworkView,
  public:
   Node(SessionCluster& cluster, size_t index) : cluster_(cluster), index_(index) {}
 
-  NodeId get_local_node() const override { return to_node_id(index_); }
+  NodeId get_local_node() const override { return cluster_.to_node_id(index_); }
   const Topology& get_topology() const override { return topology; }
   uint64_t get_version() const override { return view_version; }
   std::optional<NodeStatus> find_node_status(NodeId node) const override {
-    const size_t other = std::to_underlying(node.site);
+    const size_t other = to_node_number(node);
     const bool is_reachable =
         cluster_.is_running(other) && !cluster_.failed_links_.contains({index_, other});
     const Node& state = *cluster_.nodes_[other];
     return is_reachable && topology.find_node(node) ? std::optional(state.get_status())
                                                     : std::nullopt;
   }
-  std::span<const NodeIndex> get_live_nodes(SiteId) const override { return {}; }
+  std::span<const NodeIndex> get_live_nodes(SiteId site) const override {
+    return std::to_underlying(site) == cluster_.last_site_ ? std::span(last_site_nodes)
+                                                           : std::span<const NodeIndex>();
+  }
   std::optional<NodeId> find_stream_owner(SiteId, StreamId) const override { return {}; }
   std::optional<Duration> find_path_delay(SiteId) const override { return cluster_.path_delay_; }
   std::optional<Duration> find_base_link_delay(SiteId, SiteId) const override { return {}; }
@@ -43,17 +46,19 @@ class SessionCluster::Node final : public NetworkView,
   void send_message(NodeId destination_id, Service service, Bytes payload, const SendOptions&,
                     TimePoint) override {
     assert(payload.size() <= max_message_bytes);
-    const size_t destination = std::to_underlying(destination_id.site);
+    const size_t destination = to_node_number(destination_id);
     ++cluster_.message_count_;
     if (cluster_.failed_links_.contains({index_, destination})) {
       return;
     }
+    const bool is_within_site = destination_id.site == get_local_node().site &&
+                                get_live_nodes(destination_id.site).size() > 1;
     do {
       const std::optional<Duration> delay =
           cluster_.delay_function_ && service == Service::session
               ? cluster_.delay_function_(index_, destination,
                                          *parse_message<session_proto::Message>(payload))
-              : cluster_.path_delay_;
+              : (is_within_site ? 0ms : cluster_.path_delay_);
       if (delay) {
         cluster_.messages_.emplace(cluster_.now_ + *delay,
                                    Message{index_, destination, payload, service});
@@ -108,7 +113,7 @@ class SessionCluster::Node final : public NetworkView,
   void request_restart(const LocalConfiguration& local) override { restart_configuration = local; }
   DatagramSink& get_exchange_sink() override { return *this; }
   MutableByteSpan allocate_datagram(NodeId destination_id, size_t size) override {
-    const size_t destination = std::to_underlying(destination_id.site);
+    const size_t destination = to_node_number(destination_id);
     const bool is_lost = cluster_.failed_links_.contains({index_, destination});
     Message message{index_, destination, Bytes(size), std::nullopt};
     return cluster_.messages_
@@ -155,7 +160,11 @@ class SessionCluster::Node final : public NetworkView,
   double clock_rate = 1;
   /// On the cluster's clock.
   TimePoint pause_end;
+  /// The `now` of the messages that the node reads first after its pause.
+  std::optional<TimePoint> stale_clock;
   std::vector<Message> inbox;
+  /// The live nodes of the last site.
+  std::vector<NodeIndex> last_site_nodes;
 
  private:
   SessionCluster& cluster_;
@@ -163,11 +172,13 @@ class SessionCluster::Node final : public NetworkView,
 };
 
 SessionCluster::SessionCluster(size_t node_count, size_t member_count, SessionConfig config,
-                               bool has_configuration)
-    : config_(std::move(config)), has_configuration_(has_configuration) {
+                               bool has_configuration, size_t last_site_size)
+    : config_(std::move(config)),
+      has_configuration_(has_configuration),
+      last_site_(node_count - last_site_size) {
   spdlog::set_level(spdlog::level::off);
   Topology topology{.cells = {{.region = "home"}}};
-  for (size_t node = 0; node < node_count; ++node) {
+  for (size_t node = 0; node <= last_site_; ++node) {
     topology.sites.push_back({.id = to_node_id(node).site,
                               .name = fmt::format("site{}", node),
                               .region = "home",
@@ -175,9 +186,10 @@ SessionCluster::SessionCluster(size_t node_count, size_t member_count, SessionCo
     for (size_t other = 0; other < node; ++other) {
       topology.links.push_back({to_node_id(other).site, to_node_id(node).site, 100});
     }
-    if (node < member_count) {
-      topology.cells[0].members.push_back(to_node_id(node));
-    }
+  }
+  topology.sites.back().nodes.resize(last_site_size);
+  for (size_t node = 0; node < member_count; ++node) {
+    topology.cells[0].members.push_back(to_node_id(node));
   }
   for (size_t node = 0; node < node_count; ++node) {
     nodes_.push_back(std::make_unique<Node>(*this, node));
@@ -190,6 +202,11 @@ SessionCluster::SessionCluster(size_t node_count, size_t member_count, SessionCo
 }
 
 SessionCluster::~SessionCluster() = default;
+
+NodeId SessionCluster::to_node_id(size_t node) const {
+  const size_t site = std::min(node, last_site_);
+  return {static_cast<SiteId>(site), static_cast<NodeIndex>(node - site)};
+}
 
 void SessionCluster::run_step() {
   now_ += step_duration;
@@ -208,9 +225,10 @@ void SessionCluster::run_step() {
     }
     node->disk.complete_operations(node->clock);
     const std::vector<Message> inbox = std::exchange(node->inbox, {});
+    const TimePoint read_time = std::exchange(node->stale_clock, {}).value_or(node->clock);
     for (const Message& message : inbox) {
       if (message.service == Service::session) {
-        node->sessions->handle_message(to_node_id(message.source), message.payload, node->clock);
+        node->sessions->handle_message(to_node_id(message.source), message.payload, read_time);
       }
     }
     if (has_configuration_) {
@@ -238,7 +256,7 @@ void SessionCluster::run_configuration(Node& node, std::span<const Message> inbo
   }
   service.advance_time(node.clock);
   if (node.restart_configuration) {
-    restart_node(std::to_underlying(node.get_local_node().site));
+    restart_node(to_node_number(node.get_local_node()));
     return;
   }
   if (std::exchange(node.advertised_status, node.get_status()) == node.get_status()) {
@@ -300,6 +318,7 @@ void SessionCluster::stop_node(size_t node) {
   nodes_[node]->configuration.reset();
   nodes_[node]->inbox.clear();
   nodes_[node]->pause_end = now_;
+  nodes_[node]->stale_clock.reset();
   for (PublisherHistory& history : histories_) {
     history.is_gone |= history.node == node;
   }
@@ -319,6 +338,7 @@ void SessionCluster::restart_node(size_t node, uint64_t declared_incarnation) {
   }
   SessionConfig config = config_;
   config.declared_incarnation = declared_incarnation;
+  config.get_receive_time = [&state](TimePoint) { return state.clock; };
   state.sessions.emplace(config, state.boot_id, to_byte_span("secret"), state, state, state.disk,
                          state, state.clock);
   state.unpacked_entry_count = state.sessions->get_unpacked_entry_count();
@@ -340,6 +360,11 @@ void SessionCluster::pause_node(size_t node, Duration duration) {
   nodes_[node]->pause_end = now_ + duration;
 }
 
+void SessionCluster::pause_node_within_step(size_t node, Duration duration) {
+  pause_node(node, duration);
+  nodes_[node]->stale_clock = nodes_[node]->clock;
+}
+
 void SessionCluster::set_clock_rate(size_t node, double rate) {
   nodes_[node]->clock_rate = rate;
 }
@@ -349,7 +374,8 @@ bool SessionCluster::reload_members(size_t node, uint32_t version,
   CellSpec& cell = nodes_[node]->file.cells[0];
   cell.version = version;
   cell.members.clear();
-  std::ranges::transform(members, std::back_inserter(cell.members), to_node_id);
+  std::ranges::transform(members, std::back_inserter(cell.members),
+                         std::bind_front(&SessionCluster::to_node_id, this));
   Node& state = *nodes_[node];
   if (state.configuration) {
     return state.configuration->reload_file(
@@ -375,6 +401,12 @@ void SessionCluster::notify_network_change() {
   for (const auto& node : nodes_) {
     if (node->sessions) {
       ++node->view_version;
+      node->last_site_nodes.clear();
+      for (size_t other = last_site_; other < nodes_.size(); ++other) {
+        if (node->find_node_status(to_node_id(other))) {
+          node->last_site_nodes.push_back(to_node_id(other).index);
+        }
+      }
       node->sessions->handle_network_change(node->clock);
     }
   }

@@ -45,9 +45,10 @@ class SessionCluster {
   /// Of every session.
   static constexpr FrameSequence end_sequence{100};
 
-  /// With `has_configuration`, each node also runs a `ConfigurationService`.
+  /// With `has_configuration`, each node also runs a `ConfigurationService`. The last
+  /// `last_site_size` nodes share a site.
   SessionCluster(size_t node_count, size_t member_count, SessionConfig config = {},
-                 bool has_configuration = false);
+                 bool has_configuration = false, size_t last_site_size = 1);
   ~SessionCluster();
 
   void run_for(Duration duration);
@@ -62,6 +63,8 @@ class SessionCluster {
   /// Starts a new boot; stops the node first if it is running. See `SessionConfig` for the number.
   void restart_node(size_t node, uint64_t declared_incarnation = 0);
   void pause_node(size_t node, Duration duration);
+  /// The pause starts after the node has read `now`, and before it reads its messages.
+  void pause_node_within_step(size_t node, Duration duration);
   void set_clock_rate(size_t node, double rate);
   /// Gives the cell "home" these members in the topology of one node, as if that were committed.
   /// With `has_configuration`, it edits and reloads the node's file, and returns false if that is
@@ -76,7 +79,8 @@ class SessionCluster {
   void disconnect_node(size_t node, const std::vector<size_t>& others);
   void isolate_node(size_t node);
   void restore_links();
-  /// Of every path in the views, and of the messages unless there is a delay function.
+  /// Of every path in the views, and of the messages between sites unless there is a delay
+  /// function.
   void set_path_delay(Duration delay);
   void set_delay_function(DelayFunction function) { delay_function_ = std::move(function); }
   void set_duplicate_percent(uint64_t percent) { duplicate_percent_ = percent; }
@@ -116,6 +120,7 @@ class SessionCluster {
     std::optional<Service> service = Service::session;
   };
 
+  [[nodiscard]] NodeId to_node_id(size_t node) const;
   void run_step();
   void check_leases();
   void run_configuration(Node& node, std::span<const Message> inbox);
@@ -124,6 +129,7 @@ class SessionCluster {
 
   SessionConfig config_;
   bool has_configuration_;
+  size_t last_site_;
   uint64_t deployment_id_ = 0;
   /// By version: the first document that a node has used.
   std::map<uint64_t, Configuration> documents_;

@@ -157,6 +157,17 @@ TEST_F(UnsafeShortcutTest, AllowsForClockDrift) {
   establish_session(second_edge, 1);
 }
 
+TEST_F(UnsafeShortcutTest, TimesTheLeaseFromAClockReadingAfterTheHeartbeat) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
+    cluster_.pause_node_within_step(registrar, 1s);
+  }
+  cluster_.run_for(2s);
+  ASSERT_TRUE(cluster_.has_lease(publisher));
+  cluster_.isolate_node(first_edge);
+  establish_session(second_edge, 1);
+}
+
 TEST_F(UnsafeShortcutTest, ReservesTheGenerationOfATicketAtAQuorum) {
   // Requests that reach only A leave its counter ahead of the others.
   cluster_.disconnect_node(third_edge, {registrar_b, registrar_c});
