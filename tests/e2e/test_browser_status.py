@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import pytest
+from control_client import ControlClient
 from http_tools import fetch_status
 from scenario_tools import SOURCE_DIRECTORY
 from selenium.webdriver.support.select import Select
@@ -12,6 +13,7 @@ from test_token_validity import sign_token
 
 STREAM = "southeast-asia.host"
 SECOND_STREAM = "europe.guest"
+STOPPED_STATUS = "A moderator has stopped the broadcast"
 AUDIO_ONLY_STATUS = "Audio only: no video is arriving"
 
 # The badge is read from the computed style, as a user sees it.
@@ -366,3 +368,65 @@ def test_pictures_do_not_wait_past_their_deadline_for_late_audio(browser):
     audio_time_ms, video_time_ms = browser.execute_script(module.decode() + script)
     assert 4900 <= audio_time_ms <= 5000
     assert 5000 <= video_time_ms < 5100
+
+
+def stop_broadcast(admin_url):
+    ControlClient(admin_url).call_operation("POST", f"/v1/streams/{STREAM}/stop")
+
+
+def test_feed_is_live_only_while_its_picture_moves(
+    start_relay, browser, publish_stream, wait_until
+):
+    def wait_for_status(prefix):
+        wait_until(lambda: browser.read_texts(".current p")[0].startswith(prefix), 15, prefix)
+
+    relay = start_relay()
+    publisher = publish_stream(relay.create_publish_url(STREAM))
+    browser.get(f"{relay.get_http_url()}/feed?streams=%20{STREAM},%20{SECOND_STREAM}")
+    wait_for_status("LIVE")
+    publisher.send_signal(signal.SIGSTOP)
+    time.sleep(2)
+    wait_for_status("The publisher is silent")
+    publisher.send_signal(signal.SIGCONT)
+    wait_for_status("LIVE")
+    stop_broadcast(relay.get_http_url("admin"))
+    wait_for_status(STOPPED_STATUS)
+
+
+def test_whep_player_shows_a_stop_until_the_next_broadcast(
+    start_cluster, browser, publish_stream, wait_for_states
+):
+    cluster = start_cluster("small")
+    publish_stream(cluster.create_publish_url("cgk", STREAM))
+    browser.get(f"{cluster.get_node('lon')['http_url']}/live/{STREAM}?transport=whep")
+    wait_for_states("LIVE")
+    stop_broadcast(cluster.get_node("sin")["admin_url"])
+    wait_for_states(STOPPED_STATUS)
+    assert sample_panel(browser, 5) == {STOPPED_STATUS, ""}
+    assert browser.read_texts(".other-edge") == [""]
+    publish_stream(cluster.create_publish_url("cgk", STREAM))
+    wait_for_states("LIVE")
+
+
+def test_whep_player_plays_after_a_navigation_back(
+    start_relay, browser, publish_stream, wait_for_states
+):
+    relay = start_relay()
+    publish_stream(relay.create_publish_url(STREAM))
+    # An unload listener disables the back/forward cache, so the page is loaded again.
+    add_page_script(browser, "addEventListener('unload', () => {})")
+    browser.get(f"{relay.get_http_url()}/live/{STREAM}?transport=whep")
+    browser.select_element("label:has(#sound)").click()
+    wait_for_states("LIVE")
+    browser.select_element(".brand").click()
+    browser.back()
+    wait_for_states("LIVE")
+    assert not browser.select_element("#sound").is_selected()
+    assert not browser.select_element("video").get_property("paused")
+
+
+def test_enter_in_the_token_field_goes_live(start_relay, browser, wait_for_states):
+    relay = start_relay()
+    browser.get(f"{relay.get_http_url()}/live/{STREAM}/publish")
+    browser.select_element("#token").send_keys(relay.create_token(STREAM) + "\n")
+    wait_for_states("LIVE")

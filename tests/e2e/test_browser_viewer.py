@@ -87,6 +87,34 @@ import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
   onError: () => events.push("error"),
 }));
 """
+# The first edge sends the messages and closes. Returns the Subscribe that the second one gets.
+RUN_RESUMPTION_SCRIPT = """
+const [messages, done] = arguments;
+Date.now = performance.now = () => 1000;
+window.fetch = () => Promise.reject(new Error("no discovery"));
+window.WebSocket = class {
+  constructor(url) {
+    this.isFirst = url.includes("first");
+    queueMicrotask(() => {
+      this.onopen();
+      for (const bytes of this.isFirst ? messages : messages.slice(0, 1)) {
+        this.onmessage({ data: new Uint8Array(bytes).buffer });
+      }
+      if (this.isFirst) this.onclose();
+    });
+  }
+  send(message) {
+    const bytes = new Uint8Array(message);
+    if (!this.isFirst && new TextDecoder().decode(bytes).includes("show")) done([...bytes]);
+  }
+  close() {}
+};
+import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
+  edgeUrls: ["first", "second"].map((name) => `${location.origin}/${name}`),
+  stream: "show",
+  onFrame: () => {},
+}));
+"""
 # A WebSocket opens in 100 ms (near) or 300 ms (far), and each message gets a pong. From 1.5 s on,
 # the edges in `silentNames` do neither for `outageMs`. Returns the viewer's edges with their times.
 RUN_OUTAGE_SCRIPT = """
@@ -145,9 +173,11 @@ def encode_pong():
     return encode_message(1, bytes([0x0A, len(pong)]) + pong)
 
 
-def encode_frame(generation, sequence, age_ms=100, is_keyframe=False, message_type=FRAME_MESSAGE):
+def encode_frame(
+    generation, sequence, age_ms=100, is_keyframe=False, message_type=FRAME_MESSAGE, flags=0
+):
     epoch = encode_varint(generation) + bytes(17)
-    header = bytes([2 * is_keyframe, 0, 0])
+    header = bytes([2 * is_keyframe | flags, 0, 0])
     position = epoch + encode_varint(sequence)
     body = position + encode_time(EDGE_TIME_MS - age_ms) + header + b"payload"
     return encode_message(message_type, body)
@@ -289,3 +319,11 @@ def test_viewer_keeps_its_edge_after_an_outage_of_its_own_network(start_relay, b
     browser.get(start_relay().get_http_url())
     changes = browser.execute_async_script(RUN_OUTAGE_SCRIPT, ["near", "far"], outage_ms)
     assert changes[-1][0] == "near"
+
+
+def test_viewer_resumes_in_its_rendition(start_relay, browser):
+    second_rendition_flags, resume_rendition_field = 3 << 5, 21
+    browser.get(start_relay().get_http_url())
+    messages = [encode_pong(), encode_frame(1, 7, is_keyframe=True, flags=second_rendition_flags)]
+    subscribe = bytes(browser.execute_async_script(RUN_RESUMPTION_SCRIPT, messages))
+    assert encode_varint(resume_rendition_field << 3) + encode_varint(1) in subscribe

@@ -105,6 +105,7 @@ export interface Subscription {
   acceptsDecodeOnlyFrames: boolean;
   usesCatchUp: boolean;
   resumeAfter?: Position;
+  resumeRendition: number;
   resumeDecoderSequence?: number;
   lacksFirstKeyframe: boolean;
   isAdaptive: boolean;
@@ -189,6 +190,7 @@ export function encodeSubscribe(channel: number, subscription: Subscription): Ar
     encodeVarintField(8, subscription.lacksFirstKeyframe),
     encodeTextField(15, subscription.grant),
     encodeVarintField(20, subscription.isAdaptive),
+    encodeVarintField(21, subscription.resumeRendition),
     encodeVarintField(22, [undefined, "edge", "frames"].indexOf(subscription.prefetch)),
     encodeVarintField(23, subscription.usesCatchUp),
     encodeVarintField(24, subscription.resumeDecoderSequence ?? 0),

@@ -195,8 +195,9 @@ export class Viewer {
         acceptsDecodeOnlyFrames,
         usesCatchUp: this.options.usesCatchUp ?? false,
         resumeAfter,
-        // The next edge resumes in the top rendition.
-        resumeDecoderSequence: resumeAfter && this.decoder.findNextSequence(resumeAfter.epoch, 0),
+        resumeRendition: this.rendition,
+        resumeDecoderSequence:
+          resumeAfter && this.decoder.findNextSequence(resumeAfter.epoch, this.rendition),
         isAdaptive: this.options.isAdaptive ?? true,
         lacksFirstKeyframe: acceptsDecodeOnlyFrames && this.lacksFirstKeyframe,
         prefetch: this.prefetch,

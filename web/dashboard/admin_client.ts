@@ -60,7 +60,11 @@ export interface StreamList {
 const REQUEST_TIMEOUT_MS = 6000;
 const TOKEN_KEY = "admin_token";
 
-export class UnauthorizedError extends Error {}
+/** The relay has refused the request, which therefore has no effect. */
+export class RefusalError extends Error {}
+export class UnauthorizedError extends RefusalError {}
+/** The token lacks the request's scope. */
+export class ForbiddenError extends RefusalError {}
 
 /** Keeps `token` for the requests of this browser tab, without the quotes of a pasted one. */
 export function storeAdminToken(token: string): void {
@@ -84,6 +88,8 @@ export async function requestJson<Reply>(
     body: body ? JSON.stringify(body) : null,
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  }).catch((cause: unknown) => {
+    throw new Error("the node does not answer", { cause });
   });
   const reply: unknown = await response.json();
   if (!response.ok) {
@@ -91,7 +97,10 @@ export async function requestJson<Reply>(
     if (response.status === 401) {
       throw new UnauthorizedError(token ? "the admin token is wrong" : "enter the admin token");
     }
-    throw new Error(error);
+    if (response.status === 403) {
+      throw new ForbiddenError(error);
+    }
+    throw response.status < 500 ? new RefusalError(error) : new Error(error);
   }
   return reply as Reply;
 }

@@ -43,10 +43,15 @@ const siteOptions = new KeyedChildren(
 );
 const worldMap = new WorldMap(handleLinksClick);
 const linkTable = new LinkTable(toggleLink, drawPage);
-const liveList = new LiveList((name) => {
-  streamInput.value = name;
-  streamInput.dispatchEvent(new Event("change"));
-});
+const liveList = new LiveList(
+  (name) => {
+    streamInput.value = name;
+    streamInput.dispatchEvent(new Event("change"));
+  },
+  () => {
+    needsOtherToken = true;
+  },
+);
 const networkReplies = new ActivityTimer(NETWORK_LIFETIME_MS, drawPage);
 const traceReplies = new ActivityTimer(TRACE_LIFETIME_MS, drawPage);
 
@@ -56,6 +61,7 @@ let links: LinkSummary[] = [];
 /** The last trace, or the error that replaces it. */
 let traceReply: Trace | string = "";
 let canApplyFaults: boolean | undefined;
+let needsOtherToken = false;
 let hasPlayerMessage = false;
 let playerReloadTimer: number | undefined;
 /** The links that this page has restored, until they work. */
@@ -161,7 +167,7 @@ async function refreshNetwork(): Promise<void> {
     }
     setText("#error", "");
     document.body.classList.toggle("has-faults", canApplyFaults);
-    tokenInput.hidden = true;
+    tokenInput.hidden = !needsOtherToken;
     drawPage();
   } catch (error) {
     networkReplies.expireActivity();
@@ -204,6 +210,7 @@ streamInput.addEventListener("change", () => {
 });
 tokenInput.addEventListener("change", () => {
   storeAdminToken(tokenInput.value);
+  needsOtherToken = false;
 });
 addEventListener("message", ({ source, data }: MessageEvent<{ zephyrEdgeUrl?: string }>) => {
   if (source === playerFrame.contentWindow) {

@@ -1,3 +1,8 @@
+/** True if the user is aiming at a control in `element`, so that none of them may move. */
+export function isTargeted(element: Element): boolean {
+  return element.matches(":hover, :has(:focus-visible)");
+}
+
 /** Keeps one child element per item across refreshes, so hovering and clicking are undisturbed. */
 export class KeyedChildren<Item, Child extends Element> {
   private children = new Map<string, Child>();
@@ -8,7 +13,12 @@ export class KeyedChildren<Item, Child extends Element> {
     private readonly createChild: (item: Item) => Child,
   ) {}
 
-  updateChildren(items: Item[], updateChild: (child: Child, item: Item) => void): void {
+  /** With `retainChild`, each child whose item is absent stays in its position and is passed to it. */
+  updateChildren(
+    items: Item[],
+    updateChild: (child: Child, item: Item) => void,
+    retainChild?: (child: Child) => void,
+  ): void {
     const staleChildren = this.children;
     this.children = new Map();
     for (const item of items) {
@@ -18,8 +28,13 @@ export class KeyedChildren<Item, Child extends Element> {
       this.children.set(key, child);
       updateChild(child, item);
     }
-    for (const child of staleChildren.values()) {
-      child.remove();
+    for (const [key, child] of staleChildren) {
+      if (retainChild) {
+        this.children.set(key, child);
+        retainChild(child);
+      } else {
+        child.remove();
+      }
     }
   }
 

@@ -1,6 +1,6 @@
 import { cloneTemplate, getElement, setText } from "../pages/dom";
 import type { Hop } from "./admin_client";
-import { KeyedChildren } from "./keyed_children";
+import { KeyedChildren, isTargeted } from "./keyed_children";
 import { type LinkSummary, formatMeasurements, getLinkKey } from "./link_summary";
 
 const STATES_BY_SEVERITY = ["down", "withheld", "unknown", "busy", "lossy", "up"];
@@ -21,12 +21,21 @@ export class LinkTable {
   private readonly filterInput = getElement("#filter", HTMLInputElement);
   private readonly headers = [...document.querySelectorAll("#links th:has(button)")];
   private sortColumn = 1;
+  private appliedFilter = "";
 
   constructor(
     onToggle: (key: string) => void,
     private readonly onViewChange: () => void,
   ) {
     this.filterInput.addEventListener("input", onViewChange);
+    // A notice that appeared above the table would move another link's button under the pointer.
+    const overview = getElement("#overview", HTMLElement);
+    this.body.addEventListener("pointerenter", () => {
+      overview.style.flex = `0 0 ${overview.getBoundingClientRect().height}px`;
+    });
+    this.body.addEventListener("pointerleave", () => {
+      overview.style.flex = "";
+    });
     for (const [column, header] of this.headers.entries()) {
       header.addEventListener("click", () => {
         this.sortColumn = column;
@@ -55,10 +64,15 @@ export class LinkTable {
   drawLinks(links: LinkSummary[], hops: Hop[], canApplyFaults: boolean): void {
     const treeKeys = new Set(hops.map(getLinkKey));
     const words = this.filterInput.value.toLowerCase().match(/[^\s,]+/g) ?? [""];
-    this.rows.updateChildren(links.toSorted(COMPARATORS[this.sortColumn]), (row, link) => {
-      row.hidden = !words.some(
-        (word) => link.key.toLowerCase().includes(word) || link.state === word,
-      );
+    // Rows that moved or vanished under the pointer would make a click cut another link.
+    const holdsRows = isTargeted(this.body) && this.appliedFilter === this.filterInput.value;
+    this.appliedFilter = this.filterInput.value;
+    const drawRow = (row: HTMLElement, link: LinkSummary): void => {
+      if (!holdsRows) {
+        row.hidden = !words.some(
+          (word) => link.key.toLowerCase().includes(word) || link.state === word,
+        );
+      }
       row.dataset.state = link.state;
       row.classList.toggle("in-tree", treeKeys.has(link.key));
       [link.sites.join(" – "), link.state, ...formatMeasurements(link)].forEach((text, index) => {
@@ -67,9 +81,13 @@ export class LinkTable {
       const button = getElement("button", HTMLButtonElement, row);
       button.hidden = !canApplyFaults || link.state === "unknown";
       button.textContent = link.isUsable ? "Cut" : "Restore";
-    });
-    // Rows that moved under the pointer would make a click cut another link.
-    if (!this.body.matches(":hover")) {
+    };
+    const retainRow = (row: HTMLElement): void => {
+      setText("td:nth-child(2)", "removed", row);
+    };
+    const sortedLinks = links.toSorted(COMPARATORS[this.sortColumn]);
+    this.rows.updateChildren(sortedLinks, drawRow, holdsRows ? retainRow : undefined);
+    if (!holdsRows) {
       this.rows.sortChildren();
     }
     for (const [column, header] of this.headers.entries()) {

@@ -1,8 +1,18 @@
+import { ActivityTimer } from "../pages/activity_timer";
 import { cloneTemplate, describeError, getElement, setText } from "../pages/dom";
-import { type LiveStream, type StreamList, requestJson } from "./admin_client";
-import { KeyedChildren } from "./keyed_children";
+import {
+  ForbiddenError,
+  type LiveStream,
+  RefusalError,
+  type StreamList,
+  requestJson,
+} from "./admin_client";
+import { KeyedChildren, isTargeted } from "./keyed_children";
 
 const ROW_COUNT = 100;
+/** Without a newer reply, the page stops showing the last one after this time. */
+const LIST_LIFETIME_MS = 3500;
+const SUCCESS_NOTICE_LIFETIME_MS = 10_000;
 
 function describeList(list: StreamList): string {
   const count = `${list.stream_count} live`;
@@ -16,8 +26,17 @@ export class LiveList {
   private readonly body = getElement("#live tbody", HTMLElement);
   private readonly banSelect = getElement("#ban", HTMLSelectElement);
   private readonly rows: KeyedChildren<LiveStream, HTMLElement>;
+  private readonly listReplies = new ActivityTimer(LIST_LIFETIME_MS, () => {
+    if (!this.listReplies.isActive) {
+      this.clearStreams("unknown: the node does not answer");
+    }
+  });
 
-  constructor(onSelect: (name: string) => void) {
+  /** `onForbidden` is called if the admin token does not permit a stop. */
+  constructor(
+    onSelect: (name: string) => void,
+    private readonly onForbidden: () => void,
+  ) {
     this.rows = new KeyedChildren(
       this.body,
       (stream) => stream.name,
@@ -39,29 +58,38 @@ export class LiveList {
   /** A list costs every node a reply, so a closed panel requests none. */
   async refreshStreams(): Promise<void> {
     if (!this.panel.open) {
-      setText("#live-status", "");
+      this.clearStreams("");
       return;
     }
     try {
       const list = await requestJson<StreamList>(
         `/v1/streams?sort=viewer_count&limit=${ROW_COUNT}`,
       );
+      this.listReplies.recordActivity();
       setText("#live-status", describeList(list));
       this.drawStreams(list.streams);
     } catch (error) {
-      setText("#live-status", `unknown: ${describeError(error)}`);
-      this.drawStreams([]);
+      this.clearStreams(`unknown: ${describeError(error)}`);
     }
   }
 
+  private clearStreams(status: string): void {
+    setText("#live-status", status);
+    this.drawStreams([]);
+  }
+
+  /** A row that moved or vanished under the pointer would make a click choose another stream. */
   private drawStreams(streams: LiveStream[]): void {
-    this.rows.updateChildren(streams, (row, stream) => {
-      setText("td:nth-child(2)", stream.ingest_site, row);
-      setText("td:nth-child(3)", String(stream.viewer_count), row);
-      setText("td:nth-child(4)", (stream.bitrate_bps / 1e6).toFixed(1), row);
-    });
-    // Rows that moved under the pointer would make a click choose another stream.
-    if (!this.body.matches(":hover")) {
+    const drawRow = (row: HTMLElement, stream?: LiveStream): void => {
+      setText("td:nth-child(2)", stream?.ingest_site ?? "not listed", row);
+      setText("td:nth-child(3)", stream ? String(stream.viewer_count) : "–", row);
+      setText("td:nth-child(4)", stream ? (stream.bitrate_bps / 1e6).toFixed(1) : "–", row);
+      getElement(".stop", HTMLButtonElement, row).disabled = !stream;
+    };
+    if (isTargeted(this.body)) {
+      this.rows.updateChildren(streams, drawRow, drawRow);
+    } else {
+      this.rows.updateChildren(streams, drawRow);
       this.rows.sortChildren();
     }
   }
@@ -72,11 +100,27 @@ export class LiveList {
     if (!confirm(`Stop ${name}${ban}?`)) {
       return;
     }
+    // Each stream has its own line, so that the reply to another stop hides no failure.
+    const notices = getElement("#live-notice", HTMLElement);
+    notices.querySelector(`[data-stream="${CSS.escape(name)}"]`)?.remove();
+    const notice = notices.appendChild(document.createElement("p"));
+    notice.dataset.stream = name;
+    notice.textContent = `Stopping ${name}…`;
     try {
       await requestJson(`/v1/streams/${name}/stop`, "POST", { ban_s: banS });
-      setText("#live-notice", `${name} is stopped${banS > 0 ? " and banned" : ""}.`);
+      notice.textContent = `${name} is stopped${banS > 0 ? " and banned" : ""}.`;
+      setTimeout(notice.remove.bind(notice), SUCCESS_NOTICE_LIFETIME_MS);
     } catch (error) {
-      setText("#live-notice", `The stop of ${name} has failed: ${describeError(error)}`);
+      const outcome =
+        error instanceof RefusalError ? "has failed" : "is not confirmed, and may take effect";
+      notice.textContent = `The stop of ${name} ${outcome}: ${describeError(error)} `;
+      notice.className = "warning";
+      const button = notice.appendChild(document.createElement("button"));
+      button.textContent = "Dismiss";
+      button.addEventListener("click", notice.remove.bind(notice));
+      if (error instanceof ForbiddenError) {
+        this.onForbidden();
+      }
     }
   }
 }

@@ -135,7 +135,7 @@ function addControlListeners(player: FeedPlayer): void {
 }
 
 try {
-  const streams = (getQueryParameter("streams") ?? "").split(",").filter((name) => name !== "");
+  const streams = getQueryParameter("streams")?.match(/[^\s,]+/g) ?? [];
   if (streams.length === 0) {
     throw new RangeError("the URL names no streams; expected /feed?streams=NAME,NAME");
   }

@@ -1,8 +1,14 @@
 import type { Client } from "../client/client";
 import { WebSocketPlayer } from "../player/websocket_player";
+import { ActivityTimer, MEDIA_TIMEOUT_MS } from "./activity_timer";
 import { cloneTemplate, getElement, setText } from "./dom";
+import { ENDED_STATUS, STOPPED_STATUS, WAITING_STATUS } from "./stream_panel";
 
-const FLOW_TEXTS = { idle: "The publisher is silent or absent", overdue: "Frames are overdue" };
+const FLOW_TEXTS = {
+  flowing: "Waiting for video",
+  idle: "The publisher is silent or absent",
+  overdue: "Frames are overdue",
+};
 
 /** One stream of the feed page. It prefetches until `play`. */
 export class FeedSlide {
@@ -12,6 +18,11 @@ export class FeedSlide {
   /** From `play` to the first picture. */
   private joinTimeMs?: number;
   private hasEnded = false;
+  /** The latest reason for a lack of pictures. Buffered pictures can follow its report. */
+  private interruption = WAITING_STATUS;
+  private readonly presentation = new ActivityTimer(MEDIA_TIMEOUT_MS, () => {
+    this.updateStatus();
+  });
 
   constructor(
     client: Client,
@@ -20,7 +31,7 @@ export class FeedSlide {
     token: string | undefined,
   ) {
     setText("h2", stream, this.element);
-    this.setStatus("Waiting for the stream");
+    this.updateStatus();
     this.player = new WebSocketPlayer(getElement("canvas", HTMLCanvasElement, this.element), {
       client,
       stream,
@@ -28,22 +39,22 @@ export class FeedSlide {
       prefetch: "frames",
       onPicture: () => {
         this.joinTimeMs ??= performance.now() - this.playTimeMs;
-        this.setStatus(`LIVE · first picture after ${this.joinTimeMs.toFixed(0)} ms`);
-      },
-      onFlowState: (state) => {
-        if (state !== "flowing") {
-          this.setStatus(FLOW_TEXTS[state]);
+        if (!this.hasEnded) {
+          this.presentation.recordActivity();
         }
       },
-      onStreamState: (state) => {
+      onFlowState: (state) => {
+        this.setInterruption(FLOW_TEXTS[state]);
+      },
+      onStreamState: (state, isStopped) => {
         this.hasEnded = false;
         if (state === "ended") {
-          this.setStatus("The broadcast has ended");
+          this.reportFailure(isStopped ? STOPPED_STATUS : ENDED_STATUS);
           this.hasEnded = true;
         }
       },
-      onError: this.setStatus.bind(this),
-      onDecodeError: this.setStatus.bind(this),
+      onError: this.reportFailure.bind(this),
+      onDecodeError: this.reportFailure.bind(this),
     });
   }
 
@@ -67,9 +78,21 @@ export class FeedSlide {
     this.player.close();
   }
 
-  private setStatus(text: string): void {
+  private reportFailure(text: string): void {
+    this.setInterruption(text);
+    this.presentation.expireActivity();
+  }
+
+  private setInterruption(text: string): void {
     if (!this.hasEnded) {
-      setText("[role=status]", text, this.element);
+      this.interruption = text;
+      this.updateStatus();
     }
+  }
+
+  private updateStatus(): void {
+    const liveText = `LIVE · first picture after ${this.joinTimeMs?.toFixed(0) ?? ""} ms`;
+    const text = this.presentation.isActive ? liveText : this.interruption;
+    setText("[role=status]", text, this.element);
   }
 }

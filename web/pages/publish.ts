@@ -84,6 +84,11 @@ button.addEventListener("click", () => {
       button.disabled = false;
     });
 });
+tokenInput.addEventListener("keydown", ({ key }) => {
+  if (key === "Enter" && !session) {
+    button.click();
+  }
+});
 addEventListener("pagehide", () => {
   stopBroadcast("The broadcast has ended");
 });

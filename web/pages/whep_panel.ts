@@ -15,8 +15,8 @@ import {
 /** While no picture is presented, the edge is asked for the reason this often. */
 const CHECK_INTERVAL_MS = 1000;
 /** The notice of src/protocols/webrtc/whep_session.cpp. */
-const ENDED_NOTICE = "the broadcast has ended\n";
-const STOPPED_NOTICE = "a moderator has stopped the broadcast\n";
+const ENDED_NOTICE = "the broadcast has ended";
+const STOPPED_NOTICE = "a moderator has stopped the broadcast";
 
 export class WhepPanel extends StreamPanel {
   private readonly video = getElement(".picture", HTMLVideoElement, this.root);
@@ -33,6 +33,7 @@ export class WhepPanel extends StreamPanel {
   private edgeUrl = "";
   private grant?: string;
   private hasEnded = false;
+  /** Holds across sessions until the next picture, because a stop closes the session. */
   private isStopped = false;
 
   constructor(private readonly options: PanelOptions) {
@@ -74,6 +75,9 @@ export class WhepPanel extends StreamPanel {
   }
 
   protected describeInterruption(): string {
+    if (this.isStopped) {
+      return STOPPED_STATUS;
+    }
     if (!this.session) {
       return this.connectionStatus;
     }
@@ -84,7 +88,7 @@ export class WhepPanel extends StreamPanel {
       return "Connecting to the edge over UDP";
     }
     if (this.hasEnded) {
-      return this.isStopped ? STOPPED_STATUS : ENDED_STATUS;
+      return ENDED_STATUS;
     }
     if (this.videoArrival.isActive && this.previousReport.framesDecoded && this.video.paused) {
       return "Playback is paused";
@@ -96,13 +100,18 @@ export class WhepPanel extends StreamPanel {
   }
 
   private isConnected(): boolean {
-    return this.session?.peerConnection.connectionState === "connected";
+    const peerConnection = this.session?.peerConnection;
+    return (
+      peerConnection?.connectionState === "connected" &&
+      peerConnection.getReceivers()[0]?.transport?.state === "connected"
+    );
   }
 
   private observePictures(): void {
     this.video.requestVideoFrameCallback(() => {
       // Closing a peer connection presents a black picture.
-      if (this.isConnected()) {
+      if (this.isConnected() && !this.video.paused) {
+        this.isStopped = false;
         this.recordPicture(this.video.videoWidth, this.video.videoHeight);
       }
       this.observePictures();
@@ -149,8 +158,9 @@ export class WhepPanel extends StreamPanel {
   private async showNotice(session: WebRtcSession): Promise<void> {
     const notice = await session.fetchNotice();
     if (session === this.session) {
-      this.isStopped = notice === STOPPED_NOTICE;
-      this.hasEnded = this.isStopped || notice === ENDED_NOTICE;
+      const isStopped = notice.trim() === STOPPED_NOTICE;
+      this.hasEnded = isStopped || notice.trim() === ENDED_NOTICE;
+      this.isStopped = this.hasEnded ? isStopped : this.isStopped && notice === "";
       setText(".warning", this.hasEnded ? "" : notice, this.root);
     }
   }
@@ -172,7 +182,15 @@ export class WhepPanel extends StreamPanel {
       this.audioByteCount = 0;
       watchForFailure(session, () => {
         void session.fetchNotice().then((notice) => {
-          if (session === this.session) {
+          if (session !== this.session) {
+            return;
+          }
+          if (notice.trim() === STOPPED_NOTICE) {
+            // The edge is healthy, and may get the name's next broadcast.
+            this.isStopped = true;
+            this.closeSession(STOPPED_STATUS);
+            void this.openSession();
+          } else {
             this.retrySession(notice || "Reconnecting: the connection to the edge failed");
           }
         });
@@ -185,7 +203,7 @@ export class WhepPanel extends StreamPanel {
     }
   }
 
-  private retrySession(status: string): void {
+  private closeSession(status: string): void {
     clearTimeout(this.retryTimer);
     this.connectionStatus = status;
     this.setRates(0, 0, 1);
@@ -195,6 +213,13 @@ export class WhepPanel extends StreamPanel {
     this.session?.close();
     this.session = undefined;
     this.showEdge();
+    this.presentation.expireActivity();
+  }
+
+  private retrySession(status: string): void {
+    // The player's own failure replaces the reason for the broadcast's end.
+    this.isStopped = false;
+    this.closeSession(status);
     this.edges.recordFailure(this.edgeUrl, performance.now());
     if (this.root.isConnected) {
       this.scheduleSession();
