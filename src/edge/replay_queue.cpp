@@ -173,12 +173,14 @@ void ReplayQueue::remove_request(Request& request) {
 void ReplayQueue::measure_output(Client& client, TimePoint now) {
   const auto connection = client.connection.lock();
   const size_t backlog_bytes = connection ? connection->get_backlog_bytes() : 0;
+  // The backlog shows no progress while the client drains the megabytes in the socket's buffer.
+  const uint64_t acknowledged_bytes =
+      backlog_bytes == 0 ? 0 : connection->count_acknowledged_bytes();
   if (client.output_bytes == 0 ||
-      backlog_bytes + min_progress_bytes <= client.checkpoint_backlog_bytes) {
-    client.checkpoint_backlog_bytes = backlog_bytes;
+      acknowledged_bytes >= client.checkpoint_acknowledged_bytes + min_progress_bytes) {
+    client.checkpoint_acknowledged_bytes = acknowledged_bytes;
     client.checkpoint_time = now;
   }
-  client.checkpoint_backlog_bytes = std::max(client.checkpoint_backlog_bytes, backlog_bytes);
   memory_.resize_share(client.output_bytes,
                        backlog_bytes == 0 ? 0 : std::max(client.output_bytes, backlog_bytes));
 }

@@ -61,8 +61,8 @@ class ReplayQueue {
     size_t reserved_bytes = 0;
     /// The largest backlog since it was last empty: a partly written buffer is not freed.
     size_t output_bytes = 0;
-    /// The backlog when the client last made progress, and the time.
-    size_t checkpoint_backlog_bytes = 0;
+    /// The bytes that the client had acknowledged when it last made progress, and the time.
+    uint64_t checkpoint_acknowledged_bytes = 0;
     TimePoint checkpoint_time;
     /// When the first of `waiting_requests` became the first.
     TimePoint wait_time;

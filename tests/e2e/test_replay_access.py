@@ -8,6 +8,7 @@ import re
 import socket
 import struct
 import subprocess
+import time
 import urllib.parse
 import urllib.request
 
@@ -175,3 +176,18 @@ def test_readers_at_one_address_take_turns_beyond_memory_limit(start_cluster, wa
     with concurrent.futures.ThreadPoolExecutor(100) as executor:
         assert list(executor.map(fetch_url, 100 * segment_urls)) == 100 * expected_responses
     assert read_metrics(cluster.get_node("cgk")["admin_url"])["edge_stalled_replays_total"] == 0
+
+
+def test_steady_reader_is_not_closed_while_memory_is_short(start_cluster, wait_until, tmp_path):
+    cluster = start_cluster("small", "--set", f"edge.max_replay_bytes={1 << 20}")
+    _, segment_url, expected_response = record_large_segment(cluster, wait_until, tmp_path)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        with urllib.request.urlopen(segment_url, timeout=30) as response:
+            waiting_request = executor.submit(fetch_url, segment_url)
+            # At 3 Mbit/s, the socket's buffer takes over 2 s to drain.
+            body = b""
+            for _ in range(60):
+                body += response.read(37_500)
+                time.sleep(0.1)
+            assert body + response.read() == expected_response[1]
+        assert waiting_request.result() == expected_response
