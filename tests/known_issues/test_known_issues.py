@@ -20,6 +20,7 @@ TERMINATION_TIMEOUT_S = 10
 INTERMITTENT_SCRIPTS = {
     "early_reload_ends_relay",
     "flv_viewer_gets_late_frames_after_short_outage",
+    "network_change_selects_distant_edge",
     "replay_damages_live_on_degraded_link",
     "viewer_failover_overloads_best_path",
 }

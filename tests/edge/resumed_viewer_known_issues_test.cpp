@@ -1,0 +1,34 @@
+// Open bugs of a viewer that resumes at a worker which does not have its stream yet.
+
+#include "edge/virtual_worker.h"
+#include "known_issue.h"
+
+namespace zephyr {
+namespace {
+
+TEST(ResumedViewerTest, KnownIssueGetsAudioAfterACongestedStart) {
+  const auto list_events = [](bool is_congested) {
+    VirtualWorker worker;
+    RecordingViewer& viewer = worker.add_viewer({.resume_after = {{{1}, {9}}}});
+    viewer.is_congested = is_congested;
+    worker.deliver_frame(1, 10, {}, 480ms);
+    worker.deliver_frame(1, 11, {.track = Track::audio});
+    return viewer.events;
+  };
+  ASSERT_THAT(list_events(false), testing::Contains("1:11"));
+  const std::vector<std::string> events = list_events(true);
+  expect_known_issue([&] { EXPECT_THAT(events, testing::Contains("1:11")); });
+}
+
+// A request that waits for the first live frame costs a second round trip to the publisher's site.
+TEST(ResumedViewerTest, KnownIssueRequestsReferenceFramesWithItsFirstWatch) {
+  VirtualWorker worker;
+  worker.add_viewer({.resume_after = {{{1}, {9}}}, .uses_catch_up = true});
+  const size_t initial_count = worker.count_commands<FetchReferenceFrames>();
+  worker.deliver_frame(1, 20);
+  ASSERT_GT(worker.count_commands<FetchReferenceFrames>(), 0);
+  expect_known_issue([&] { EXPECT_GT(initial_count, 0); });
+}
+
+}  // namespace
+}  // namespace zephyr
