@@ -124,6 +124,7 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
   ChannelState best_state = ChannelState::down;
   double lost_bps = 0;
   double queued_bps = 0;
+  double queued_bits = 0;
   for (const auto& [index, lane] : neighbor.lanes) {
     const ChannelMeasurements& measurements = lane.report.measurements;
     // An idle lane notices a failure late.
@@ -151,6 +152,7 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
     report.sent_bps += measurements.delivery.sent_bps;
     report.delivered_bps += measurements.delivery.delivered_bps;
     queued_bps += measurements.delivery.is_queued ? measurements.delivery.sent_bps : 0;
+    queued_bits += measurements.delivery.sent_bps * to_seconds(measurements.delivery.queue_delay);
   }
   report.is_up = best_state != ChannelState::down;
   report.is_suspect = best_state == ChannelState::suspect;
@@ -163,6 +165,7 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
     report.loss_ratio = max_tolerated_loss_ratio;
   }
   report.is_queued = queued_bps > report.sent_bps / 2;
+  report.send_queue_delay = from_seconds(report.is_queued ? queued_bits / report.sent_bps : 0);
   return report;
 }
 

@@ -68,7 +68,7 @@ void DeliveryMeter::add_sample(const DeliverySample& sample, Duration scheduling
       is_saturated ? std::max(sample.arrival_time - first.arrival_time, rate_window / 2)
                    : send_duration;
   rates_ = {sent_bits / to_seconds(send_duration), delivered_bits / to_seconds(delivery_duration),
-            is_queued};
+            is_queued, is_queued ? queue_delay_ - scheduling_margin : Duration{}};
 }
 
 void DeliveryMeter::record_loss_event(const DeliverySample& sample, Duration queue_delay) {

@@ -25,6 +25,8 @@ class DeliveryMeter {
     double delivered_bps = 0;
     /// All of these datagrams met a queue.
     bool is_queued = false;
+    /// How long the last of them waited on the link, if `is_queued`.
+    Duration queue_delay{};
   };
 
   /// Up to `scheduling_margin` of the sample's delay may be due to this process waiting for the

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace zephyr {
 namespace {
@@ -35,6 +36,8 @@ constexpr double min_busy_share = 0.5;
 /// Delivering this multiple of the measured capacity without a queue disproves the measurement.
 constexpr double disproof_factor = 1.2;
 constexpr Duration disproof_duration = 300ms;
+/// What that excess adds up to. It exceeds a shaper's bursts and the error of a queue's length.
+constexpr Duration disproof_queue_delay = 60ms;
 
 }  // namespace
 
@@ -43,7 +46,10 @@ void CapacityEstimator::add_sample(const LinkSample& sample, double configured_c
   const bool is_congested = detect_congestion(sample, elapsed);
   // A link that carries about its configured capacity overflows only while the shares adapt.
   const double measured_bps = sample.delivered_bps / base_delivery_ratio_.get_mean();
-  if (experiment_) {
+  if (is_queue_released(sample, elapsed)) {
+    estimate_ = experiment_ ? experiment_->previous_estimate : std::nullopt;
+    experiment_.reset();
+  } else if (experiment_) {
     review_experiment(sample, is_congested, elapsed, now);
   } else if (shortfall_bytes_ >= min_shortfall_bytes &&
              shortfall_duration_ >= min_shortfall_duration &&
@@ -75,6 +81,29 @@ bool CapacityEstimator::detect_congestion(const LinkSample& sample, Duration ela
   }
   shortfall_bytes_ += shortfall_bps / 8 * to_seconds(elapsed);
   shortfall_duration_ += from_seconds(shortfall_bps / sample.sent_bps * to_seconds(elapsed));
+  return true;
+}
+
+bool CapacityEstimator::is_queue_released(const LinkSample& sample, Duration elapsed) {
+  if (!estimate_) {
+    expected_queue_delay_ = sample.queue_delay;
+  } else {
+    // In `elapsed`, the link delivers the datagrams that were sent in this multiple of it.
+    const double speed_ratio =
+        disproof_factor * estimate_->measured_bps / std::max(sample.sent_bps, 1.0);
+    const Duration drained_delay =
+        from_seconds(std::max(speed_ratio - 1, 0.0) * to_seconds(elapsed));
+    expected_queue_delay_ = std::max(expected_queue_delay_ - drained_delay, Duration{});
+  }
+  // A repeated value is an old measurement.
+  if (std::exchange(last_queue_delay_, sample.queue_delay) != sample.queue_delay) {
+    expected_queue_delay_ = std::max(expected_queue_delay_, sample.queue_delay);
+  }
+  if (!estimate_ || sample.is_queued ||
+      expected_queue_delay_ - sample.queue_delay < disproof_queue_delay) {
+    return false;
+  }
+  expected_queue_delay_ = {};
   return true;
 }
 

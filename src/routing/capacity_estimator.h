@@ -45,6 +45,8 @@ class CapacityEstimator {
 
   /// Returns true while the link delivers less than its random loss explains, behind a queue.
   bool detect_congestion(const LinkSample& sample, Duration elapsed);
+  /// Returns true if a queue has ended sooner than a link of the measured capacity can send it.
+  bool is_queue_released(const LinkSample& sample, Duration elapsed);
   void reduce_capacity(const Estimate& estimate, const LinkSample& sample, TimePoint now);
   void review_experiment(const LinkSample& sample, bool is_congested, Duration elapsed,
                          TimePoint now);
@@ -60,6 +62,9 @@ class CapacityEstimator {
   Duration shortfall_duration_{};
   /// How long the link has delivered enough to disprove `estimate_`.
   Duration excess_duration_{};
+  /// The least that a link of the measured capacity would have left of its last queue.
+  Duration expected_queue_delay_{};
+  Duration last_queue_delay_{};
   uint64_t reduction_count_ = 0;
 };
 

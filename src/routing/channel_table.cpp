@@ -22,7 +22,8 @@ LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
           .sent_bps = report.sent_bps,
           .delivered_bps = report.delivered_bps,
           .demand_ratio = report.demand_bps / capacity_bps,
-          .is_queued = report.is_queued};
+          .is_queued = report.is_queued,
+          .queue_delay = report.send_queue_delay};
 }
 
 }  // namespace

@@ -37,6 +37,7 @@ struct ChannelReport {
   double sent_bps = 0;
   double delivered_bps = 0;
   bool is_queued = false;
+  Duration send_queue_delay{};
   /// The pacing rate that the channel needs: all that it sends, plus its backlog.
   double demand_bps = 0;
   /// From the handshake of lane 0. It is the neighbor's boot id unless that has reopened the lane.

@@ -21,6 +21,7 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
   double bursty_weight = 0;
   double delay_s = 0;
   double jitter_s = 0;
+  double queue_delay_s = 0;
   for (const LinkSample& sample : samples) {
     result.burst_duration = std::max(result.burst_duration, sample.burst_duration);
     result.burst_loss_ratio = std::max(result.burst_loss_ratio, sample.burst_loss_ratio);
@@ -31,6 +32,7 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
     total_weight += weight;
     delay_s += weight * to_seconds(sample.delay);
     jitter_s += weight * to_seconds(sample.jitter);
+    queue_delay_s += weight * to_seconds(sample.queue_delay);
     result.loss_ratio += weight * sample.loss_ratio;
     result.min_round_trip = result.is_up ? std::min(result.min_round_trip, sample.min_round_trip)
                                          : sample.min_round_trip;
@@ -45,6 +47,7 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
   if (result.is_up) {
     result.delay = from_seconds(delay_s / total_weight);
     result.jitter = from_seconds(jitter_s / total_weight);
+    result.queue_delay = from_seconds(queue_delay_s / total_weight);
     result.loss_ratio /= total_weight;
     // All channels share the link, so a queue or bursts that only a few of them see are a node's.
     result.is_queued = queued_weight > total_weight / 2;
@@ -131,6 +134,7 @@ void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
     link->set_delivered_bps(static_cast<float>(sample.delivered_bps));
     link->set_demand_ratio(static_cast<float>(sample.demand_ratio));
     link->set_is_queued(sample.is_queued);
+    link->set_queue_delay_us(sample.queue_delay.count());
   }
 }
 
@@ -161,7 +165,8 @@ std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
         .sent_bps = link.sent_bps() > 0 ? link.sent_bps() : link.delivered_bps(),
         .delivered_bps = link.delivered_bps(),
         .demand_ratio = link.demand_ratio(),
-        .is_queued = link.is_queued()};
+        .is_queued = link.is_queued(),
+        .queue_delay = Duration{link.queue_delay_us()}};
   }
   return result;
 }

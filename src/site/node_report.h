@@ -29,6 +29,8 @@ struct LinkSample {
   double demand_ratio = 0;
   /// The channels of most of the load meet a queue on the link.
   bool is_queued = false;
+  /// How long the newest acknowledged datagrams waited in that queue.
+  Duration queue_delay{};
 };
 
 /// Sums the rates of the samples that are up and averages their delay and loss, weighted by load.
