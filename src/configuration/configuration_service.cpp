@@ -389,7 +389,8 @@ void ConfigurationService::track_node_boots(TimePoint now) {
     node_boots_.clear();
     return;
   }
-  if (std::exchange(tracked_view_version_, view_.get_version()) == view_.get_version()) {
+  if (std::exchange(tracked_view_version_, view_.get_membership_version()) ==
+      view_.get_membership_version()) {
     return;
   }
   for (const NodeId node : applied_topology_.list_nodes()) {

@@ -21,13 +21,13 @@ Duration compute_child_report_interval(int child_count) {
 }  // namespace
 
 ParentSelector::ParentSelector(const NetworkView& view)
-    : view_(view), topology_(view.get_topology()), cell_map_(topology_) {}
+    : view_(view), topology_(view.share_topology()), cell_map_(*topology_) {}
 
 void ParentSelector::handle_network_change() {
   may_graph_have_changed_ = true;
-  if (topology_ != view_.get_topology()) {
-    topology_ = view_.get_topology();
-    cell_map_ = CellMap(topology_);
+  if (std::shared_ptr<const Topology> topology = view_.share_topology(); topology != topology_) {
+    topology_ = std::move(topology);
+    cell_map_ = CellMap(*topology_);
   }
 }
 

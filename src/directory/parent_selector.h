@@ -47,7 +47,7 @@ class ParentSelector {
                                                         Duration remote_interval) const;
 
   const NetworkView& view_;
-  Topology topology_;
+  std::shared_ptr<const Topology> topology_;
   CellMap cell_map_;
   /// Most network changes concern nodes, and leave the graph and its trees as they are.
   SiteGraph graph_;

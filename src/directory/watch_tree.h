@@ -8,8 +8,34 @@
 
 namespace zephyr {
 
-/// By site id: each neighbor over a working link, and the link's base delay.
-using SiteGraph = std::vector<std::vector<std::pair<SiteId, Duration>>>;
+/// The working links as adjacency lists.
+class SiteGraph {
+ public:
+  struct Neighbor {
+    SiteId site{};
+    Duration base_delay{};
+
+    bool operator==(const Neighbor&) const = default;
+  };
+
+  SiteGraph() = default;
+  explicit SiteGraph(std::span<const WorkingLink> links);
+
+  [[nodiscard]] std::span<const Neighbor> get_neighbors(SiteId site) const {
+    const size_t slot = std::to_underlying(site);
+    return std::span(neighbors_).subspan(offsets_[slot], offsets_[slot + 1] - offsets_[slot]);
+  }
+  /// The number of sites that have a neighbor.
+  [[nodiscard]] size_t get_site_count() const { return site_count_; }
+
+  bool operator==(const SiteGraph&) const = default;
+
+ private:
+  std::vector<Neighbor> neighbors_;
+  /// By site id: the index of its first neighbor.
+  std::array<uint16_t, max_site_count + 2> offsets_{};
+  size_t site_count_ = 0;
+};
 
 SiteGraph build_site_graph(const NetworkView& view);
 

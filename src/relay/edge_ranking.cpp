@@ -53,19 +53,32 @@ void draw_failover_edge(std::span<RankedEdge> ranking, std::mt19937_64& random) 
 
 std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view) {
   std::vector<EdgeCandidate> candidates;
-  for (const SiteSpec& site : view.get_topology().sites) {
-    std::map<std::pair<bool, bool>, std::vector<EdgeCandidate>> edges_by_limits;
+  const std::shared_ptr<const Topology> topology = view.share_topology();
+  for (const SiteSpec& site : topology->sites) {
+    const auto first_index = std::ssize(candidates);
+    std::pair best_limits{true, true};
     for (const NodeIndex index : view.get_live_nodes(site.id)) {
       const std::optional<NodeStatus> status = view.find_node_status({site.id, index});
-      if (status && status->is_accepting_clients && !status->is_slow && index < site.nodes.size()) {
-        edges_by_limits[{status->is_at_connection_limit, status->is_at_publisher_limit}].push_back(
-            {site.name, NodeId{site.id, index}, site.nodes[index], site.latitude, site.longitude,
-             status->edge_load_percent, site.nodes.size(), status->is_at_connection_limit,
-             status->is_at_publisher_limit});
+      if (!status || !status->is_accepting_clients || status->is_slow ||
+          index >= site.nodes.size()) {
+        continue;
       }
-    }
-    if (!edges_by_limits.empty()) {
-      std::ranges::move(edges_by_limits.begin()->second, std::back_inserter(candidates));
+      const std::pair limits{status->is_at_connection_limit, status->is_at_publisher_limit};
+      if (limits < best_limits) {
+        best_limits = limits;
+        candidates.erase(candidates.begin() + first_index, candidates.end());
+      }
+      if (limits == best_limits) {
+        candidates.push_back({site.name,
+                              NodeId{site.id, index},
+                              {topology, &site.nodes[index]},
+                              site.latitude,
+                              site.longitude,
+                              status->edge_load_percent,
+                              site.nodes.size(),
+                              status->is_at_connection_limit,
+                              status->is_at_publisher_limit});
+      }
     }
   }
   return candidates;

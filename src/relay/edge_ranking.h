@@ -13,7 +13,7 @@ namespace zephyr {
 struct EdgeCandidate {
   std::string site_name;
   NodeId node;
-  NodeSpec addresses;
+  std::shared_ptr<const NodeSpec> addresses;
   double latitude = 0;
   double longitude = 0;
   uint8_t load_percent = 0;

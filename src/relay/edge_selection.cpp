@@ -67,7 +67,7 @@ std::optional<NodeSpec> EdgeSelection::find_alternate_edge() const {
   for (const EdgeCandidate* edge :
        rank_edges(*candidates, latitude_, longitude_, 2, get_thread_random())) {
     if (edge->node != local_node_) {
-      return edge->addresses;
+      return *edge->addresses;
     }
   }
   return std::nullopt;
@@ -82,7 +82,7 @@ std::optional<NodeSpec> EdgeSelection::find_stream_edge(StreamId stream) const {
   const EdgeCandidate* edge = &*local_edge;
   const std::scoped_lock lock(affinity_mutex_);
   apply_stream_affinity({&edge, 1}, *candidates, stream, affinity_);
-  return edge->node == local_node_ ? std::nullopt : std::optional(edge->addresses);
+  return edge->node == local_node_ ? std::nullopt : std::optional(*edge->addresses);
 }
 
 HttpRouter EdgeSelection::create_router(const ClientListenerPorts& local_ports) const {
@@ -120,7 +120,7 @@ HttpResponse EdgeSelection::list_edges(const HttpExchange& exchange,
     const auto select_usable = [is_tls](const NodeSpec& node) {
       return is_tls ? select_tls_addresses(node) : node;
     };
-    const NodeSpec addresses = select_usable(edge.addresses);
+    const NodeSpec addresses = select_usable(*edge.addresses);
     return has_client_address(addresses) || edge.node != local_node_
                ? addresses
                : select_usable(derive_local_addresses(exchange, local_ports));

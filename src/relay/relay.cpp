@@ -299,7 +299,7 @@ void Relay::advance_stop_sequence(TimePoint now) {
 void Relay::update_edge_candidates(TimePoint now) {
   const NetworkView& view = core_.get_backbone().get_network_view();
   const bool is_isolated = core_.get_sessions().is_isolated();
-  const std::pair version{view.get_version(), is_isolated};
+  const std::pair version{view.get_membership_version(), is_isolated};
   if (version != candidates_version_ || now >= next_candidates_time_) {
     candidates_version_ = version;
     next_candidates_time_ = now + candidate_load_interval;

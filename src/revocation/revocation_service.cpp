@@ -101,7 +101,7 @@ std::set<NodeId> RevocationService::select_peers() const {
 }
 
 void RevocationService::update_peers() {
-  const std::pair version{host_.view.get_version(), !requests_.empty()};
+  const std::pair version{host_.view.get_membership_version(), !requests_.empty()};
   if (std::exchange(peers_version_, version) == version) {
     return;
   }

@@ -37,7 +37,27 @@ bool has_similar_cost(const AdvertisedLink& first, const AdvertisedLink& second)
          std::chrono::abs(first.base_delay - second.base_delay) <= significant_delay_change;
 }
 
+/// Edge selection draws nodes in proportion to their spare capacity.
+bool has_similar_edge_load(const NodeStatus& first, const NodeStatus& second) {
+  const auto [lower, higher] = std::minmax(first.edge_load_percent, second.edge_load_percent);
+  return lower == higher || 100 - lower < 2 * (100 - higher);
+}
+
 }  // namespace
+
+Advertisement& AdvertisementMap::get_or_insert(SiteId site) {
+  std::unique_ptr<Advertisement>& advertisement = advertisements_[std::to_underlying(site)];
+  if (advertisement == nullptr) {
+    advertisement = std::make_unique<Advertisement>(site);
+    sites_.insert(site);
+  }
+  return *advertisement;
+}
+
+const SiteSet& get_all_sites() {
+  static const SiteSet sites = SiteSet::decode(Bytes(sizeof(SiteSet), 0xff));
+  return sites;
+}
 
 bool has_working_link(const Advertisement& advertisement) {
   return std::ranges::any_of(advertisement.links,
@@ -46,12 +66,12 @@ bool has_working_link(const Advertisement& advertisement) {
 
 const AdvertisedLink* find_advertised_link(const AdvertisementMap& advertisements, SiteId from,
                                            SiteId to) {
-  const auto advertisement = advertisements.find(from);
-  if (advertisement == advertisements.end()) {
+  const Advertisement* advertisement = advertisements.find_advertisement(from);
+  if (advertisement == nullptr) {
     return nullptr;
   }
-  const auto link = advertisement->second.links.find(to);
-  return link != advertisement->second.links.end() && link->second.is_up ? &link->second : nullptr;
+  const auto link = advertisement->links.find(to);
+  return link != advertisement->links.end() && link->second.is_up ? &link->second : nullptr;
 }
 
 bool has_link_within_delay(const AdvertisementMap& advertisements, SiteId site,
@@ -60,23 +80,22 @@ bool has_link_within_delay(const AdvertisementMap& advertisements, SiteId site,
     const AdvertisedLink* link = find_advertised_link(advertisements, from, to);
     return link != nullptr && link->delay <= max_delay;
   };
-  return advertisements.contains(site) &&
-         std::ranges::any_of(advertisements.at(site).links, [&](const auto& link) {
+  const Advertisement* advertisement = advertisements.find_advertisement(site);
+  return advertisement != nullptr &&
+         std::ranges::any_of(advertisement->links, [&](const auto& link) {
            return is_within_delay(site, link.first) && is_within_delay(link.first, site);
          });
 }
 
 std::vector<WorkingLink> collect_working_links(const AdvertisementMap& advertisements) {
   std::vector<WorkingLink> links;
-  for (const auto& [site, advertisement] : advertisements) {
-    for (const auto& [neighbor, link] : advertisement.links) {
-      const auto other_end = advertisements.find(neighbor);
-      if (neighbor < site || !link.is_up || other_end == advertisements.end()) {
+  for (const SiteId site : advertisements.get_sites()) {
+    for (const auto& [neighbor, link] : advertisements.find_advertisement(site)->links) {
+      if (neighbor < site || !link.is_up) {
         continue;
       }
-      const auto reverse = other_end->second.links.find(site);
-      if (reverse != other_end->second.links.end() && reverse->second.is_up) {
-        links.push_back({site, neighbor, (link.base_delay + reverse->second.base_delay) / 2});
+      if (const AdvertisedLink* reverse = find_advertised_link(advertisements, neighbor, site)) {
+        links.push_back({site, neighbor, (link.base_delay + reverse->base_delay) / 2});
       }
     }
   }
@@ -150,9 +169,12 @@ bool is_significant_load_change(const Advertisement& previous, const Advertiseme
   return !is_equivalent_map(previous.links, next.links, has_similar_load) ||
          !is_equivalent_map(previous.nodes, next.nodes,
                             [](const NodeStatus& left, const NodeStatus& right) {
-                              return left.shed_level == right.shed_level &&
-                                     left.edge_load_percent == right.edge_load_percent;
+                              return left.shed_level == right.shed_level;
                             });
+}
+
+bool is_significant_edge_load_change(const Advertisement& previous, const Advertisement& next) {
+  return !is_equivalent_map(previous.nodes, next.nodes, has_similar_edge_load);
 }
 
 void to_proto(SiteId site, const AdvertisementStamp& stamp, proto::link_state::Stamp* output) {
@@ -203,6 +225,8 @@ std::optional<Advertisement> from_proto(const proto::link_state::Advertisement& 
       .stamp = from_proto(advertisement.stamp()),
       .configured_node_count = advertisement.configured_node_count(),
       .priority_histogram = PriorityHistogram::decode(advertisement.load_by_priority_kbps())};
+  result.nodes.reserve(advertisement.nodes_size());
+  result.links.reserve(advertisement.links_size());
   for (const proto::link_state::Node& node : advertisement.nodes()) {
     if (node.index() >= max_nodes_per_site) {
       return std::nullopt;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <map>
 
+#include "base/site_set.h"
 #include "site/priority_histogram.h"
 #include "site/site_membership.h"
 #include "topology/network_view.h"
@@ -45,19 +47,45 @@ struct AdvertisementStamp {
   auto operator<=>(const AdvertisementStamp&) const = default;
 };
 
+using AdvertisedNodes = boost::container::flat_map<NodeIndex, NodeStatus>;
+using AdvertisedLinks = boost::container::flat_map<SiteId, AdvertisedLink>;
+
 struct Advertisement {
   SiteId site{};
   AdvertisementStamp stamp;
   /// The live nodes.
-  std::map<NodeIndex, NodeStatus> nodes;
-  std::map<SiteId, AdvertisedLink> links;
+  AdvertisedNodes nodes;
+  AdvertisedLinks links;
   /// Advertised so that all nodes agree on stream owners while their topologies differ.
   uint32_t configured_node_count = 0;
   /// Of the streams that the site ingests.
   PriorityHistogram priority_histogram;
 };
 
-using AdvertisementMap = std::map<SiteId, Advertisement>;
+/// One advertisement per site, with constant-time lookup. Insertions keep references valid.
+class AdvertisementMap {
+ public:
+  [[nodiscard]] const SiteSet& get_sites() const { return sites_; }
+  [[nodiscard]] const Advertisement* find_advertisement(SiteId site) const {
+    return advertisements_[std::to_underlying(site)].get();
+  }
+  /// Inserts an empty advertisement if `site` has none.
+  Advertisement& get_or_insert(SiteId site);
+
+ private:
+  SiteSet sites_;
+  std::array<std::unique_ptr<Advertisement>, max_site_count + 1> advertisements_;
+};
+
+/// What one update of a `LinkStateView` has changed.
+struct ViewChange {
+  /// The sites with another advertisement.
+  SiteSet sites;
+  /// `NetworkView::get_version` must rise.
+  bool is_structural = false;
+  /// With `is_structural`: the sites with a `has_membership_difference` since the last such update.
+  SiteSet membership_sites;
+};
 
 /// The live nodes of `advertisement`, which may be null, whose status satisfies `is_member`.
 template <typename Predicate>
@@ -70,6 +98,9 @@ NodeSet collect_nodes(const Advertisement* advertisement, Predicate is_member) {
   }
   return nodes;
 }
+
+/// Every possible site id.
+const SiteSet& get_all_sites();
 
 /// At least one link is advertised as up.
 bool has_working_link(const Advertisement& advertisement);
@@ -106,9 +137,11 @@ bool is_urgent_change(const Advertisement& previous, const Advertisement& next);
 
 /// True if the difference is likely to change a placement or the choice of an edge; smaller ones
 /// are measurement noise or slow drift. The cost covers delays, loss and the withheld state; the
-/// load includes capacities, shed levels and storage backlogs.
+/// load includes capacities, shed levels and storage backlogs. An edge load is significant if the
+/// spare capacity of a node has halved or doubled.
 bool is_significant_cost_change(const Advertisement& previous, const Advertisement& next);
 bool is_significant_load_change(const Advertisement& previous, const Advertisement& next);
+bool is_significant_edge_load_change(const Advertisement& previous, const Advertisement& next);
 
 void to_proto(SiteId site, const AdvertisementStamp& stamp, proto::link_state::Stamp* output);
 AdvertisementStamp from_proto(const proto::link_state::Stamp& stamp);

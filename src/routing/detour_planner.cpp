@@ -85,9 +85,11 @@ RouteSpan DetourPlanner::find_detour(const SiteSet& destinations,
 bool DetourPlanner::has_detour_capacity(SiteId neighbor) {
   drop_stale_caches();
   const DirectedLink link{graph_.get_local_site(), neighbor};
-  const Exclusion& exclusion = get_exclusion({&link, 1});
-  return !exclusion.around_links.is_reachable(neighbor) ||
-         can_carry_demand(to_route_tree(exclusion.around_links.get_path(neighbor)), exclusion);
+  Exclusion& exclusion = get_exclusion({&link, 1});
+  return !get_paths(exclusion, Search::around_links).is_reachable(neighbor) ||
+         can_carry_demand(
+             to_route_tree(get_paths(exclusion, Search::around_links).get_path(neighbor)),
+             exclusion);
 }
 
 bool DetourPlanner::has_spare_capacity_for(SiteId neighbor, uint64_t flow_hash) {
@@ -213,28 +215,34 @@ DetourPlanner::Exclusion& DetourPlanner::get_exclusion(
       exclusion.demand_bps = std::max(exclusion.demand_bps, edge->peak_load_bps);
     }
   }
-  const auto search_paths = [&](const SiteSet& non_transit_sites, bool uses_cost) {
-    return graph_.compute_shortest_paths([&](const GraphEdge& edge) {
+  return exclusion;
+}
+
+const ShortestPaths& DetourPlanner::get_paths(Exclusion& exclusion, Search search) const {
+  std::optional<ShortestPaths>& paths = exclusion.searches[std::to_underlying(search)];
+  if (!paths) {
+    const SiteSet non_transit_sites = search == Search::around_sites ? exclusion.suspected_sites
+                                      : search == Search::fastest    ? exclusion.failed_sites
+                                                                     : SiteSet{};
+    paths = graph_.compute_shortest_paths([&](const GraphEdge& edge) {
       return exclusion.is_excluded(edge) || non_transit_sites.contains(edge.from)
                  ? std::nullopt
-                 : std::optional(uses_cost ? edge.cost : edge.state.delay);
+                 : std::optional(search == Search::fastest ? edge.state.delay : edge.cost);
     });
-  };
-  exclusion.around_sites = search_paths(exclusion.suspected_sites, true);
-  exclusion.around_links = search_paths({}, true);
-  exclusion.fastest = search_paths(exclusion.failed_sites, false);
-  return exclusion;
+  }
+  return *paths;
 }
 
 std::vector<DetourPlanner::DetourOption> DetourPlanner::compute_options(
     Exclusion& exclusion, const SiteSet& destinations) {
-  const SiteSet reachable = destinations & exclusion.around_links.get_reachable_sites();
+  const SiteSet reachable =
+      destinations & get_paths(exclusion, Search::around_links).get_reachable_sites();
   if (reachable.empty()) {
     return {};
   }
   const TreeBuilder empty_tree(graph_.get_local_site());
-  DetourOption preferred =
-      complete_option(empty_tree, exclusion.around_sites, exclusion, reachable, 1);
+  DetourOption preferred = complete_option(empty_tree, get_paths(exclusion, Search::around_sites),
+                                           exclusion, reachable, 1);
   std::vector<DetourOption> options;
   if (!can_carry_demand(preferred.tree, exclusion)) {
     options = compute_split_options(exclusion, reachable);
@@ -242,7 +250,8 @@ std::vector<DetourPlanner::DetourOption> DetourPlanner::compute_options(
   if (options.empty()) {
     options.push_back(std::move(preferred));
   }
-  options.push_back(complete_option(empty_tree, exclusion.fastest, exclusion, reachable, 0));
+  options.push_back(
+      complete_option(empty_tree, get_paths(exclusion, Search::fastest), exclusion, reachable, 0));
   return options;
 }
 
@@ -252,8 +261,8 @@ std::vector<DetourPlanner::DetourOption> DetourPlanner::compute_split_options(
   if (remote_sites.empty()) {
     return {};
   }
-  const ShortestPaths& paths =
-      exclusion.failed_sites.empty() ? exclusion.around_links : exclusion.around_sites;
+  const ShortestPaths& paths = get_paths(
+      exclusion, exclusion.failed_sites.empty() ? Search::around_links : Search::around_sites);
   const SiteSet candidates = remote_sites - exclusion.failed_sites;
   SiteId target = std::ranges::min(candidates.empty() ? remote_sites : candidates, {},
                                    [&](SiteId site) { return paths.get_vertex(site).cost; });
@@ -290,14 +299,14 @@ const std::vector<WeightedPath>& DetourPlanner::get_split(Exclusion& exclusion, 
 
 DetourPlanner::DetourOption DetourPlanner::complete_option(TreeBuilder builder,
                                                            const ShortestPaths& paths,
-                                                           const Exclusion& exclusion,
+                                                           Exclusion& exclusion,
                                                            const SiteSet& destinations,
                                                            double weight) const {
   for (const SiteId site : destinations& paths.get_reachable_sites()) {
     builder.extend_along(paths.get_path(site));
   }
   for (const SiteId site : destinations - paths.get_reachable_sites()) {
-    builder.extend_along(exclusion.around_links.get_path(site));
+    builder.extend_along(get_paths(exclusion, Search::around_links).get_path(site));
   }
   DetourOption option{.tree = builder.build_tree(destinations), .weight = weight};
   option.delay = compute_tree_delay(graph_, option.tree);
@@ -309,10 +318,11 @@ RouteTree DetourPlanner::compute_second_path(const SitePath& first_path) {
     return {};
   }
   const DirectedLink first_hop{first_path[0], first_path[1]};
-  const Exclusion& exclusion = get_exclusion({&first_hop, 1});
-  for (const ShortestPaths* paths : {&exclusion.around_sites, &exclusion.around_links}) {
-    if (paths->is_reachable(first_path.back())) {
-      return to_route_tree(paths->get_path(first_path.back()));
+  Exclusion& exclusion = get_exclusion({&first_hop, 1});
+  for (const Search search : {Search::around_sites, Search::around_links}) {
+    if (const ShortestPaths& paths = get_paths(exclusion, search);
+        paths.is_reachable(first_path.back())) {
+      return to_route_tree(paths.get_path(first_path.back()));
     }
   }
   return {};

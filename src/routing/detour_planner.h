@@ -64,6 +64,8 @@ class DetourPlanner {
 
   using LinkList = absl::InlinedVector<DirectedLink, 4>;
 
+  enum class Search : uint8_t { around_sites, around_links, fastest };
+
   /// The searches for one list of excluded links.
   struct Exclusion {
     LinkList links;
@@ -72,9 +74,8 @@ class DetourPlanner {
     /// Sites at the end of two of `links`, which have probably failed as a whole.
     SiteSet failed_sites;
     double demand_bps = 0;
-    ShortestPaths around_sites;
-    ShortestPaths around_links;
-    ShortestPaths fastest;
+    /// By `Search`; computed on demand.
+    std::array<std::optional<ShortestPaths>, 3> searches;
     std::map<SiteId, std::vector<WeightedPath>> splits;
     absl::flat_hash_map<SiteSet, std::vector<DetourOption>> options;
 
@@ -83,13 +84,14 @@ class DetourPlanner {
 
   void drop_stale_caches();
   Exclusion& get_exclusion(std::span<const DirectedLink> excluded_links);
+  const ShortestPaths& get_paths(Exclusion& exclusion, Search search) const;
   std::vector<DetourOption> compute_options(Exclusion& exclusion, const SiteSet& destinations);
   std::vector<DetourOption> compute_split_options(Exclusion& exclusion,
                                                   const SiteSet& destinations);
   const std::vector<WeightedPath>& get_split(Exclusion& exclusion, SiteId target);
   /// Extends `builder` to `destinations` along `paths`, or else around the excluded links only.
   DetourOption complete_option(TreeBuilder builder, const ShortestPaths& paths,
-                               const Exclusion& exclusion, const SiteSet& destinations,
+                               Exclusion& exclusion, const SiteSet& destinations,
                                double weight) const;
   [[nodiscard]] bool can_carry_demand(RouteSpan tree, const Exclusion& exclusion) const;
   const std::vector<StoragePath>& get_storage_alternates(SiteId destination);

@@ -14,6 +14,10 @@ constexpr Duration min_storage_saturation = 1s;
 /// The usual interval between segments, so that every sender has one to redirect.
 constexpr Duration storage_backlog_hold_time = 2s;
 
+/// A channel that opens or returns behind a queue first measures too high a base delay, and each
+/// change of that value rebuilds the watch trees of all nodes.
+constexpr Duration base_delay_rise_period = 5s;
+
 template <typename T>
 void update_beyond_threshold(T& advertised, T measured, T threshold) {
   if (measured > advertised + threshold || measured < advertised - threshold) {
@@ -47,9 +51,10 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   if (sample.is_up) {
     link_.is_lossy =
         sample.loss_ratio > (link_.is_lossy ? config_.lossy_exit_ratio : config_.lossy_enter_ratio);
-    update_measurements(sample);
+    update_measurements(sample, now);
   } else {
     link_.load_bps = 0;
+    base_delay_rise_start_ = never;
   }
   if (config_.placement_policy == PlacementPolicy::full) {
     damper_.record_health(link_.is_up && !link_.is_lossy, now);
@@ -74,11 +79,19 @@ void LinkMonitor::update_storage_backlog(double demand_bps, TimePoint now) {
   link_.has_storage_backlog = now < storage_backlog_end_;
 }
 
-void LinkMonitor::update_measurements(const LinkSample& sample) {
-  const Duration base_delay = std::max(sample.min_round_trip / 2, Duration{1});
-  update_beyond_threshold<Duration>(
-      link_.base_delay, base_delay,
-      link_.base_delay == Duration{} ? Duration{} : std::max<Duration>(2ms, base_delay / 10));
+void LinkMonitor::update_base_delay(Duration measured, TimePoint now) {
+  const Duration threshold = std::max<Duration>(2ms, measured / 10);
+  base_delay_rise_start_ =
+      measured > link_.base_delay + threshold ? std::min(base_delay_rise_start_, now) : never;
+  if (link_.base_delay == Duration{} || measured < link_.base_delay - threshold ||
+      base_delay_rise_start_ <= now - base_delay_rise_period) {
+    link_.base_delay = measured;
+    base_delay_rise_start_ = never;
+  }
+}
+
+void LinkMonitor::update_measurements(const LinkSample& sample, TimePoint now) {
+  update_base_delay(std::max(sample.min_round_trip / 2, Duration{1}), now);
   update_beyond_threshold<Duration>(
       link_.delay, std::max(sample.delay, Duration{1}),
       link_.delay == Duration{} ? Duration{} : std::max<Duration>(2ms, link_.delay / 25));

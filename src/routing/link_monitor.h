@@ -28,7 +28,8 @@ class LinkMonitor {
 
  private:
   void update_storage_backlog(double demand_bps, TimePoint now);
-  void update_measurements(const LinkSample& sample);
+  void update_base_delay(Duration measured, TimePoint now);
+  void update_measurements(const LinkSample& sample, TimePoint now);
 
   const RouterConfig& config_;
   const PriorityHistogram& histogram_;
@@ -40,6 +41,7 @@ class LinkMonitor {
   std::optional<TimePoint> last_update_;
   Ewma load_bps_;
   /// Since then, storage packets have filled the link.
+  TimePoint base_delay_rise_start_ = never;
   TimePoint storage_saturation_start_ = never;
   TimePoint storage_backlog_end_ = TimePoint::min();
 };

@@ -1,5 +1,7 @@
 #include "routing/link_state_database.h"
 
+#include <google/protobuf/arena.h>
+
 #include <algorithm>
 
 #include "wire/common_codec.h"
@@ -11,6 +13,8 @@ constexpr uint32_t protocol_version = 1;
 
 /// Advertisements that are not urgent wait this long for others to share their message.
 constexpr Duration flood_batch_delay = 10ms;
+/// Added for each site of the network while the node is short of CPU time.
+constexpr Duration shortage_batch_delay_per_site = 500us;
 
 /// An advertisement of 128 nodes and 254 links takes under 16 KB, so this many fit one message.
 constexpr int max_advertisements_per_message = 16;
@@ -43,6 +47,22 @@ bool has_higher_protocol_version(const Advertisement& copy, const Advertisement&
     const auto version = find_protocol_version(stored, node.first, node.second);
     return version && *version < node.second.protocol_version;
   });
+}
+
+DatabaseChange classify_change(const Advertisement& previous, const Advertisement& next) {
+  if (has_structural_difference(previous, next)) {
+    return has_reachability_difference(previous, next) ? DatabaseChange::structure
+                                                       : DatabaseChange::status;
+  }
+  return has_link_state_difference(previous, next) || is_significant_cost_change(previous, next) ||
+                 is_significant_load_change(previous, next) ||
+                 is_significant_edge_load_change(previous, next)
+             ? DatabaseChange::measurements
+             : DatabaseChange::routine;
+}
+
+void append_bytes(Bytes& target, ByteSpan source) {
+  target.insert(target.end(), source.begin(), source.end());
 }
 
 }  // namespace
@@ -97,15 +117,19 @@ void LinkStateDatabase::set_gateways(GatewayMap gateways, TimePoint now) {
 }
 
 void LinkStateDatabase::repeat_flood(SiteId site, TimePoint now) {
-  if (site != local_node_.site && advertisements_.contains(local_node_.site)) {
+  if (site != local_node_.site && find_advertisement(local_node_.site) != nullptr) {
     pending_floods_[local_node_.site].insert(site);
     flood_time_ = now;
   }
 }
 
 DatabaseChange LinkStateDatabase::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
-  const auto update = parse_message<proto::link_state::Update>(payload);
-  if (!update || update->version() != protocol_version) {
+  // The initial block holds the usual message, whose many small parts then need no allocation.
+  alignas(std::max_align_t) std::array<char, 8192> arena_block;
+  google::protobuf::Arena arena(arena_block.data(), arena_block.size());
+  auto* const update = google::protobuf::Arena::CreateMessage<proto::link_state::Update>(&arena);
+  if (!update->ParseFromArray(payload.data(), static_cast<int>(payload.size())) ||
+      update->version() != protocol_version) {
     ++invalid_message_count_;
     return DatabaseChange::none;
   }
@@ -137,11 +161,6 @@ void LinkStateDatabase::advance_time(TimePoint now) {
   }
 }
 
-const Advertisement* LinkStateDatabase::find_advertisement(SiteId site) const {
-  const auto entry = advertisements_.find(site);
-  return entry == advertisements_.end() ? nullptr : &entry->second;
-}
-
 const Advertisement* LinkStateDatabase::find_flooded_advertisement(SiteId site) const {
   const Advertisement* stored = find_advertisement(site);
   if (stored == nullptr || stored->stamp.boot_id != provisional_boot_id) {
@@ -171,13 +190,11 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
       flooded != nullptr && advertisement.stamp < flooded->stamp) {
     // Flooding does not return to the originating site, where two nodes may have written at once.
     if (site == source.site && advertisement.stamp.boot_id != flooded->stamp.boot_id) {
-      proto::link_state::Update update;
-      to_proto(*flooded, update.add_advertisements());
-      send_update(source, update, now);
+      send_update(source, {site}, {}, now);
     }
     return DatabaseChange::none;
   }
-  Advertisement& stored = advertisements_.try_emplace(site, Advertisement{site}).first->second;
+  Advertisement& stored = advertisements_.get_or_insert(site);
   // Release 0.3.1 forwards an advertisement without its protocol versions. A complete copy replaces
   // such a one, and is flooded like a newer advertisement.
   merge_protocol_versions(advertisement, stored);
@@ -197,6 +214,7 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
     stored.stamp = {.sequence = advertisement.stamp.sequence, .boot_id = provisional_boot_id};
     replaced_advertisement_ = std::move(advertisement);
     changed_sites_.insert(site);
+    encodings_[std::to_underlying(site)].clear();
     return DatabaseChange::measurements;
   }
   // A node of this site floods to all the others, but the copies of a slow one arrive far apart.
@@ -205,8 +223,8 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
                               source_status->second.is_slow;
   SiteSet targets;
   if (source.site != local_node_.site || source == local_node_ || is_source_slow) {
-    static const SiteSet all_sites = SiteSet::decode(Bytes(sizeof(SiteSet), 0xff));
-    targets = source.site == local_node_.site ? all_sites : all_sites - SiteSet{source.site};
+    targets =
+        get_all_sites() - (source.site == local_node_.site ? SiteSet{} : SiteSet{source.site});
   } else {
     targets = collect_delegated_sites(source.index);
   }
@@ -216,19 +234,19 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
   if (!targets.empty() || omits_peer) {
     pending_floods_[site] |= targets;
     const bool is_immediate = source == local_node_ || is_urgent_change(stored, advertisement);
-    flood_time_ = std::min(flood_time_, is_immediate ? now : now + flood_batch_delay);
+    const Duration batch_delay =
+        flood_batch_delay + from_seconds(cpu_shortage_ * advertisements_.get_sites().size() *
+                                         to_seconds(shortage_batch_delay_per_site));
+    flood_time_ = std::min(flood_time_, is_immediate ? now : now + batch_delay);
   }
   ++installed_count_;
   return store_advertisement(std::move(advertisement));
 }
 
 DatabaseChange LinkStateDatabase::store_advertisement(Advertisement advertisement) {
-  Advertisement& stored = advertisements_[advertisement.site];
-  DatabaseChange change = DatabaseChange::measurements;
-  if (has_structural_difference(stored, advertisement)) {
-    change = has_reachability_difference(stored, advertisement) ? DatabaseChange::structure
-                                                                : DatabaseChange::status;
-  }
+  Advertisement& stored = advertisements_.get_or_insert(advertisement.site);
+  const DatabaseChange change = classify_change(stored, advertisement);
+  encodings_[std::to_underlying(advertisement.site)].clear();
   priority_histogram_.add_histogram(stored.priority_histogram, -1);
   priority_histogram_.add_histogram(advertisement.priority_histogram);
   changed_sites_.insert(advertisement.site);
@@ -282,18 +300,14 @@ std::vector<NodeId> LinkStateDatabase::select_flood_peers() const {
 
 void LinkStateDatabase::flood_pending(TimePoint now) {
   for (const NodeId peer : select_flood_peers()) {
-    proto::link_state::Update update;
+    SiteSet sites;
     for (const auto& [site, targets] : pending_floods_) {
-      const Advertisement& advertisement = advertisements_.at(site);
-      if (advertisement.stamp.boot_id != provisional_boot_id &&
+      if (find_advertisement(site)->stamp.boot_id != provisional_boot_id &&
           (targets.contains(peer.site) || (site == peer.site && !is_listed(peer)))) {
-        to_proto(advertisement, update.add_advertisements());
-      }
-      if (update.advertisements_size() == max_advertisements_per_message) {
-        send_update(peer, update, now);
+        sites.insert(site);
       }
     }
-    send_update(peer, update, now);
+    send_update(peer, sites, {}, now);
   }
   pending_floods_.clear();
   flood_time_ = never;
@@ -301,58 +315,75 @@ void LinkStateDatabase::flood_pending(TimePoint now) {
 
 void LinkStateDatabase::answer_digest(NodeId source, const proto::link_state::Digest& digest,
                                       TimePoint now) {
-  std::map<SiteId, AdvertisementStamp> peer_stamps;
+  std::array<AdvertisementStamp, max_site_count + 1> peer_stamps;
   bool is_peer_ahead = false;
   for (const proto::link_state::Stamp& encoded : digest.stamps()) {
     const auto site = static_cast<SiteId>(encoded.site());
     const Advertisement* stored = find_advertisement(site);
-    peer_stamps[site] = from_proto(encoded);
-    is_peer_ahead |= stored == nullptr || stored->stamp < peer_stamps[site];
+    peer_stamps[std::to_underlying(site)] = from_proto(encoded);
+    is_peer_ahead |= stored == nullptr || stored->stamp < from_proto(encoded);
   }
   const bool has_budget = answer_budget_.get_debt(now) <
                           answered_advertisement_burst_count * answered_advertisement_interval;
-  proto::link_state::Update update;
-  for (const auto& [site, advertisement] : advertisements_) {
-    const Advertisement* flooded = find_flooded_advertisement(site);
+  SiteSet sites;
+  for (const SiteId site : advertisements_.get_sites()) {
     // The stored stamp is compared, so that two provisional advertisements cause no exchange.
-    if (flooded != nullptr && peer_stamps[site] < advertisement.stamp &&
+    if (find_flooded_advertisement(site) != nullptr &&
+        peer_stamps[std::to_underlying(site)] < find_advertisement(site)->stamp &&
         (has_budget || site == local_node_.site || site == source.site)) {
-      to_proto(*flooded, update.add_advertisements());
+      sites.insert(site);
       answer_budget_.consume_tokens(has_budget ? answered_advertisement_interval : 0ms, now);
     }
-    if (update.advertisements_size() == max_advertisements_per_message) {
-      send_update(source, update, now);
-    }
   }
-  if (is_peer_ahead && !digest.is_reply()) {
-    write_digest(update.mutable_digest());
-    update.mutable_digest()->set_is_reply(true);
-  }
-  send_update(source, update, now);
+  const bool needs_reply = is_peer_ahead && !digest.is_reply();
+  send_update(source, sites, needs_reply ? encode_digest(/*is_reply=*/true) : Bytes(), now);
 }
 
 void LinkStateDatabase::send_digest(NodeId peer, TimePoint now) {
-  proto::link_state::Update update;
-  write_digest(update.mutable_digest());
-  send_update(peer, update, now);
+  send_update(peer, {}, encode_digest(/*is_reply=*/false), now);
 }
 
-void LinkStateDatabase::write_digest(proto::link_state::Digest* digest) const {
-  for (const auto& [site, advertisement] : advertisements_) {
-    to_proto(site, advertisement.stamp, digest->add_stamps());
+Bytes LinkStateDatabase::encode_digest(bool is_reply) const {
+  google::protobuf::Arena arena;
+  auto* const update = google::protobuf::Arena::CreateMessage<proto::link_state::Update>(&arena);
+  update->mutable_digest()->set_is_reply(is_reply);
+  for (const SiteId site : advertisements_.get_sites()) {
+    to_proto(site, find_advertisement(site)->stamp, update->mutable_digest()->add_stamps());
   }
+  return serialize_message(*update);
 }
 
-/// Sends `update` unless it is empty, and clears it.
-void LinkStateDatabase::send_update(NodeId peer, proto::link_state::Update& update, TimePoint now) {
-  if (update.advertisements().empty() && !update.has_digest()) {
-    return;
+ByteSpan LinkStateDatabase::encode_flooded_advertisement(SiteId site) {
+  Bytes& encoding = encodings_[std::to_underlying(site)];
+  if (encoding.empty()) {
+    google::protobuf::Arena arena;
+    auto* const update = google::protobuf::Arena::CreateMessage<proto::link_state::Update>(&arena);
+    to_proto(*find_flooded_advertisement(site), update->add_advertisements());
+    encoding = serialize_message(*update);
   }
-  update.set_version(protocol_version);
-  Bytes payload = serialize_message(update);
-  update.Clear();
-  sent_bytes_ += payload.size();
-  sender_.send_message(peer, Service::link_state, std::move(payload), {}, now);
+  return encoding;
+}
+
+void LinkStateDatabase::send_update(NodeId peer, const SiteSet& sites, ByteSpan encoded_digest,
+                                    TimePoint now) {
+  static const Bytes encoded_version = [] {
+    proto::link_state::Update update;
+    update.set_version(protocol_version);
+    return serialize_message(update);
+  }();
+  auto site = sites.begin();
+  while (site != sites.end() || !encoded_digest.empty()) {
+    Bytes payload = encoded_version;
+    int count = 0;
+    for (; site != sites.end() && count < max_advertisements_per_message; ++site, ++count) {
+      append_bytes(payload, encode_flooded_advertisement(*site));
+    }
+    if (count < max_advertisements_per_message) {
+      append_bytes(payload, std::exchange(encoded_digest, {}));
+    }
+    sent_bytes_ += payload.size();
+    sender_.send_message(peer, Service::link_state, std::move(payload), {}, now);
+  }
 }
 
 }  // namespace zephyr

@@ -15,6 +15,8 @@ namespace zephyr {
 /// How the database changed, in increasing order of consequence.
 enum class DatabaseChange : uint8_t {
   none,
+  /// No difference is likely to change a placement or the choice of an edge.
+  routine,
   measurements,
   /// The status of a live node, or a base delay. Overload changes both repeatedly.
   status,
@@ -43,13 +45,17 @@ class LinkStateDatabase {
   /// For the other peers, which are flooded to only if no monitored one of their site is up.
   void handle_unmonitored_peer_state(NodeId peer, bool is_up, TimePoint now);
   void set_gateways(GatewayMap gateways, TimePoint now);
+  /// See `Router::set_cpu_wait_ratio`. It lengthens the batches of advertisements.
+  void set_cpu_shortage(double shortage) { cpu_shortage_ = shortage; }
 
   DatabaseChange handle_message(NodeId source, ByteSpan payload, TimePoint now);
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const { return std::min(flood_time_, digest_time_); }
 
   [[nodiscard]] const AdvertisementMap& get_advertisements() const { return advertisements_; }
-  [[nodiscard]] const Advertisement* find_advertisement(SiteId site) const;
+  [[nodiscard]] const Advertisement* find_advertisement(SiteId site) const {
+    return advertisements_.find_advertisement(site);
+  }
   /// The sites whose advertisement has changed since the previous call.
   SiteSet take_changed_sites() { return std::exchange(changed_sites_, {}); }
   /// The newest flooded advertisement of `site`, also while a provisional one replaces it.
@@ -80,14 +86,20 @@ class LinkStateDatabase {
   void flood_pending(TimePoint now);
   void answer_digest(NodeId source, const proto::link_state::Digest& digest, TimePoint now);
   void send_digest(NodeId peer, TimePoint now);
-  void write_digest(proto::link_state::Digest* digest) const;
-  void send_update(NodeId peer, proto::link_state::Update& update, TimePoint now);
+  /// The `encode` functions return an `Update` with one field. Such parts merge by concatenation.
+  [[nodiscard]] Bytes encode_digest(bool is_reply) const;
+  /// Requires `find_flooded_advertisement(site)`. Valid until that advertisement changes.
+  ByteSpan encode_flooded_advertisement(SiteId site);
+  /// Sends the flooded advertisements of `sites`, followed by `encoded_digest`.
+  void send_update(NodeId peer, const SiteSet& sites, ByteSpan encoded_digest, TimePoint now);
 
   const RouterConfig& config_;
   NodeId local_node_;
   MessageSender& sender_;
   AdvertisementMap advertisements_;
   SiteSet changed_sites_;
+  /// By site id: the result of `encode_flooded_advertisement`, or empty.
+  std::array<Bytes, max_site_count + 1> encodings_;
   /// The last flooded advertisement that a provisional one replaced.
   std::optional<Advertisement> replaced_advertisement_;
   PriorityHistogram priority_histogram_;
@@ -100,6 +112,7 @@ class LinkStateDatabase {
   TimePoint digest_time_;
   NodeId last_digest_peer_;
   TokenBucket answer_budget_;
+  double cpu_shortage_ = 0;
   uint64_t installed_count_ = 0;
   uint64_t originated_count_ = 0;
   uint64_t sent_bytes_ = 0;

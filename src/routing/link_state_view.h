@@ -16,35 +16,44 @@ class LinkStateView {
 
   void set_topology(const Topology& topology);
   void record_change(DatabaseChange change);
+  /// See `Router::set_cpu_wait_ratio`. It spaces the updates that follow the first of a burst.
+  void set_cpu_shortage(double shortage) { cpu_shortage_ = shortage; }
 
   /// When the budget allows `update_advertisements`; `never` without a recorded change.
   [[nodiscard]] TimePoint get_update_time() const;
-  /// Copies the changed advertisements. Returns `structure` if the view's version must rise, and
-  /// otherwise `measurements`.
-  DatabaseChange update_advertisements(TimePoint now);
+  /// Copies the changed advertisements.
+  ViewChange update_advertisements(TimePoint now);
 
   [[nodiscard]] const AdvertisementMap& get_advertisements() const { return advertisements_; }
-  [[nodiscard]] const Advertisement* find_advertisement(SiteId site) const;
+  [[nodiscard]] const Advertisement* find_advertisement(SiteId site) const {
+    return advertisements_.find_advertisement(site);
+  }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
   struct Budget {
     TokenBucket bucket;
     Duration interval{};
+    /// The shortest interval at the highest CPU shortage.
+    Duration shortage_interval{};
+    TimePoint update_time = TimePoint::min();
     uint64_t update_count = 0;
-
-    [[nodiscard]] TimePoint get_ready_time() const;
   };
 
+  [[nodiscard]] TimePoint get_ready_time(const Budget& budget) const;
   [[nodiscard]] TimePoint get_structural_update_time() const;
 
   const RouterConfig& config_;
   LinkStateDatabase& database_;
   AdvertisementMap advertisements_;
-  bool has_new_measurements_ = false;
+  double cpu_shortage_ = 0;
+  /// The largest change since the last update.
+  DatabaseChange pending_change_ = DatabaseChange::none;
+  SiteSet membership_sites_;
   /// `none`, or the largest change since the last structural update.
   DatabaseChange structural_change_ = DatabaseChange::none;
   /// Separate, so that changing loads and statuses do not delay the reaction to a failure.
+  Budget routine_budget_;
   Budget measurement_budget_;
   Budget structure_budget_;
   Budget status_budget_;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 #include <queue>
+#include <ranges>
 
 namespace zephyr {
 namespace {
@@ -15,6 +16,7 @@ constexpr Duration hop_cost = 2ms;
 constexpr Duration withheld_cost = 1s;
 
 constexpr Duration peak_load_time_constant = 1s;
+constexpr double min_displaced_load_bps = 1e3;
 
 }  // namespace
 
@@ -43,63 +45,89 @@ void NetworkGraph::set_topology(const Topology& topology) {
   }
   std::ranges::sort(edges_, {},
                     [](const GraphEdge& edge) { return std::pair(edge.from, edge.to); });
-  edge_indexes_.assign(slot_count_ * slot_count_, no_edge);
+  std::vector<uint16_t> edge_indexes(slot_count_ * slot_count_, no_edge);
   first_edges_.assign(slot_count_ + 1, 0);
   for (size_t index = 0; index < edges_.size(); ++index) {
     GraphEdge& edge = edges_[index];
     edge.index = static_cast<uint16_t>(index);
-    edge_indexes_[std::to_underlying(edge.from) * slot_count_ + std::to_underlying(edge.to)] =
+    edge_indexes[std::to_underlying(edge.from) * slot_count_ + std::to_underlying(edge.to)] =
         edge.index;
     ++first_edges_[std::to_underlying(edge.from) + 1U];
   }
   std::partial_sum(first_edges_.begin(), first_edges_.end(), first_edges_.begin());
-  advertised_links_.assign(edges_.size(), {});
-  applied_stamps_.assign(slot_count_, {});
+  edge_indexes_ = std::make_shared<const std::vector<uint16_t>>(std::move(edge_indexes));
+  has_new_topology_ = true;
 }
 
-void NetworkGraph::copy_advertised_links(const Advertisement& advertisement) {
-  const size_t slot = std::to_underlying(advertisement.site);
-  // Provisional advertisements with different contents have the same stamp.
-  if (slot >= slot_count_ ||
-      (std::exchange(applied_stamps_[slot], advertisement.stamp) == advertisement.stamp &&
-       advertisement.stamp.boot_id != provisional_boot_id)) {
-    return;
+bool NetworkGraph::set_edge_state(GraphEdge& edge, const AdvertisedLink& state) {
+  GraphEdge& reverse = edges_[find_edge(edge.to, edge.from)->index];
+  bool has_new_paths = edge.state.delay != state.delay;
+  edge.state = state;
+  edge.is_withheld_by_sender = state.is_withheld;
+  edge.spare_bps = config_.target_utilization * state.capacity_bps - state.load_bps;
+  const bool is_usable = edge.state.is_up && reverse.state.is_up;
+  for (GraphEdge* direction : {&edge, &reverse}) {
+    direction->state.is_withheld = edge.is_withheld_by_sender || reverse.is_withheld_by_sender;
+    const Duration cost = compute_cost(*direction);
+    has_new_paths |= std::exchange(direction->is_usable, is_usable) != is_usable;
+    has_new_paths |= std::exchange(direction->cost, cost) != cost;
   }
-  saturated_sites_.erase(advertisement.site);
-  if (std::ranges::any_of(advertisement.nodes,
-                          [](const auto& node) { return node.second.shed_level > 0; })) {
-    saturated_sites_.insert(advertisement.site);
-  }
-  const bool is_draining =
-      advertisement.site != local_site_ &&
-      std::ranges::all_of(advertisement.nodes,
-                          [](const auto& node) { return node.second.is_draining; }) &&
-      !advertisement.nodes.empty();
-  for (size_t index = first_edges_[slot]; index < first_edges_[slot + 1]; ++index) {
-    edges_[index].is_draining = is_draining || edges_[index].is_drained;
-    const auto link = advertisement.links.find(edges_[index].to);
-    advertised_links_[index] = link != advertisement.links.end() ? link->second : AdvertisedLink{};
-  }
+  return has_new_paths;
 }
 
-void NetworkGraph::apply_advertisements(const AdvertisementMap& advertisements, TimePoint now) {
+void NetworkGraph::decay_peak_loads(TimePoint now) {
   const double decay =
       std::exp(-to_seconds(now - last_update_.value_or(now)) / to_seconds(peak_load_time_constant));
   last_update_ = now;
-  for (const auto& [site, advertisement] : advertisements) {
-    copy_advertised_links(advertisement);
-  }
   for (GraphEdge& edge : edges_) {
-    const AdvertisedLink& reverse = advertised_links_[find_edge(edge.to, edge.from)->index];
-    const double previous_load_bps = edge.is_usable ? edge.state.load_bps : 0;
-    edge.state = advertised_links_[edge.index];
-    edge.is_usable = edge.state.is_up && reverse.is_up;
-    edge.state.is_withheld |= reverse.is_withheld;
-    edge.peak_load_bps = std::max({decay * edge.peak_load_bps, previous_load_bps,
-                                   edge.is_usable ? double{edge.state.load_bps} : 0});
-    edge.spare_bps = config_.target_utilization * edge.state.capacity_bps - edge.state.load_bps;
-    edge.cost = compute_cost(edge);
+    edge.peak_load_bps =
+        std::max(decay * edge.peak_load_bps, edge.is_usable ? double{edge.state.load_bps} : 0);
   }
+}
+
+void NetworkGraph::apply_advertisements(const AdvertisementMap& advertisements,
+                                        const SiteSet& changed_sites, TimePoint now) {
+  decay_peak_loads(now);
+  bool has_new_paths = std::exchange(has_new_topology_, false);
+  bool is_changed = has_new_paths;
+  for (const SiteId site : changed_sites) {
+    const size_t slot = std::to_underlying(site);
+    const Advertisement* advertisement = advertisements.find_advertisement(site);
+    if (slot >= slot_count_ || advertisement == nullptr) {
+      continue;
+    }
+    const auto statuses = advertisement->nodes | std::views::values;
+    const bool is_saturated = std::ranges::any_of(
+        statuses, [](const NodeStatus& status) { return status.shed_level > 0; });
+    is_changed |= is_saturated != saturated_sites_.contains(site);
+    is_saturated ? saturated_sites_.insert(site) : saturated_sites_.erase(site);
+    const bool is_site_draining = site != local_site_ && !statuses.empty() &&
+                                  std::ranges::all_of(statuses, &NodeStatus::is_draining);
+    for (size_t index = first_edges_[slot]; index < first_edges_[slot + 1]; ++index) {
+      GraphEdge& edge = edges_[index];
+      const auto link = advertisement->links.find(edge.to);
+      const AdvertisedLink state =
+          link != advertisement->links.end() ? link->second : AdvertisedLink{};
+      AdvertisedLink previous = edge.state;
+      previous.is_withheld = edge.is_withheld_by_sender;
+      const bool is_draining = is_site_draining || edge.is_drained;
+      if (std::exchange(edge.is_draining, is_draining) != is_draining || previous != state) {
+        is_changed = true;
+        has_new_paths |= set_edge_state(edge, state);
+      }
+    }
+  }
+  if (has_new_paths) {
+    compute_best_paths();
+  }
+  // The load of a failed link decays without a change of any advertisement.
+  if (is_changed || displaced_load_bps_ > min_displaced_load_bps) {
+    sum_loads();
+    ++version_;
+  }
+}
+
+void NetworkGraph::compute_best_paths() {
   cheapest_paths_ = compute_shortest_paths([](const GraphEdge& edge) { return edge.cost; });
   if (std::ranges::any_of(get_reachable_sites(), [&](SiteId site) {
         return cheapest_paths_.get_vertex(site).delay > config_.max_path_delay;
@@ -107,8 +135,6 @@ void NetworkGraph::apply_advertisements(const AdvertisementMap& advertisements, 
     fastest_paths_ =
         compute_shortest_paths([](const GraphEdge& edge) { return edge.state.delay + hop_cost; });
   }
-  sum_loads();
-  ++version_;
 }
 
 ShortestPaths NetworkGraph::compute_shortest_paths(EdgeWeight get_weight) const {
@@ -116,7 +142,8 @@ ShortestPaths NetworkGraph::compute_shortest_paths(EdgeWeight get_weight) const 
   paths.vertices_.resize(slot_count_);
   paths.vertices_[std::to_underlying(local_site_)] = {.parent = local_site_, .cost = {}};
   using Candidate = std::pair<Duration, SiteId>;
-  std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
+  std::priority_queue<Candidate, absl::InlinedVector<Candidate, max_site_count>, std::greater<>>
+      candidates;
   candidates.emplace(Duration{}, local_site_);
   while (!candidates.empty()) {
     const SiteId site = candidates.top().second;
@@ -161,7 +188,11 @@ Duration NetworkGraph::compute_cost(const GraphEdge& edge) const {
 void NetworkGraph::sum_loads() {
   displaced_load_bps_ = 0;
   excess_load_bps_ = 0;
-  for (const GraphEdge& edge : edges_) {
+  max_link_load_bps_ = 0;
+  for (GraphEdge& edge : edges_) {
+    max_link_load_bps_ = std::max<double>(max_link_load_bps_, edge.state.load_bps);
+    edge.peak_load_bps =
+        std::max<double>(edge.peak_load_bps, edge.is_usable ? edge.state.load_bps : 0);
     if (!get_reachable_sites().contains(edge.from)) {
       continue;
     }

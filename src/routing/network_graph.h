@@ -24,6 +24,8 @@ struct GraphEdge {
   uint16_t index = 0;
   /// Both ends advertise the link as up.
   bool is_usable = false;
+  /// The sending site's own `AdvertisedLink::is_withheld`.
+  bool is_withheld_by_sender = false;
   /// The sending site's values; a link that either end withholds is withheld in both directions.
   AdvertisedLink state;
   /// Every node of `from`, which is not the local site, is about to stop; or `is_drained`.
@@ -76,9 +78,11 @@ class NetworkGraph {
 
   NetworkGraph(const RouterConfig& config, SiteId local_site);
 
-  /// Follow it with `apply_advertisements`.
+  /// Follow it with `apply_advertisements` for all sites.
   void set_topology(const Topology& topology);
-  void apply_advertisements(const AdvertisementMap& advertisements, TimePoint now);
+  /// Takes the advertisements of `changed_sites`. The version stays if no link differs.
+  void apply_advertisements(const AdvertisementMap& advertisements, const SiteSet& changed_sites,
+                            TimePoint now);
 
   [[nodiscard]] uint64_t get_version() const { return version_; }
   [[nodiscard]] SiteId get_local_site() const { return local_site_; }
@@ -91,7 +95,7 @@ class NetworkGraph {
     if (row >= slot_count_ || column >= slot_count_) {
       return nullptr;
     }
-    const uint16_t index = edge_indexes_[row * slot_count_ + column];
+    const uint16_t index = (*edge_indexes_)[row * slot_count_ + column];
     return index == no_edge ? nullptr : &edges_[index];
   }
 
@@ -117,12 +121,17 @@ class NetworkGraph {
   [[nodiscard]] double get_displaced_load_bps() const { return displaced_load_bps_; }
   /// The load above the target utilization, summed over overloaded links.
   [[nodiscard]] double get_excess_load_bps() const { return excess_load_bps_; }
+  /// The advertised load of the network's busiest link.
+  [[nodiscard]] double get_max_link_load_bps() const { return max_link_load_bps_; }
 
  private:
   static constexpr uint16_t no_edge = UINT16_MAX;
 
   [[nodiscard]] Duration compute_cost(const GraphEdge& edge) const;
-  void copy_advertised_links(const Advertisement& advertisement);
+  /// Returns whether an input of the shortest paths has changed.
+  bool set_edge_state(GraphEdge& edge, const AdvertisedLink& state);
+  void decay_peak_loads(TimePoint now);
+  void compute_best_paths();
   void sum_loads();
 
   const RouterConfig& config_;
@@ -133,17 +142,16 @@ class NetworkGraph {
   /// Sorted by `(from, to)`; the edges of site `n` start at `first_edges_[n]`.
   std::vector<GraphEdge> edges_;
   std::vector<uint16_t> first_edges_;
-  std::vector<uint16_t> edge_indexes_;
-  /// By edge index: what the sending site advertises.
-  std::vector<AdvertisedLink> advertised_links_;
-  /// By site id: the advertisement that `advertised_links_` holds.
-  std::vector<AdvertisementStamp> applied_stamps_;
+  /// Shared by the copies of the graph.
+  std::shared_ptr<const std::vector<uint16_t>> edge_indexes_;
+  bool has_new_topology_ = false;
   SiteSet saturated_sites_;
   ShortestPaths cheapest_paths_;
   ShortestPaths fastest_paths_;
   std::optional<TimePoint> last_update_;
   double displaced_load_bps_ = 0;
   double excess_load_bps_ = 0;
+  double max_link_load_bps_ = 0;
 };
 
 }  // namespace zephyr

@@ -54,10 +54,14 @@ TimePoint OriginationSchedule::get_origination_time(const Advertisement* previou
     allow_change(has_capacity_drop(*previous, next) ? urgent_time : significant_time,
                  load_budget_.get_ready_time(burst_count * get_load_interval()));
   }
+  const TimePoint spaced_time =
+      significant_time + from_seconds(cpu_shortage_ * to_seconds(get_cost_interval()));
+  if (is_significant_edge_load_change(*previous, next)) {
+    allow_change(spaced_time, load_budget_.get_ready_time(burst_count * get_load_interval()));
+  }
   // Costs leave half of their budget to failures.
   if (is_significant_cost_change(*previous, next)) {
-    allow_change(significant_time,
-                 cost_budget_.get_ready_time(burst_count / 2 * get_cost_interval()));
+    allow_change(spaced_time, cost_budget_.get_ready_time(burst_count / 2 * get_cost_interval()));
   }
   if (has_membership_difference(*previous, next)) {
     allow_change(urgent_time, status_budget_.get_ready_time(burst_count * get_cost_interval()));
@@ -93,7 +97,8 @@ void OriginationSchedule::record_advertisement(const Advertisement& flooded, Tim
   // A load-triggered advertisement consumes no `cost_budget_` tokens.
   if (has_link_state_difference(*previous, flooded) ||
       (is_significant_cost_change(*previous, flooded) &&
-       !is_significant_load_change(*previous, flooded))) {
+       !is_significant_load_change(*previous, flooded) &&
+       !is_significant_edge_load_change(*previous, flooded))) {
     charge_origination(cost_budget_, get_cost_interval(), now);
   }
 }

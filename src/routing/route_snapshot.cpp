@@ -24,36 +24,45 @@ void RouteSnapshot::set_topology(Topology topology) {
       std::make_shared<Configuration>(Configuration{std::move(topology), std::move(peers)});
 }
 
-void RouteSnapshot::apply_advertisements(const AdvertisementMap& advertisements, bool is_structural,
-                                         TimePoint now) {
-  graph_.apply_advertisements(advertisements, now);
-  max_link_load_bps_ = 0;
-  for (const GraphEdge& edge : graph_.get_edges()) {
-    max_link_load_bps_ = std::max<double>(max_link_load_bps_, edge.state.load_bps);
-  }
-  if (!is_structural) {
+void RouteSnapshot::apply_advertisements(const AdvertisementMap& advertisements,
+                                         const ViewChange& change, TimePoint now) {
+  const SiteSet previous_sites = graph_.get_reachable_sites();
+  graph_.apply_advertisements(advertisements, change.sites, now);
+  if (!change.is_structural) {
     return;
   }
-  std::vector<NodeIndex> owners = get_site(local_node_.site).owner_nodes;
-  auto sites = std::make_shared<SiteTable>();
+  ++version_;
+  const SiteSet& reachable_sites = graph_.get_reachable_sites();
+  const SiteSet changed_sites = change.membership_sites | (previous_sites - reachable_sites) |
+                                (reachable_sites - previous_sites);
+  if (changed_sites.empty()) {
+    return;
+  }
+  NodeList owners = get_site(local_node_.site).owner_nodes;
+  auto sites = std::make_shared<SiteTable>(*sites_);
+  for (const SiteId site : changed_sites) {
+    (*sites)[std::to_underlying(site)] = {};
+  }
   for (const SiteSpec& site : get_topology().sites) {
-    (*sites)[std::to_underlying(site.id)] = collect_site_nodes(site, advertisements);
+    if (changed_sites.contains(site.id)) {
+      (*sites)[std::to_underlying(site.id)] = collect_site_nodes(site, advertisements);
+    }
   }
   sites_ = std::move(sites);
   if (!std::ranges::includes(get_site(local_node_.site).owner_nodes, owners)) {
     owners_before_failure_ = std::move(owners);
     owner_failover_end_ = now + owner_failover_time;
   }
-  ++version_;
+  ++membership_version_;
 }
 
 RouteSnapshot::SiteNodes RouteSnapshot::collect_site_nodes(
     const SiteSpec& site, const AdvertisementMap& advertisements) const {
   SiteNodes nodes;
-  const auto entry = advertisements.find(site.id);
-  if (entry != advertisements.end() && graph_.get_reachable_sites().contains(site.id)) {
-    nodes.configured_node_count = entry->second.configured_node_count;
-    for (const auto& [index, status] : entry->second.nodes) {
+  const Advertisement* advertisement = advertisements.find_advertisement(site.id);
+  if (advertisement != nullptr && graph_.get_reachable_sites().contains(site.id)) {
+    nodes.configured_node_count = advertisement->configured_node_count;
+    for (const auto& [index, status] : advertisement->nodes) {
       if (index < site.nodes.size()) {
         nodes.live_nodes.push_back(index);
       }

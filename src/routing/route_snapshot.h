@@ -19,8 +19,8 @@ class RouteSnapshot {
 
   /// Follow it with a structural `apply_advertisements`.
   void set_topology(Topology topology);
-  /// `is_structural` says that the change is one that raises `NetworkView::get_version`.
-  void apply_advertisements(const AdvertisementMap& advertisements, bool is_structural,
+  /// After `set_topology`, `change` must include all sites.
+  void apply_advertisements(const AdvertisementMap& advertisements, const ViewChange& change,
                             TimePoint now);
   void set_advertiser(std::optional<NodeIndex> advertiser) { advertiser_ = advertiser; }
   void set_gateways(GatewayMap gateways) {
@@ -30,7 +30,11 @@ class RouteSnapshot {
   /// See the functions of `NetworkView`.
   [[nodiscard]] NodeId get_local_node() const { return local_node_; }
   [[nodiscard]] const Topology& get_topology() const { return configuration_->topology; }
+  [[nodiscard]] std::shared_ptr<const Topology> share_topology() const {
+    return {configuration_, &configuration_->topology};
+  }
   [[nodiscard]] uint64_t get_version() const { return version_; }
+  [[nodiscard]] uint64_t get_membership_version() const { return membership_version_; }
   [[nodiscard]] std::span<const NodeIndex> get_live_nodes(SiteId site) const {
     return get_site(site).live_nodes;
   }
@@ -50,7 +54,7 @@ class RouteSnapshot {
   /// The current one-way delay of a link, or the last known one while it is down. Constant time.
   [[nodiscard]] std::optional<Duration> find_link_delay(SiteId from, SiteId to) const;
   /// The advertised load of the network's busiest link.
-  [[nodiscard]] double get_max_link_load_bps() const { return max_link_load_bps_; }
+  [[nodiscard]] double get_max_link_load_bps() const { return graph_.get_max_link_load_bps(); }
 
   /// The nodes to which this one keeps probed channels, ascending: the rest of the site and a few
   /// nodes of each linked site. The relation is symmetric and changes only with the topology.
@@ -86,13 +90,15 @@ class RouteSnapshot {
     std::vector<NodeId> monitored_peers;
   };
 
+  using NodeList = absl::InlinedVector<NodeIndex, 16>;
+
   struct SiteNodes {
     /// Before the local site has an advertisement, it holds the local node alone.
-    std::vector<NodeIndex> live_nodes;
+    NodeList live_nodes;
     /// The same, but see `get_site_members` for the local site.
-    std::vector<NodeIndex> member_nodes;
+    NodeList member_nodes;
     /// The members that are not bypassed, and those that are.
-    std::vector<NodeIndex> owner_nodes;
+    NodeList owner_nodes;
     NodeSet bypassed_nodes;
     uint32_t configured_node_count = 0;
   };
@@ -107,14 +113,14 @@ class RouteSnapshot {
 
   NodeId local_node_;
   uint64_t version_ = 0;
+  uint64_t membership_version_ = 0;
   std::shared_ptr<const Configuration> configuration_ = std::make_shared<Configuration>();
   std::shared_ptr<const SiteTable> sites_ = std::make_shared<SiteTable>();
   NetworkGraph graph_;
-  double max_link_load_bps_ = 0;
   std::optional<NodeIndex> advertiser_;
   std::shared_ptr<const GatewayMap> gateways_ = std::make_shared<GatewayMap>();
   /// Of the local site.
-  std::vector<NodeIndex> owners_before_failure_;
+  NodeList owners_before_failure_;
   TimePoint owner_failover_end_ = TimePoint::min();
 };
 

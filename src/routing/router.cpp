@@ -9,6 +9,13 @@
 #include "routing/stream_placer.h"
 
 namespace zephyr {
+namespace {
+
+/// The CPU shortage rises from 0 to 1 between these shares of time spent waiting for a CPU.
+constexpr double min_shortage_wait_ratio = 0.05;
+constexpr double max_shortage_wait_ratio = 0.2;
+
+}  // namespace
 
 struct Router::Components {
   Components(const NetworkView& view, RouterConfig router_config, NodeId node, BootId boot_id,
@@ -28,25 +35,27 @@ struct Router::Components {
   /// because the site's nodes must agree on the owners of streams.
   void apply_change(DatabaseChange change, bool is_local, TimePoint now) {
     link_state.record_change(change);
-    bool is_urgent = is_local && change >= DatabaseChange::status;
-    is_urgent |= std::exchange(is_excluded, advertiser.is_excluded()) != advertiser.is_excluded();
-    is_urgent |= std::exchange(is_delayed, advertiser.is_delayed()) != advertiser.is_delayed();
-    if (is_urgent) {
+    needs_full_update |=
+        std::exchange(is_excluded, advertiser.is_excluded()) != advertiser.is_excluded();
+    needs_full_update |=
+        std::exchange(is_delayed, advertiser.is_delayed()) != advertiser.is_delayed();
+    if (needs_full_update || (is_local && change >= DatabaseChange::status)) {
       link_state.record_change(DatabaseChange::structure);
     } else if (now < link_state.get_update_time()) {
       return;
     }
-    change = link_state.update_advertisements(now);
+    ViewChange view_change = link_state.update_advertisements(now);
+    if (std::exchange(needs_full_update, false) || is_excluded) {
+      view_change.sites = view_change.membership_sites = get_all_sites();
+    }
     if (!is_excluded) {
-      routes.apply_advertisements(link_state.get_advertisements(),
-                                  change == DatabaseChange::structure, now);
+      routes.apply_advertisements(link_state.get_advertisements(), view_change, now);
       return;
     }
     // The network takes an excluded node for dead, so its own view is that of an isolated one.
-    const Advertisement isolated{.site = local_node.site,
-                                 .nodes = {{local_node.index, advertiser.get_local_status()}}};
-    routes.apply_advertisements({{local_node.site, isolated}}, change == DatabaseChange::structure,
-                                now);
+    AdvertisementMap isolated;
+    isolated.get_or_insert(local_node.site).nodes[local_node.index] = advertiser.get_local_status();
+    routes.apply_advertisements(isolated, view_change, now);
   }
 
   RouterConfig config;
@@ -62,6 +71,8 @@ struct Router::Components {
   /// As applied to `routes`.
   bool is_excluded = false;
   bool is_delayed = false;
+  /// `routes` depends on more than the changed advertisements.
+  bool needs_full_update = false;
 };
 
 Router::Router(RouterConfig config, Topology topology, NodeId local_node, BootId boot_id,
@@ -85,6 +96,7 @@ void Router::set_topology(Topology topology, TimePoint now) {
   }
   self.advertiser.set_topology(get_topology(), now);
   self.link_state.set_topology(get_topology());
+  self.needs_full_update = true;
   self.apply_change(DatabaseChange::structure, /*is_local=*/true, now);
 }
 
@@ -94,6 +106,15 @@ void Router::set_local_status(const NodeStatus& status, TimePoint now) {
 
 void Router::set_local_health(NodeHealth health) {
   components_->advertiser.set_local_health(health);
+}
+
+void Router::set_cpu_wait_ratio(double ratio) {
+  const double shortage = std::clamp(
+      (ratio - min_shortage_wait_ratio) / (max_shortage_wait_ratio - min_shortage_wait_ratio), 0.0,
+      1.0);
+  components_->advertiser.set_cpu_shortage(shortage);
+  components_->database.set_cpu_shortage(shortage);
+  components_->link_state.set_cpu_shortage(shortage);
 }
 
 const PriorityHistogram& Router::get_priority_histogram() const {
@@ -260,6 +281,14 @@ uint64_t Router::get_version() const {
   return get_routes().get_version();
 }
 
+std::shared_ptr<const Topology> Router::share_topology() const {
+  return get_routes().share_topology();
+}
+
+uint64_t Router::get_membership_version() const {
+  return get_routes().get_membership_version();
+}
+
 std::optional<NodeStatus> Router::find_node_status(NodeId node) const {
   if (!std::ranges::binary_search(get_live_nodes(node.site), node.index)) {
     return std::nullopt;
@@ -271,10 +300,11 @@ std::optional<NodeStatus> Router::find_node_status(NodeId node) const {
 }
 
 std::optional<NodeStatus> Router::find_advertised_status(NodeId node) const {
+  const std::optional<NodeStatus> status = find_node_status(node);
   const Advertisement* advertisement = components_->link_state.find_advertisement(node.site);
-  if (get_topology().find_node(node) != nullptr || get_live_nodes(node.site).empty() ||
-      advertisement == nullptr || !advertisement->nodes.contains(node.index)) {
-    return find_node_status(node);
+  if (status || get_live_nodes(node.site).empty() || advertisement == nullptr ||
+      !advertisement->nodes.contains(node.index) || get_topology().find_node(node) != nullptr) {
+    return status;
   }
   return advertisement->nodes.at(node.index);
 }

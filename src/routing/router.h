@@ -62,6 +62,10 @@ class Router final : public NetworkView {
   /// The `boot_id` field is ignored.
   void set_local_status(const NodeStatus& status, TimePoint now);
   void set_local_health(NodeHealth health);
+  /// `ratio` is the share of time in which the node waits for a CPU, and determines its CPU
+  /// shortage from 0 to 1. With a shortage it advertises, floods and applies measurements less
+  /// often. The first failure of a series is never delayed.
+  void set_cpu_wait_ratio(double ratio);
 
   /// The load of all streams of the network. Changes in place.
   [[nodiscard]] const PriorityHistogram& get_priority_histogram() const;
@@ -104,7 +108,9 @@ class Router final : public NetworkView {
 
   [[nodiscard]] NodeId get_local_node() const override;
   [[nodiscard]] const Topology& get_topology() const override;
+  [[nodiscard]] std::shared_ptr<const Topology> share_topology() const override;
   [[nodiscard]] uint64_t get_version() const override;
+  [[nodiscard]] uint64_t get_membership_version() const override;
   [[nodiscard]] std::optional<NodeStatus> find_node_status(NodeId node) const override;
   [[nodiscard]] std::optional<NodeStatus> find_advertised_status(NodeId node) const override;
   [[nodiscard]] bool is_excluded() const override;

@@ -373,8 +373,7 @@ void SiteAdvertiser::confirm_link_failures(NodeReport& report, TimePoint now) {
   }
 }
 
-std::map<NodeIndex, NodeStatus> SiteAdvertiser::update_nodes(const NodeSet& advertised_slow_nodes,
-                                                             TimePoint now) {
+AdvertisedNodes SiteAdvertiser::update_nodes(const NodeSet& advertised_slow_nodes, TimePoint now) {
   std::map<NodeIndex, InSitePath> paths;
   for (const NodeIndex node : membership_.get_reports() | std::views::keys) {
     if (node != local_node_.index) {
@@ -383,15 +382,17 @@ std::map<NodeIndex, NodeStatus> SiteAdvertiser::update_nodes(const NodeSet& adve
   }
   const NodeSet slow_nodes = slow_node_selector_.select_slow_nodes(
       membership_.get_reports(), advertised_slow_nodes, now, paths);
-  std::map<NodeIndex, NodeStatus> nodes;
+  AdvertisedNodes nodes;
+  nodes.reserve(membership_.get_reports().size());
   for (const auto& [node, report] : membership_.get_reports()) {
     nodes.emplace_hint(nodes.end(), node, report.status)->second.is_slow = slow_nodes[node];
   }
   return nodes;
 }
 
-std::map<SiteId, AdvertisedLink> SiteAdvertiser::update_links(TimePoint now) {
-  std::map<SiteId, AdvertisedLink> advertised_links;
+AdvertisedLinks SiteAdvertiser::update_links(TimePoint now) {
+  AdvertisedLinks advertised_links;
+  advertised_links.reserve(links_.size());
   std::vector<LinkSample> samples;
   for (auto& [neighbor, link] : links_) {
     samples.clear();

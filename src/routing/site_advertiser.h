@@ -22,6 +22,7 @@ class SiteAdvertiser {
   void set_topology(const Topology& topology, TimePoint now);
   void set_local_status(NodeStatus status, TimePoint now);
   void set_local_health(NodeHealth health);
+  void set_cpu_shortage(double shortage) { schedule_.set_cpu_shortage(shortage); }
   /// Call it when `get_next_wakeup` is due, with the histogram of the streams that the node
   /// ingests.
   void set_local_histogram(const PriorityHistogram& histogram);
@@ -81,8 +82,8 @@ class SiteAdvertiser {
   /// The neighbors have just advertised every link to this site as down, and the site's
   /// advertisement is from before this node's boot. `report` is the local one.
   [[nodiscard]] bool is_site_restarting(const NodeReport& report) const;
-  std::map<SiteId, AdvertisedLink> update_links(TimePoint now);
-  std::map<NodeIndex, NodeStatus> update_nodes(const NodeSet& advertised_slow_nodes, TimePoint now);
+  AdvertisedLinks update_links(TimePoint now);
+  AdvertisedNodes update_nodes(const NodeSet& advertised_slow_nodes, TimePoint now);
 
   const RouterConfig& config_;
   NodeId local_node_;

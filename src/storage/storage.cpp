@@ -174,6 +174,8 @@ struct Storage::Components {
   StorageListener& listener;
   /// The topology that `context.cells` was built from.
   Topology topology;
+  /// The last topology of the view that was compared with `topology`.
+  std::shared_ptr<const Topology> compared_topology;
   StorageContext context;
   StoreSelector selector;
   SegmentStore store;
@@ -302,7 +304,9 @@ void Storage::handle_start(TimePoint now) {
 
 void Storage::handle_network_change(TimePoint now) {
   StorageContext& context = components_->context;
-  if (context.view.get_topology() != components_->topology) {
+  const std::shared_ptr<const Topology> topology = context.view.share_topology();
+  if (std::exchange(components_->compared_topology, topology) != topology &&
+      *topology != components_->topology) {
     components_->reload_topology(now);
   }
   const PeerTracker::Changes changes = context.peers.update_peers(now);

@@ -44,18 +44,27 @@ void UnreachableSegmentCounter::handle_network_change(TimePoint now) {
   if (!changed_nodes_.empty()) {
     return;
   }
-  auto previous_boot_ids = std::exchange(boot_ids_, {});
-  for (const NodeId node : context_.view.get_topology().list_nodes()) {
+  std::vector<NodeId> nodes = context_.view.get_topology().list_nodes();
+  std::ranges::sort(nodes);
+  auto entry = boot_ids_.begin();
+  const auto erase_removed_node = [&] {
+    changed_nodes_.insert(entry->first);
+    entry = boot_ids_.erase(entry);
+  };
+  for (const NodeId node : nodes) {
+    while (entry != boot_ids_.end() && entry->first < node) {
+      erase_removed_node();
+    }
     const auto status = context_.view.find_node_status(node);
     const std::optional<BootId> boot_id = status ? std::optional(status->boot_id) : std::nullopt;
-    boot_ids_.emplace(node, boot_id);
-    if (const auto previous = previous_boot_ids.extract(node);
-        previous ? previous.mapped() != boot_id : !boot_id) {
+    const bool is_known = entry != boot_ids_.end() && entry->first == node;
+    if (is_known ? entry->second != boot_id : !boot_id) {
       changed_nodes_.insert(node);
     }
+    entry = std::next(boot_ids_.insert_or_assign(entry, node, boot_id));
   }
-  for (const auto& [removed_node, boot_id] : previous_boot_ids) {
-    changed_nodes_.insert(removed_node);
+  while (entry != boot_ids_.end()) {
+    erase_removed_node();
   }
   selects_unknown_holders_ = !is_awaiting_recovery_ && std::exchange(needs_full_scan_, false);
   if (selects_unknown_holders_) {

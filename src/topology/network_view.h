@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -78,10 +79,16 @@ class NetworkView {
 
   [[nodiscard]] virtual NodeId get_local_node() const = 0;
   [[nodiscard]] virtual const Topology& get_topology() const = 0;
+  /// `get_topology` for any thread and beyond a change. Equal pointers imply equal topologies.
+  [[nodiscard]] virtual std::shared_ptr<const Topology> share_topology() const {
+    return std::make_shared<const Topology>(get_topology());
+  }
 
   /// Rises when the topology, reachability, a link's up/down state or base delay, a site's live
   /// nodes, or a `NodeStatus` field other than the load and the shed level changes.
   [[nodiscard]] virtual uint64_t get_version() const = 0;
+  /// Rises with `get_version`, except for changes of links that leave the same sites reachable.
+  [[nodiscard]] virtual uint64_t get_membership_version() const { return get_version(); }
 
   /// Empty unless the node is alive and its site is reachable.
   [[nodiscard]] virtual std::optional<NodeStatus> find_node_status(NodeId node) const = 0;

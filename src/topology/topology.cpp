@@ -28,6 +28,12 @@ std::string_view Topology::resolve_region(const std::string& name) const {
 }
 
 const SiteSpec* Topology::find_site(SiteId id) const {
+  // Ids are usually assigned in order, from 0 or 1.
+  for (const size_t index : {size_t{std::to_underlying(id)}, std::to_underlying(id) - size_t{1}}) {
+    if (index < sites.size() && sites[index].id == id) {
+      return &sites[index];
+    }
+  }
   const auto site = std::ranges::find(sites, id, &SiteSpec::id);
   return site == sites.end() ? nullptr : &*site;
 }
@@ -52,7 +58,9 @@ const LinkSpec* Topology::find_link(SiteId first, SiteId second) const {
 std::vector<NodeId> Topology::list_nodes() const {
   std::vector<NodeId> nodes;
   for (const SiteSpec& site : sites) {
-    std::ranges::copy(site.list_nodes(), std::back_inserter(nodes));
+    for (size_t index = 0; index < site.nodes.size(); ++index) {
+      nodes.push_back({site.id, static_cast<NodeIndex>(index)});
+    }
   }
   return nodes;
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "routing/router.h"
 
 namespace zephyr {
@@ -10,11 +8,11 @@ namespace zephyr {
 class NetworkSnapshot final : public NetworkView {
  public:
   explicit NetworkSnapshot(const Router& router)
-      : routes_(std::make_shared<const RouteSnapshot>(router.get_routes())),
-        version_(router.get_version()) {
-    for (const SiteSpec& site : get_topology().sites) {
-      for (const NodeIndex index : get_live_nodes(site.id)) {
-        statuses_.emplace(NodeId{site.id, index}, router.find_node_status({site.id, index}));
+      : routes_(std::make_shared<const RouteSnapshot>(router.get_routes())) {
+    for (const SiteId site : routes_->get_graph().get_reachable_sites()) {
+      first_statuses_[std::to_underlying(site)] = statuses_.size();
+      for (const NodeIndex index : get_live_nodes(site)) {
+        statuses_.push_back(router.find_node_status({site, index}).value_or(NodeStatus{}));
       }
     }
   }
@@ -23,12 +21,9 @@ class NetworkSnapshot final : public NetworkView {
   void update_path_delays(const RouteSnapshot& routes) {
     if (std::exchange(graph_version_, routes.get_graph().get_version()) !=
         routes.get_graph().get_version()) {
-      path_delays_.clear();
-      for (const SiteSpec& site : routes.get_topology().sites) {
-        if (const auto delay = routes.find_path_delay(site.id);
-            delay && routes_->find_path_delay(site.id)) {
-          path_delays_.emplace(site.id, *delay);
-        }
+      path_delays_.assign(max_site_count + 1, std::nullopt);
+      for (const SiteId site : routes_->get_graph().get_reachable_sites()) {
+        path_delays_[std::to_underlying(site)] = routes.find_path_delay(site);
       }
     }
   }
@@ -39,10 +34,17 @@ class NetworkSnapshot final : public NetworkView {
 
   [[nodiscard]] NodeId get_local_node() const override { return routes_->get_local_node(); }
   [[nodiscard]] const Topology& get_topology() const override { return routes_->get_topology(); }
-  [[nodiscard]] uint64_t get_version() const override { return version_; }
+  [[nodiscard]] std::shared_ptr<const Topology> share_topology() const override {
+    return routes_->share_topology();
+  }
+  [[nodiscard]] uint64_t get_version() const override { return routes_->get_version(); }
   [[nodiscard]] std::optional<NodeStatus> find_node_status(NodeId node) const override {
-    const auto status = statuses_.find(node);
-    return status == statuses_.end() ? std::nullopt : status->second;
+    const std::span<const NodeIndex> nodes = routes_->get_live_nodes(node.site);
+    const auto index = std::ranges::lower_bound(nodes, node.index);
+    if (index == nodes.end() || *index != node.index) {
+      return std::nullopt;
+    }
+    return statuses_[first_statuses_[std::to_underlying(node.site)] + (index - nodes.begin())];
   }
   [[nodiscard]] std::span<const NodeIndex> get_live_nodes(SiteId site) const override {
     return routes_->get_live_nodes(site);
@@ -52,8 +54,9 @@ class NetworkSnapshot final : public NetworkView {
     return routes_->find_stream_owner(site, stream);
   }
   [[nodiscard]] std::optional<Duration> find_path_delay(SiteId site) const override {
-    const auto delay = path_delays_.find(site);
-    return delay == path_delays_.end() ? routes_->find_path_delay(site) : delay->second;
+    return graph_version_ && path_delays_[std::to_underlying(site)]
+               ? path_delays_[std::to_underlying(site)]
+               : routes_->find_path_delay(site);
   }
   [[nodiscard]] std::optional<Duration> find_base_link_delay(SiteId first,
                                                              SiteId second) const override {
@@ -62,11 +65,14 @@ class NetworkSnapshot final : public NetworkView {
 
  private:
   std::shared_ptr<const RouteSnapshot> routes_;
-  uint64_t version_;
-  absl::flat_hash_map<NodeId, std::optional<NodeStatus>> statuses_;
+  /// Of the live nodes, ascending.
+  std::vector<NodeStatus> statuses_;
+  /// By site id: the index of its first live node in `statuses_`.
+  std::array<uint16_t, max_site_count + 1> first_statuses_{};
   /// Of the routes that `path_delays_` was taken from.
   std::optional<uint64_t> graph_version_;
-  absl::flat_hash_map<SiteId, Duration> path_delays_;
+  /// By site id.
+  std::vector<std::optional<Duration>> path_delays_;
 };
 
 }  // namespace zephyr

@@ -28,7 +28,7 @@ StorageClient::StorageClient(const StorageConfig& config, BootId boot_id, const 
                                             backbone.get_storage_port(), metadata, catalog_database,
                                             disk, spool_disk, now)),
       state_(actor_->get_state()),
-      view_version_(router_.get_version()) {}
+      view_version_(router_.get_membership_version()) {}
 
 RecordingMode StorageClient::start_recording(PublisherId publisher, const StreamName& name,
                                              const Epoch& epoch, const PublishOptions& options) {
@@ -125,7 +125,8 @@ void StorageClient::handle_message(NodeId source, ByteSpan payload) {
 }
 
 void StorageClient::handle_network_change() {
-  if (std::exchange(view_version_, router_.get_version()) != router_.get_version()) {
+  if (std::exchange(view_version_, router_.get_membership_version()) !=
+      router_.get_membership_version()) {
     NetworkSnapshot view(router_);
     const size_t size_bytes = view.get_size_bytes();
     queue_command(std::move(view), size_bytes);
