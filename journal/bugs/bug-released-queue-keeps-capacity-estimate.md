@@ -12,4 +12,4 @@ The first version drained its model by the unused share of the capacity. But the
 
 **Cost.** A field in the node reports. Behind a lasting bottleneck with a buffer of 1 s, the frames on time changed by -3 to +5% for one node with 20 or 60 streams, and by -29 to 0% with 4 streams. With three nodes behind one such queue they changed by -21 to +19%, in single runs. A stall that builds less than 60 ms of queue but drops packets still looks like a slow link.
 
-**Tests.** `TransientQueueTest` (7 of its 20 cases fail without the fix) and `DeepQueueEstimateTest`.
+**Tests.** `TransientQueueTest` (14 of its 20 cases fail without the fix) and `DeepQueueEstimateTest`.

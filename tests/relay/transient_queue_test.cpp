@@ -8,7 +8,7 @@ namespace zephyr {
 namespace {
 
 /// The nodes per site, the number of streams, and the duration of the episode in milliseconds.
-using TransientQueueTest = testing::TestWithParam<std::tuple<int, int, int>>;
+using TransientQueueTest = testing::TestWithParam<std::tuple<NodeIndex, int, int>>;
 
 TEST_P(TransientQueueTest, ShedsNothingAfterTheQueueHasBeenReleased) {
   const auto [node_count, stream_count, duration_ms] = GetParam();
