@@ -3,8 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "base/frame.h"
-#include "base/prefetch.h"
+#include "base/frame_list.h"
 
 namespace zephyr {
 
@@ -22,24 +21,24 @@ class GroupOfPictures {
   static constexpr size_t max_payload_bytes = size_t{4} << 20;
 
   void append_frame(const FramePtr& frame) {
-    const bool is_successor = is_next_frame(frames_, *frame);
     if (frame->media.is_keyframe) {
-      // Each release is an atomic operation, so their cache misses would not overlap.
-      for (const FramePtr& old_frame : frames_) {
-        prefetch_shared_object(*old_frame);
-      }
-      frames_.clear();
-      payload_bytes_ = 0;
+      release_frames();
+      epoch_ = frame->epoch;
+      first_sequence_ = frame->sequence;
+    } else if (frames_.empty() || frame->epoch != epoch_ ||
+               frame->sequence != first_sequence_ + frames_.size()) {
+      release_frames();
+      return;
     }
     payload_bytes_ += frame->media.payload.size();
-    if ((frame->media.is_keyframe || is_successor) && frames_.size() < max_frame_count &&
-        payload_bytes_ <= max_payload_bytes) {
+    if (frames_.size() < max_frame_count && payload_bytes_ <= max_payload_bytes) {
       frames_.push_back(frame);
     } else {
-      frames_.clear();
-      payload_bytes_ = 0;
+      release_frames();
     }
   }
+
+  void prefetch_end() const { prefetch_list_end(frames_); }
 
   [[nodiscard]] const std::vector<FramePtr>& get_frames() const { return frames_; }
   [[nodiscard]] size_t get_payload_bytes() const { return payload_bytes_; }
@@ -47,16 +46,25 @@ class GroupOfPictures {
   /// Returns the frames from the keyframe through the given one; none if that is absent.
   [[nodiscard]] std::span<const FramePtr> find_frames_through(const Epoch& epoch,
                                                               FrameSequence sequence) const {
-    if (frames_.empty() || frames_.front()->epoch != epoch ||
-        sequence < frames_.front()->sequence || sequence > frames_.back()->sequence) {
+    if (epoch != epoch_ || sequence < first_sequence_ ||
+        sequence >= first_sequence_ + frames_.size()) {
       return {};
     }
-    return std::span(frames_).first(sequence - frames_.front()->sequence + 1);
+    return std::span(frames_).first(sequence - first_sequence_ + 1);
   }
 
  private:
+  void release_frames() {
+    prefetch_frames(frames_);
+    release_first_frames(frames_, frames_.size());
+    payload_bytes_ = 0;
+  }
+
   std::vector<FramePtr> frames_;
   size_t payload_bytes_ = 0;
+  /// Of the keyframe, so that appending a frame reads no earlier one.
+  Epoch epoch_;
+  FrameSequence first_sequence_;
 };
 
 }  // namespace zephyr

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 // With thousands of streams, a stream's state leaves the cache between two of its frames. A short
@@ -15,11 +16,13 @@ inline constexpr size_t prefetch_group_size = 32;
 /// Starts loading the cache lines of `size` bytes. `address` need not be valid.
 [[gnu::always_inline]] inline void prefetch_bytes(const void* address, size_t size) {
   constexpr size_t line_bytes = 64;
+  const auto begin = reinterpret_cast<uintptr_t>(address);
   // A loop count that depended on `address` would be mispredicted, and serialize the misses.
-  for (size_t offset = 0; offset < size + line_bytes - 1; offset += line_bytes) {
-    const uintptr_t line = reinterpret_cast<uintptr_t>(address) + std::min(offset, size - 1);
-    __builtin_prefetch(std::bit_cast<const void*>(line));
+#pragma GCC unroll 4
+  for (size_t offset = 0; offset < size; offset += line_bytes) {
+    __builtin_prefetch(std::bit_cast<const void*>(begin + offset));
   }
+  __builtin_prefetch(std::bit_cast<const void*>(begin + size - 1));
   // g++ takes a function that only prefetches for one without effects, and removes its calls.
   asm volatile("");
 }
@@ -41,6 +44,16 @@ inline constexpr size_t prefetch_group_size = 32;
   constexpr size_t control_block_bytes = 32;
   prefetch_bytes(reinterpret_cast<const char*>(&object) - control_block_bytes,
                  control_block_bytes + sizeof(object));
+}
+
+/// `handle` is a `std::shared_ptr` or starts with one. libstdc++ and libc++ store the address of
+/// the counts in its second word. With another layout the prefetch is useless, but harmless.
+[[gnu::always_inline]] inline void prefetch_reference_count(const auto& handle) {
+  static_assert(sizeof(handle) >= 2 * sizeof(void*));
+  const void* counts = nullptr;
+  std::memcpy(static_cast<void*>(&counts), reinterpret_cast<const char*>(&handle) + sizeof(counts),
+              sizeof(counts));
+  prefetch_bytes(counts, 1);
 }
 
 /// Calls `visit_group` with consecutive subspans of at most `prefetch_group_size` items.

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/prefetch_group.h"
 #include "base/session_tag.h"
 
 namespace zephyr {
@@ -59,9 +60,18 @@ class StreamMap {
         id, [&](const Node& node) { return node.filter.accepts_session(epoch, node.get_name()); });
   }
 
-  /// Reads nothing of the value, so it suits a prefetch.
   [[nodiscard]] Value* find_first(StreamId id) const {
     return find_in_chain(id, [](const Node& /*node*/) { return true; });
+  }
+
+  /// Starts loading the first value of each of `ids`, and returns those values.
+  PrefetchGroup<const Value*> prefetch_values(std::span<const StreamId> ids) const {
+    PrefetchGroup<const Value*> values;
+    for (const std::unique_ptr<Node>* chain : find_group_values(chains_, ids)) {
+      prefetch_object(**chain);
+      values.push_back(&(*chain)->value);
+    }
+    return values;
   }
 
   /// Returns the values whose names have `id`, oldest first.

@@ -1,11 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/inlined_vector.h>
 
 #include <optional>
 
-#include "base/prefetch.h"
 #include "base/time.h"
 
 namespace zephyr {
@@ -43,31 +41,9 @@ class TimerQueue {
     return timer;
   }
 
-  /// Removes the timers that are due at `now` in groups, and calls `prefetch_state` with each key
-  /// of a group before `handle_timer` with each of its timers. The latter cannot cancel those.
-  void handle_due_timers(TimePoint now, const auto& prefetch_state, const auto& handle_timer) {
-    while (has_due_timer(now)) {
-      absl::InlinedVector<Timer, prefetch_group_size> group;
-      while (group.size() < prefetch_group_size && has_due_timer(now)) {
-        group.push_back(*pop_due_timer(now));
-      }
-      for (const Timer& timer : group) {
-        prefetch_state(timer.key);
-      }
-      std::ranges::for_each(group, handle_timer);
-    }
-  }
-
   /// `never` without a timer.
   [[nodiscard]] TimePoint get_next_wakeup() const {
     return timers_.empty() ? never : timers_.begin()->time;
-  }
-
-  /// The same, rounded up so that many timers share a wake-up. A timer at a frame's relay deadline
-  /// still expires within the viewers' deadline.
-  [[nodiscard]] TimePoint get_coalesced_wakeup() const {
-    const Duration resolution = frame_deadline - relay_frame_deadline;
-    return timers_.empty() ? never : get_next_multiple(timers_.begin()->time - 1us, resolution);
   }
 
   [[nodiscard]] const absl::btree_set<Timer>& get_timers() const { return timers_; }

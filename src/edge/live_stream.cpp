@@ -1,12 +1,10 @@
 #include "edge/live_stream.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <cassert>
 
 #include "base/name_checksum.h"
-#include "base/prefetch.h"
+#include "base/prefetch_group.h"
 
 namespace zephyr {
 namespace {
@@ -39,7 +37,10 @@ FramePosition get_last_position(const LiveStream::Entry& entry) {
 }
 
 LiveStream::LiveStream(StreamTable& table, StreamName name)
-    : table_(table), name_(std::move(name)), entries_(initial_entry_capacity) {
+    : table_(table),
+      name_(std::move(name)),
+      entries_(initial_entry_capacity),
+      flow_deadline_(table.flow_deadlines_, *this) {
   while (get_rendition_id(name_.get_main_id(), rendition_) != name_.get_id()) {
     ++rendition_;
   }
@@ -93,16 +94,45 @@ void LiveStream::update_flow(TimePoint now) {
     // The report is as urgent as a frame at its deadline, so its write is not coalesced.
     wake_idle_subscriptions(now - relay_frame_deadline, now);
   }
-  if (flow_.get_next_wakeup() < wakeup_) {
-    wakeup_ = flow_.get_next_wakeup();
-    table_.timers_.add_timer(wakeup_, name_.get_id());
+  flow_deadline_.set_time(flow_.get_next_wakeup());
+}
+
+const Frame* LiveStream::find_frame(uint64_t index) const {
+  const auto* entry = index >= begin_index_ && index < get_end_index()
+                          ? std::get_if<StreamFrame>(&get_entry(index))
+                          : nullptr;
+  return entry != nullptr ? entry->frame.get() : nullptr;
+}
+
+void LiveStream::prefetch_entry(uint64_t index) const {
+  if (index >= begin_index_ && index < get_end_index()) {
+    prefetch_object(get_entry(index));
+  }
+}
+
+void LiveStream::prefetch_frame(uint64_t index) const {
+  if (const Frame* frame = find_frame(index)) {
+    prefetch_object(*frame);
+  }
+}
+
+void LiveStream::prefetch_payload(uint64_t index) const {
+  if (const Frame* frame = find_frame(index)) {
+    prefetch_buffer(frame->media.payload.data(), frame->media.payload.size());
   }
 }
 
 void LiveStream::prefetch_entries() const {
+  flow_deadline_.prefetch_time();
+  if (group_of_pictures_) {
+    group_of_pictures_->prefetch_end();
+  }
   frame_builder_.prefetch_configuration();
+  for (size_t index = 0; index < examined_entry_count; ++index) {
+    prefetch_entry(begin_index_ + index);
+  }
   if (!entries_.empty()) {
-    prefetch_bytes(&entries_.front(), examined_entry_count * sizeof(Entry));
+    // Unless the newest entry is at the end of the buffer, the next one follows it.
     prefetch_bytes(&entries_.back() + 1, sizeof(Entry));
   }
   if (!idle_.empty()) {
@@ -112,9 +142,9 @@ void LiveStream::prefetch_entries() const {
 }
 
 void LiveStream::prefetch_oldest_frames() const {
-  for (size_t index = 0; index < std::min(entries_.size(), examined_entry_count); ++index) {
-    if (const auto* entry = std::get_if<StreamFrame>(&entries_[index])) {
-      prefetch_shared_object(*entry->frame);
+  for (size_t index = 0; index < examined_entry_count; ++index) {
+    if (const Frame* frame = find_frame(begin_index_ + index)) {
+      prefetch_shared_object(*frame);
     }
   }
 }
@@ -327,18 +357,17 @@ LiveStream& StreamTable::open_stream(const StreamName& name) {
 }
 
 void StreamTable::prefetch_streams(std::span<const CoreEvent> events) const {
-  absl::InlinedVector<const Frame*, prefetch_group_size> frames;
+  PrefetchGroup<const Frame*> frames;
   for (const CoreEvent& event : events) {
     if (const auto* delivery = std::get_if<FrameDelivered>(&event)) {
       prefetch_shared_object(*frames.emplace_back(delivery->frame.get()));
     }
   }
-  absl::InlinedVector<const LiveStream*, prefetch_group_size> streams;
+  PrefetchGroup<StreamId> ids;
   for (const Frame* frame : frames) {
-    if (const LiveStream* stream = streams_.find_first(frame->stream)) {
-      prefetch_object(*streams.emplace_back(stream));
-    }
+    ids.push_back(frame->stream);
   }
+  const PrefetchGroup<const LiveStream*> streams = streams_.prefetch_values(ids);
   std::ranges::for_each(streams, &LiveStream::prefetch_entries);
   std::ranges::for_each(streams, &LiveStream::prefetch_oldest_frames);
 }
@@ -385,25 +414,11 @@ void StreamTable::report_changes() {
 }
 
 void StreamTable::advance_time(TimePoint now) {
-  const auto prefetch_flow = [this](StreamId id) {
-    if (const LiveStream* stream = streams_.find_first(id)) {
-      prefetch_object(stream->flow_);
-      prefetch_object(stream->wakeup_);
-      prefetch_object(stream->name_);
-    }
-  };
-  timers_.handle_due_timers(now, prefetch_flow, [&](const auto& timer) {
-    for (LiveStream* stream : streams_.list_values(timer.key)) {
-      if (stream->wakeup_ == timer.time) {
-        stream->wakeup_ = never;
-        stream->update_flow(now);
-      }
-    }
-  });
+  flow_deadlines_.handle_due_deadlines(now, [now](LiveStream& stream) { stream.update_flow(now); });
 }
 
 TimePoint StreamTable::get_next_wakeup() const {
-  return timers_.get_coalesced_wakeup();
+  return flow_deadlines_.get_next_wakeup();
 }
 
 void StreamTable::evict_expired_entries(TimePoint now) {

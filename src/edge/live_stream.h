@@ -6,10 +6,10 @@
 #include <variant>
 #include <vector>
 
+#include "base/deadline_table.h"
 #include "base/edge_messages.h"
 #include "base/group_of_pictures.h"
 #include "base/stream_map.h"
-#include "base/timer_queue.h"
 #include "base/token_bucket.h"
 #include "edge/edge_statistics.h"
 #include "edge/rendition_switcher.h"
@@ -82,6 +82,11 @@ class LiveStream {
   [[nodiscard]] const Entry& get_entry(uint64_t index) const {
     return entries_[index - begin_index_];
   }
+  /// These start loading the entry at `index`, its frame and that frame's payload. Each reads what
+  /// the previous one loads, and does nothing if there is no such frame.
+  void prefetch_entry(uint64_t index) const;
+  void prefetch_frame(uint64_t index) const;
+  void prefetch_payload(uint64_t index) const;
   /// Returns the index of the newest keyframe that a viewer can start from, if there is one.
   [[nodiscard]] std::optional<uint64_t> find_start_index(TimePoint now) const;
   /// Returns the index of the first entry that is not wholly before `position`.
@@ -113,6 +118,7 @@ class LiveStream {
  private:
   friend class StreamTable;
 
+  [[nodiscard]] const Frame* find_frame(uint64_t index) const;
   void prefetch_entries() const;
   void prefetch_oldest_frames() const;
   void append_entry(Entry entry, TimePoint ingest_time, TimePoint now);
@@ -145,8 +151,8 @@ class LiveStream {
   StreamStateChanged state_;
   uint64_t state_version_ = 0;
   FlowMonitor flow_;
-  /// The earliest entry for this stream in the table's timers.
-  TimePoint wakeup_ = never;
+  /// When `flow_` needs its next update.
+  DeadlineTable<LiveStream>::Deadline flow_deadline_;
   std::optional<FramePosition> newest_position_;
   StreamFrameBuilder frame_builder_;
   StreamRateMeter rate_meter_;
@@ -191,12 +197,11 @@ class StreamTable {
 
   EdgeStatistics& statistics_;
   std::function<void(EdgeCommand)> send_command_;
+  DeadlineTable<LiveStream> flow_deadlines_;
   StreamMap<LiveStream, &LiveStream::get_name> streams_;
   std::vector<LiveStream*> changed_streams_;
   std::vector<std::pair<StreamName, EdgeCommand>> requests_;
   std::vector<ChangeWatchingCount> watching_changes_;
-  /// A frame does not move its stream's entry, which is renewed when it expires.
-  TimerQueue<StreamId> timers_;
   TokenBucket recovery_request_budget_;
 };
 

@@ -22,7 +22,9 @@ struct StreamFrame {
   Duration continuous_decode_time{};
   /// The configuration in effect; null if none is known. Equal configurations share one pointer.
   std::shared_ptr<const CodecConfiguration> configuration;
-  /// Set by the first native viewer.
+  /// Set by the first native viewer: what precedes the payload in the body of a message.
+  mutable absl::InlinedVector<uint8_t, 48> native_prefix;
+  /// Set by the first native viewer whose transport keeps messages for retransmission.
   mutable MessageBodyPtr native_body;
   /// Set by the first WHEP viewer.
   mutable std::shared_ptr<const RtpPacketization> rtp_packetization;

@@ -11,6 +11,8 @@ namespace {
 /// keep all frames near their deadline, and the next keyframe would make them late.
 constexpr Duration max_slow_resume_backlog = 200ms;
 
+constexpr size_t typical_encoder_bytes = 128;
+
 }  // namespace
 
 Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncoder& encoder,
@@ -101,6 +103,19 @@ void Subscription::wake_if_idle(TimePoint ingest_time, TimePoint now) {
   if (is_idle_) {
     unlink();
     schedule_write(ingest_time, now);
+  }
+}
+
+void Subscription::prefetch_writes(std::span<const Subscription* const> subscriptions) {
+  for (const Subscription* subscription : subscriptions) {
+    prefetch_object(*subscription->stream_);
+    prefetch_bytes(&subscription->encoder_, typical_encoder_bytes);
+  }
+  for (const auto prefetch_stage :
+       {&LiveStream::prefetch_entry, &LiveStream::prefetch_frame, &LiveStream::prefetch_payload}) {
+    for (const Subscription* subscription : subscriptions) {
+      (subscription->stream_->*prefetch_stage)(subscription->cursor_);
+    }
   }
 }
 

@@ -1,7 +1,9 @@
 #include "edge/write_scheduler.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "base/prefetch_group.h"
 #include "edge/exception_guard.h"
 #include "edge/live_stream.h"
 
@@ -46,6 +48,9 @@ constexpr int max_advance_divisor = 4;
 }  // namespace
 
 void WriteTarget::add_ready_subscription(Subscription& subscription, TimePoint time) {
+  if (subscription_count > 1 && ready_addresses_.size() < subscription_count) {
+    ready_addresses_.push_back(&subscription);
+  }
   ready_subscriptions_.push_back(subscription);
   schedule_flush(time);
 }
@@ -82,16 +87,34 @@ void WriteTarget::collect_output(OutputBatch& output, size_t max_byte_count,
   // A transport that writes ahead of its flush may have cancelled that.
   resume_paced_subscriptions();
   DownlinkBudget budget(downlink, now);
-  while (!ready_subscriptions_.empty() && output.get_byte_count() < max_byte_count) {
+  for (size_t count = 0; !ready_subscriptions_.empty() && output.get_byte_count() < max_byte_count;
+       ++count) {
+    if (count % prefetch_group_size == 0 && count < ready_addresses_.size()) {
+      prefetch_ready_subscriptions(std::span(ready_addresses_).subspan(count));
+    }
     Subscription& subscription = ready_subscriptions_.front();
     ready_subscriptions_.pop_front();
     if (!subscription.write_pending(output, max_byte_count, budget)) {
       ready_subscriptions_.push_back(subscription);
     }
   }
+  ready_addresses_.clear();
   is_pacing_ = budget.has_paced_frames();
   downlink_delay_ = budget.predict_delay(0) + downlink.repair_delay + downlink.min_round_trip;
   downlink_bytes_per_second_ = downlink.bytes_per_second;
+}
+
+void WriteTarget::prefetch_ready_subscriptions(std::span<const void* const> addresses) const {
+  for (const void* address : addresses | std::views::take(prefetch_group_size)) {
+    prefetch_bytes(address, sizeof(Subscription));
+  }
+  PrefetchGroup<const Subscription*> subscriptions;
+  for (auto subscription = ready_subscriptions_.begin();
+       subscription != ready_subscriptions_.end() && subscriptions.size() < prefetch_group_size;
+       ++subscription) {
+    subscriptions.push_back(&*subscription);
+  }
+  Subscription::prefetch_writes(subscriptions);
 }
 
 void WriteTarget::schedule_flush(TimePoint time) {

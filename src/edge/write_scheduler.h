@@ -100,8 +100,15 @@ class WriteTarget : public boost::intrusive::list_base_hook<
     ready_subscriptions_.splice(ready_subscriptions_.end(), paced_subscriptions_);
   }
 
+  /// Starts loading the state of the first ready subscriptions, which are probably at `addresses`.
+  void prefetch_ready_subscriptions(std::span<const void* const> addresses) const;
+
   WriteScheduler& scheduler_;
   SubscriptionList ready_subscriptions_;
+  /// On a transport with several subscriptions: the addresses of those that have become ready since
+  /// the last write. Following the list's links would take one cache miss after another. Only for
+  /// prefetches, since a subscription may have been destroyed.
+  std::vector<const void*> ready_addresses_;
   SubscriptionList paced_subscriptions_;
   TimePoint flush_time_;
   bool is_session_;

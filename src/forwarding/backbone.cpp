@@ -1,6 +1,6 @@
 #include "forwarding/backbone.h"
 
-#include "base/prefetch.h"
+#include "base/prefetch_group.h"
 #include "forwarding/lane_coordinator.h"
 #include "forwarding/media_ingest.h"
 #include "forwarding/message_transport.h"
@@ -85,16 +85,26 @@ class Backbone::Implementation {
   void handle_shard_messages(TimePoint now) {
     exchange.control_mailbox.pop_all(messages_);
     visit_prefetch_groups(std::span(messages_), [&](std::span<ControlMessage> messages) {
-      for (const ControlMessage& message : messages) {
-        if (const auto* const event = std::get_if<MediaEvent>(&message)) {
-          listener_.prefetch_stream(get_event_stream(*event));
-        }
-      }
+      prefetch_streams(messages);
       for (ControlMessage& message : messages) {
         std::visit([&](auto& content) { handle_message(content, now); }, message);
       }
     });
     messages_.clear();
+  }
+
+  void prefetch_streams(std::span<const ControlMessage> messages) const {
+    PrefetchGroup<StreamId> event_streams;
+    PrefetchGroup<StreamId> source_streams;
+    for (const ControlMessage& message : messages) {
+      if (const auto* const event = std::get_if<MediaEvent>(&message)) {
+        event_streams.push_back(get_event_stream(*event));
+      } else if (const auto* const change = std::get_if<StreamSourceChange>(&message)) {
+        source_streams.push_back(change->stream);
+      }
+    }
+    egress.prefetch_streams(source_streams);
+    listener_.prefetch_streams(event_streams);
   }
 
   void handle_message(const MediaEvent& event, TimePoint now) {

@@ -50,8 +50,8 @@ class BackboneListener {
   virtual void handle_gap(const Gap& gap, TimePoint now) = 0;
   /// The session sends no frames, and each of its earlier frames or gaps has been handled.
   virtual void handle_watermark(const ReceivedWatermark& received) = 0;
-  /// A hint that a frame or gap of `stream` follows.
-  virtual void prefetch_stream(StreamId /*stream*/) const {}
+  /// A hint that an event of each of `streams` follows.
+  virtual void prefetch_streams(std::span<const StreamId> /*streams*/) const {}
 
   /// `NetworkView::get_version` has risen.
   virtual void handle_network_change(TimePoint now) = 0;

@@ -1,5 +1,6 @@
 #include "forwarding/egress_client.h"
 
+#include "base/prefetch_group.h"
 #include "forwarding/media_egress.h"
 
 namespace zephyr {
@@ -95,6 +96,12 @@ void EgressClient::handle_local_watermark(StreamId stream, const Watermark& wate
     post_command(stream, [stream, watermark](MediaEgress& egress, TimePoint now) {
       egress.handle_local_watermark(stream, watermark, now);
     });
+  }
+}
+
+void EgressClient::prefetch_streams(std::span<const StreamId> streams) const {
+  for (const Stream* stream : find_group_values(streams_, streams)) {
+    prefetch_object(*stream);
   }
 }
 

@@ -29,6 +29,7 @@ class EgressClient {
   void handle_local_frame(const FramePtr& frame);
   void handle_local_watermark(StreamId stream, const Watermark& watermark);
 
+  void prefetch_streams(std::span<const StreamId> streams) const;
   void handle_source_change(const StreamSourceChange& change);
   void confirm_stop(StreamId stream);
   /// False for an event that the shard had emitted before it learned of `stop_receiving`.

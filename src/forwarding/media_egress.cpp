@@ -1,6 +1,6 @@
 #include "forwarding/media_egress.h"
 
-#include "base/prefetch.h"
+#include "base/prefetch_group.h"
 #include "wire/common_codec.h"
 
 namespace zephyr {
@@ -87,10 +87,13 @@ void MediaEgress::remove_graft(StreamId stream, SiteId child) {
   }
 }
 
-void MediaEgress::prefetch_stream(StreamId stream) const {
-  if (const auto position = streams_.find(stream); position != streams_.end()) {
-    prefetch_object(position->second);
-    prefetch_bytes(position->second.orderer.get(), sizeof(FrameOrderer));
+void MediaEgress::prefetch_streams(std::span<const StreamId> streams) const {
+  const PrefetchGroup<const Stream*> states = find_group_values(streams_, streams);
+  for (const Stream* const state : states) {
+    prefetch_object(*state);
+  }
+  for (const Stream* const state : states) {
+    prefetch_bytes(state->orderer.get(), sizeof(FrameOrderer));
   }
 }
 

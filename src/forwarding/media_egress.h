@@ -42,7 +42,7 @@ class MediaEgress {
   void add_graft(StreamId stream, SiteId child, TimePoint now);
   void remove_graft(StreamId stream, SiteId child);
 
-  void prefetch_stream(StreamId stream) const;
+  void prefetch_streams(std::span<const StreamId> streams) const;
   void handle_packet(const Packet& packet, const Arrival& arrival, TimePoint now);
 
   /// These take what is ingested at this node, without encoding it.

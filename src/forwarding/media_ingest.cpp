@@ -1,16 +1,12 @@
 #include "forwarding/media_ingest.h"
 
-#include <ranges>
-
-#include "base/prefetch.h"
+#include "base/prefetch_group.h"
 #include "forwarding/link_shedding.h"
 #include "wire/common_codec.h"
 
 namespace zephyr {
 namespace {
 
-/// The oldest frame leaves a history of this length even if it has not expired.
-constexpr size_t max_history_frame_count = 256;
 /// Between the watermarks of a silent session. Several fit into the deadline after which an edge
 /// takes the silence for a loss, so one of them may be lost.
 constexpr Duration idle_watermark_interval = 100ms;
@@ -85,17 +81,10 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
     ++expired_frame_count_;
     return;
   }
-  schedule_watermark(
-      stream, now + std::min(input_interval + idle_watermark_interval, max_first_watermark_delay));
+  stream.watermark_deadline.set_time(
+      now + std::min(input_interval + idle_watermark_interval, max_first_watermark_delay));
 
-  const auto first_live = std::ranges::find_if(session.history, [&](const FramePtr& entry) {
-    return entry->ingest_time > oldest_live_time;
-  });
-  session.history.erase(session.history.begin(), first_live);
-  if (session.history.size() == max_history_frame_count) {
-    session.history.erase(session.history.begin());
-  }
-  session.history.push_back(frame);
+  session.history.append_frame(frame, now);
 
   const size_t size = frame->media.payload.size();
   router_.place_frame(stream.placement, stream.demand, size, now);
@@ -132,23 +121,14 @@ SiteSet MediaIngest::select_shed_sites(Stream& stream, const MediaFrame& frame, 
 }
 
 void MediaIngest::prefetch_ingest_streams(std::span<const StreamId> streams) const {
-  absl::InlinedVector<const Stream*, prefetch_group_size> states;
-  for (const StreamId stream : streams) {
-    if (const auto position = streams_.find(stream); position != streams_.end()) {
-      prefetch_object(*states.emplace_back(&position->second));
-    }
-  }
-  absl::InlinedVector<std::span<const FramePtr>, prefetch_group_size> histories;
+  const PrefetchGroup<const Stream*> states = find_group_values(streams_, streams);
   for (const Stream* const state : states) {
-    if (state->session && !state->session->history.empty()) {
-      const std::span history = histories.emplace_back(state->session->history);
-      prefetch_bytes(history.data(), history.size_bytes());
-    }
+    prefetch_object(*state);
   }
-  // A frame usually releases the oldest one, and reads the ingest time of the second.
-  for (const std::span history : histories) {
-    for (const FramePtr& frame : history | std::views::take(2)) {
-      prefetch_shared_object(*frame);
+  for (const Stream* const state : states) {
+    state->watermark_deadline.prefetch_time();
+    if (state->session) {
+      state->session->history.prefetch_end();
     }
   }
 }
@@ -161,31 +141,15 @@ void MediaIngest::finish_sending(StreamId stream, const SessionEnd& end, TimePoi
     session.end_state = end.is_final ? SessionState::closed : SessionState::interrupted;
     session.remaining_watermark_count = end_watermark_count;
     announce_progress(state, session.seen_end, session.end_state, now);
-    schedule_watermark(state, now + watermark_interval);
+    state.watermark_deadline.set_time(now + watermark_interval);
   }
 }
 
 void MediaIngest::advance_time(TimePoint now) {
-  const auto prefetch_times = [this](StreamId id) {
-    if (const auto position = streams_.find(id); position != streams_.end()) {
-      prefetch_object(position->second.watermark_time);
-      prefetch_object(position->second.wakeup);
-    }
-  };
-  timers_.handle_due_timers(now, prefetch_times, [&](const auto& timer) {
-    const auto position = streams_.find(timer.key);
-    if (position == streams_.end() || position->second.wakeup != timer.time) {
-      return;
-    }
-    Stream& stream = position->second;
-    stream.wakeup = never;
-    if (stream.watermark_time > now) {
-      schedule_watermark(stream, stream.watermark_time);
-      return;
-    }
+  watermark_deadlines_.handle_due_deadlines(now, [&](Stream& stream) {
     handle_watermark_timer(stream, now);
     if (!stream.session && stream.demand.destinations.empty()) {
-      streams_.erase(position);
+      streams_.erase(streams_.find(stream.demand.stream));
     }
   });
 }
@@ -198,7 +162,7 @@ void MediaIngest::handle_watermark_timer(Stream& stream, TimePoint now) {
   if (!stream.is_sending()) {
     announce_progress(stream, session.seen_end, session.end_state, now);
     if (--session.remaining_watermark_count > 0) {
-      schedule_watermark(stream, now + watermark_interval);
+      stream.watermark_deadline.set_time(now + watermark_interval);
     } else {
       stream.session.reset();
     }
@@ -211,12 +175,12 @@ void MediaIngest::handle_watermark_timer(Stream& stream, TimePoint now) {
     announce_progress(stream, session.seen_end, SessionState::sending, now);
   }
   // At common times, the watermarks of all silent streams share datagrams.
-  schedule_watermark(stream, is_silent ? get_next_multiple(now, idle_watermark_interval)
-                                       : now + watermark_interval);
+  stream.watermark_deadline.set_time(is_silent ? get_next_multiple(now, idle_watermark_interval)
+                                               : now + watermark_interval);
 }
 
 TimePoint MediaIngest::get_next_wakeup() const {
-  return timers_.get_coalesced_wakeup();
+  return watermark_deadlines_.get_next_wakeup();
 }
 
 void MediaIngest::set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
@@ -242,7 +206,7 @@ void MediaIngest::set_destinations(StreamId stream, const SiteSet& sites, uint32
     return;
   }
   router_.place_frame(state.placement, state.demand, 0, now);
-  for (const FramePtr& frame : state.session->history) {
+  for (const FramePtr& frame : state.session->history.get_frames(now)) {
     SiteSet reachable_sites;
     for (const SiteId site : added_sites) {
       if (can_arrive(*frame, site, config_.history_slack, now)) {
@@ -262,7 +226,7 @@ void MediaIngest::send_history_locally(StreamId stream, TimePoint now) {
   if (position == streams_.end() || !position->second.is_sending()) {
     return;
   }
-  for (const FramePtr& frame : position->second.session->history) {
+  for (const FramePtr& frame : position->second.session->history.get_frames(now)) {
     if (can_arrive(*frame, local_node_.site, config_.history_slack, now)) {
       egress_.handle_local_frame(frame);
     }
@@ -294,7 +258,7 @@ void MediaIngest::handle_repair_request(NodeId requester,
         session.shed_sites.contains(requester.site)) {
       continue;
     }
-    for (const FramePtr& frame : session.history) {
+    for (const FramePtr& frame : session.history.get_frames(now)) {
       if (frame->sequence.value < missing.first() ||
           frame->sequence.value - missing.first() >= missing.count()) {
         continue;
@@ -344,23 +308,13 @@ MediaIngest::Stream& MediaIngest::open_session(StreamId stream, const Epoch& epo
   Stream& state = find_or_add_stream(stream);
   if (!state.session || epoch > state.session->epoch) {
     state.session = Session{.epoch = epoch, .last_ingest_time = now, .last_input_time = now};
-    schedule_watermark(state, now + max_first_watermark_delay);
+    state.watermark_deadline.set_time(now + max_first_watermark_delay);
   }
   return state;
-}
-
-void MediaIngest::schedule_watermark(Stream& stream, TimePoint time) {
-  stream.watermark_time = time;
-  if (time < stream.wakeup) {
-    stream.wakeup = time;
-    timers_.add_timer(time, stream.demand.stream);
-  }
 }
 
 MediaIngest::Stream& MediaIngest::find_or_add_stream(StreamId stream) {
-  Stream& state = streams_[stream];
-  state.demand.stream = stream;
-  return state;
+  return streams_.try_emplace(stream, stream, watermark_deadlines_).first->second;
 }
 
 void MediaIngest::send_frame_along(RouteSpan tree, const Session& session, const Frame& frame,

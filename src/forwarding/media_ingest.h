@@ -5,7 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/timer_queue.h"
+#include "base/deadline_table.h"
+#include "base/recent_frames.h"
 #include "forwarding/egress_client.h"
 #include "forwarding/packet_forwarder.h"
 #include "forwarding/session_end.h"
@@ -62,8 +63,7 @@ class MediaIngest {
     TimePoint last_input_time;
     /// A later frame waits for the session's leases.
     bool has_held_frame = false;
-    /// Unexpired frames, oldest first.
-    std::vector<FramePtr> history;
+    RecentFrames history;
     /// These sites get no frames from `shed_first` on, and have not been told since `shed_since`.
     SiteSet shed_sites;
     FrameSequence shed_first;
@@ -79,6 +79,9 @@ class MediaIngest {
   };
 
   struct Stream {
+    Stream(StreamId id, DeadlineTable<Stream>& deadlines)
+        : demand{.stream = id}, watermark_deadline(deadlines, *this) {}
+
     [[nodiscard]] bool is_sending() const { return session && !session->last_destinations; }
 
     StreamDemand demand;
@@ -89,15 +92,12 @@ class MediaIngest {
     /// Empty before the first session, and after the last watermark of a finished one.
     std::optional<Session> session;
     /// When a watermark is due, unless a frame is sent first.
-    TimePoint watermark_time = never;
-    /// The earliest entry for this stream in `timers_`.
-    TimePoint wakeup = never;
+    DeadlineTable<Stream>::Deadline watermark_deadline;
   };
 
   /// Starts a session unless the stream has one of `epoch` or a higher one.
   Stream& open_session(StreamId stream, const Epoch& epoch, TimePoint now);
   Stream& find_or_add_stream(StreamId stream);
-  void schedule_watermark(Stream& stream, TimePoint time);
   /// Sends the due watermark, and schedules the next one or releases the finished session.
   void handle_watermark_timer(Stream& stream, TimePoint now);
   void send_frame_along(RouteSpan tree, const Session& session, const Frame& frame, TimePoint now);
@@ -117,8 +117,8 @@ class MediaIngest {
   PacketForwarder& forwarder_;
   EgressClient& egress_;
   NodeId local_node_;
+  DeadlineTable<Stream> watermark_deadlines_;
   absl::node_hash_map<StreamId, Stream> streams_;
-  TimerQueue<StreamId> timers_;
   bool is_input_delayed_ = false;
 
   uint64_t frame_count_ = 0;

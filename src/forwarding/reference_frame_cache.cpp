@@ -34,6 +34,19 @@ void ReferenceFrameCache::release_frames(GroupOfPictures& group) {
   payload_bytes_ -= std::exchange(group, {}).get_payload_bytes();
 }
 
+void ReferenceFrameCache::prefetch_ingested_groups(std::span<const StreamId> streams) const {
+  for (const GroupOfPictures* group : find_group_values(ingested_groups_, streams)) {
+    prefetch_object(*group);
+    group->prefetch_end();
+  }
+}
+
+void ReferenceFrameCache::prefetch_received_groups(std::span<const StreamId> streams) const {
+  for (const ReceivedStream* stream : received_streams_.prefetch_values(streams)) {
+    stream->group.prefetch_end();
+  }
+}
+
 void ReferenceFrameCache::handle_ingested_frame(const FramePtr& frame) {
   append_frame(ingested_groups_[frame->stream], frame);
 }

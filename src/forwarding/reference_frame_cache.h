@@ -48,6 +48,10 @@ class ReferenceFrameCache {
         host_(host),
         max_payload_bytes_(max_payload_bytes) {}
 
+  /// These start loading what `handle_ingested_frame` and `handle_delivered_frame` read.
+  void prefetch_ingested_groups(std::span<const StreamId> streams) const;
+  void prefetch_received_groups(std::span<const StreamId> streams) const;
+
   void handle_ingested_frame(const FramePtr& frame);
   void finish_session(StreamId stream, const Epoch& epoch);
 

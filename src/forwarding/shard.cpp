@@ -1,6 +1,6 @@
 #include "forwarding/shard.h"
 
-#include "base/prefetch.h"
+#include "base/prefetch_group.h"
 #include "forwarding/lane_table.h"
 #include "forwarding/media_egress.h"
 #include "forwarding/path_decoder.h"
@@ -57,11 +57,13 @@ class Shard::Implementation {
     context_.routes.update_snapshot();
     egress_.update_view(now);
     visit_prefetch_groups(std::span(messages_), [&](std::span<ShardMessage> messages) {
+      PrefetchGroup<StreamId> streams;
       for (const ShardMessage& message : messages) {
         if (const auto* const incoming = std::get_if<EgressPacket>(&message)) {
-          egress_.prefetch_stream(incoming->packet.get_stream());
+          streams.push_back(incoming->packet.get_stream());
         }
       }
+      egress_.prefetch_streams(streams);
       for (ShardMessage& message : messages) {
         std::visit([&](auto& content) { handle_message(content, now); }, message);
       }

@@ -151,6 +151,19 @@ Result<std::optional<NativeMessage>> NativeMessageReader::read_message(ByteSpan&
   return split_native_message(partial_);
 }
 
+std::span<ChannelId> NativeMessageReader::peek_channels(ByteSpan input,
+                                                        std::span<ChannelId> channels) const {
+  if (!partial_.empty() && !is_partial_complete_) {
+    return {};
+  }
+  size_t count = 0;
+  while (count < channels.size() && input.size() >= header_size) {
+    channels[count++] = static_cast<ChannelId>(boost::endian::load_big_u32(&input[1]));
+    take_front(input, header_size + boost::endian::load_big_u32(&input[5]));
+  }
+  return channels.first(count);
+}
+
 Result<size_t> NativeMessageReader::parse_message_size(ByteSpan header) const {
   ByteReader reader(header);
   const uint64_t type = reader.read_uint<1>();

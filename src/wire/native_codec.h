@@ -64,6 +64,10 @@ class NativeMessageReader {
   /// Consumes `input` up to the end of the next message. Returns no message if `input` ends first.
   /// The body is valid until the next call, and no longer than `input`'s storage.
   Result<std::optional<NativeMessage>> read_message(ByteSpan& input);
+  /// Fills `channels` with those of the next headers in `input`, which it does not validate, and
+  /// returns the filled part. That is empty while a message is incomplete.
+  [[nodiscard]] std::span<ChannelId> peek_channels(ByteSpan input,
+                                                   std::span<ChannelId> channels) const;
 
  private:
   [[nodiscard]] Result<size_t> parse_message_size(ByteSpan header) const;

@@ -1,16 +1,38 @@
 #include "protocols/native/native_carrier.h"
 
 namespace zephyr {
+namespace {
+
+/// The kernel takes longer for two more I/O vectors than a copy of this size takes.
+constexpr size_t max_copied_payload_bytes = 1024;
+
+/// Encodes it for the first viewer only.
+ByteSpan prepare_prefix(const StreamFrame& entry) {
+  if (entry.native_prefix.empty()) {
+    thread_local Bytes prefix;
+    prefix.clear();
+    append_delivered_frame_prefix(prefix, *entry.frame);
+    entry.native_prefix.assign(prefix.begin(), prefix.end());
+  }
+  return entry.native_prefix;
+}
+
+}  // namespace
 
 void NativeCarrier::write_frame(NativeMessageType type, ChannelId channel, const StreamFrame& entry,
                                 OutputBatch& output) {
-  const MessageBody& body = *prepare_body(entry);
-  const NativeHeader header = encode_native_header(type, channel, body.get_size());
-  write_envelope(header.size() + body.get_size(), output);
+  const ByteSpan prefix = prepare_prefix(entry);
+  // `entry` may be a temporary, but the frame is not.
+  const SharedBytes& payload = entry.frame->media.payload;
+  const NativeHeader header = encode_native_header(type, channel, prefix.size() + payload.size());
+  write_envelope(header.size() + prefix.size() + payload.size(), output);
   output.append_copy(header);
-  output.append_copy(body.prefix);
-  // `entry`, and so `body`, may be a temporary, but the frame is not.
-  output.append_shared(entry.frame->media.payload);
+  output.append_copy(prefix);
+  if (payload.size() <= max_copied_payload_bytes) {
+    output.append_copy(payload.get_span());
+  } else {
+    output.append_shared(payload);
+  }
 }
 
 void NativeCarrier::write_control(Bytes message, OutputBatch& output) {
@@ -20,12 +42,9 @@ void NativeCarrier::write_control(Bytes message, OutputBatch& output) {
 
 const MessageBodyPtr& NativeCarrier::prepare_body(const StreamFrame& entry) {
   if (!entry.native_body) {
-    thread_local Bytes prefix;
-    prefix.clear();
-    append_delivered_frame_prefix(prefix, *entry.frame);
     // The worker has the frame's reference count in its cache, unlike the payload's.
-    entry.native_body =
-        new MessageBody(prefix, SharedBytes(entry.frame, entry.frame->media.payload.get_span()));
+    entry.native_body = new MessageBody(
+        prepare_prefix(entry), SharedBytes(entry.frame, entry.frame->media.payload.get_span()));
   }
   return entry.native_body;
 }

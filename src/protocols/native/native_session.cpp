@@ -1,5 +1,6 @@
 #include "protocols/native/native_session.h"
 
+#include "base/prefetch_group.h"
 #include "base/slab.h"
 #include "wire/common_codec.h"
 
@@ -150,7 +151,12 @@ NativeSession::~NativeSession() = default;
 
 Result<void> NativeSession::handle_bytes(ByteSpan bytes, TimePoint arrival_time) {
   const bool is_sending = !publishers_.empty() || bytes.size() >= min_request_burst_bytes;
+  size_t prefetched_count = 0;
   while (!bytes.empty()) {
+    if (prefetched_count == 0 && publishers_.size() > 1) {
+      prefetched_count = prefetch_publishers(bytes);
+    }
+    prefetched_count -= std::min<size_t>(prefetched_count, 1);
     const size_t input_size = bytes.size();
     const Result<std::optional<NativeMessage>> message = reader_.read_message(bytes);
     Result<void> result;
@@ -174,6 +180,19 @@ Result<void> NativeSession::handle_bytes(ByteSpan bytes, TimePoint arrival_time)
     send_status();
   }
   return {};
+}
+
+size_t NativeSession::prefetch_publishers(ByteSpan bytes) const {
+  std::array<ChannelId, prefetch_group_size> buffer;
+  const std::span<const ChannelId> channels = reader_.peek_channels(bytes, buffer);
+  const auto publishers = find_group_values(publishers_, channels);
+  for (const auto* publisher : publishers) {
+    prefetch_object(**publisher);
+  }
+  for (const auto* publisher : publishers) {
+    prefetch_object(*(*publisher)->publication);
+  }
+  return channels.size();
 }
 
 Result<void> NativeSession::handle_message(const NativeMessage& message, TimePoint arrival_time) {

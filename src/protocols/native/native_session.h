@@ -60,6 +60,9 @@ class NativeSession {
     RequestHandle storage_request;
   };
 
+  /// Starts loading the state of the publishers of the first messages in `bytes`. Returns the
+  /// number of those messages.
+  size_t prefetch_publishers(ByteSpan bytes) const;
   Result<void> handle_message(const NativeMessage& message, TimePoint arrival_time);
   Result<void> handle_connection_control(const proto::native::ClientMessage& message);
   /// An error closes only `channel`.

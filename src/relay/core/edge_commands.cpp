@@ -1,4 +1,4 @@
-#include "base/prefetch.h"
+#include "base/prefetch_group.h"
 #include "base/slab.h"
 #include "relay/core/node_core.h"
 
@@ -28,23 +28,28 @@ void NodeCore::handle_commands(WorkerIndex worker, std::span<EdgeCommand> comman
 
 void NodeCore::prefetch_publishers(std::span<const EdgeCommand> commands) {
   prefetch_bytes(commands.data(), commands.size_bytes());
-  absl::InlinedVector<const PublishFrame*, prefetch_group_size> frames;
+  PrefetchGroup<PublisherId> ids;
   for (const EdgeCommand& command : commands) {
     if (const auto* const frame = std::get_if<PublishFrame>(&command)) {
-      frames.push_back(frame);
-      sessions_.prefetch_publisher(frame->publisher);
+      ids.push_back(frame->publisher);
     }
   }
-  absl::InlinedVector<StreamId, prefetch_group_size> streams;
-  for (const PublishFrame* const frame : frames) {
-    if (const PublisherEntry* const publisher = publishers_.find_publisher(frame->publisher)) {
-      prefetch_object(*publisher);
-      streams.push_back(publisher->name.get_id());
+  for (const PublisherId id : ids) {
+    sessions_.prefetch_publisher(id);
+  }
+  PrefetchGroup<StreamId> streams;
+  for (const PublisherEntry* publisher : publishers_.prefetch_publishers(ids)) {
+    streams.push_back(publisher->name.get_id());
+    if (publisher->timeline) {
+      prefetch_object(*publisher->timeline);
     }
   }
   backbone_.prefetch_ingest_streams(streams);
-  for (const PublishFrame* const frame : frames) {
-    prefetch_buffer(frame->media.payload.data(), frame->media.payload.size());
+  reference_frames_.prefetch_ingested_groups(streams);
+  for (const EdgeCommand& command : commands) {
+    if (const auto* const frame = std::get_if<PublishFrame>(&command)) {
+      prefetch_buffer(frame->media.payload.data(), frame->media.payload.size());
+    }
   }
 }
 

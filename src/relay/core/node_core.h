@@ -177,7 +177,10 @@ class NodeCore final : BackboneListener,
   void handle_watermark(const ReceivedWatermark& received) override {
     fan_out_.deliver_watermark(received);
   }
-  void prefetch_stream(StreamId stream) const override { fan_out_.prefetch_stream(stream); }
+  void prefetch_streams(std::span<const StreamId> streams) const override {
+    fan_out_.prefetch_streams(streams);
+    reference_frames_.prefetch_received_groups(streams);
+  }
   void handle_network_change(TimePoint now) override;
 
   // ReferenceFrameHost

@@ -35,6 +35,15 @@ std::optional<PublisherEntry> PublisherTable::remove_publisher(PublisherId id) {
   return std::move(entry.mapped());
 }
 
+PrefetchGroup<const PublisherEntry*> PublisherTable::prefetch_publishers(
+    std::span<const PublisherId> ids) const {
+  PrefetchGroup<const PublisherEntry*> entries = find_group_values(publishers_, ids);
+  for (const PublisherEntry* entry : entries) {
+    prefetch_object(*entry);
+  }
+  return entries;
+}
+
 PublisherEntry* PublisherTable::find_publisher(PublisherId id) {
   const auto entry = publishers_.find(id);
   return entry == publishers_.end() ? nullptr : &entry->second;

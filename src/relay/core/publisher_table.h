@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/edge_messages.h"
+#include "base/prefetch_group.h"
 #include "base/publisher_timeline.h"
 #include "media/metadata_writer.h"
 #include "relay/core/configuration_repeater.h"
@@ -90,6 +91,9 @@ class PublisherTable {
   /// Returns the entry with its held frames, which no longer count against the limits.
   std::optional<PublisherEntry> remove_publisher(PublisherId id);
 
+  /// Starts loading the entries of `ids`, and returns those that exist.
+  [[nodiscard]] PrefetchGroup<const PublisherEntry*> prefetch_publishers(
+      std::span<const PublisherId> ids) const;
   [[nodiscard]] PublisherEntry* find_publisher(PublisherId id);
   /// Null also in the state `claiming`.
   [[nodiscard]] PublisherEntry* find_accepted_publisher(PublisherId id);

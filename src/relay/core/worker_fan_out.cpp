@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/prefetch.h"
-
 namespace zephyr {
 
 uint32_t WorkerFanOut::set_viewer_count(const StreamName& name, WorkerIndex worker,
@@ -27,8 +25,7 @@ uint32_t WorkerFanOut::set_viewer_count(const StreamName& name, WorkerIndex work
     if (stream.state) {
       sink_.post_event(worker, *stream.state);
     }
-    stream.discard_expired_frames(now);
-    const std::deque<FramePtr>& recent = stream.recent_frames;
+    const std::span<const FramePtr> recent = stream.recent_frames.get_frames(now);
     auto first = has_resumed_viewer ? recent.begin() : recent.end();
     for (auto frame = recent.begin(); frame != recent.end() && !has_resumed_viewer; ++frame) {
       first = (*frame)->media.is_keyframe ? frame : first;
@@ -44,9 +41,9 @@ uint32_t WorkerFanOut::set_viewer_count(const StreamName& name, WorkerIndex work
   return total;
 }
 
-void WorkerFanOut::prefetch_stream(StreamId id) const {
-  if (const Stream* const stream = streams_.find_first(id)) {
-    prefetch_object(*stream);
+void WorkerFanOut::prefetch_streams(std::span<const StreamId> ids) const {
+  for (const Stream* stream : streams_.prefetch_values(ids)) {
+    stream->recent_frames.prefetch_end();
   }
 }
 
@@ -64,8 +61,7 @@ void WorkerFanOut::deliver_frame(const FramePtr& frame, TimePoint now) {
   ++stream->statistics.frame_count;
   (stream->workers.empty() ? lingering_bytes_ : watched_bytes_) += frame->media.payload.size();
   stream->statistics.frame_age = now - frame->ingest_time;
-  stream->recent_frames.push_back(frame);
-  stream->discard_expired_frames(now);
+  stream->recent_frames.append_frame(frame, now);
   post_to_workers(*stream, FrameDelivered{frame});
 }
 
@@ -100,7 +96,7 @@ void WorkerFanOut::deliver_state(const StreamName& name, const StreamRecord& rec
     stream->state = state;
     if (state.stop_generation > 0) {
       stream->first_generation = state.stop_generation + 1;
-      std::erase_if(stream->recent_frames, [&](const FramePtr& frame) {
+      stream->recent_frames.erase_frames_if([&](const FramePtr& frame) {
         return frame->epoch.generation < stream->first_generation;
       });
     }
@@ -129,14 +125,6 @@ void WorkerFanOut::collect_metrics(MetricsSink& sink) const {
                    watched_bytes_);
   sink.add_counter("egress_lingering_bytes_total",
                    "Payload received while a watch outlived its last viewer.", lingering_bytes_);
-}
-
-void WorkerFanOut::Stream::discard_expired_frames(TimePoint now) {
-  while (!recent_frames.empty() &&
-         (recent_frames.size() > max_recent_frame_count ||
-          now - recent_frames.front()->ingest_time >= relay_frame_deadline)) {
-    recent_frames.pop_front();
-  }
 }
 
 void WorkerFanOut::post_to_workers(const Stream& stream, const CoreEvent& event) {

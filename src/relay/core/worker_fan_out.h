@@ -2,11 +2,11 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <deque>
 #include <optional>
 #include <vector>
 
 #include "base/metrics.h"
+#include "base/recent_frames.h"
 #include "base/stream_map.h"
 #include "relay/core/core_event_sink.h"
 
@@ -35,7 +35,7 @@ class WorkerFanOut {
   /// The events of a stream are kept from `set_viewer_count` until this call.
   void release_stream(const StreamName& name) { streams_.erase_value(name); }
 
-  void prefetch_stream(StreamId id) const;
+  void prefetch_streams(std::span<const StreamId> ids) const;
   void deliver_frame(const FramePtr& frame, TimePoint now);
   void deliver_gap(const Gap& gap);
   void deliver_watermark(const ReceivedWatermark& received);
@@ -49,9 +49,6 @@ class WorkerFanOut {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  /// Beyond this count a new worker waits for the next keyframe.
-  static constexpr size_t max_recent_frame_count = 256;
-
   struct WorkerViewers {
     WorkerIndex worker = 0;
     uint32_t viewer_count = 0;
@@ -65,9 +62,7 @@ class WorkerFanOut {
     uint64_t first_generation = 0;
     DeliveryStatistics statistics;
     /// The newest frames since the last gap.
-    std::deque<FramePtr> recent_frames;
-
-    void discard_expired_frames(TimePoint now);
+    RecentFrames recent_frames;
   };
 
   /// Null also if the session of `epoch` has been stopped.
