@@ -220,6 +220,7 @@ void Backbone::record_load(const NodeLoad& load, TimePoint now) {
   Implementation& self = *implementation_;
   self.overload.record_load(load, self.coordinator.compute_site_round_trip(now), now);
   self.router.set_local_health(self.overload.get_health());
+  self.router.set_cpu_wait_ratio(load.core.cpu_wait_ratio);
 }
 
 void Backbone::send_message(NodeId destination, Service service, Bytes payload,
