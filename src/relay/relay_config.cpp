@@ -149,6 +149,7 @@ void read_configuration(const std::optional<path>& topology_file, const std::str
     known_ids = config.older_release_site_ids = read_site_id_file(directory);
   }
   config.core.session.is_disk_restored = local.is_restored();
+  config.core.storage.is_disk_restored = local.is_restored();
   if (topology_file) {
     local.set_file(read_topology_file(*topology_file, known_ids), has_local_addresses);
   }

@@ -122,6 +122,13 @@ class ResultBuilder {
                                                     : std::optional(copy->second.is_durable);
   }
 
+  /// Whether every later listing will find the entry. The stores' answers take the catalog's role
+  /// in a provisional listing, and beside an older release.
+  [[nodiscard]] bool is_entry_confirmed(const SegmentId& id) const {
+    return listing_.is_provisional || listing_.catalog.has_older_release ||
+           !listing_.catalog.unconfirmed_ids.contains(id);
+  }
+
   void add_segments() {
     event_.segments->reserve(record_.entries.size());
     for (const auto* version : list_current_versions(record_)) {
@@ -136,6 +143,7 @@ class ResultBuilder {
         // Otherwise the publisher of the open session will upload the complete segment.
         SegmentInfo& info = event_.segments->emplace_back(describe_entry(stored_id, entry));
         info.is_durable = is_durable.value_or(info.is_durable) && id == stored_id &&
+                          is_entry_confirmed(id) &&
                           !is_single_region(record_.get_region_limit(id.generation));
       }
     }

@@ -97,6 +97,16 @@ void await_uncommitted_copies(ListingState& listing) {
   }
 }
 
+/// A write quorum of more than two members has each entry before its position is proposed.
+void confirm_positioned_entries(const HolderSet& members, CatalogRead& read) {
+  absl::btree_set<SegmentId>& ids = read.unconfirmed_ids;
+  for (const SegmentOrder::Run& run : read.record.order.runs) {
+    if (members.size() > 2 && !run.gap_duration) {
+      ids.erase(ids.lower_bound(run.first), ids.upper_bound(run.get_id(run.count - 1)));
+    }
+  }
+}
+
 /// Whether the members know `generation` only from the data of an older release, which has no
 /// seals.
 bool is_imported_broadcast(const CatalogRecord& record, StreamId stream, uint64_t generation) {
@@ -240,6 +250,7 @@ void SegmentLister::handle_answers(const ListingPtr& listing, StoreAnswers answe
   CatalogRecord& record = listing->catalog.record;
   listing->answers = std::move(answers);
   record.merge_deletions(listing->answers.deletions);
+  confirm_positioned_entries(listing->members, listing->catalog);
   // A store that has moved a segment since the lookup has committed its new holder before.
   if (std::vector<SegmentId> ids = list_absent_ids(*listing);
       !std::ranges::includes(listing->absent_ids, ids) &&
@@ -365,6 +376,9 @@ void SegmentLister::reread_catalog(const ListingPtr& listing, TimePoint now) {
       if (const CatalogEntry* known = catalog.record.find_entry(id);
           known == nullptr || !known->has_bytes()) {
         current->later_ids.insert(id);
+        if (!read.are_entries_committed) {
+          catalog.unconfirmed_ids.insert(id);
+        }
       }
     }
     // Compaction would erase entries to which the order of the first read refers.
@@ -393,6 +407,7 @@ void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
                           (catalog.is_order_committed || extension.order == SegmentOrder());
   if (is_current) {
     if (!try_read_positions(listing, now)) {
+      spread_unconfirmed_entries(*listing, now);
       send_result(build_listing_result(context_, *listing, now));
     }
     return;
@@ -439,6 +454,25 @@ void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
   } else {
     context_.catalog.merge_entries(name, std::move(entries), guard_callback(listing, propose_order),
                                    now);
+  }
+}
+
+void SegmentLister::spread_unconfirmed_entries(Listing& listing, TimePoint now) {
+  CatalogRead& catalog = listing.catalog;
+  confirm_positioned_entries(listing.members, catalog);
+  if (catalog.voters.size() < get_write_quorum_size(listing.members.size())) {
+    return;
+  }
+  CatalogEntries entries;
+  for (auto id = catalog.unconfirmed_ids.begin();
+       id != catalog.unconfirmed_ids.end() && entries.size() < max_page_value_count; ++id) {
+    if (const CatalogEntry* entry = catalog.record.find_entry(*id)) {
+      entries[*id] = *entry;
+    }
+  }
+  if (!entries.empty()) {
+    context_.catalog.merge_entries(
+        listing.request.name, std::move(entries), [](bool, TimePoint) {}, now);
   }
 }
 

@@ -79,6 +79,8 @@ class SegmentLister {
   /// Returns false if the listing has an entry for each position. Otherwise it reads those that are
   /// newer than its record, and commits gaps for those that a lone member has lost with its disk.
   bool try_read_positions(const ListingPtr& listing, TimePoint now);
+  /// Read repair of one page of `CatalogRead::unconfirmed_ids`, for later listings.
+  void spread_unconfirmed_entries(Listing& listing, TimePoint now);
   void commit_gaps(const ListingPtr& listing, CatalogEntries gaps, TimePoint now);
   /// Reads what the ingest nodes have committed between the first read and their answers.
   void reread_catalog(const ListingPtr& listing, TimePoint now);

@@ -42,6 +42,9 @@ struct StorageConfig {
   /// The pause between two scrub passes.
   Duration scrub_pause = 6h;
 
+  /// The data directory is a copy, so its catalog may lack commits.
+  bool is_disk_restored = false;
+
   /// Reads the wall clock, which may step. By default it equals the monotonic time `now`.
   std::function<WallTime(TimePoint now)> get_wall_time = [](TimePoint now) {
     return WallTime(now.time_since_epoch());

@@ -466,6 +466,22 @@ TEST_F(SealTest, StaleRegistrarsReopenNoBroadcast) {
   EXPECT_FALSE(is_broadcast_running());
 }
 
+TEST_F(SealTest, ListsAsDurableTheEntriesThatOneVoterHasMissed) {
+  start_resumable_session(0);
+  cluster.set_isolated(6, true);
+  record_segment(0, 0);
+  // The hole withholds the position of this segment.
+  record_segment(0, 2);
+  set_live_generation(1);
+  cluster.set_isolated(6, false);
+  cluster.kill_node(8);
+  const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  ASSERT_EQ(listing.timeline.size(), 1);
+  EXPECT_TRUE(listing.segments.value().at(0).is_durable);
+  cluster.run_for(100ms);
+  EXPECT_TRUE(cluster.request_listing(1, {.name = name}).segments.value().at(1).is_durable);
+}
+
 class TwoSiteSealTest : public testing::Test {
  protected:
   TwoSiteSealTest() { cluster.upload_segment(0, name, 0, 100); }
@@ -479,6 +495,32 @@ class TwoSiteSealTest : public testing::Test {
   StorageCluster cluster{{}, /*region_count=*/2, /*sites_per_region=*/1};
   StreamName name = make_stream_name("r0.show");
 };
+
+TEST_F(TwoSiteSealTest, ListsAsDurableOnlyTheEntriesOfBothMembers) {
+  const auto list_durability = [&] {
+    std::vector<bool> values;
+    const auto segments = cluster.list_segments(0, name);
+    for (const SegmentInfo& segment : segments.value()) {
+      values.push_back(segment.is_durable);
+    }
+    return values;
+  };
+  cluster.run_for(1s);
+  // The store at site 1 gets the copy, and the member at site 1 gets no entry.
+  cluster.edit_envelope = [](proto::storage::Envelope& envelope) {
+    if (envelope.request().catalog().has_merge()) {
+      envelope.mutable_request()->mutable_catalog()->clear_members();
+    }
+  };
+  const SegmentId id = cluster.upload_segment(0, name, 1, 100);
+  cluster.run_for(5s);
+  ASSERT_EQ(cluster.count_regions(id), 2);
+  ASSERT_FALSE(cluster.acknowledged_ids.contains(id));
+  EXPECT_THAT(list_durability(), ElementsAre(true, false));
+  cluster.edit_envelope = nullptr;
+  cluster.run_for(5s);
+  EXPECT_THAT(list_durability(), ElementsAre(true, true));
+}
 
 TEST_F(TwoSiteSealTest, KeepsBroadcastRunningDuringLongCutOfItsSoleRegistrar) {
   cluster.run_for(1s);

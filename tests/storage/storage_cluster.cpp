@@ -23,7 +23,8 @@ std::optional<NodeStatus> StorageCluster::Node::find_node_status(NodeId node) co
   const Node& peer = cluster.get_node(peer_site);
   return NodeStatus{.boot_id = peer.boot_id,
                     .is_registrar_recovered = true,
-                    .is_store_writable = peer.disk.is_writable()};
+                    .is_store_writable = peer.disk.is_writable(),
+                    .has_declared_loss = peer.has_declared_loss};
 }
 
 std::span<const NodeIndex> StorageCluster::Node::get_live_nodes(SiteId id) const {

@@ -65,6 +65,7 @@ class StorageCluster {
     std::optional<Topology> topology;
     /// What the local registrar reports for every stream.
     std::optional<uint64_t> live_generation;
+    bool has_declared_loss = false;
     bool is_isolated = false;
     /// Only nodes with the same index reach each other.
     size_t partition_index = 0;

@@ -146,6 +146,14 @@ class PlaylistRequest final : public HlsRequest {
       send_playlist_response(make_error_response(HttpStatus::service_unavailable, *error));
       return;
     }
+    if (order.lacks_positions) {
+      send_playlist_response(make_error_response(
+          HttpStatus::service_unavailable,
+          {fmt::format("this edge does not reach the registrar of stream {}, which has the entries "
+                       "of this playlist; retry later or at another edge",
+                       name_.get_text())}));
+      return;
+    }
     const ReplayCursor* cursor = find_replay_cursor(*cursors, order.sorted_end);
     if (cursor == nullptr) {
       send_playlist_response(make_error_response(

@@ -22,6 +22,13 @@ bool awaits_unlisted_broadcast(const SegmentsListed& listing, const GenerationRa
          std::ranges::all_of(listing.broadcasts, &BroadcastInfo::is_finished);
 }
 
+/// The registrar's side of a partition can have started a broadcast of which a stale order knows
+/// nothing, and continued the playlist with it.
+bool can_miss_broadcast(const SegmentsListed& listing, const GenerationRange& generations) {
+  return listing.is_order_stale &&
+         (listing.broadcasts.empty() || generations.last > listing.broadcasts.back().generation);
+}
+
 }  // namespace
 
 PlaylistOrder order_playlist(SegmentsListed& listing, const ReplayCursors& cursors,
@@ -31,6 +38,13 @@ PlaylistOrder order_playlist(SegmentsListed& listing, const ReplayCursors& curso
   if (pinned_format) {
     order.sorted_end = pinned_format->sorted_end;
     order.resumption_position = pinned_format->resumption_position;
+    const auto is_selected = [&](const TimelineEntry& entry) {
+      return generations.contains(entry.info.id.generation);
+    };
+    order.lacks_positions = listing.is_order_stale &&
+                            (std::ranges::none_of(listing.timeline, is_selected) ||
+                             std::max(order.sorted_end, order.resumption_position.value_or(0)) >
+                                 listing.timeline.back().position + 1);
   } else if (awaits_unlisted_broadcast(listing, generations) ||
              has_selected_broadcast(listing, generations,
                                     std::not_fn(&BroadcastInfo::is_finished))) {
@@ -58,6 +72,7 @@ PlaylistOrder order_playlist(SegmentsListed& listing, const ReplayCursors& curso
            timeline.back().info.id.generation != broadcast.generation;
   };
   order.is_running = awaits_unlisted_broadcast(listing, generations) ||
+                     can_miss_broadcast(listing, generations) ||
                      has_selected_broadcast(listing, generations, can_add_entries);
   if (entries.count != 0 && has_open_end(generations)) {
     const uint64_t generation = timeline[entries.count - 1].info.id.generation;

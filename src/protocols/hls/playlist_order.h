@@ -11,6 +11,8 @@ struct PlaylistOrder {
   std::optional<uint64_t> resumption_position;
   bool is_running = false;
   bool is_last_part_closed = false;
+  /// The playlist was opened with positions that the listing's stale order lacks.
+  bool lacks_positions = false;
 };
 
 /// Puts `listing.timeline` into the order of the playlist of `generations`. `pinned_format` is set

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <random>
 #include <set>
 
@@ -41,6 +43,9 @@ struct CatalogRead {
   bool has_deletions = false;
   /// A write quorum has synced every entry of `record`.
   bool are_entries_committed = false;
+  /// With `includes_order`: the entries with bytes that fewer voters than a write quorum have. A
+  /// later read can omit them, unless members that have not answered have them too.
+  absl::btree_set<SegmentId> unconfirmed_ids;
   bool is_order_committed = false;
   /// A node runs a release whose segments reach the catalog only through repair.
   bool has_older_release = false;

@@ -22,6 +22,18 @@ uint64_t compute_entry_digest(const CatalogEntries& entries) {
   return digest;
 }
 
+using SegmentsByExtentId = absl::flat_hash_map<ExtentId, SegmentSet>;
+
+void add_segments_with_bytes(const CatalogEntries& entries, SegmentsByExtentId& segments) {
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    const ExtentId id = get_extent_id(entry->first);
+    SegmentSet& offsets = segments[id];
+    for (; entry != entries.end() && get_extent_id(entry->first) == id; ++entry) {
+      offsets.set(get_segment_offset(entry->first.index), entry->second.has_bytes());
+    }
+  }
+}
+
 class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
  public:
   QuorumRead(RpcEndpoint& rpc, pb::Request request, StreamId stream, CatalogRange range,
@@ -44,6 +56,8 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
   struct Member {
     size_t range_count = 0;
     uint64_t entry_digest = 0;
+    /// With `includes_order`: its entries with bytes.
+    SegmentsByExtentId segments;
     /// Pages from two boots are not one consistent read.
     std::optional<BootId> boot_id;
     bool has_answered = true;
@@ -53,6 +67,11 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     bool has_history = true;
     /// Of the accepted order; empty while a higher ballot is promised.
     std::optional<Ballot> order_ballot;
+  };
+
+  struct MergedExtent {
+    uint64_t entry_digest = 0;
+    SegmentsByExtentId segments;
   };
 
   void request_page(NodeId member, const SegmentId& first, const std::optional<SegmentId>& end,
@@ -114,6 +133,9 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
 
   void merge_page(Member& member, const CatalogRecord& page, bool includes_order) {
     member.entry_digest += compute_entry_digest(page.entries);
+    if (range_.includes_order) {
+      add_segments_with_bytes(page.entries, member.segments);
+    }
     if (includes_order) {
       // Without any accepted order, a promise cannot hide a committed one.
       if (page.order_promise == page.order_ballot || page.order_ballot == Ballot::none) {
@@ -126,21 +148,42 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
   }
 
   void merge_extent(Member& member, const catalog_pb::StoredExtent& extent, Duration age_offset) {
-    const auto [digest, is_new] = entry_digests_.try_emplace(extent.digest());
+    const auto [merged, is_new] = merged_extents_.try_emplace(extent.digest());
     // A listing needs only some lower bound of each age, so one member's copy suffices.
     if (is_new || !range_.includes_order || range_.end) {
       auto encoded = parse_message<catalog_pb::Record>(to_byte_span(extent.record()));
       if (!encoded) {
         member.is_voter = false;
-        entry_digests_.erase(digest);
+        merged_extents_.erase(merged);
         return;
       }
       encoded->set_stream(std::to_underlying(stream_));
       const CatalogRecord values = decode_record(*encoded, age_offset);
-      digest->second = compute_entry_digest(values.entries);
+      merged->second.entry_digest = compute_entry_digest(values.entries);
+      if (range_.includes_order) {
+        add_segments_with_bytes(values.entries, merged->second.segments);
+      }
       result_.record.merge_record(values);
     }
-    member.entry_digest += digest->second;
+    member.entry_digest += merged->second.entry_digest;
+    for (const auto& [id, segments] : merged->second.segments) {
+      member.segments[id] |= segments;
+    }
+  }
+
+  /// An unsynced entry counts, because a member that restarts catches up before it votes.
+  void list_unconfirmed_ids(size_t write_quorum_size) {
+    for (const auto& [id, entry] : result_.record.entries) {
+      const auto has_entry = [&](NodeId voter) {
+        const SegmentsByExtentId& segments = members_.at(voter).segments;
+        const auto extent = segments.find(get_extent_id(id));
+        return extent != segments.end() && extent->second.test(get_segment_offset(id.index));
+      };
+      if (entry.has_bytes() &&
+          std::cmp_less(std::ranges::count_if(result_.voters, has_entry), write_quorum_size)) {
+        result_.unconfirmed_ids.insert(result_.unconfirmed_ids.end(), id);
+      }
+    }
   }
 
   void try_finish(TimePoint now) {
@@ -182,6 +225,9 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     result_.has_deletions = answer_count >= read_quorum_size;
     result_.is_order_committed = order_vote_count >= write_quorum_size && !is_order_stale_;
     result_.are_entries_committed = entry_vote_count >= write_quorum_size;
+    if (range_.includes_order && !result_.are_entries_committed) {
+      list_unconfirmed_ids(write_quorum_size);
+    }
     std::exchange(callback_, {})(std::move(result_), now);
   }
 
@@ -194,8 +240,8 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
   std::map<NodeId, Member> members_;
   HolderSet required_voters_;
   CatalogRead result_;
-  /// The `compute_entry_digest` of each merged extent, by its stored digest.
-  absl::flat_hash_map<uint64_t, uint64_t> entry_digests_;
+  /// By stored digest.
+  absl::flat_hash_map<uint64_t, MergedExtent> merged_extents_;
   /// A trim has erased entries since the order was read.
   bool is_order_stale_ = false;
   bool needs_write_quorum_ = false;

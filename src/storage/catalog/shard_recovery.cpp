@@ -23,6 +23,13 @@ bool is_single_step(const HolderSet& current, const HolderSet& next) {
           (added_count == 1 || (added_count == 0 && current.size() % 2 == 0)));
 }
 
+bool is_disk_restored(const StorageContext& context) {
+  bool has_loss_key = false;
+  context.metadata.scan_prefix(metadata_loss_key,
+                               [&](std::string_view, ByteSpan) { has_loss_key = true; });
+  return has_loss_key || context.config.is_disk_restored;
+}
+
 }  // namespace
 
 ShardRecovery::ShardRecovery(StorageContext& context, CatalogTable& table, BootId boot_id,
@@ -37,11 +44,20 @@ ShardRecovery::ShardRecovery(StorageContext& context, CatalogTable& table, BootI
   table.run_transaction(
       [this](RecordStore& records) { marker_ = records.find_state(StateKind::history); }, now);
   has_earlier_state_ = marker_ || has_index;
-  const auto history =
+  auto history =
       parse_message<catalog_pb::History>(marker_.value_or(Bytes())).value_or(catalog_pb::History());
   region_digest_ = history.region_digest();
+  is_restored_ = marker_ && (history.is_restored() || is_disk_restored(context));
   for (const catalog_pb::Shard& shard : history.shards()) {
-    shards_[decode_shard_id(shard)] = {.members = decode_nodes(shard.members()), .is_intact = true};
+    shards_[decode_shard_id(shard)] = {.members = decode_nodes(shard.members()),
+                                       .is_intact = !is_restored_};
+  }
+  // The next boot no longer detects the restore.
+  if (is_restored_) {
+    history.set_is_restored(true);
+    marker_ = serialize_message(history);
+    table.run_transaction(
+        [this](RecordStore& records) { records.write_state(StateKind::history, *marker_); }, now);
   }
   reload_topology(now);
 }
@@ -193,6 +209,7 @@ void ShardRecovery::finish_pull(NodeId node, bool is_inventory,
   } else if (state) {
     recent_boots_.read_boots(*state, now);
     source.has_earlier_state = state->has_earlier_state();
+    source.is_restored = state->is_restored();
     source.has_seen_restart = state->has_seen_restart();
     source.shards.clear();
     for (const catalog_pb::Shard& shard : state->shards()) {
@@ -259,11 +276,20 @@ void ShardRecovery::save_marker(TimePoint now) {
   catalog_pb::History history;
   history.set_region_digest(region_digest_);
   for (const auto& [id, shard] : shards_) {
-    if (!has_history(id, /*has_entries=*/false)) {
+    if (has_history(id, /*has_entries=*/false)) {
+      encode_shard(id, shard.members, *history.add_shards());
+      continue;
+    }
+    // The declaration does not outlast this boot, so the marker must not vouch for the disk.
+    if (!marker_ || std::ranges::none_of(
+                        shards_, [](const auto& other) { return other.second.is_loss_declared; })) {
       return;
     }
-    encode_shard(id, shard.members, *history.add_shards());
+    history.clear_shards();
+    history.set_is_restored(is_restored_);
+    break;
   }
+  is_restored_ = history.is_restored();
   if (Bytes marker = serialize_message(history); marker != marker_) {
     marker_ = marker;
     table_.write_state(StateKind::history, std::move(marker), now);
@@ -297,19 +323,28 @@ bool ShardRecovery::has_history(const ShardId& id, bool has_entries) const {
       } else {
         silent_domains.insert(has_two_regions ? site.region : site.name);
       }
-      const bool has_earlier_state = node == context_.view.get_local_node()
-                                         ? has_earlier_state_
-                                         : source.has_earlier_state || source.is_older_release;
-      earlier_member_count += has_earlier_state && shard.members.contains(node) ? 1 : 0;
+      const bool is_local = node == context_.view.get_local_node();
+      const bool has_earlier_state =
+          is_local ? has_earlier_state_ : source.has_earlier_state || source.is_older_release;
+      const bool is_restored = is_local ? is_restored_ : source.is_restored;
+      earlier_member_count +=
+          has_earlier_state && !is_restored && shard.members.contains(node) ? 1 : 0;
       is_new_deployment &= !has_earlier_state && !source.has_seen_restart;
     }
   }
   const size_t quorum_size = get_read_quorum_size(shard.members.size());
+  const auto is_settled = [&](NodeId member) {
+    const Shard* state = find_peer_shard(member, id);
+    return state != nullptr && state->is_settled;
+  };
+  // A declaration can follow a block-level restore of every member, which no disk reveals.
+  const bool trusts_markers =
+      !shard.is_loss_declared || std::ranges::any_of(shard.members, is_settled);
   const auto is_intact = [&](NodeId member) {
     const Shard* state =
         member == context_.view.get_local_node() ? &shard : find_peer_shard(member, id);
     // A settled member has the history even if it booted with an empty disk, as at the founding.
-    return state != nullptr && (state->is_intact || state->is_settled);
+    return state != nullptr && ((state->is_intact && trusts_markers) || state->is_settled);
   };
   if (std::cmp_greater_equal(std::ranges::count_if(shard.members, is_intact), quorum_size)) {
     return true;
@@ -364,6 +399,7 @@ void ShardRecovery::describe_state(NodeId caller, BootId caller_boot_id, catalog
                                    TimePoint now) {
   recent_boots_.add_boot(caller, caller_boot_id, now + RecentBoots::lifetime);
   page.set_has_earlier_state(has_earlier_state_);
+  page.set_is_restored(is_restored_);
   page.set_has_seen_restart(context_.peers.get_restart_time(caller) != TimePoint::min());
   HolderSet members;
   for (const auto& [id, shard] : shards_) {

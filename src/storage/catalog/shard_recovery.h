@@ -48,7 +48,8 @@ class ShardRecovery {
     HolderSet members;
     bool is_recovered = false;
     bool is_settled = false;
-    /// At the boot, the disk had the history of this shard with these members.
+    /// At the boot, the disk had the history of this shard with these members, and was not known to
+    /// be restored from a backup.
     bool is_intact = false;
     /// Since the start of the recovery.
     bool is_loss_declared = false;
@@ -62,6 +63,7 @@ class ShardRecovery {
     bool has_inventory = false;
     bool is_older_release = false;
     bool has_earlier_state = false;
+    bool is_restored = false;
     bool has_seen_restart = false;
     /// The pull in progress.
     std::shared_ptr<CatalogPull> pull;
@@ -108,6 +110,8 @@ class ShardRecovery {
   TimerQueue::TimerId timer_;
   bool is_discovering_ = true;
   bool has_earlier_state_ = false;
+  /// The disk is a backup, so both the catalog and the store may lack acknowledged segments.
+  bool is_restored_ = false;
   /// The `History` message in the table.
   std::optional<Bytes> marker_;
 };

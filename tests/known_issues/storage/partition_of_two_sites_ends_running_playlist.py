@@ -28,12 +28,12 @@ def run_test(directory, arguments):
     status, body, location = get_playlist(cluster, "a", STREAM)
     assert status == 302, (status, body)
     path = f"/replay/{STREAM}/{location}"
-    status, body, _ = get_http(cluster["a"].http_port, path)
-    assert status == 200 and b"#EXT-X-ENDLIST" not in body, (status, body)
+    status, full_body, _ = get_http(cluster["a"].http_port, path)
+    assert status == 200 and b"#EXT-X-ENDLIST" not in full_body, (status, full_body)
     status, body, _ = get_http(cluster["b"].http_port, path)
     assert status in (200, 503), (status, body)
-    has_ended = b"#EXT-X-ENDLIST" in body
-    return has_ended, f"the reload at b has status {status}; EXT-X-ENDLIST: {has_ended}"
+    is_prefix = status == 503 or full_body.startswith(body)
+    return not is_prefix, f"the reload at b has status {status}; is a prefix of a's: {is_prefix}"
 
 
 run_reproduction(run_test)

@@ -164,6 +164,40 @@ TEST_F(HlsListingTest, ServesNoOrderThatIsNotCommitted) {
   EXPECT_THAT(read_response(request_playlist(query)), StartsWith("HTTP/1.0 503"));
 }
 
+TEST_F(HlsListingTest, StaleOrderEndsNoPlaylistThatALaterBroadcastCanContinue) {
+  std::vector<TimelineEntry> timeline = make_timeline(8);
+  for (TimelineEntry& entry : std::span(timeline).subspan(4)) {
+    entry.info.id.generation = 2;
+  }
+  core_.set_listing(create_listing(timeline, /*is_running=*/true));
+  const std::string query = request_redirect();
+  const std::string later_query = request_redirect("?generation=2");
+  const std::string complete_body = read_body(query);
+  timeline.resize(4);
+  SegmentsListed listing = create_listing(timeline);
+  listing.is_order_stale = true;
+  core_.set_listing(listing);
+  const std::string body = read_body(query);
+  EXPECT_THAT(body, HasSubstr("-3.m4s"));
+  EXPECT_THAT(complete_body, StartsWith(body));
+  EXPECT_THAT(read_response(request_playlist(later_query)), StartsWith("HTTP/1.0 503"));
+  EXPECT_THAT(read_body(query + "&generation=1"), HasSubstr("#EXT-X-ENDLIST"));
+  EXPECT_THAT(read_body(""), HasSubstr("#EXT-X-ENDLIST"));
+}
+
+TEST_F(HlsListingTest, StaleOrderServesNoPlaylistThatHasSortedFurtherPositions) {
+  std::vector<TimelineEntry> timeline = make_timeline(6);
+  std::swap(timeline[1].info, timeline[5].info);
+  timeline[5].is_late = true;
+  core_.set_listing(create_listing(timeline, /*is_running=*/true));
+  const std::string query = request_redirect();
+  timeline.pop_back();
+  SegmentsListed listing = create_listing(timeline, /*is_running=*/true);
+  listing.is_order_stale = true;
+  core_.set_listing(listing);
+  EXPECT_THAT(read_response(request_playlist(query)), StartsWith("HTTP/1.0 503"));
+}
+
 TEST_F(HlsListingTest, FinishedPlaylistNeedsNoCommittedOrder) {
   SegmentsListed listing = create_listing(make_timeline(4));
   listing.is_order_provisional = true;

@@ -1,7 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "storage/catalog/test_records.h"
-#include "storage/storage_cluster.h"
+#include "storage/listing_fixture.h"
 
 namespace zephyr::storage {
 namespace {
@@ -183,6 +184,114 @@ TEST_F(QuorumRestartTest, BackupRegainsTheSegmentsOfAReplacedStore) {
   cluster.run_for(3s);
   upload_segments(0, 20);
   EXPECT_EQ(restart_nodes(backups), 2 * 20);
+}
+
+/// The members are restored from before a segment whose two holders are down.
+class RestoredQuorumTest : public ListingTest {
+ protected:
+  RestoredQuorumTest() {
+    record_segment(1, 0);
+    std::map<size_t, MemoryKeyValueStore::Entries> backups;
+    for (const size_t site : member_sites) {
+      backups[site] = cluster.get_node(site).metadata.get_snapshot();
+    }
+    cluster.set_full(cluster.find_holders(*cluster.acknowledged_ids.begin()).back(), true);
+    holder_sites = cluster.find_holders(record_segment(0, 1));
+    for (const size_t site : holder_sites) {
+      cluster.kill_node(site);
+    }
+    for (const auto& [site, backup] : backups) {
+      cluster.kill_node(site);
+      cluster.get_node(site).metadata.restore_snapshot(backup);
+    }
+  }
+
+  void start_members(const StorageConfig& config = {}) {
+    for (const size_t site : member_sites) {
+      cluster.get_node(site).config = config;
+      cluster.start_node(site);
+    }
+    cluster.run_for(5s);
+  }
+
+  /// The second boot has no evidence of the restore except in the catalog.
+  void expect_failure_until_the_holders_return() {
+    expect_failed_listing(1);
+    for (const size_t site : member_sites) {
+      cluster.kill_node(site);
+      cluster.get_node(site).has_declared_loss = false;
+    }
+    start_members();
+    expect_failed_listing(1);
+    for (const size_t site : holder_sites) {
+      cluster.start_node(site);
+    }
+    cluster.run_for(5s);
+    EXPECT_TRUE(cluster.check_replay(1, name));
+  }
+
+  std::vector<size_t> holder_sites;
+};
+
+TEST_F(RestoredQuorumTest, CopiedDataDirectoriesOmitNoSegment) {
+  start_members({.is_disk_restored = true});
+  expect_failure_until_the_holders_return();
+}
+
+TEST_F(RestoredQuorumTest, CopiedMetadataDirectoriesOmitNoSegment) {
+  for (const size_t site : member_sites) {
+    MemoryKeyValueStore& metadata = cluster.get_node(site).metadata;
+    MemoryKeyValueStore::Entries entries = metadata.get_snapshot();
+    entries[std::string(metadata_loss_key)];
+    metadata.restore_snapshot(entries);
+  }
+  start_members();
+  expect_failure_until_the_holders_return();
+}
+
+TEST_F(RestoredQuorumTest, DeclaredBlockSnapshotsOmitNoSegment) {
+  cluster.get_node(member_sites[0]).has_declared_loss = true;
+  start_members();
+  expect_failure_until_the_holders_return();
+}
+
+TEST_F(RestoredQuorumTest, KnownIssueUndeclaredBlockSnapshotsOmitNoSegment) {
+  start_members();
+  const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  expect_known_issue([&] {
+    EXPECT_TRUE(!listing.segments ||
+                listing.segments->size() + listing.missing_segments.size() == 2);
+  });
+}
+
+TEST(RestoredHolderTest, RestoredMembersAwaitTheOtherHolderOfTheirLostCopy) {
+  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/3);
+  const StreamName name = make_stream_name("r1.show");
+  cluster.upload_segment(0, name, 0, 100);
+  cluster.run_for(1s);
+  std::map<size_t, std::pair<MemoryKeyValueStore::Entries, MemorySegmentDisk::Entries>> backups;
+  for (const size_t site : {3, 4, 5}) {
+    backups[site] = {cluster.get_node(site).metadata.get_snapshot(),
+                     cluster.get_node(site).disk.get_snapshot()};
+  }
+  const SegmentId id = cluster.upload_segment(0, name, 1, 100);
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.acknowledged_ids.contains(id));
+  cluster.kill_node(0);
+  for (const auto& [site, backup] : backups) {
+    cluster.kill_node(site);
+    cluster.get_node(site).metadata.restore_snapshot(backup.first);
+    cluster.get_node(site).disk.restore_snapshot(backup.second);
+    cluster.get_node(site).config = {.is_disk_restored = true};
+  }
+  for (const auto& [site, backup] : backups) {
+    cluster.start_node(site);
+  }
+  cluster.run_for(5s);
+  EXPECT_FALSE(cluster.list_segments(1, name));
+  cluster.start_node(0);
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.check_replay(1, name));
 }
 
 TEST(LoneCatalogMemberTest, RebuildsADamagedDatabaseFromItsStore) {
