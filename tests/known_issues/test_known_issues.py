@@ -33,7 +33,10 @@ FIXED_SCRIPTS = {
     "flv_viewer_gets_late_frames",
     "lease_lapses_on_longer_path",
     "parity_sustains_congestion",
+    "partition_of_two_sites_ends_running_playlist",
     "rate_limited_udp_stalls_viewer",
+    "restored_quorum_omits_segments",
+    "survivor_of_two_sites_omits_durable_segments",
 }
 
 
