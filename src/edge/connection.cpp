@@ -261,7 +261,11 @@ void Connection::handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time) 
   plaintext.clear();
   reply.clear();
   const bool was_established = tls_->is_established();
+  const TimePoint start_time = was_established ? never : worker_.get_time();
   Result<void> result = tls_->decrypt_bytes(ciphertext, plaintext, reply);
+  if (!was_established) {
+    worker_.viewer_limit_.add_handshake_time(worker_.get_time() - start_time);
+  }
   writer_.write_bytes(reply);
   if (result && was_established && !reply.empty() && !has_written_everything()) {
     result = make_error("the client provokes TLS alerts and does not read them");

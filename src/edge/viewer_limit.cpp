@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 namespace zephyr {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration filling_time = 500ms;
 constexpr double min_filling_growth = 1.1;
 /// Bounds the growth of the limit.
 constexpr double min_measured_utilization = 0.1;
+/// That of the `LoopMonitor`.
+constexpr double handshake_sample_weight = 0.25;
 
 }  // namespace
 
@@ -31,14 +34,19 @@ ViewerLimit::Reservation::~Reservation() {
   }
 }
 
-void ViewerLimit::record_sample(double utilization, Duration datagram_delay) {
+void ViewerLimit::record_sample(double utilization, Duration datagram_delay,
+                                Duration sample_duration) {
+  handshake_utilization_ +=
+      handshake_sample_weight *
+      (to_seconds(std::exchange(handshake_time_, {})) / to_seconds(sample_duration) -
+       handshake_utilization_);
   is_exceeded_ =
       !is_filling() && datagram_delay_ > max_datagram_delay && datagram_delay >= datagram_delay_;
   datagram_delay_ = datagram_delay;
   active_costs_.push_back(
       std::max(sums_->active, std::min(std::ranges::min(reserved_costs_), sums_->reserved)));
   reserved_costs_.push_back(sums_->reserved);
-  recent_utilizations_.push_back(utilization);
+  recent_utilizations_.push_back(std::max(utilization - handshake_utilization_, 0.0));
   mean_utilization_ = std::reduce(recent_utilizations_.begin(), recent_utilizations_.end()) /
                       static_cast<double>(recent_utilizations_.size());
   const auto sample_count = std::ssize(recent_utilizations_);

@@ -52,9 +52,16 @@ class ViewerLimit {
   /// `cost` is one of `viewer_cost`.
   [[nodiscard]] Reservation reserve_connection(double cost) { return {sums_, cost}; }
 
+  /// The worker has spent `duration` in TLS handshakes. A viewer's handshake precedes its
+  /// admission, so a refusal saves none of that time, and it ends with the arrivals.
+  void add_handshake_time(Duration duration) { handshake_time_ += duration; }
+  /// The part of the last sample's utilization that is not that of handshakes.
+  [[nodiscard]] double get_serving_utilization() const { return recent_utilizations_.back(); }
+
   /// Call it for each sample of the worker's `LoopMonitor`. `datagram_delay` is the longest wait of
   /// unread datagrams in that sample.
-  void record_sample(double utilization, Duration datagram_delay = {});
+  void record_sample(double utilization, Duration datagram_delay = {},
+                     Duration sample_duration = LoopMonitor::sample_interval);
 
   /// New viewers leave a reserve for those that come from a failed edge.
   [[nodiscard]] bool is_reached(bool is_resuming = false) const;
@@ -90,6 +97,10 @@ class ViewerLimit {
   boost::circular_buffer<double> recent_utilizations_ = create_history(averaging_time);
   boost::circular_buffer<Measurement> measurements_{reserved_costs_.size() + active_costs_.size()};
   double mean_utilization_ = 0;
+  /// Since the last sample.
+  Duration handshake_time_{};
+  /// Smoothed like the utilization of the `LoopMonitor`.
+  double handshake_utilization_ = 0;
   /// The utilization for each unit of assumed cost, and that which no reservation explains.
   double cost_scale_ = 1;
   double other_utilization_ = 0;

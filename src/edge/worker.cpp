@@ -614,11 +614,12 @@ void Worker::sample_utilization(TimePoint now) {
                                   session_viewer_count -
                                   std::exchange(session_viewer_count_, session_viewer_count));
 
-  is_saturated_ = load.is_saturated;
   if (is_core_saturated_ || is_core_shedding_) {
     slow_start_.record_overload(now);
   }
-  viewer_limit_.record_sample(load.utilization, datagram_delay);
+  viewer_limit_.record_sample(load.utilization, datagram_delay, from_seconds(elapsed_s));
+  is_saturated_ = load.is_saturated &&
+                  viewer_limit_.get_serving_utilization() > overload::recovered_utilization;
   // The node sheds streams instead if the worker competes for its CPU.
   if (viewer_limit_.is_exceeded() && load.cpu_wait_ratio < overload::competition_cpu_wait_ratio) {
     viewer_quota_.evict_newest_udp_viewers(make_cpu_limit_error().error().message);
@@ -631,7 +632,7 @@ void Worker::sample_utilization(TimePoint now) {
                                       viewer_quota_.has_evictable_viewer());
   // A full worker discards late resumptions, which would prolong a failover.
   const bool is_available =
-      check_availability(/*is_running=*/viewer_limit_.is_filling()).has_value();
+      check_availability(/*is_running=*/true) && (!load.is_saturated || viewer_limit_.is_filling());
   statistics_.is_full.set(is_available && !is_core_shedding_ && has_room ? 0 : 1);
   const size_t active_connection_count = connections_.size() - idle_connections_.get_item_count();
   statistics_.is_at_connection_limit.set(

@@ -131,5 +131,30 @@ TEST(ViewerLimitTest, KeepsReserveForResumedViewersAndReleasesClosedConnections)
   EXPECT_FALSE(limit.is_reached());
 }
 
+/// Offers 100 viewers per second for 30 s to a worker that can serve 1,500. Each first takes a
+/// handshake of `handshake_time`. Returns how many were admitted before the first refusal.
+size_t count_tls_viewers_until_refusal(Duration handshake_time) {
+  ViewerLimit limit;
+  std::vector<ViewerLimit::Reservation> reservations;
+  LoopMonitor monitor(TimePoint{});
+  SchedulerTimes times;
+  for (int index = 0; index < 30s / LoopMonitor::sample_interval && !limit.is_reached(); ++index) {
+    for (int count = 0; count < 5; ++count) {
+      limit.add_handshake_time(handshake_time);
+      times.running += handshake_time;
+      reservations.push_back(limit.reserve_connection(viewer_cost::tcp));
+    }
+    times.running += LoopMonitor::sample_interval * reservations.size() / 1500;
+    monitor.take_sample(times, monitor.get_sample_time() + LoopMonitor::sample_interval);
+    limit.record_sample(monitor.get_load().utilization);
+  }
+  return reservations.size();
+}
+
+TEST(ViewerLimitTest, CountsNoHandshakeAsTheCostOfViewers) {
+  EXPECT_GE(count_tls_viewers_until_refusal(5ms), 1200);
+  EXPECT_LE(count_tls_viewers_until_refusal(0ms), 1500);
+}
+
 }  // namespace
 }  // namespace zephyr
