@@ -4,8 +4,10 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -34,6 +36,9 @@ class BatchThread {
     condition_.notify_one();
   }
 
+  /// Only the handler calls it. The next batch, even an empty one, starts within `delay`.
+  void schedule_batch(Duration delay) { batch_delay_ = delay; }
+
   /// From now on the handler also gets an empty batch after each idle second.
   void enable_idle_batches() { has_idle_batches_ = true; }
 
@@ -41,15 +46,16 @@ class BatchThread {
   void run_batches(const std::stop_token& stop) {
     while (true) {
       std::vector<Operation> batch;
+      const std::optional<Duration> delay = std::exchange(batch_delay_, std::nullopt);
       {
         std::unique_lock lock(mutex_);
-        condition_.wait_for(lock, stop, 1s, [this] { return !queue_.empty(); });
+        condition_.wait_for(lock, stop, delay.value_or(1s), [this] { return !queue_.empty(); });
         batch.swap(queue_);
         if (batch.empty() && stop.stop_requested()) {
           return;
         }
       }
-      if (!batch.empty() || has_idle_batches_) {
+      if (!batch.empty() || delay || has_idle_batches_) {
         handler_(batch);
       }
     }
@@ -59,6 +65,7 @@ class BatchThread {
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::vector<Operation> queue_;
+  std::optional<Duration> batch_delay_;
   std::atomic<bool> has_idle_batches_ = false;
   std::jthread thread_;
 };

@@ -5,7 +5,11 @@ namespace {
 
 /// Further streams get their positions at the next verification of their extents.
 constexpr size_t max_assigned_stream_count = 65'536;
-constexpr size_t max_assigning_listing_count = 16;
+/// Bound the memory of the listings. Each start and end of a broadcast takes one, for several round
+/// trips, so this many short records are listed at once, but only 16 long ones.
+constexpr size_t max_assigning_listing_count = 512;
+constexpr size_t long_record_listing_weight = max_assigning_listing_count / 16;
+constexpr size_t entries_per_listing_weight = 256;
 /// More waiting extents of one stream share a listing.
 constexpr size_t max_separate_extent_count = 16;
 /// A listing reads the whole record, and each segment behind a hole would start one.
@@ -80,8 +84,7 @@ void PositionAssigner::read_next_extent(const StreamPtr& stream, TimePoint now) 
     return;
   }
   if (stream->waiting_extents.size() > max_separate_extent_count) {
-    waiting_listings_.push_back(stream);
-    start_listings(now);
+    queue_listing(stream, long_record_listing_weight, now);
     return;
   }
   CatalogRange range = get_extent_range(stream->active_id);
@@ -113,8 +116,10 @@ void PositionAssigner::commit_positions(const StreamPtr& stream, const CatalogRe
                                         TimePoint now) {
   const std::optional<SegmentOrder> order = continue_order(read.record);
   if (!order) {
-    waiting_listings_.push_back(stream);
-    start_listings(now);
+    queue_listing(
+        stream,
+        std::min(1 + read.entry_count / entries_per_listing_weight, long_record_listing_weight),
+        now);
   } else if (*order == read.record.order && (read.is_order_committed || *order == SegmentOrder())) {
     finish_extent(stream, /*is_committed=*/true, 0s, now);
   } else {
@@ -136,11 +141,18 @@ void PositionAssigner::commit_positions(const StreamPtr& stream, const CatalogRe
   }
 }
 
+void PositionAssigner::queue_listing(const StreamPtr& stream, size_t weight, TimePoint now) {
+  stream->listing_weight = weight;
+  waiting_listings_.push_back(stream);
+  start_listings(now);
+}
+
 void PositionAssigner::start_listings(TimePoint now) {
-  while (!waiting_listings_.empty() && active_listings_.size() < max_assigning_listing_count) {
+  while (!waiting_listings_.empty() && active_listing_weight_ < max_assigning_listing_count) {
     const RequestId request{++listing_count_};
     const StreamPtr stream = active_listings_[request] = std::move(waiting_listings_.front());
     waiting_listings_.pop_front();
+    active_listing_weight_ += stream->listing_weight;
     stream->covered_extents = std::exchange(stream->waiting_extents, {});
     lister_.list_segments({request, stream->name}, now);
   }
@@ -155,6 +167,7 @@ void PositionAssigner::handle_listing(const SegmentsListed& listing) {
   context_.timers.schedule_timer(
       TimePoint::min(), [this, request = listing.request, is_committed, is_full](TimePoint now) {
         const StreamPtr stream = active_listings_.extract(request).mapped();
+        active_listing_weight_ -= stream->listing_weight;
         if (is_committed) {
           verify_order(stream, assigning_listing_interval, now);
         } else {

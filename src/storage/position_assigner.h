@@ -36,6 +36,8 @@ class PositionAssigner {
     /// success.
     absl::btree_map<ExtentId, std::vector<Callback>> covered_extents;
     std::vector<Callback> active_callbacks;
+    /// The share of `active_listing_weight_` of the step's listing.
+    size_t listing_weight = 0;
   };
   using StreamPtr = std::shared_ptr<Stream>;
 
@@ -50,6 +52,7 @@ class PositionAssigner {
   void spread_entries(const StreamPtr& stream, CatalogRead read, TimePoint now);
   /// Appends the entries that continue the order. Any other change needs a listing.
   void commit_positions(const StreamPtr& stream, const CatalogRead& read, TimePoint now);
+  void queue_listing(const StreamPtr& stream, size_t weight, TimePoint now);
   void start_listings(TimePoint now);
   void handle_listing(const SegmentsListed& listing);
   /// The proposer also commits alone, so this reads whether the other member has the order.
@@ -63,6 +66,7 @@ class PositionAssigner {
   std::map<std::string, StreamPtr> streams_;
   std::deque<StreamPtr> waiting_listings_;
   std::map<RequestId, StreamPtr> active_listings_;
+  size_t active_listing_weight_ = 0;
   uint64_t listing_count_ = 0;
   uint64_t overflow_count_ = 0;
 };

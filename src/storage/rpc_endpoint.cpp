@@ -27,7 +27,7 @@ constexpr Duration pacing_duration = 40ms;
 /// The lowest rate, as bytes per `pacing_duration`.
 constexpr size_t min_paced_bytes = size_t{1} << 20;
 /// A late wake-up may use the sending time of this much of the past.
-constexpr Duration max_pacing_credit = 2ms;
+constexpr Duration max_pacing_credit = 10ms;
 
 /// Covers the transmission of a chunk and its disk access without a queue.
 constexpr Duration max_service_time = 100ms;

@@ -24,6 +24,8 @@ enum class TransactionStatus : uint8_t {
 enum class SyncMode : uint8_t {
   /// The callback waits for the commit of all that the transaction has read and written.
   await,
+  /// The same, but a busy database may delay that commit, so that more transactions share it.
+  await_group,
   skip,
 };
 

@@ -82,6 +82,16 @@ ReadResult read_record(const RecordKey& key, const catalog_pb::Read& request,
   return result;
 }
 
+/// True if `delta` appends a new segment, or its position in a shard of two members. Only the
+/// segment's acknowledgement waits for that, and no reader, repair or deletion.
+bool is_recording_step(const CatalogRecord& delta, bool has_two_members) {
+  if (delta.entries.size() == 1) {
+    const CatalogEntry& entry = delta.entries.begin()->second;
+    return entry.has_bytes() && entry.age == 0s;
+  }
+  return has_two_members && delta.order_promise != Ballot::none;
+}
+
 }  // namespace
 
 CatalogReplica::CatalogReplica(StorageContext& context, CatalogDatabase& database,
@@ -145,17 +155,19 @@ void CatalogReplica::handle_merge(const Caller& caller, const StreamName& name,
   // A member that has not recovered does not vote, but it keeps the change.
   catalog_pb::Response vote;
   recovery_.describe_vote(context_.catalog.get_shard_map().get_shard(name), vote, now);
-  auto merge_delta = [key = get_record_key(name), delta,
+  CatalogRecord change = decode_record(delta);
+  const SyncMode mode = is_recording_step(change, context_.find_sole_proposer(name).has_value())
+                            ? SyncMode::await_group
+                            : SyncMode::await;
+  auto merge_delta = [key = get_record_key(name), change = std::move(change),
                       vote = std::move(vote)](RecordStore& records) {
     records.adopt_nameless_record(key);
     catalog_pb::Response result = vote;
-    encode_record(key.stream, records.merge_record(key, decode_record(delta)),
-                  result.add_records());
+    encode_record(key.stream, records.merge_record(key, change), result.add_records());
     return result;
   };
   table_.start_transaction(std::move(merge_delta),
-                           std::bind_front(&CatalogReplica::finish_call, this, caller), now,
-                           SyncMode::await);
+                           std::bind_front(&CatalogReplica::finish_call, this, caller), now, mode);
 }
 
 void CatalogReplica::handle_read(const Caller& caller, const StreamName& name,

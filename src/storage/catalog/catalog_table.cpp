@@ -53,12 +53,12 @@ void CatalogTable::start_body(Body body, CatalogDatabase::Callback callback, Syn
 }
 
 void CatalogTable::merge_record(RecordKey key, CatalogRecord delta,
-                                Callback<CatalogRecord> callback, TimePoint now) {
+                                Callback<CatalogRecord> callback, TimePoint now, SyncMode mode) {
   auto merge_delta = [key = std::move(key), delta = std::move(delta)](RecordStore& records) {
     records.adopt_nameless_record(key);
     return records.merge_record(key, delta);
   };
-  start_transaction(std::move(merge_delta), std::move(callback), now, SyncMode::await);
+  start_transaction(std::move(merge_delta), std::move(callback), now, mode);
 }
 
 void CatalogTable::write_state(StateKind kind, Bytes value, TimePoint now) {

@@ -44,7 +44,7 @@ class CatalogTable {
 
   /// Awaits the commit. The result has the merged values under the keys of `delta`.
   void merge_record(RecordKey key, CatalogRecord delta, Callback<CatalogRecord> callback,
-                    TimePoint now);
+                    TimePoint now, SyncMode mode = SyncMode::await);
 
   /// The disk gets `value` no earlier than the writes of earlier transactions.
   void write_state(StateKind kind, Bytes value, TimePoint now);

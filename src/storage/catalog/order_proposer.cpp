@@ -84,7 +84,7 @@ void OrderProposer::accept_order(const StreamName& name, const Batch& batch,
       [send_accept](const std::optional<CatalogRecord>&, bool is_synced, TimePoint time) {
         send_accept(is_synced, time);
       },
-      now);
+      now, SyncMode::await_group);
 }
 
 void OrderProposer::send_result(const Caller& caller, const StreamName& name,

@@ -7,6 +7,7 @@
 
 #include "base/batch_thread.h"
 #include "base/byte_codec.h"
+#include "base/clock.h"
 #include "storage/catalog/checked_file_system.h"
 #include "storage/catalog/transaction_runner.h"
 #include "storage/file_system.h"
@@ -354,10 +355,7 @@ class RocksCatalogDatabase final : public CatalogDatabase {
       std::exchange(task, {})();
     }
     if (!runner_.is_committing() && (batch.empty() || runner_.needs_commit())) {
-      store_.reopen_after_failure();
-      if (const storage::SortedWrites* writes = runner_.start_commit()) {
-        sync_thread_.submit_operation(writes);
-      }
+      start_commit_if_due();
     }
     if (auto completions = runner_.take_completions(); !completions.empty()) {
       post_([completions = std::move(completions)](TimePoint now) {
@@ -365,6 +363,19 @@ class RocksCatalogDatabase final : public CatalogDatabase {
           completion.callback(completion.status, now);
         }
       });
+    }
+  }
+
+  void start_commit_if_due() {
+    const TimePoint now = clock_.get_time();
+    if (const TimePoint commit_time = runner_.get_commit_time(); commit_time > now) {
+      transaction_thread_.schedule_batch(commit_time - now);
+      return;
+    }
+    store_.reopen_after_failure();
+    if (const storage::SortedWrites* writes = runner_.start_commit()) {
+      runner_.charge_commit(now);
+      sync_thread_.submit_operation(writes);
     }
   }
 
@@ -379,6 +390,7 @@ class RocksCatalogDatabase final : public CatalogDatabase {
   RocksStore store_;
   TransactionRunner runner_{store_};
   PostCompletion post_;
+  Clock clock_;
   /// `transaction_thread_` ends first, and must get no further task then.
   std::mutex stop_mutex_;
   bool is_stopping_ = false;

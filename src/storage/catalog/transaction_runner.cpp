@@ -5,6 +5,12 @@
 namespace zephyr::storage {
 namespace {
 
+/// A sequence of this many commits is not delayed on an idle database.
+constexpr Duration max_commit_debt = 8 * TransactionRunner::group_commit_interval;
+/// The fixed cost of a commit is a small part of a group with more.
+constexpr size_t max_group_waiter_count = 32;
+constexpr size_t max_group_bytes = size_t{64} << 10;
+
 void move_writes(WriteBuffer& source, WriteBuffer& destination) {
   for (auto& [key, value] : source.take_writes()) {
     destination.write_value(key, std::move(value));
@@ -21,7 +27,8 @@ void TransactionRunner::run_transaction(const CatalogDatabase::Transaction& tran
   if (std::exchange(has_unreported_loss_, false)) {
     status = TransactionStatus::lost;
   }
-  if (status == TransactionStatus::unsynced && mode == SyncMode::await) {
+  if (status == TransactionStatus::unsynced && mode != SyncMode::skip) {
+    group_waiter_count_ += mode == SyncMode::await_group ? 1 : 0;
     open_waiters_.push_back(std::move(callback));
   } else {
     completions_.push_back({std::move(callback), status});
@@ -48,10 +55,23 @@ TransactionStatus TransactionRunner::apply_transaction(
   return TransactionStatus::unsynced;
 }
 
+TimePoint TransactionRunner::get_commit_time() const {
+  const bool is_deferrable =
+      group_waiter_count_ > 0 && group_waiter_count_ == open_waiters_.size() &&
+      group_waiter_count_ < max_group_waiter_count && open_.get_size_bytes() < max_group_bytes;
+  return is_deferrable ? commit_budget_.get_ready_time(max_commit_debt) : TimePoint::min();
+}
+
+void TransactionRunner::charge_commit(TimePoint now) {
+  commit_budget_.consume_tokens(group_commit_interval, now);
+  commit_budget_.limit_debt(max_commit_debt + group_commit_interval, now);
+}
+
 const SortedWrites* TransactionRunner::start_commit() {
   if (is_committing_) {
     return nullptr;
   }
+  group_waiter_count_ = 0;
   move_writes(open_, committing_);
   if (committing_.get_writes().empty()) {
     complete_waiters(open_waiters_, TransactionStatus::synced);
@@ -99,6 +119,7 @@ void TransactionRunner::discard_if_damaged() {
     open_.take_writes();
     committing_.take_writes();
     complete_waiters(open_waiters_, TransactionStatus::failed);
+    group_waiter_count_ = 0;
     has_unreported_loss_ = true;
   }
 }

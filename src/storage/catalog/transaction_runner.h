@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "storage/catalog/catalog_database.h"
 #include "storage/catalog/sorted_store.h"
 
@@ -20,11 +21,19 @@ class TransactionRunner {
   /// While more bytes are not synced, transactions that write fail.
   static constexpr size_t max_unsynced_bytes = size_t{64} << 20;
 
+  /// Between the commits of a busy database, unless a transaction has `SyncMode::await`. A commit
+  /// costs as much as three transactions; see journal/recording-cost.md.
+  static constexpr Duration group_commit_interval = 50ms;
+
   explicit TransactionRunner(SortedStore& store) : store_(store), committing_(store) {}
 
   /// Blocks while it reads.
   void run_transaction(const CatalogDatabase::Transaction& transaction, SyncMode mode,
                        CatalogDatabase::Callback callback);
+  /// When `start_commit` is due, if `needs_commit`.
+  [[nodiscard]] TimePoint get_commit_time() const;
+  /// Counts a commit that starts at `now` toward `group_commit_interval`.
+  void charge_commit(TimePoint now);
   /// Returns the writes to commit, which stay valid until `finish_commit`; or null if there are
   /// none or a commit is in progress.
   const SortedWrites* start_commit();
@@ -52,6 +61,9 @@ class TransactionRunner {
   std::vector<CatalogDatabase::Callback> committing_waiters_;
   std::vector<CatalogDatabase::Callback> open_waiters_;
   std::vector<Completion> completions_;
+  TokenBucket commit_budget_;
+  /// Those of `open_waiters_` with `SyncMode::await_group`.
+  size_t group_waiter_count_ = 0;
   bool is_committing_ = false;
   /// The next transaction reports it.
   bool has_unreported_loss_ = false;
