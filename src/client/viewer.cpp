@@ -25,6 +25,15 @@ GapReason parse_gap_reason(uint32_t value) {
                                                           : GapReason::expired;
 }
 
+/// True if no frame of the session need follow `message`, and so reveal an earlier gap.
+bool ends_frames(const proto::native::EdgeMessage& message) {
+  return message.has_unknown_gap() ||
+         (message.has_flow_status() &&
+          message.flow_status().state() == std::to_underlying(FlowState::idle)) ||
+         (message.has_stream_status() &&
+          message.stream_status().state() == std::to_underlying(StreamState::ended));
+}
+
 }  // namespace
 
 /// The subscription at one edge.
@@ -209,13 +218,21 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
     complete_handover(now);
     return;
   }
-  if (message.has_gap() && &source == source_.get() && draining_source_ &&
-      !draining_source_->is_delivering(now)) {
+  if (&source == source_.get() && draining_source_ &&
+      (message.has_gap() ? !draining_source_->is_delivering(now)
+                         : ends_frames(message) && (held_gap_ || !held_frames_.empty()))) {
     complete_handover(now);
   }
-  // During a handover, the draining edge may still deliver what the new edge lacks.
-  if (message.has_gap() && (!draining_source_ || &source == draining_source_.get())) {
-    handle_gap(message.gap(), now);
+  if (message.has_gap()) {
+    const proto::native::GapReport& report = message.gap();
+    const Gap gap{name_.get_id(),  from_proto(report.epoch()),        {report.first()},
+                  {report.last()}, parse_gap_reason(report.reason()), report.is_disposable()};
+    // During a handover, the draining edge may still deliver what the new edge lacks.
+    if (draining_source_ && &source == source_.get()) {
+      held_gap_ = gap;
+    } else {
+      handle_gap(gap, now);
+    }
   } else if (message.has_unknown_gap()) {
     sequencer_.add_unknown_gap(from_proto(message.unknown_gap().epoch()),
                                parse_gap_reason(message.unknown_gap().reason()), now);
@@ -250,10 +267,8 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
   }
 }
 
-void Viewer::handle_gap(const proto::native::GapReport& gap, TimePoint now) {
-  const Epoch epoch = from_proto(gap.epoch());
-  const GapReason reason = parse_gap_reason(gap.reason());
-  sequencer_.add_gap(epoch, {gap.first()}, {gap.last()}, reason, gap.is_disposable(), now);
+void Viewer::handle_gap(const Gap& gap, TimePoint now) {
+  sequencer_.add_gap(gap.epoch, gap.first, gap.last, gap.reason, gap.is_disposable, now);
 }
 
 void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now) {
@@ -296,6 +311,7 @@ void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now)
     SharedBytes& payload = received.frame.media.payload;
     payload = SharedBytes(to_bytes(payload.get_span()));
     held_frames_.push_back(std::move(received));
+    held_gap_.reset();
   }
   if (!held_frames_.empty()) {
     advance_handover(now);
@@ -304,7 +320,9 @@ void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now)
 
 void Viewer::handle_decode_only_frame(const Source& source, const Frame& frame, TimePoint now) {
   if (&source == source_.get() && sequencer_.needs_decode_only_frame(frame)) {
-    // No frame of another edge may come between these frames and the one that they precede.
+    // No frame of another edge may come between these frames and the one that they precede, which
+    // also reveals any gap.
+    held_gap_.reset();
     complete_handover(now);
     sequencer_.add_decode_only_frame(frame, now);
   }
@@ -355,6 +373,7 @@ void Viewer::handle_source_failure(Source& source, const Error& error, TimePoint
   source_.reset();
   sequencer_.cancel_decode_only_frames();
   held_frames_.clear();
+  held_gap_.reset();
   handover_timer_.cancel_expiry();
   flow_.record_edge_failure(now);
   listener_.handle_edge_error(error);
@@ -377,6 +396,7 @@ void Viewer::cancel_standby(TimePoint now) {
   source_ = std::move(draining_source_);
   source_->is_suspected = false;
   held_frames_.clear();
+  held_gap_.reset();
   handover_timer_.cancel_expiry();
   sequencer_.cancel_decode_only_frames();
   selector_.return_to_edge(source_->address);
@@ -408,6 +428,9 @@ void Viewer::complete_handover(TimePoint now) {
   handover_timer_.cancel_expiry();
   for (const ReceivedFrame& received : std::exchange(held_frames_, {})) {
     sequencer_.add_frame(received, GapReason::failover, now);
+  }
+  if (const std::optional<Gap> gap = std::exchange(held_gap_, std::nullopt)) {
+    handle_gap(*gap, now);
   }
 }
 

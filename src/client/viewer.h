@@ -46,7 +46,7 @@ class Viewer {
 
   void subscribe_at_edge(const std::string& address, TimePoint now);
   void handle_control(Source& source, const proto::native::EdgeMessage& message, TimePoint now);
-  void handle_gap(const proto::native::GapReport& gap, TimePoint now);
+  void handle_gap(const Gap& gap, TimePoint now);
   void handle_frame(Source& source, ReceivedFrame received, TimePoint now);
   void handle_decode_only_frame(const Source& source, const Frame& frame, TimePoint now);
   void handle_catch_up_frame(const Source& source, const Frame& frame, TimePoint now);
@@ -60,7 +60,7 @@ class Viewer {
   void handle_edge_unavailable(const std::string& alternate_address, TimePoint now);
   /// Delivers the held frames that continue the sequence, and completes the handover if it can.
   void advance_handover(TimePoint now);
-  /// Closes the draining source and delivers the held frames.
+  /// Closes the draining source and delivers the held frames and gap.
   void complete_handover(TimePoint now);
   void request_keyframe(TimePoint now);
   void start_join(TimePoint now);
@@ -84,6 +84,8 @@ class Viewer {
   std::unique_ptr<Source> draining_source_;
   /// The frames of `source_` that are ahead of the draining source.
   std::vector<ReceivedFrame> held_frames_;
+  /// The gap of `source_` after those frames, which no later frame may reveal.
+  std::optional<Gap> held_gap_;
   ClientTimer handover_timer_;
   /// Runs until the first frame or gap, or until the edge has had the time for a flow state.
   ClientTimer join_timer_;

@@ -230,6 +230,21 @@ TEST_F(StandbyTest, ViewerLeavesAnEdgeThatReturnsWithoutAFrame) {
   EXPECT_TRUE(edges["a"].requests.back().has_close());
 }
 
+TEST_F(StandbyTest, ReportsTheNextEdgesGapWhenTheFirstEdgeReturnsWithALateFrame) {
+  send_gap("b", 8, 8);
+  resume_first_edge();
+  send_frame("a", {.sequence = 8, .age = 600ms});
+  EXPECT_THAT(events, ElementsAre("1:7", "1:8-8"));
+}
+
+TEST_F(StandbyTest, ForgetsTheGapOfACancelledStandby) {
+  send_gap("b", 8, 9);
+  resume_first_edge();
+  send_frame("a", {8});
+  send_flow_state("a", FlowState::idle);
+  EXPECT_THAT(events, ElementsAre("1:7", "1:8"));
+}
+
 TEST_F(StandbyTest, RefusalLeadsToTheThirdEdgeBeforeTheSilenceTimeout) {
   send_closed("b", CloseReason::unavailable);
   ASSERT_EQ(edges["c"].requests.size(), 1);
@@ -396,6 +411,25 @@ TEST_F(ViewerTest, HandoverReportsNewEdgesGapOnceDrainingEdgeIsSilent) {
   advance_time(400ms);
   send_gap("b", 1, 12);
   EXPECT_THAT(events, ElementsAre("1:0", "1:1-12"));
+}
+
+TEST_F(ViewerTest, HandoverReportsTheLastGapBeforeThePublishersPause) {
+  start_handover();
+  send_gap("b", 1, 2);
+  send_frame("a", {1});
+  send_flow_state("b", FlowState::idle);
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1", "1:2-2"));
+}
+
+TEST_F(ViewerTest, HandoverReleasesItsFramesAndLastGapBeforeTheEnd) {
+  start_handover();
+  send_frame("b", {2, true});
+  send_gap("b", 3, 3);
+  send_control("b", [](auto& message) {
+    to_proto(Epoch{1}, message.mutable_stream_status()->mutable_epoch());
+    message.mutable_stream_status()->set_state(std::to_underlying(StreamState::ended));
+  });
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1-1", "1:2", "1:3-3"));
 }
 
 class SiteFailureTest : public ViewerTest, public testing::WithParamInterface<int> {};
