@@ -38,6 +38,7 @@ void LoopMonitor::take_sample(const SchedulerTimes& times, TimePoint now) {
   };
   const Duration wait_time = times.waiting - previous.waiting;
   update_mean(load.cpu_wait_ratio, wait_time);
+  update_mean(load.running_ratio, times.running - previous.running);
   // The scheduler's times omit what a hypervisor or a cgroup's quota withholds.
   update_mean(load.utilization,
               std::max(times.running - previous.running + wait_time, sample.busy_time));

@@ -288,18 +288,6 @@ void LaneCoordinator::advance_time(TimePoint now) {
   }
 }
 
-Duration LaneCoordinator::compute_min_link_queue_delay() const {
-  std::optional<Duration> delay;
-  for (const auto& [node, neighbor] : neighbors_) {
-    const LaneReport* const report = neighbor.find_first_report();
-    if (node.site != context_.local_node.site && report != nullptr &&
-        context_.neighbors.get_status(report->lane).state != ChannelState::down) {
-      delay = std::min(delay.value_or(Duration::max()), report->queue_sample.delay);
-    }
-  }
-  return delay.value_or(0us);
-}
-
 bool LaneCoordinator::has_common_stall() const {
   std::optional<SiteId> site;
   size_t site_overdue_count = 0;
@@ -323,21 +311,26 @@ bool LaneCoordinator::has_common_stall() const {
          std::max(min_stalled_channel_count, channel_count / stalled_channel_divisor);
 }
 
-Duration LaneCoordinator::compute_site_round_trip(TimePoint now) const {
-  absl::InlinedVector<Duration, max_nodes_per_site> round_trips;
-  for (const auto& [node, neighbor] : list_neighbors(context_.local_node.site)) {
-    const LaneReport* const report = neighbor.find_first_report();
-    if (report != nullptr && now - report->time < max_round_trip_age &&
-        context_.neighbors.get_status(report->lane).state != ChannelState::down) {
-      round_trips.push_back(report->measurements.round_trip_time);
+DelayPeak LaneCoordinator::compute_site_round_trip(TimePoint now) const {
+  const auto collect_peaks = [&](const auto& neighbors) {
+    absl::InlinedVector<DelayPeak, max_nodes_per_site> peaks;
+    for (const auto& [node, neighbor] : neighbors) {
+      const LaneReport* const report = neighbor.find_first_report();
+      if (report != nullptr && now - report->time < max_round_trip_age &&
+          context_.neighbors.get_status(report->lane).state != ChannelState::down) {
+        peaks.push_back(report->measurements.queue_peak);
+      }
     }
+    std::ranges::sort(peaks);
+    return peaks;
+  };
+  const auto site_peaks = collect_peaks(list_neighbors(context_.local_node.site));
+  if (site_peaks.size() != 1) {
+    return site_peaks.empty() ? DelayPeak{} : site_peaks[(site_peaks.size() - 1) / 2];
   }
-  if (round_trips.size() < 2) {
-    return round_trips.empty() ? 0us
-                               : std::min(round_trips.front(), compute_min_link_queue_delay());
-  }
-  std::ranges::sort(round_trips);
-  return round_trips[(round_trips.size() - 1) / 2];
+  const auto peaks = collect_peaks(neighbors_);
+  return peaks.size() == 1 ? DelayPeak{}
+                           : std::min(site_peaks.front(), peaks[(peaks.size() - 1) / 2]);
 }
 
 void LaneCoordinator::collect_metrics(MetricsSink& sink) const {

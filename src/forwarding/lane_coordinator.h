@@ -26,9 +26,9 @@ class LaneCoordinator {
   /// Publishes the `NodeConditions` if they have changed. It needs no wake-up of its own.
   void advance_time(TimePoint now);
 
-  /// The lower median over the recently active in-site channels. One channel does not tell which
-  /// end is slow, so it counts only up to the queue that all channels to other sites have too.
-  [[nodiscard]] Duration compute_site_round_trip(TimePoint now) const;
+  /// The queue in this host's network: the lower median over the recently active in-site channels.
+  /// One channel does not tell which end is slow, so it counts only up to the median of all.
+  [[nodiscard]] DelayPeak compute_site_round_trip(TimePoint now) const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -64,8 +64,6 @@ class LaneCoordinator {
   void update_queue_bypass(NodeId node, Neighbor& neighbor);
   /// Another node of the linked site of `node` is reachable with far less than `loss_ratio`.
   [[nodiscard]] bool has_less_lossy_sibling(NodeId node, double loss_ratio) const;
-  /// The shortest queue of the channels to other sites that are not down; 0 without any.
-  [[nodiscard]] Duration compute_min_link_queue_delay() const;
   void update_lane_counts(NeighborSettings& settings, const ChannelReport& report,
                           uint8_t min_lane_count) const;
   /// See `NodeConditions`.

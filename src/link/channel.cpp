@@ -261,6 +261,7 @@ ChannelMeasurements Channel::get_measurements() const {
     measurements.datagram_bytes = self.session_->get_datagram_bytes();
     measurements.delivery = self.session_->get_delivery_rates();
     measurements.jitter = delay.get_jitter();
+    measurements.queue_peak = delay.get_queue_peak();
     const LossModel loss = self.session_->get_routing_loss();
     measurements.loss_ratio = loss.loss_ratio;
     measurements.burst_length = loss.burst_length;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/loop_load.h"
 #include "link/delivery_meter.h"
 
 namespace zephyr {
@@ -34,6 +35,8 @@ struct ChannelMeasurements {
   Duration delay{};
   /// Mean deviation of the one-way delay.
   Duration jitter{};
+  /// See `DelayEstimator::get_queue_peak`.
+  DelayPeak queue_peak;
   /// Share of datagrams lost, before repair. A single outage does not count.
   double loss_ratio = 0;
   /// Mean number of consecutive datagrams lost.

@@ -1,6 +1,7 @@
 #include "link/delay_estimator.h"
 
 #include <cmath>
+#include <utility>
 
 namespace zephyr {
 namespace {
@@ -11,6 +12,8 @@ constexpr Duration round_trip_minimum_period = 15s;
 /// Clock drift during a standby channel's report interval stays below this.
 constexpr Duration negative_round_trip_tolerance = 5ms;
 constexpr double sample_weight = 1.0 / 8;
+/// Covers the interval of a lane's reports and that of the control thread's samples.
+constexpr Duration queue_peak_lifetime = 150ms;
 
 }  // namespace
 
@@ -45,6 +48,19 @@ void DelayEstimator::add_sample(const DelaySample& sample, TimePoint now) {
   const double weight = std::max(sample_weight, 1 / static_cast<double>(sample_count_));
   round_trip_.add_sample(round_trip_time, weight);
   delay_.add_sample(delay, weight);
+
+  const Duration queue_delay =
+      std::max(get_queue_delay(sample), std::exchange(max_incoming_queue_delay_, {}));
+  if (queue_delay >= queue_peak_.delay || now >= queue_peak_.end_time + queue_peak_lifetime) {
+    queue_peak_ = {queue_delay, now};
+  }
+}
+
+void DelayEstimator::add_incoming_sample(Duration incoming, Duration elapsed) {
+  clock_offset_.add_incoming_sample(incoming, elapsed);
+  max_incoming_queue_delay_ =
+      std::max(max_incoming_queue_delay_,
+               incoming + clock_offset_.get_min_offset() - clock_offset_.get_known_base_delay());
 }
 
 }  // namespace zephyr

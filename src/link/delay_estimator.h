@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/ewma.h"
+#include "base/loop_load.h"
 #include "link/clock_offset_estimator.h"
 
 namespace zephyr {
@@ -15,9 +16,7 @@ class DelayEstimator {
                  TimePoint now);
 
   void add_sample(const DelaySample& sample, TimePoint now);
-  void add_incoming_sample(Duration incoming, Duration elapsed) {
-    clock_offset_.add_incoming_sample(incoming, elapsed);
-  }
+  void add_incoming_sample(Duration incoming, Duration elapsed);
   void set_link_asymmetry(Duration asymmetry) { clock_offset_.set_link_asymmetry(asymmetry); }
 
   [[nodiscard]] const ClockOffsetEstimator& get_clock_offset() const { return clock_offset_; }
@@ -41,6 +40,9 @@ class DelayEstimator {
   [[nodiscard]] Duration get_queue_delay(const DelaySample& sample) const {
     return sample.get_round_trip_time() - 2 * clock_offset_.get_known_base_delay();
   }
+  /// The longest recent queue, of a round trip or of the incoming direction. After a stall, the
+  /// datagrams arrive in a burst whose last sample shows none.
+  [[nodiscard]] DelayPeak get_queue_peak() const { return queue_peak_; }
 
  private:
   struct MovingAverage {
@@ -61,6 +63,9 @@ class DelayEstimator {
   MovingAverage round_trip_;
   MovingAverage delay_;
   uint64_t sample_count_ = 0;
+  DelayPeak queue_peak_;
+  /// Of the incoming samples since the last round trip.
+  Duration max_incoming_queue_delay_{};
 };
 
 }  // namespace zephyr

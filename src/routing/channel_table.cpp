@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/overload_thresholds.h"
 #include "base/site_set.h"
 
 namespace zephyr {
@@ -9,6 +10,38 @@ namespace {
 
 /// With a one-way queue, one direction takes over this multiple of the other.
 constexpr int one_way_delay_factor = 3;
+/// Repair cannot deliver frames in time over a link that loses more.
+constexpr float max_repairable_loss_ratio = 0.6F;
+
+/// Both directions of a link of `site` are up, take at most `max_delay` and have a repairable loss.
+bool has_timely_link(const AdvertisementMap& advertisements, SiteId site, Duration max_delay) {
+  const auto is_timely = [&](SiteId from, SiteId to) {
+    const AdvertisedLink* link = find_advertised_link(advertisements, from, to);
+    return link != nullptr && link->delay <= max_delay &&
+           link->loss_ratio <= max_repairable_loss_ratio;
+  };
+  return advertisements.contains(site) &&
+         std::ranges::any_of(advertisements.at(site).links, [&](const auto& link) {
+           return is_timely(site, link.first) && is_timely(link.first, site);
+         });
+}
+
+/// The queue of `channel` is not that of every link: it is in one direction only, or the neighbor
+/// measures it toward `site` and at the same time not toward another site.
+bool is_local_queue(const ChannelReport& channel, const Advertisement& neighbor, SiteId site) {
+  const Duration reverse_delay = channel.round_trip - channel.delay;
+  if (const auto [shorter, longer] = std::minmax(channel.delay, reverse_delay);
+      longer > one_way_delay_factor * shorter) {
+    return true;
+  }
+  const auto get_queue = [](const AdvertisedLink& link) { return link.delay - link.base_delay; };
+  const auto reverse = neighbor.links.find(site);
+  return reverse != neighbor.links.end() &&
+         get_queue(reverse->second) > max_responsive_queue_delay &&
+         std::ranges::any_of(neighbor.links | std::views::values, [&](const AdvertisedLink& link) {
+           return link.is_up && get_queue(link) <= overload::lag_delay;
+         });
+}
 
 LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
   return {.is_up = report.is_up,
@@ -72,12 +105,8 @@ bool ChannelTable::has_failing_link(TimePoint now) const {
 }
 
 LinkObservations ChannelTable::observe_links(Duration max_path_delay) const {
-  const auto has_timely_link = [&](SiteId site) {
-    return has_link_within_delay(database_.get_advertisements(), site, max_path_delay);
-  };
-  const bool is_site_timely = has_timely_link(local_site_);
   LinkObservations links;
-  SiteSet one_way_queue_sites;
+  bool are_all_channels_queued = true;
   for (const auto& [peer, channel] : channels_) {
     if (peer.site == local_site_ || !channel.is_up) {
       continue;
@@ -88,18 +117,59 @@ LinkObservations ChannelTable::observe_links(Duration max_path_delay) const {
       links.responsive_round_trip =
           std::min(links.responsive_round_trip.value_or(Duration::max()), channel.min_round_trip);
     }
-    const Duration reverse_delay = channel.round_trip - channel.delay;
-    if (const auto [shorter, longer] = std::minmax(channel.delay, reverse_delay);
-        longer > max_path_delay && longer > one_way_delay_factor * shorter) {
-      one_way_queue_sites.insert(peer.site);
-    }
-    if (!is_site_timely && has_timely_link(peer.site)) {
-      links.untimely_queue_delay =
-          std::max(links.untimely_queue_delay, std::optional(channel.queue_delay));
+    are_all_channels_queued &= channel.queue_delay > max_gateway_excess_delay;
+  }
+  if (!has_timely_link(database_.get_advertisements(), local_site_, max_path_delay)) {
+    links.fault = find_link_fault(max_path_delay);
+  } else if (are_all_channels_queued && is_only_node()) {
+    // Each frame passes the host's queue twice, and no other node of the site shows whose it is.
+    links.fault = find_link_fault(max_path_delay);
+    if (links.fault) {
+      links.fault->is_distinct = links.fault->is_local;
     }
   }
-  links.one_way_queue_count = one_way_queue_sites.size();
   return links;
+}
+
+std::optional<LinkFault> ChannelTable::find_link_fault(Duration max_path_delay) const {
+  const AdvertisementMap& advertisements = database_.get_advertisements();
+  std::optional<LinkFault> fault;
+  SiteSet local_fault_sites;
+  for (const auto& [peer, channel] : channels_) {
+    if (peer.site == local_site_ || !channel.is_up ||
+        !has_timely_link(advertisements, peer.site, max_path_delay)) {
+      continue;
+    }
+    const AdvertisedLink* const incoming =
+        find_advertised_link(advertisements, peer.site, local_site_);
+    const auto [min_loss_ratio, max_loss_ratio] =
+        std::minmax<double>({channel.loss_ratio, incoming != nullptr ? incoming->loss_ratio : 0});
+    bool is_local = false;
+    if (max_loss_ratio > max_repairable_loss_ratio) {
+      fault = {.cause = NodeFault::link_loss, .is_distinct = true};
+      // In a larger site the advertised loss may be that of another node.
+      is_local = is_only_node() && has_excess_loss(max_loss_ratio, min_loss_ratio);
+    } else if (channel.queue_delay > max_responsive_queue_delay) {
+      fault = {.cause = NodeFault::link_queue, .is_distinct = true};
+      is_local = is_local_queue(channel, advertisements.at(peer.site), local_site_);
+    } else if (!fault) {
+      // A queue becomes part of a channel's base delay after some minutes.
+      fault = {.cause = NodeFault::link_queue};
+    }
+    if (is_local) {
+      local_fault_sites.insert(peer.site);
+    }
+  }
+  // The fault of a single link may be the neighbor's.
+  if (local_fault_sites.size() > 1) {
+    fault->is_local = true;
+  }
+  return fault;
+}
+
+bool ChannelTable::is_only_node() const {
+  const Advertisement* const advertisement = database_.find_advertisement(local_site_);
+  return advertisement != nullptr && advertisement->nodes.size() == 1;
 }
 
 InSitePath ChannelTable::observe_site_path(NodeIndex node) const {

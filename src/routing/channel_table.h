@@ -41,6 +41,9 @@ class ChannelTable {
   [[nodiscard]] InSitePath observe_site_path(NodeIndex node) const;
 
  private:
+  /// The fault of the channels to those neighbors that have a timely link.
+  [[nodiscard]] std::optional<LinkFault> find_link_fault(Duration max_path_delay) const;
+  [[nodiscard]] bool is_only_node() const;
   /// A node that its site's advertisement omits may not reach the nodes that it names.
   [[nodiscard]] bool is_live(NodeId peer) const;
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/overload_thresholds.h"
 #include "site/node_impairment.h"
 
 namespace zephyr {
@@ -10,29 +9,27 @@ namespace {
 
 /// Exceeds the takeover delay of every node; see `AdvertiserElection`.
 constexpr Duration exclusion_period = 250ms;
-/// A shorter queue ends before the clients have moved. Within this time the neighbors'
-/// advertisements also show whether their other links have it too.
-constexpr Duration queue_confirmation_period = 2s;
-/// A stall of all links delays both directions, so a one-way queue needs no such advertisement.
-constexpr Duration one_way_confirmation_period = 250ms;
+/// A shorter fault of the links ends before the clients have moved.
+constexpr Duration local_fault_confirmation_period = 250ms;
+/// Within this time the neighbors' advertisements show whether their other links have it too.
+constexpr Duration fault_confirmation_period = 2s;
 
+/// Finds why frames pass this node late, if they would pass another one in time.
 std::optional<Restriction> find_delay(const NodeObservations& node) {
-  // The clients of a busy node would take its lag to the next one. The site's verdict `is_slow`
-  // takes several stalls, so it needs no further confirmation.
+  // The site's verdict `is_slow` compares its nodes and takes several stalls, so it needs no
+  // confirmation. It outlasts its cause, and a busy node's clients would take its lag along.
   if (node.is_slow && node.health.has_recent_lag && is_lagging(node.health) &&
-      node.health.core_load_percent < 100 * overload::recovered_utilization) {
+      !node.health.is_busy) {
     return Restriction{NodeFault::stalled_host};
   }
-  // The queue on a single link may be the neighbor's.
-  const Duration period =
-      node.links.one_way_queue_count > 1 ? one_way_confirmation_period : queue_confirmation_period;
-  if (node.is_slow && node.advertiser_round_trip > max_gateway_excess_delay) {
-    return Restriction{NodeFault::site_queue, period};
+  if (const std::optional<LinkFault>& fault = node.links.fault;
+      fault && (fault->is_distinct || node.is_delayed)) {
+    return Restriction{fault->cause, fault->is_local ? local_fault_confirmation_period
+                                                     : fault_confirmation_period};
   }
-  // A queue becomes part of a channel's base delay after some minutes.
-  if (const std::optional<Duration>& delay = node.links.untimely_queue_delay;
-      delay && (node.is_delayed || *delay > max_responsive_queue_delay)) {
-    return Restriction{NodeFault::link_queue, period};
+  // Either end may be at fault, and the site's first verdict may name the wrong one.
+  if (node.is_slow && node.advertiser_round_trip > max_gateway_excess_delay) {
+    return Restriction{NodeFault::stalled_host, fault_confirmation_period};
   }
   return std::nullopt;
 }

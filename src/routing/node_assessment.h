@@ -10,16 +10,38 @@
 
 namespace zephyr {
 
+/// Why a node lacks a capability. docs/internals/sites.md describes each.
+enum class NodeFault : uint8_t {
+  omitted,
+  cut_off,
+  unconfirmed_minority,
+  unconfirmed_departure,
+  stalled_host,
+  link_queue,
+  link_loss,
+  failed_links,
+};
+
+/// By `NodeFault`.
+inline constexpr std::array<std::string_view, 8> node_fault_names{
+    "omitted",    "cut_off",   "unconfirmed_minority", "unconfirmed_departure", "stalled_host",
+    "link_queue", "link_loss", "failed_links"};
+
+struct LinkFault {
+  NodeFault cause{};
+  /// The measurements rule out that all links of the network have it.
+  bool is_local = false;
+  /// Without it, the fault only prolongs a restriction.
+  bool is_distinct = false;
+};
+
 /// What the local node's channels to other sites show. Only channels that are up count.
 struct LinkObservations {
   bool has_unsuspected_channel = false;
   /// The shortest round trip of a channel that is neither suspect nor queued.
   std::optional<Duration> responsive_round_trip;
-  /// The linked sites to which a channel misses the deadline in one direction only.
-  size_t one_way_queue_count = 0;
-  /// Set if no link of the site meets the deadline: the longest queue of a channel to a neighbor
-  /// that has a link which does.
-  std::optional<Duration> untimely_queue_delay;
+  /// Set if no link of the site delivers frames in time, while a neighbor has one that does.
+  std::optional<LinkFault> fault;
 };
 
 /// All that a node knows of its own health.
@@ -59,23 +81,6 @@ enum class NodeCapability : uint8_t {
   flood_advertisement,
 };
 inline constexpr size_t node_capability_count = 4;
-
-/// Why a node lacks a capability. docs/internals/sites.md describes each.
-enum class NodeFault : uint8_t {
-  omitted,
-  cut_off,
-  unconfirmed_minority,
-  unconfirmed_departure,
-  stalled_host,
-  site_queue,
-  link_queue,
-  failed_links,
-};
-
-/// By `NodeFault`.
-inline constexpr std::array<std::string_view, 8> node_fault_names{
-    "omitted",      "cut_off",    "unconfirmed_minority", "unconfirmed_departure",
-    "stalled_host", "site_queue", "link_queue",           "failed_links"};
 
 struct Restriction {
   NodeFault fault{};

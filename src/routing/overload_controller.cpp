@@ -9,26 +9,33 @@
 namespace zephyr {
 namespace {
 
-constexpr Duration lag_time_constant = 4s;
+/// A host that loses a third of its time reaches `min_impairment_percent` in one second.
+constexpr Duration lag_time_constant = 3s;
 /// One pause of any length adds at most 7.5% of lag, which makes no node slow.
-constexpr Duration max_lag_sample = 300ms;
+constexpr Duration max_lag_sample = 225ms;
+constexpr Duration recent_lag_duration = 1s;
+/// A longer interval between two samples spans a pause.
+constexpr Duration max_sample_interval = 300ms;
 /// An overloaded thread gets its input in waves.
 constexpr Duration served_ratio_time_constant = 400ms;
 
 }  // namespace
 
-void OverloadController::record_load(const NodeLoad& load, Duration site_round_trip,
-                                     TimePoint now) {
+void OverloadController::record_load(const NodeLoad& load, DelayPeak host_queue, TimePoint now) {
   const Duration elapsed = now - std::exchange(sample_time_, now).value_or(now);
-  update_lag(std::max(load.core.max_queue_delay,
-                      site_round_trip > 2 * overload::lag_delay ? site_round_trip : 0us),
-             elapsed);
-  // `site_round_trip` is smoothed, so it stays high for seconds after a queue has ended.
-  recent_lag_time_left_ = load.core.max_queue_delay > overload::lag_delay
-                              ? 1s
-                              : std::max(recent_lag_time_left_ - elapsed, Duration::zero());
-  health_.has_recent_lag = recent_lag_time_left_ > Duration::zero();
-  health_.core_load_percent = static_cast<uint8_t>(100 * load.core.utilization);
+  lag_ratio_ *= std::exp(-to_seconds(elapsed) / to_seconds(lag_time_constant));
+  // A round trip passes the queue twice.
+  if (host_queue.delay > 2 * overload::lag_delay) {
+    add_lag(host_queue);
+  }
+  if (load.core.max_queue_delay > overload::lag_delay && elapsed > 0us) {
+    add_lag({load.core.max_queue_delay, now});
+  }
+  health_ = {.lag_percent = static_cast<uint8_t>(100 * std::min(lag_ratio_, 1.0)),
+             .core_load_percent = static_cast<uint8_t>(100 * load.core.utilization),
+             .has_recent_lag = now < lag_end_time_ + recent_lag_duration,
+             .is_busy = std::max(load.core.running_ratio, load.workers.running_ratio) >=
+                        overload::recovered_utilization};
   is_core_saturated_ = load.core.is_saturated;
   LoopLoad worst_load = load.core;
   // Inline workers wait as part of the control thread.
@@ -43,20 +50,19 @@ void OverloadController::record_load(const NodeLoad& load, Duration site_round_t
   }
 }
 
-void OverloadController::update_lag(Duration delay, Duration elapsed) {
-  lag_ratio_ *= std::exp(-to_seconds(elapsed) / to_seconds(lag_time_constant));
-  uncounted_time_ = std::min(uncounted_time_ + elapsed, max_lag_sample);
-  if (delay > overload::lag_delay) {
-    lag_ratio_ += to_seconds(std::min(delay, std::exchange(uncounted_time_, {}))) /
-                  to_seconds(lag_time_constant);
+void OverloadController::add_lag(DelayPeak wait) {
+  if (wait.end_time > lag_end_time_) {
+    const TimePoint start_time =
+        std::max(lag_end_time_, wait.end_time - std::min(wait.delay, max_lag_sample));
+    lag_ratio_ += to_seconds(wait.end_time - start_time) / to_seconds(lag_time_constant);
+    lag_end_time_ = wait.end_time;
   }
-  health_.lag_percent = static_cast<uint8_t>(100 * std::min(lag_ratio_, 1.0));
 }
 
 ResourceDemand OverloadController::estimate_demand(const LoopLoad& load, Duration elapsed) {
   // A pause within an iteration is in two samples, as its length and as the wait of the input.
   const bool follows_pause =
-      std::exchange(is_sample_late_, elapsed > max_lag_sample) && !is_sample_late_;
+      std::exchange(is_sample_late_, elapsed > max_sample_interval) && !is_sample_late_;
   if (!follows_pause) {
     std::shift_left(recent_delays_.begin(), recent_delays_.end(), 1);
   }

@@ -26,9 +26,9 @@ class OverloadController {
   OverloadController(const RouterConfig& config, const PriorityHistogram& histogram)
       : histogram_(histogram), shed_controller_(config) {}
 
-  /// Call it after each sample of the control thread. `site_round_trip` is the typical round trip
-  /// to the other nodes of the site, which reveals a queue in the host's network.
-  void record_load(const NodeLoad& load, Duration site_round_trip, TimePoint now);
+  /// Call it after each sample of the control thread. `host_queue` is the recent peak of the time
+  /// that the host's network adds to a round trip.
+  void record_load(const NodeLoad& load, DelayPeak host_queue, TimePoint now);
 
   [[nodiscard]] NodeHealth get_health() const { return health_; }
   /// See `LoopLoad::is_saturated`; of the control and backbone threads.
@@ -39,17 +39,15 @@ class OverloadController {
   }
 
  private:
-  void update_lag(Duration delay, Duration elapsed);
+  /// Counts the part of `wait` after `lag_end_time_`, so that overlapping waits count once.
+  void add_lag(DelayPeak wait);
   ResourceDemand estimate_demand(const LoopLoad& load, Duration elapsed);
 
   const PriorityHistogram& histogram_;
   ShedController shed_controller_;
   std::optional<TimePoint> sample_time_;
   double lag_ratio_ = 0;
-  /// Until `NodeHealth::has_recent_lag` ends.
-  Duration recent_lag_time_left_{};
-  /// Since the last sample with lag, so that overlapping delays count once.
-  Duration uncounted_time_{};
+  TimePoint lag_end_time_ = TimePoint::min();
   NodeHealth health_;
   bool is_core_saturated_ = false;
 

@@ -27,8 +27,10 @@ constexpr ImpairmentThreshold exit_threshold{4, 1.5};
 constexpr FlapDamperConfig damper_config{
     .initial_hold_down = 30s, .max_hold_down = 480s, .decay_interval = 120s};
 
-/// One node in this many may be slow, or one in a smaller site.
+/// One node in this many may be slow, or one in a smaller site. The second limit is for nodes that
+/// all lag now: the first also bounds hold-downs, and losses that may be the advertiser's.
 constexpr size_t nodes_per_slow_node = 4;
+constexpr size_t nodes_per_lagging_node = 2;
 /// The remaining owners may reach a mean load of this multiple of the impairment that the move
 /// avoids. In a loaded site, a small lag may be the backlog of a failover, which a move would
 /// worsen.
@@ -66,14 +68,14 @@ OwnerSummary summarize_owners(const std::map<NodeIndex, NodeImpairment>& impairm
   return summary;
 }
 
-size_t compute_max_slow_count(size_t node_count) {
-  return std::max<size_t>(node_count / nodes_per_slow_node, 1);
+size_t compute_max_slow_count(size_t node_count, size_t nodes_per_member) {
+  return std::max<size_t>(node_count / nodes_per_member, 1);
 }
 
 /// Returns the slow node with the least impairment if the site may have no further one.
 std::optional<NodeIndex> find_displaced_node(const std::map<NodeIndex, NodeImpairment>& impairments,
                                              const NodeSet& slow_nodes) {
-  if (slow_nodes.count() < compute_max_slow_count(impairments.size())) {
+  if (slow_nodes.count() < compute_max_slow_count(impairments.size(), nodes_per_slow_node)) {
     return std::nullopt;
   }
   return std::ranges::min_element(impairments, {},
@@ -130,7 +132,8 @@ NodeSet SlowNodeSelector::select_slow_nodes(const std::map<NodeIndex, NodeReport
     }
   }
   // A successor's own decisions add to the advertised ones, and the site may have lost nodes.
-  while (slow_nodes.count() > compute_max_slow_count(impairments.size())) {
+  const size_t max_slow_count = compute_max_slow_count(impairments.size(), nodes_per_lagging_node);
+  while (slow_nodes.count() > max_slow_count) {
     const NodeIndex index = *find_displaced_node(impairments, slow_nodes);
     slow_nodes[index] = nodes_.at(index).is_slow = false;
   }
@@ -153,12 +156,14 @@ NodeSet SlowNodeSelector::select_slow_nodes(const std::map<NodeIndex, NodeReport
   const double max_load_percent = std::min<double>(load_per_impairment * owners.max_percent,
                                                    100 * overload::recovered_utilization);
   if (are_owners_healthy && owners.total_load_percent <= max_load_percent * (owners.count - 1) &&
-      entry_threshold.is_reached(owners.max_percent, owners.median_percent) &&
-      (!displaced_node ||
-       entry_threshold.is_reached(owners.max_percent, impairments.at(*displaced_node).percent))) {
-    mark_slow(owners.worst_node);
-    if (displaced_node) {
+      entry_threshold.is_reached(owners.max_percent, owners.median_percent)) {
+    if (displaced_node &&
+        entry_threshold.is_reached(owners.max_percent, impairments.at(*displaced_node).percent)) {
       slow_nodes[*displaced_node] = nodes_.at(*displaced_node).is_slow = false;
+      mark_slow(owners.worst_node);
+    } else if (!displaced_node || (slow_nodes.count() < max_slow_count &&
+                                   is_lagging(reports.at(owners.worst_node).health))) {
+      mark_slow(owners.worst_node);
     }
   }
   return slow_nodes;

@@ -115,18 +115,17 @@ TEST_F(DegradedLinkTest, KnownIssueStreamsDoNotReturnToALinkThatIsTooSlow) {
   expect_known_issue([&] { EXPECT_EQ(missed_count, 0); });
 }
 
-TEST_F(DegradedLinkTest, KnownIssueSiteWithHeavyLossDeliversOrMovesItsClients) {
+TEST_F(DegradedLinkTest, SiteWithHeavyLossDeliversOrMovesItsClients) {
   start_workload(format_triangle_scenario(3, 2000));
   for (const std::string_view neighbor : {"via", "dst"}) {
     set_link("src", neighbor, "loss_percent", 90);
   }
   run_for(5s);
   const double on_time_ratio = measure_on_time_ratio(5s);
-  expect_known_issue(
-      [&] { EXPECT_TRUE(has_moved_clients_ || on_time_ratio > 0.99) << on_time_ratio; });
+  EXPECT_TRUE(has_moved_clients_ || on_time_ratio > 0.99) << on_time_ratio;
 }
 
-TEST_F(DegradedLinkTest, KnownIssueSiteBehindAQueueDeliversOrMovesItsClients) {
+TEST_F(DegradedLinkTest, SiteBehindAQueueDeliversOrMovesItsClients) {
   start_workload(R"(
 sites = [
   {name = "src", region = "r", latitude = 50, longitude = 0},
@@ -148,8 +147,7 @@ viewers = [{group = "s", count = 40, sites = ["dst"], zipf_exponent = 0, start_s
   grow_queues({"a", "b"}, 403);
   run_for(5s);
   const double on_time_ratio = measure_on_time_ratio(5s);
-  expect_known_issue(
-      [&] { EXPECT_TRUE(has_moved_clients_ || on_time_ratio > 0.99) << on_time_ratio; });
+  EXPECT_TRUE(has_moved_clients_ || on_time_ratio > 0.99) << on_time_ratio;
 }
 
 TEST_F(DegradedLinkTest, KnownIssueDelayedRootDelaysNoJoinBetweenOtherSites) {

@@ -38,29 +38,35 @@ TEST_F(NodeAssessmentTest, StalledHostMovesItsClientsOnceItsSiteFindsItSlow) {
   EXPECT_EQ(find_fault_after(keep_clients), std::nullopt);
 }
 
-TEST_F(NodeAssessmentTest, BusyNodeKeepsItsClients) {
+TEST_F(NodeAssessmentTest, NodeThatItsHostSaturatesMovesItsClients) {
   node.health = {.lag_percent = 50, .core_load_percent = 95, .has_recent_lag = true};
+  node.is_slow = true;
+  EXPECT_EQ(find_fault_after(keep_clients), NodeFault::stalled_host);
+}
+
+TEST_F(NodeAssessmentTest, BusyNodeKeepsItsClients) {
+  node.health = {
+      .lag_percent = 50, .core_load_percent = 95, .has_recent_lag = true, .is_busy = true};
   node.is_slow = true;
   EXPECT_EQ(find_fault_after(keep_clients, 10s), std::nullopt);
 }
 
 TEST_F(NodeAssessmentTest, InterruptionRestartsTheConfirmationPeriod) {
-  node.links.untimely_queue_delay = 500ms;
+  node.links.fault = {.cause = NodeFault::link_queue, .is_distinct = true};
   EXPECT_EQ(find_fault_after(keep_clients, 1900ms), std::nullopt);
   EXPECT_EQ(capabilities.get_next_wakeup(), now + 100ms);
-  node.links.untimely_queue_delay.reset();
+  node.links.fault.reset();
   EXPECT_EQ(find_fault_after(keep_clients), std::nullopt);
-  node.links.untimely_queue_delay = 500ms;
+  node.links.fault = {.cause = NodeFault::link_queue, .is_distinct = true};
   EXPECT_EQ(find_fault_after(keep_clients, 1900ms), std::nullopt);
   EXPECT_EQ(find_fault_after(keep_clients, 100ms), NodeFault::link_queue);
   EXPECT_EQ(capabilities.get_next_wakeup(), never);
 }
 
-TEST_F(NodeAssessmentTest, OneWayQueuesToSeveralSitesShortenTheConfirmation) {
-  node.links.untimely_queue_delay = 500ms;
-  node.links.one_way_queue_count = 1;
+TEST_F(NodeAssessmentTest, LocalLinkFaultShortensTheConfirmation) {
+  node.links.fault = {.cause = NodeFault::link_queue, .is_distinct = true};
   EXPECT_EQ(find_fault_after(keep_clients, 500ms), std::nullopt);
-  node.links.one_way_queue_count = 2;
+  node.links.fault = {.cause = NodeFault::link_queue, .is_local = true, .is_distinct = true};
   EXPECT_EQ(find_fault_after(keep_clients, 250ms), NodeFault::link_queue);
 }
 

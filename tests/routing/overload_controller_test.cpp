@@ -204,6 +204,15 @@ TEST_F(OverloadControllerTest, MeasuresTheShareOfLongWaitsAndForgetsIt) {
   EXPECT_EQ(controller.get_health().lag_percent, 0);
 }
 
+TEST_F(OverloadControllerTest, CountsEachStallOfTheNetworkOnce) {
+  const DelayPeak peak{200ms, now};
+  for (int sample = 0; sample < 3; ++sample) {
+    controller.record_load({}, peak, now + sample * sample_step);
+  }
+  EXPECT_EQ(controller.get_health().lag_percent, 6);
+  EXPECT_TRUE(controller.get_health().has_recent_lag);
+}
+
 TEST_F(OverloadControllerTest, LimitsTheLagOfOnePause) {
   controller.record_load({}, {}, now);
   controller.record_load({.core{.max_queue_delay = 10s}}, {}, now + 10s);

@@ -116,9 +116,8 @@ TEST_F(GrowingQueueTest, QueueingNodeMovesItsPublisherWithinOneSecond) {
   EXPECT_LT(measure_notification_delay_ms(false), 1000);
 }
 
-TEST_F(GrowingQueueTest, KnownIssueTwoWayQueueMovesThePublisherWithinOneSecond) {
-  const double delay_ms = measure_notification_delay_ms(true);
-  expect_known_issue([&] { EXPECT_LT(delay_ms, 1000); });
+TEST_F(GrowingQueueTest, TwoWayQueueMovesThePublisherWithinOneSecond) {
+  EXPECT_LT(measure_notification_delay_ms(true), 1000);
 }
 
 }  // namespace

@@ -41,8 +41,14 @@ TEST_F(SlowNodeSelectorTest, SelectsNoNodeWhileTheWholeSiteLags) {
   EXPECT_EQ(run_with_lags({30, 25, 90, 30}), 0);
 }
 
-TEST_F(SlowNodeSelectorTest, SelectsAtMostTheWorstQuarter) {
-  EXPECT_EQ(run_with_lags({20, 50, 40, 0, 0, 0, 0, 0}), 0b110);
+TEST_F(SlowNodeSelectorTest, SelectsAtMostTheWorstHalf) {
+  EXPECT_EQ(run_with_lags({20, 50, 0, 0}), 0b0011);
+  EXPECT_EQ(run_with_lags({20, 50, 40, 0}), 0b0011);
+  EXPECT_EQ(run_with_lags({5, 50, 40, 0}), 0b0110);
+}
+
+TEST_F(SlowNodeSelectorTest, DisplacesARecoveredNodeBeyondAQuarter) {
+  EXPECT_EQ(run_with_lags({0, 50, 40, 0, 0, 0, 0, 0}), 0b110);
   EXPECT_EQ(run_with_lags({20, 50, 5, 0, 0, 0, 0, 0}), 0b011);
 }
 
