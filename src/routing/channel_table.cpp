@@ -20,8 +20,8 @@ bool has_timely_link(const AdvertisementMap& advertisements, SiteId site, Durati
     return link != nullptr && link->delay <= max_delay &&
            link->loss_ratio <= max_repairable_loss_ratio;
   };
-  return advertisements.contains(site) &&
-         std::ranges::any_of(advertisements.at(site).links, [&](const auto& link) {
+  return advertisements.get_sites().contains(site) &&
+         std::ranges::any_of(advertisements.find_advertisement(site)->links, [&](const auto& link) {
            return is_timely(site, link.first) && is_timely(link.first, site);
          });
 }
@@ -151,7 +151,8 @@ std::optional<LinkFault> ChannelTable::find_link_fault(Duration max_path_delay) 
       is_local = is_only_node() && has_excess_loss(max_loss_ratio, min_loss_ratio);
     } else if (channel.queue_delay > max_responsive_queue_delay) {
       fault = {.cause = NodeFault::link_queue, .is_distinct = true};
-      is_local = is_local_queue(channel, advertisements.at(peer.site), local_site_);
+      is_local =
+          is_local_queue(channel, *advertisements.find_advertisement(peer.site), local_site_);
     } else if (!fault) {
       // A queue becomes part of a channel's base delay after some minutes.
       fault = {.cause = NodeFault::link_queue};
