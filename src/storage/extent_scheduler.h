@@ -8,6 +8,7 @@
 namespace zephyr::storage {
 
 /// Starts a task for each extent at its due time: one per extent, and `max_active_count` in all.
+/// Tasks that finish at once start in slices, like the visits of `sweep_table`.
 class ExtentScheduler {
  public:
   using Task = std::function<void(const ExtentId& id, TimePoint now)>;
@@ -24,6 +25,7 @@ class ExtentScheduler {
 
   [[nodiscard]] bool is_scheduled(const ExtentId& id) const { return due_times_.contains(id); }
   [[nodiscard]] bool is_active(const ExtentId& id) const { return active_ids_.contains(id); }
+  [[nodiscard]] const absl::btree_set<ExtentId>& get_active_ids() const { return active_ids_; }
 
  private:
   void arm_timer();
@@ -37,6 +39,9 @@ class ExtentScheduler {
   absl::btree_set<std::pair<TimePoint, ExtentId>> queue_;
   absl::btree_set<ExtentId> active_ids_;
   TimerQueue::TimerId timer_;
+  /// The tasks that have started since `slice_start_time_`.
+  size_t slice_task_count_ = 0;
+  TimePoint slice_start_time_ = TimePoint::min();
 };
 
 }  // namespace zephyr::storage

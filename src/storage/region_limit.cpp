@@ -53,9 +53,12 @@ const RegionLimit& RegionLimitTable::get_limit(const SegmentId& id) const {
   return entry == entries_.end() ? no_region_limit : entry->second.limit;
 }
 
-void RegionLimitTable::erase_unused_limits(const std::function<bool(const SegmentId&)>& is_used) {
+std::optional<SegmentId> RegionLimitTable::erase_unused_limits(
+    const std::function<bool(const SegmentId&)>& is_used, const SegmentId& first_id,
+    size_t max_count) {
   std::vector<KeyValueWrite> writes;
-  for (auto entry = entries_.begin(); entry != entries_.end();) {
+  auto entry = entries_.lower_bound(first_id);
+  for (size_t count = 0; entry != entries_.end() && count < max_count; ++count) {
     const bool is_unused = !is_used(entry->first);
     if (std::exchange(entry->second.is_unused, is_unused) && is_unused) {
       writes.push_back({format_extent_key(region_limit_key_prefix, {entry->first}), std::nullopt});
@@ -67,6 +70,7 @@ void RegionLimitTable::erase_unused_limits(const std::function<bool(const Segmen
   if (!writes.empty()) {
     metadata_.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
   }
+  return entry == entries_.end() ? std::nullopt : std::optional(entry->first);
 }
 
 }  // namespace zephyr::storage

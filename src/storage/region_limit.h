@@ -31,7 +31,9 @@ class RegionLimitTable {
   void merge_limit(const SegmentId& id, const RegionLimit& limit);
   [[nodiscard]] const RegionLimit& get_limit(const SegmentId& id) const;
   /// Erases the limits that have been unused at the previous call too, and not merged since.
-  void erase_unused_limits(const std::function<bool(const SegmentId& first_id)>& is_used);
+  /// Visits `max_count` from `first_id` on, and returns the next id unless that was the last.
+  std::optional<SegmentId> erase_unused_limits(const std::function<bool(const SegmentId&)>& is_used,
+                                               const SegmentId& first_id, size_t max_count);
 
  private:
   struct Entry {

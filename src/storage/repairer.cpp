@@ -1,6 +1,7 @@
 #include "storage/repairer.h"
 
 #include "storage/position_assigner.h"
+#include "storage/table_sweep.h"
 
 namespace zephyr::storage {
 namespace {
@@ -24,9 +25,10 @@ Repairer::Repairer(StorageContext& context, SegmentStore& store, StoreSelector& 
       selector_(selector),
       positions_(positions),
       scheduler_(context.timers, max_active_passes, std::bind_front(&Repairer::start_pass, this)) {
-  schedule_all_verifications(now + startup_delay);
-  for (auto& [id, state] : states_) {
-    state.counted_segments = store_.get_segments(id);
+  for (const auto& [id, extent] : store_.get_extents()) {
+    schedule_verification(id, now + startup_delay);
+    ExtentState& state = states_.at(id);
+    state.counted_segments = extent.segments.get_offsets();
     update_single_region_count(state);
   }
 }
@@ -95,25 +97,14 @@ void Repairer::release_segment(const SegmentId& id) {
 }
 
 void Repairer::handle_peer_changes(const PeerTracker::Changes& changes, TimePoint now) {
-  schedule_holders_of(changes.restarted_nodes, now);
   const bool has_failed_store = !changes.departed_nodes.empty() || !changes.restarted_nodes.empty();
-  if (!has_failed_store && !changes.has_returned_store) {
-    return;
-  }
-  for (auto& [id, state] : states_) {
-    if (changes.has_returned_store && (std::exchange(state.blocked_count, 0) != 0 ||
-                                       state.has_lost_segments || scheduler_.is_active(id))) {
-      scheduler_.schedule_task(id, now);
-    }
-    if (state.refused_segments.any() &&
-        (changes.has_returned_store || !changes.restarted_nodes.empty())) {
-      scheduler_.schedule_task(id, now);
-    }
-    // The other holder of an unverified segment is unknown, and may be the failed store.
-    if (has_failed_store && (state.has_new_segments || scheduler_.is_active(id))) {
-      state.counted_segments = store_.get_segments(id);
-    }
-    update_single_region_count(state);
+  if (has_failed_store || changes.has_returned_store) {
+    start_review({.failed_holders = changes.restarted_nodes,
+                  .counts_new_segments = has_failed_store,
+                  .verifies_blocked_extents = changes.has_returned_store,
+                  .verifies_refused_extents =
+                      changes.has_returned_store || !changes.restarted_nodes.empty()},
+                 now);
   }
   if (changes.departed_nodes.empty()) {
     return;
@@ -127,38 +118,67 @@ void Repairer::handle_peer_changes(const PeerTracker::Changes& changes, TimePoin
                                        lost_nodes.insert(node);
                                      }
                                    }
-                                   schedule_holders_of(lost_nodes, time);
+                                   if (!lost_nodes.empty()) {
+                                     start_review({.failed_holders = lost_nodes}, time);
+                                   }
                                  });
 }
 
-void Repairer::schedule_holders_of(const HolderSet& nodes, TimePoint now) {
-  if (nodes.empty()) {
-    return;
-  }
-  for (const auto& [id, state] : states_) {
-    if (state.has_new_segments || scheduler_.is_active(id) ||
-        std::ranges::any_of(state.holders, [&](NodeId node) { return nodes.contains(node); })) {
-      scheduler_.schedule_task(id, now);
-    }
-  }
-}
-
-void Repairer::schedule_all_verifications(TimePoint time) {
-  for (const auto& [id, extent] : store_.get_extents()) {
-    schedule_verification(id, time);
-    update_single_region_count(states_.at(id));
-  }
+void Repairer::schedule_all_verifications(TimePoint now) {
+  start_review({.verifies_all_extents = true}, now);
 }
 
 void Repairer::recount_copies(TimePoint now) {
-  for (auto& [id, state] : states_) {
-    if (state.has_new_segments || scheduler_.is_active(id)) {
-      state.counted_segments = store_.get_segments(id);
-    }
-    update_single_region_count(state);
-    if (state.single_region_count + state.refused_count != 0) {
-      scheduler_.schedule_task(id, now);
-    }
+  start_review({.counts_new_segments = true, .verifies_counted_extents = true}, now);
+}
+
+void Repairer::Review::merge_review(const Review& other) {
+  failed_holders.insert_all(other.failed_holders);
+  counts_new_segments |= other.counts_new_segments;
+  verifies_blocked_extents |= other.verifies_blocked_extents;
+  verifies_refused_extents |= other.verifies_refused_extents;
+  verifies_counted_extents |= other.verifies_counted_extents;
+  verifies_all_extents |= other.verifies_all_extents;
+}
+
+void Repairer::start_review(const Review& review, TimePoint now) {
+  // Such a pass has older answers, and can finish before the sweep reaches its extent.
+  for (const ExtentId& id : scheduler_.get_active_ids()) {
+    review_extent(review, id, states_.at(id), now);
+  }
+  (next_review_ ? *next_review_ : next_review_.emplace()).merge_review(review);
+  if (!is_sweeping_) {
+    start_sweep(now);
+  }
+}
+
+void Repairer::start_sweep(TimePoint now) {
+  const std::optional<Review> review = std::exchange(next_review_, std::nullopt);
+  is_sweeping_ = review.has_value();
+  if (review) {
+    sweep_table(context_.timers, states_, std::bind_front(&Repairer::review_extent, this, *review),
+                std::bind_front(&Repairer::start_sweep, this), now);
+  }
+}
+
+void Repairer::review_extent(const Review& review, const ExtentId& id, ExtentState& state,
+                             TimePoint now) {
+  const bool is_active = scheduler_.is_active(id);
+  const bool is_unverified = state.has_new_segments || is_active;
+  if (review.counts_new_segments && is_unverified) {
+    state.counted_segments = store_.get_segments(id);
+  }
+  update_single_region_count(state);
+  const auto has_failed = [&](NodeId node) { return review.failed_holders.contains(node); };
+  const bool has_failed_holder = !review.failed_holders.empty() &&
+                                 (is_unverified || std::ranges::any_of(state.holders, has_failed));
+  const bool is_unblocked =
+      review.verifies_blocked_extents &&
+      (std::exchange(state.blocked_count, 0) != 0 || state.has_lost_segments || is_active);
+  if (review.verifies_all_extents || has_failed_holder || is_unblocked ||
+      (review.verifies_refused_extents && state.refused_segments.any()) ||
+      (review.verifies_counted_extents && state.single_region_count + state.refused_count != 0)) {
+    scheduler_.schedule_task(id, now);
   }
 }
 

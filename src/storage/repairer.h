@@ -32,7 +32,7 @@ class Repairer {
   /// Verifies a local extent no later than `time`. Ignores an extent that this node does not hold.
   void schedule_verification(const ExtentId& id, TimePoint time);
   /// Verifies every local extent, as a change of the cells or of a site's region requires.
-  void schedule_all_verifications(TimePoint time);
+  void schedule_all_verifications(TimePoint now);
   /// Counts every segment without a known independent copy, new ones included, and verifies those.
   /// A node that a change removes leaves once there is none.
   void recount_copies(TimePoint now);
@@ -43,6 +43,8 @@ class Repairer {
   /// Such segments that the retention of every eligible store excludes. Repair has ended for them,
   /// so `get_single_region_count` leaves them out.
   [[nodiscard]] uint64_t get_refused_count() const { return refused_count_; }
+  /// Both counts can be too low, because a change has not been applied to every extent yet.
+  [[nodiscard]] bool is_counting() const { return is_sweeping_; }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -84,7 +86,24 @@ class Repairer {
     SegmentSet refused_segments;
   };
 
-  void schedule_holders_of(const HolderSet& nodes, TimePoint now);
+  /// What one or several changes of the network require of each extent.
+  struct Review {
+    /// Their extents are verified.
+    HolderSet failed_holders;
+    /// Unverified segments are counted, since their other holders are unknown.
+    bool counts_new_segments = false;
+    bool verifies_blocked_extents = false;
+    bool verifies_refused_extents = false;
+    bool verifies_counted_extents = false;
+    bool verifies_all_extents = false;
+
+    void merge_review(const Review& other);
+  };
+
+  /// Applies `review` to the extents with a pass at once, and to all in the next sweep.
+  void start_review(const Review& review, TimePoint now);
+  void start_sweep(TimePoint now);
+  void review_extent(const Review& review, const ExtentId& id, ExtentState& state, TimePoint now);
 
   // The steps of a pass, in order. The extent may be erased between any two.
   void start_pass(const ExtentId& id, TimePoint now);
@@ -107,6 +126,9 @@ class Repairer {
   /// The state of an erased extent stays until its pass has finished.
   absl::btree_map<ExtentId, ExtentState> states_;
   ExtentScheduler scheduler_;
+  /// The reviews that wait for the end of the sweep in progress.
+  std::optional<Review> next_review_;
+  bool is_sweeping_ = false;
   uint64_t single_region_count_ = 0;
   uint64_t refused_count_ = 0;
   uint64_t repaired_segment_count_ = 0;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "storage/segment_run.h"
+#include "storage/table_sweep.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -20,6 +21,8 @@ constexpr size_t max_trim_point_count = 65'536;
 constexpr Duration suspect_review_delay = 5s;
 /// Replays queue behind these reads after a disk failure.
 constexpr size_t max_verification_read_count = 16;
+/// A store that is this far above `retention_bytes` takes no copy until it has evicted more.
+constexpr size_t max_displaced_extent_count = 16'384;
 /// A failed disk has millions of unreadable copies. Further ones are only counted.
 constexpr uint64_t max_logged_corruption_count = 1000;
 
@@ -169,28 +172,38 @@ void SegmentStore::adopt_extents(const absl::btree_set<ExtentId>& ids, TimePoint
 
 void SegmentStore::handle_disk_failure(const std::vector<LocationInterval>& intervals,
                                        TimePoint now) {
-  for (const auto& [id, extent] : extents_) {
-    if (extent.last_location < intervals.front().first) {
-      continue;
-    }
-    for (const auto& [index, segment] : extent.segments.list_segments()) {
-      const DiskLocation location = segment.range.location;
-      const auto interval =
-          std::ranges::upper_bound(intervals, location, {}, &LocationInterval::end);
-      if (interval != intervals.end() && interval->first <= location) {
-        unverified_ids_.insert(id.get_segment_id(index));
-      }
-    }
-  }
-  verify_queued_segments(now);
+  const auto queue_segments =
+      [this, failed_intervals = std::make_shared<const std::vector<LocationInterval>>(intervals)](
+          const ExtentId& id, const StoredExtent& extent, TimePoint time) {
+        if (extent.last_location < failed_intervals->front().first) {
+          return;
+        }
+        for (const auto& [index, segment] : extent.segments.list_segments()) {
+          const DiskLocation location = segment.range.location;
+          const auto interval =
+              std::ranges::upper_bound(*failed_intervals, location, {}, &LocationInterval::end);
+          if (interval != failed_intervals->end() && interval->first <= location) {
+            unverified_segments_[id].set(get_segment_offset(index));
+          }
+        }
+        verify_queued_segments(time);
+      };
+  sweep_table(context_.timers, extents_, queue_segments, [](TimePoint) {}, now);
 }
 
 void SegmentStore::verify_queued_segments(TimePoint now) {
-  while (!unverified_ids_.empty() && verification_read_count_ < max_verification_read_count) {
-    const SegmentId id = unverified_ids_.extract(unverified_ids_.begin()).value();
-    if (!has_segment(id)) {
+  // Each read of an unreadable store would fail at once.
+  while (is_readable_ && !unverified_segments_.empty() &&
+         verification_read_count_ < max_verification_read_count) {
+    auto& [extent_id, segments] = *unverified_segments_.begin();
+    segments &= get_segments(extent_id);
+    const std::optional<uint32_t> index = find_first_index(extent_id, segments);
+    if (!index) {
+      unverified_segments_.erase(unverified_segments_.begin());
       continue;
     }
+    segments.reset(get_segment_offset(*index));
+    const SegmentId id = extent_id.get_segment_id(*index);
     ++verification_read_count_;
     const auto finish_read = [this](pb::Status, const SharedBytes&, TimePoint time) {
       --verification_read_count_;
@@ -392,6 +405,7 @@ void SegmentStore::erase_segments(const ExtentId& id, const SegmentSet& segments
                                       [](const Result<void>&, TimePoint) {});
     }
     extents_by_time_.erase({extent->second.newest_time, id});
+    unverified_segments_.erase(id);
     extents_.erase(extent);
     ++erased_extent_count_;
   } else if (ranges.empty()) {
@@ -462,8 +476,10 @@ bool SegmentStore::can_retain(const ExtentId& id, const RecordingAge& age, uint6
     return true;
   }
   uint64_t total_bytes = stored_bytes_ + added_bytes;
+  size_t displaced_count = 0;
   for (const auto& [time, other_id] : extents_by_time_) {
-    if (total_bytes <= limit_bytes || clock_.get_time(now) - time <= age.estimate) {
+    if (total_bytes <= limit_bytes || clock_.get_time(now) - time <= age.estimate ||
+        ++displaced_count > max_displaced_extent_count) {
       break;
     }
     total_bytes -= other_id == id ? 0 : extents_.at(other_id).size_bytes;
@@ -620,6 +636,7 @@ void SegmentStore::update_readability(TimePoint now) {
   const bool was_readable =
       std::exchange(is_readable_, !hang_start_time_ ||
                                       now - *hang_start_time_ < context_.config.replacement_delay);
+  verify_queued_segments(now);
   if (is_readable_ || !was_readable) {
     return;
   }
@@ -628,9 +645,10 @@ void SegmentStore::update_readability(TimePoint now) {
   for (const auto& [serial_number, callback] : std::exchange(pending_loads_, {})) {
     callback(pb::STATUS_UNAVAILABLE, {}, now);
   }
-  for (const auto& [id, extent] : extents_) {
-    report_change_(id, ExtentChange::segment_lost, now);
-  }
+  const auto report_loss = [this](const ExtentId& id, const StoredExtent&, TimePoint time) {
+    report_change_(id, ExtentChange::segment_lost, time);
+  };
+  sweep_table(context_.timers, extents_, report_loss, [](TimePoint) {}, now);
 }
 
 }  // namespace zephyr::storage

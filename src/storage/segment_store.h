@@ -64,6 +64,7 @@ class SegmentStore {
   /// Adds the remembered deletions of the stream to `response`.
   void add_deletions(const std::string& stream_name, pb::Response& response) const;
   [[nodiscard]] const TrimPointCache& get_trim_points() const { return trim_points_; }
+  [[nodiscard]] TrimPointCache& get_trim_points() { return trim_points_; }
   /// See `SegmentDisk::sync_changes`.
   void sync_disk(StreamId stream, std::optional<DeletedGenerations> deleted_generations,
                  SegmentDisk::SyncCallback callback) {
@@ -81,7 +82,7 @@ class SegmentStore {
   [[nodiscard]] SegmentSet get_suspect_segments(const ExtentId& id) const;
 
   /// True if retention would keep `added_bytes` more of an extent of this age: they fit, or fit in
-  /// place of older extents.
+  /// place of a bounded number of older extents.
   [[nodiscard]] bool can_retain(const ExtentId& id, const RecordingAge& age, uint64_t added_bytes,
                                 TimePoint now) const;
   /// Of the newest segment of `extent`.
@@ -172,7 +173,7 @@ class SegmentStore {
   absl::btree_map<DiskLocation, SegmentRecord> suspects_;
   absl::btree_set<std::pair<SegmentId, DiskLocation>> suspects_by_id_;
   /// Segments in failed parts of the disk that have not been read since the failure.
-  absl::btree_set<SegmentId> unverified_ids_;
+  absl::btree_map<ExtentId, SegmentSet> unverified_segments_;
   size_t verification_read_count_ = 0;
   uint64_t highest_generation_ = 0;
   std::pair<DiskLocation, SegmentId> last_write_;

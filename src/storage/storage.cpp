@@ -1,6 +1,7 @@
 #include "storage/storage.h"
 
 #include "storage/catalog/catalog_replica.h"
+#include "storage/deletion/deletion_spiller.h"
 #include "storage/deletion/recording_deleter.h"
 #include "storage/deletion/recording_eraser.h"
 #include "storage/events/event_service.h"
@@ -16,6 +17,7 @@
 #include "storage/scrubber.h"
 #include "storage/spool/unclaimed_media.h"
 #include "storage/store_service.h"
+#include "storage/table_sweep.h"
 #include "storage/unreachable_segment_counter.h"
 
 namespace zephyr {
@@ -52,19 +54,23 @@ struct Storage::Components {
         unclaimed_media(context.config, context.timers, spool, boot_id, now),
         recorder(context, replicator, broadcasts, positions, spool, listener, now),
         replayer(context, listener),
-        eraser(context, store, spool, spool_disk, recorder, replayer, now) {
+        eraser(context, store, spool, spool_disk, recorder, replayer, now),
+        deletion_spiller(context, store.get_trim_points(), catalog.get_table(), recorder, now) {
     erase_obsolete_metadata(metadata);
     count_unreachable_cells(now);
-    erase_unused_region_limits(now);
+    erase_unused_region_limits({}, now);
   }
 
-  void erase_unused_region_limits(TimePoint now) {
-    context.region_limits.erase_unused_limits([this](const SegmentId& id) {
+  void erase_unused_region_limits(const SegmentId& first_id, TimePoint now) {
+    const auto is_used = [this](const SegmentId& id) {
       return service.has_broadcast(id) || broadcasts.has_pending_segment(id) ||
              recorder.find_recording_generation(id.stream, "") >= id.generation;
-    });
-    context.timers.schedule_timer(now + region_limit_sweep_interval,
-                                  std::bind_front(&Components::erase_unused_region_limits, this));
+    };
+    const std::optional<SegmentId> next_id =
+        context.region_limits.erase_unused_limits(is_used, first_id, max_slice_entry_count);
+    context.timers.schedule_timer(now + (next_id ? slice_interval : region_limit_sweep_interval),
+                                  std::bind_front(&Components::erase_unused_region_limits, this,
+                                                  next_id.value_or(SegmentId())));
   }
 
   void count_unreachable_cells(TimePoint now) {
@@ -199,6 +205,7 @@ struct Storage::Components {
   Recorder recorder;
   Replayer replayer;
   RecordingEraser eraser;
+  DeletionSpiller deletion_spiller;
   uint64_t unreachable_cell_count = 0;
 };
 
@@ -360,7 +367,8 @@ StorageStatus Storage::get_status() const {
           .unreachable_cell_count = components_->unreachable_cell_count,
           .unrepairable_segment_count = components_->repairer.get_refused_count(),
           .missing_segment_count = components_->unreachable_segments.get_missing_count(),
-          .unrecovered_shard_count = components_->catalog.count_unrecovered_shards()};
+          .unrecovered_shard_count = components_->catalog.count_unrecovered_shards(),
+          .is_counting_copies = components_->repairer.is_counting()};
 }
 
 void Storage::collect_metrics(MetricsSink& sink) const {

@@ -66,6 +66,8 @@ struct StorageStatus {
   uint64_t missing_segment_count = 0;
   /// Local catalog shards that do not vote.
   uint64_t unrecovered_shard_count = 0;
+  /// The counts of the local segments do not reflect the last change of the network yet.
+  bool is_counting_copies = false;
 
   bool operator==(const StorageStatus&) const = default;
 };

@@ -44,14 +44,35 @@ void TrimPointCache::record_deletions(const StreamName& name, const Deletions& d
   for (const uint64_t generation : entry.deletions.generations) {
     writer.write_varint(generation);
   }
-  std::vector<KeyValueWrite> writes{{key_prefix_ + name.get_text(), std::move(value)}};
-  while (names_.size() > max_stream_count_) {
-    const std::string oldest_name = names_.extract(names_.begin()).mapped();
-    entries_.erase(oldest_name);
-    streams_.erase({compute_name_id(oldest_name), oldest_name});
-    writes.push_back({key_prefix_ + oldest_name, std::nullopt});
+  metadata_.commit_writes({{key_prefix_ + name.get_text(), std::move(value)}},
+                          [](const Result<void>&, TimePoint) {});
+}
+
+std::vector<TrimPointCache::NamedEntry> TrimPointCache::list_excess_entries(
+    size_t max_count) const {
+  std::vector<NamedEntry> entries;
+  for (const auto& [serial_number, name] : names_) {
+    if (entries.size() == max_count || names_.size() - entries.size() <= max_stream_count_) {
+      break;
+    }
+    entries.push_back({StreamName::parse(name).value_or(StreamName()), serial_number,
+                       entries_.at(name).deletions});
   }
-  metadata_.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
+  return entries;
+}
+
+void TrimPointCache::erase_entries(std::span<const NamedEntry> entries) {
+  std::vector<KeyValueWrite> writes;
+  for (const NamedEntry& entry : entries) {
+    if (const auto name = names_.extract(entry.serial_number)) {
+      entries_.erase(name.mapped());
+      streams_.erase({entry.name.get_id(), name.mapped()});
+      writes.push_back({key_prefix_ + name.mapped(), std::nullopt});
+    }
+  }
+  if (!writes.empty()) {
+    metadata_.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
+  }
 }
 
 const Deletions* TrimPointCache::find_deletions(const std::string& name) const {

@@ -12,14 +12,24 @@ namespace zephyr::storage {
 /// catalog record is older, because of a race or a restored backup, takes no deletion for a loss.
 class TrimPointCache {
  public:
+  struct NamedEntry {
+    StreamName name;
+    uint64_t serial_number = 0;
+    Deletions deletions;
+  };
+
   /// The name follows `key_prefix`. A value has the serial number, the trim point and the deleted
   /// generations.
   TrimPointCache(KeyValueStore& metadata, size_t max_stream_count,
                  std::string key_prefix = "storage/1/trim_point/");
 
-  /// Keeps the earlier ones. Beyond `max_stream_count`, it forgets the least recently trimmed
-  /// stream.
+  /// Keeps the earlier ones.
   void record_deletions(const StreamName& name, const Deletions& deletions);
+  /// The least recently trimmed streams beyond `max_stream_count`; at most `max_count`. See
+  /// `DeletionSpiller`.
+  [[nodiscard]] std::vector<NamedEntry> list_excess_entries(size_t max_count) const;
+  /// Keeps those of `entries` that have been recorded again since they were listed.
+  void erase_entries(std::span<const NamedEntry> entries);
   /// Null for an unknown `name`.
   [[nodiscard]] const Deletions* find_deletions(const std::string& name) const;
   [[nodiscard]] uint64_t get_highest_generation() const { return highest_generation_; }

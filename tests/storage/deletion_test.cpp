@@ -160,6 +160,65 @@ TEST_F(DeletionTest, KnownIssueRestoredNodeErasesARecoveredRecordingAfterALaterT
   expect_known_issue([&] { EXPECT_THAT(spool.get_snapshot().recovered_segments, IsEmpty()); });
 }
 
+/// The tables of trim points and of fences are full after this many further streams.
+void add_later_deletions(MemoryKeyValueStore& metadata, const std::string& key_prefix) {
+  constexpr size_t stream_count = 65'536;
+  storage::TrimPointCache cache(metadata, stream_count, key_prefix);
+  for (size_t index = 0; index < stream_count - 1; ++index) {
+    const StreamName other_name = make_stream_name(fmt::format("r1.other{}", index));
+    cache.record_deletions(other_name, storage::create_deletions(other_name.get_id(), 0, 1));
+  }
+  metadata.complete_operations({});
+}
+
+class FullDeletionTableTest : public DeletionTest {
+ protected:
+  /// Makes the entries of `name` exceed the limits.
+  void delete_last_stream() {
+    const StreamName first_name = std::exchange(name, make_stream_name("r2.last"));
+    record_broadcast(9);
+    EXPECT_THAT(delete_broadcast(9), IsEmpty());
+    name = first_name;
+    cluster->run_for(11s);
+  }
+};
+
+TEST_F(FullDeletionTableTest, OldestTrimPointOutlastsARestoreOfAllOtherNodes) {
+  const std::array ids{record_broadcast(1), record_broadcast(2)};
+  const size_t remote_site = cluster->find_holders(ids[1]).back();
+  const Backup member_backup = create_backup(6);
+  const Backup holder_backup = create_backup(remote_site);
+  ASSERT_THAT(delete_broadcast(2), IsEmpty());
+  cluster->kill_node(0);
+  add_later_deletions(cluster->get_node(0).metadata, "storage/1/trim_point/");
+  cluster->start_node(0);
+  cluster->run_for(1s);
+  delete_last_stream();
+  EXPECT_FALSE(create_backup(0).metadata.contains("storage/1/trim_point/" + name.get_text()));
+  restore_backup(remote_site, holder_backup);
+  restore_members(member_backup);
+  cluster->start_node(remote_site);
+  cluster->run_for(5s);
+  EXPECT_THAT(list_ids(), ElementsAre(ids[0]));
+  EXPECT_THAT(cluster->find_holders(ids[1]), IsEmpty());
+}
+
+TEST_F(FullDeletionTableTest, FenceOfARunningBroadcastStays) {
+  record_broadcast(1);
+  ASSERT_THAT(delete_broadcast(1), IsEmpty());
+  cluster->kill_node(0);
+  add_later_deletions(cluster->get_node(0).metadata, "storage/1/deletion_fence/");
+  cluster->start_node(0);
+  const PublisherId publisher{1};
+  get_ingest().start_recording(publisher, name, {1, 7, 1}, {});
+  cluster->run_for(1s);
+  delete_last_stream();
+  const double written_bytes = cluster->get_metric(0, "storage_written_bytes_total");
+  send_frames(1, 5);
+  EXPECT_EQ(cluster->get_metric(0, "storage_written_bytes_total"), written_bytes);
+  EXPECT_FALSE(create_backup(0).metadata.contains("storage/1/deletion_fence/r1.other0"));
+}
+
 TEST_F(DeletionTest, OneHolderKeepsADeletedBroadcastThatAllOthersHaveRestored) {
   const std::array ids{record_broadcast(1), record_broadcast(2)};
   const size_t remote_site = cluster->find_holders(ids[1]).back();

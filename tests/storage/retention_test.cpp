@@ -576,8 +576,9 @@ TEST(TrimPointCacheTest, KeepsTheHighestPointsOfTheLastTrimmedStreamsOnDisk) {
   for (const auto& [text, index] :
        {std::pair{"first", 5U}, {"second", 1}, {"first", 3}, {"third", 2}}) {
     const StreamName name = make_stream_name(text);
-    storage::TrimPointCache(metadata, 2)
-        .record_deletions(name, {{name.get_id(), 1, 7, index}, {index + 1}});
+    storage::TrimPointCache cache(metadata, 2);
+    cache.record_deletions(name, {{name.get_id(), 1, 7, index}, {index + 1}});
+    cache.erase_entries(cache.list_excess_entries(SIZE_MAX));
     metadata.complete_operations({});
   }
   const storage::TrimPointCache cache(metadata, 2);

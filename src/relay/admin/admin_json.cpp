@@ -56,7 +56,7 @@ json describe_storage(const StorageStatus& status) {
           {"lost_segments", status.lost_segment_count},
           {"single_region_segments", status.single_region_segment_count},
           {"unreachable_segments", status.unreachable_segment_count},
-          {"is_counting_segments", status.is_counting_segments},
+          {"is_counting_segments", status.is_counting_segments || status.is_counting_copies},
           {"unreachable_cells", status.unreachable_cell_count},
           {"missing_segments", status.missing_segment_count},
           {"unrecovered_shards", status.unrecovered_shard_count},

@@ -80,8 +80,9 @@ void NodeCore::advance_time(TimePoint now) {
   status_.is_repair_pending |=
       is_leaving_ || version > std::max<uint64_t>(status_.configuration_version, 1);
   status_.is_repair_pending &=
+      storage.is_counting_copies ||
       storage.single_region_segment_count + storage.unrepairable_segment_count >
-      storage.unreachable_segment_count;
+          storage.unreachable_segment_count;
   status_.is_repair_pending |= is_leaving_ && (has_publishers() || has_pending_segments() ||
                                                storage.unstored_segment_count > 0);
   status_.has_unreachable_segments = storage.unreachable_segment_count > 0;

@@ -23,9 +23,10 @@ class DeletionFence {
   [[nodiscard]] uint64_t get_highest_generation() const {
     return deletions_.get_highest_generation();
   }
+  [[nodiscard]] TrimPointCache& get_deletions() { return deletions_; }
 
  private:
-  /// Beyond this, the oldest stream is forgotten; the catalog keeps its deletions.
+  /// See `DeletionSpiller`.
   static constexpr size_t max_stream_count = 65'536;
 
   TrimPointCache deletions_;
