@@ -153,6 +153,28 @@ TEST_F(SpoolTest, RetriesOfGapsDoNotGrowWithTheirNumber) {
   EXPECT_LT(merge_count, 1000);
 }
 
+TEST_F(SpoolTest, FullLedgerKeepsTheLastGapOfEachBroadcast) {
+  constexpr uint32_t lost_count = 17'000;
+  const StreamName other_name = make_stream_name("r1.other");
+  set_stores_full(true, /*is_spool_full=*/true);
+  cluster.set_isolated(0, true);
+  for (uint32_t index = 0; index < lost_count; ++index) {
+    ids.push_back(cluster.upload_segment(0, name, index, upload_payload_bytes));
+  }
+  cluster.run_for(1s);
+  const SegmentId other_id = cluster.upload_segment(0, other_name, 0, upload_payload_bytes);
+  cluster.run_for(1s);
+  ASSERT_GT(get_storage().get_status().lost_segment_count, lost_count - 10);
+  restart_edge();
+  cluster.set_isolated(0, false);
+  set_stores_full(false);
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.request_listing(4, {.name = name}).missing_segments,
+              testing::Contains(ids.back()));
+  EXPECT_THAT(cluster.request_listing(4, {.name = other_name}).missing_segments,
+              ElementsAre(other_id));
+}
+
 TEST_F(SpoolTest, AllPublishersShareOneGroupCommit) {
   constexpr uint64_t publisher_count = 500;
   for (uint64_t index = 0; index < publisher_count; ++index) {

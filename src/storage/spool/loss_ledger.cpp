@@ -4,13 +4,15 @@
 
 #include <algorithm>
 
+#include "wire/segment_format.h"
+
 namespace zephyr::storage {
 namespace {
 
 constexpr Duration ledger_retry_delay = 1s;
 /// A publisher that resumes at another edge can upload a lost segment until the seal.
 constexpr Duration gap_review_interval = 30s;
-/// Beyond this many records a loss is counted, but its gap is not retried.
+/// Beyond this many records, a further loss keeps only the last uncommitted gap of its attempt.
 constexpr size_t max_ledger_record_count = 16'384;
 
 }  // namespace
@@ -81,10 +83,32 @@ void LossLedger::record_loss(const LostSegment& segment, bool is_proven, TimePoi
     ++lost_count_;
     --at_risk_count_;
   }
-  if (!record.is_proven || record.is_final || records_.size() > max_ledger_record_count) {
-    overflow_count_ += record.awaits_commit() ? 1 : 0;
+  if (!record.is_proven || record.is_final) {
     erase_record(segment.id, now);
+  } else if (records_.size() > max_ledger_record_count) {
+    limit_records(segment.id, now);
   }
+}
+
+bool LossLedger::is_implied(Records::const_iterator record) const {
+  const auto get_attempt_start = [](SegmentId id) {
+    id.index -= id.index % indexes_per_attempt;
+    return id;
+  };
+  const auto next = std::next(record);
+  return next != records_.end() && next->second.is_proven &&
+         get_attempt_start(next->first) == get_attempt_start(record->first);
+}
+
+void LossLedger::limit_records(const SegmentId& id, TimePoint now) {
+  auto record = records_.find(id);
+  if (!record->second.is_committed && !is_implied(record)) {
+    if (record == records_.begin() || !(--record)->second.is_lost || !is_implied(record)) {
+      return;
+    }
+  }
+  overflow_count_ += record->second.awaits_commit() ? 1 : 0;
+  erase_record(SegmentId(record->first), now);
 }
 
 void LossLedger::call_when_synced(std::function<void()> callback) {
@@ -156,12 +180,18 @@ void LossLedger::write_ledger() {
   }
   LedgerContent content{version_ + 1, lost_count_ + at_risk_count_};
   // A full slot omits the last ones.
-  for (const bool is_committed : {false, true}) {
-    for (const auto& [id, record] : records_) {
-      if (record.is_proven && record.is_committed == is_committed) {
-        content.gaps.push_back(record.segment);
-      }
+  std::vector<LostSegment> implied_gaps;
+  std::vector<LostSegment> committed_gaps;
+  for (auto record = records_.begin(); record != records_.end(); ++record) {
+    if (const Record& value = record->second; value.is_proven) {
+      (value.is_committed   ? committed_gaps
+       : is_implied(record) ? implied_gaps
+                            : content.gaps)
+          .push_back(value.segment);
     }
+  }
+  for (std::vector<LostSegment>* gaps : {&implied_gaps, &committed_gaps}) {
+    std::ranges::move(*gaps, std::back_inserter(content.gaps));
   }
   const auto handle_result = [this, count = content.lost_count](const Result<void>& result,
                                                                 TimePoint now) {
@@ -190,7 +220,7 @@ void LossLedger::collect_metrics(MetricsSink& sink) const {
                    "Segments lost because no disk had room, over all boots.",
                    lost_count_ + replaced_count_);
   sink.add_counter("storage_unrecorded_gaps_total",
-                   "Lost segments whose gap was not committed because the ledger was full.",
+                   "Lost segments that a full ledger has left to a later gap of their broadcast.",
                    overflow_count_);
 }
 

@@ -49,6 +49,12 @@ class LossLedger {
     [[nodiscard]] bool awaits_commit() const { return is_proven && !is_committed; }
   };
 
+  using Records = std::map<SegmentId, Record>;
+
+  /// The next record is a later gap of the same attempt, so a listing takes `record` for a hole.
+  [[nodiscard]] bool is_implied(Records::const_iterator record) const;
+  /// Erases the lost segment `id` or its predecessor, if the catalog can state it without a record.
+  void limit_records(const SegmentId& id, TimePoint now);
   void start_commit(const SegmentId& id, TimePoint now);
   void erase_record(const SegmentId& id, TimePoint now);
   /// `completion` is set for an attempt of `retries_`.
@@ -61,7 +67,7 @@ class LossLedger {
   BroadcastWriter& broadcasts_;
   RetryQueue retries_{timers_};
   /// The segments at risk, and the lost ones whose gap is not committed or not final.
-  std::map<SegmentId, Record> records_;
+  Records records_;
   std::vector<std::function<void()>> sync_callbacks_;
   uint64_t lost_count_ = 0;
   /// Lost segments that have been stored after all, since the boot.
