@@ -232,8 +232,8 @@ void LaneCoordinator::update_lane_counts(NeighborSettings& settings, const Chann
 
 void LaneCoordinator::divide_capacity(NodeId node, Neighbor& neighbor) {
   const bool is_in_site = node.site == context_.local_node.site;
-  const double capacity_bps =
-      is_in_site ? in_site_capacity_bps : router_.get_channel_capacity_bps(node);
+  const ShareLimits limits = is_in_site ? ShareLimits{in_site_capacity_bps, in_site_capacity_bps}
+                                        : router_.get_channel_limits(node);
   const std::optional<double> degraded_link_bps =
       is_in_site ? std::nullopt : router_.find_degraded_capacity_bps(node.site);
   const bool is_link_shedding = degraded_link_bps && router_.is_link_shedding(node.site);
@@ -244,9 +244,10 @@ void LaneCoordinator::divide_capacity(NodeId node, Neighbor& neighbor) {
         share.add_demand(get_demand_bps(lane.report.measurements), index == own_index);
       }
     }
-    const double lane_bps =
-        neighbor.lanes.size() == 1 ? capacity_bps : share.compute_share_bps(capacity_bps);
-    const LaneCapacity capacity{{node, own_index}, lane_bps, degraded_link_bps, is_link_shedding};
+    const ShareLimits lane_limits =
+        neighbor.lanes.size() == 1 ? limits : share.divide_limits(limits);
+    const LaneCapacity capacity{
+        {node, own_index}, lane_limits, degraded_link_bps, is_link_shedding};
     if (std::exchange(own_lane.capacity, capacity) != capacity) {
       context_.outbox.post_to_lane(capacity.lane, capacity, Urgency::deferred);
     }

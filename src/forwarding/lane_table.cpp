@@ -69,8 +69,9 @@ void LaneTable::send_packet(LanePacket&& outgoing, TimePoint now) {
 
 void LaneTable::set_capacity(const LaneCapacity& capacity) {
   if (Lane* const lane = find_lane(capacity.lane)) {
-    lane->channel->set_capacity(capacity.capacity_bps, capacity.degraded_link_bps,
+    lane->channel->set_capacity(capacity.limits.burst_bps, capacity.degraded_link_bps,
                                 capacity.is_link_shedding);
+    lane->channel->set_exclusive_capacity(capacity.limits.exclusive_bps);
   }
 }
 

@@ -10,6 +10,7 @@
 #include "forwarding/packet.h"
 #include "forwarding/path_code_messages.h"
 #include "link/packet.h"
+#include "site/capacity_share.h"
 
 // What the shards of a node and its control part send to each other.
 namespace zephyr {
@@ -54,7 +55,7 @@ struct NeighborSettings {
 
 struct LaneCapacity {
   LaneId lane;
-  double capacity_bps = 0;
+  ShareLimits limits;
   /// See `Channel::set_capacity`.
   std::optional<double> degraded_link_bps;
   bool is_link_shedding = false;

@@ -14,6 +14,8 @@ constexpr Duration rate_update_interval = 20ms;
 constexpr Duration rate_time_constant = 150ms;
 /// Keeps reports and control packets flowing whatever the share.
 constexpr double min_capacity_bps = 100e3;
+/// Replays that take less time than this are single packets on a second path.
+constexpr Duration min_replay_backlog = 5ms;
 
 /// The IP bytes that a packet occupies in full datagrams.
 size_t estimate_wire_bytes(size_t packet_size) {
@@ -63,7 +65,16 @@ class Channel::Implementation {
     session_.reset();
   }
 
+  void record_replay(size_t packet_size, TimePoint now) {
+    const Duration duration =
+        from_seconds(8.0 * static_cast<double>(packet_size) / exclusive_capacity_bps_);
+    replay_end_time_ =
+        std::min(std::max(replay_end_time_, now) + duration, now + relay_frame_deadline);
+    has_replay_backlog_ |= replay_end_time_ > now + min_replay_backlog;
+  }
+
   void update_rates(TimePoint now) {
+    has_replay_backlog_ &= replay_end_time_ > now;
     const double elapsed_seconds = to_seconds(now - rate_update_time_);
     const double weight = Ewma::compute_weight(now - rate_update_time_, rate_time_constant);
     const auto update_rate = [&](Ewma& rate_bps, uint64_t bytes) {
@@ -97,6 +108,10 @@ class Channel::Implementation {
   ProtocolVersion neighbor_version_ = ProtocolVersion::oldest_supported;
   ChannelUsage usage_;
   double configured_capacity_bps_ = 0;
+  double exclusive_capacity_bps_ = HUGE_VAL;
+  /// When the replayed media would have left at `exclusive_capacity_bps_`.
+  TimePoint replay_end_time_ = TimePoint::min();
+  bool has_replay_backlog_ = false;
   std::optional<double> degraded_link_bps_;
   bool is_link_shedding_ = false;
   Ewma sent_bps_;
@@ -132,6 +147,9 @@ bool Channel::send_packet(OutgoingPacket packet, TimePoint now) {
   if (!packet.is_replay && packet.traffic_class != TrafficClass::storage &&
       packet.path_coding != PathCoding::parity) {
     self.counters_.offered_bytes += estimate_wire_bytes(packet.get_size());
+  }
+  if (packet.is_replay && packet.traffic_class == TrafficClass::media) {
+    self.record_replay(packet.get_size(), now);
   }
   if (self.session_) {
     self.session_->record_packet(packet, now);
@@ -202,6 +220,10 @@ void Channel::set_capacity(double capacity_bps, std::optional<double> degraded_l
   implementation_->configured_capacity_bps_ = std::max(capacity_bps, min_capacity_bps);
 }
 
+void Channel::set_exclusive_capacity(double capacity_bps) {
+  implementation_->exclusive_capacity_bps_ = std::max(capacity_bps, min_capacity_bps);
+}
+
 void Channel::set_known_base_delay(Duration delay, Duration asymmetry) {
   implementation_->handshake_.set_known_base_delay(delay, {asymmetry});
 }
@@ -268,7 +290,9 @@ ChannelMeasurements Channel::get_measurements() const {
     measurements.burst_duration = loss.likely_bursts.duration;
     measurements.burst_loss_ratio = loss.likely_bursts.loss_ratio;
   }
-  measurements.capacity_bps = self.configured_capacity_bps_;
+  measurements.capacity_bps =
+      std::min(self.configured_capacity_bps_,
+               self.has_replay_backlog_ ? self.exclusive_capacity_bps_ : HUGE_VAL);
   measurements.is_degraded = self.degraded_link_bps_.has_value();
   measurements.spare_capacity_bps =
       std::max(measurements.capacity_bps - measurements.offered_bps - measurements.repair_bps, 0.0);

@@ -92,6 +92,9 @@ class Channel {
   /// A `CapacityProbe` tests that capacity.
   void set_capacity(double capacity_bps, std::optional<double> degraded_link_bps = std::nullopt,
                     bool is_link_shedding = false);
+  /// Limits the pacing rate during a backlog of replayed media. All channels of a detour get such a
+  /// backlog at once, and at their usual rates they would overflow the link's buffer.
+  void set_exclusive_capacity(double capacity_bps);
 
   /// Gives a new channel the link's one-way delay without queues, so that it does not take a queue
   /// for a clock offset. Too low a value makes packets look older for up to 10 minutes.

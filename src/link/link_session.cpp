@@ -310,7 +310,10 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   const Duration retransmission_delay =
       std::max(timeout, delay_.get_round_trip_time() + config_.retransmission_margin);
   sender_.set_retransmitting(get_state() == ChannelState::up);
-  sender_.send_symbols(measurements, {retransmission_delay, is_overloaded, has_overflow_loss}, now);
+  sender_.send_symbols(measurements,
+                       {retransmission_delay, is_overloaded, has_overflow_loss,
+                        is_overloaded && now >= overload_end_},
+                       now);
   capacity_probe_.update_conditions(
       {.is_needed = probed_capacity_bps_ > 0 && get_state() == ChannelState::up && !is_host_late,
        .is_withholding_traffic = is_withholding_traffic_,

@@ -19,6 +19,9 @@ constexpr double max_parity_ratio = 3;
 constexpr double min_parity_per_loss = 4;
 /// With less random loss, a full link or host only retransmits, which saves the CPU time of coding.
 constexpr double min_overloaded_loss_ratio = 0.01;
+/// Parity bytes per byte of a backlog. It repairs the usual random loss of under 1%, and more would
+/// only prolong the backlog; see journal/trunk-failure.md.
+constexpr double max_backlog_parity_ratio = 0.08;
 
 }  // namespace
 
@@ -45,6 +48,13 @@ void ParityBudget::update_ratios(const ChannelMeasurements& measurements, double
   }
   target_ratio_ = is_thin ? 0 : compute_spare_ratio(max_target_load_ratio);
   deadline_ratio_ = std::max(compute_spare_ratio(max_deadline_load_ratio), min_ratio_);
+}
+
+void ParityBudget::allow_backlog_parity(const ChannelMeasurements& measurements) {
+  const double spare_ratio = max_deadline_load_ratio * measurements.capacity_bps /
+                                 std::max(measurements.offered_bps, 1.0) -
+                             1;
+  deadline_ratio_ = std::max(deadline_ratio_, std::min(spare_ratio, max_backlog_parity_ratio));
 }
 
 void ParityBudget::record_media(size_t bytes, ParityGoal goal, Duration slack) {

@@ -22,6 +22,11 @@ class ParityBudget {
   void update_ratios(const ChannelMeasurements& measurements, double loss_ratio, bool is_overloaded,
                      TimePoint now);
 
+  /// After `update_ratios`: keeps some parity for the deadline while replays or a backlog fill the
+  /// channel, if its offered load leaves room. That excess ends, but has used up the time for
+  /// retransmissions.
+  void allow_backlog_parity(const ChannelMeasurements& measurements);
+
   /// The parity bytes per byte of media that the link has capacity for.
   [[nodiscard]] double get_ratio(ParityGoal goal) const {
     return goal == ParityGoal::deadline ? deadline_ratio_ : target_ratio_;

@@ -37,7 +37,8 @@ void ParityPolicy::update_conditions(const ChannelMeasurements& measurements,
                                      const LossEstimator& estimator, LinkConditionSample condition,
                                      TimePoint now) {
   // Overload adds loss that parity would only increase, so the estimate waits for its end.
-  if (!condition.is_overloaded) {
+  const bool may_cause_loss = condition.is_overloaded && !condition.is_only_backlogged;
+  if (!may_cause_loss) {
     loss_ = estimator.get_upper_estimate();
     measured_loss_ratio_ = estimator.get_estimate().loss_ratio;
   } else if (condition.has_overflow_loss) {
@@ -47,6 +48,9 @@ void ParityPolicy::update_conditions(const ChannelMeasurements& measurements,
   base_delay_ = measurements.base_delay;
   retransmission_delay_ = condition.retransmission_delay;
   budget_.update_ratios(measurements, measured_loss_ratio_, condition.is_overloaded, now);
+  if (!may_cause_loss) {
+    budget_.allow_backlog_parity(measurements);
+  }
 }
 
 std::optional<ProtectionRequest> ParityPolicy::request_protection(const Symbol& symbol,

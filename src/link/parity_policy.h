@@ -60,6 +60,8 @@ struct LinkConditionSample {
   bool is_overloaded = false;
   /// See `DeliveryMeter::has_overflow_loss`. Implies `is_overloaded`.
   bool has_overflow_loss = false;
+  /// The channel's own queue is the only cause of `is_overloaded`.
+  bool is_only_backlogged = false;
 };
 
 /// Decides which symbols of a channel get parity, and how much: the least that reaches a residual

@@ -9,6 +9,10 @@ namespace {
 /// Beyond this the detour cache is emptied. An exclusion counts as one entry for each site.
 constexpr size_t max_cache_entry_count = 32'768;
 
+/// The plain hash of a stream selects its owner in each site. With it, one node of each site on
+/// a detour would forward all of that detour's traffic.
+constexpr uint64_t detour_salt = 0x9e3779b97f4a7c15;
+
 /// A storage message leaves the best path only for this gain, since a longer one costs more links.
 constexpr Duration min_transfer_time_gain = 100ms;
 
@@ -76,7 +80,8 @@ RouteSpan DetourPlanner::find_detour(const SiteSet& destinations,
   for (const DetourOption& option : options) {
     weights.push_back(option.delay <= time_left ? option.weight : 0);
   }
-  if (const auto index = select_weighted_index(weights, to_unit_interval(flow_hash))) {
+  if (const auto index =
+          select_weighted_index(weights, to_unit_interval(flow_hash ^ detour_salt))) {
     return options[*index].tree;
   }
   return std::ranges::min_element(options, {}, &DetourOption::delay)->tree;

@@ -208,8 +208,8 @@ bool Router::has_faster_gateway(SiteId neighbor) const {
   return components_->advertiser.has_faster_gateway(neighbor);
 }
 
-double Router::get_channel_capacity_bps(NodeId peer) const {
-  return components_->advertiser.get_channel_capacity_bps(peer);
+ShareLimits Router::get_channel_limits(NodeId peer) const {
+  return components_->advertiser.get_channel_limits(peer);
 }
 
 RoutingSnapshot Router::take_snapshot() const {

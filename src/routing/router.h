@@ -11,6 +11,7 @@
 #include "routing/placement.h"
 #include "routing/route_snapshot.h"
 #include "routing/router_config.h"
+#include "site/capacity_share.h"
 #include "site/channel_report.h"
 #include "site/node_health.h"
 #include "topology/network_view.h"
@@ -96,7 +97,7 @@ class Router final : public NetworkView {
 
   /// The pacing limit of the channel to `peer` in a linked site: the link's configured capacity,
   /// divided by demand among the site's nodes and then among this node's channels.
-  [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
+  [[nodiscard]] ShareLimits get_channel_limits(NodeId peer) const;
   /// The capacity that the site advertises towards `neighbor`, if it is below the configured one.
   [[nodiscard]] std::optional<double> find_degraded_capacity_bps(SiteId neighbor) const;
   [[nodiscard]] bool is_link_shedding(SiteId neighbor) const;

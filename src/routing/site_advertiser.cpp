@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "site/capacity_share.h"
-
 namespace zephyr {
 namespace {
 
@@ -294,10 +292,10 @@ std::optional<double> SiteAdvertiser::find_degraded_capacity_bps(SiteId neighbor
              : std::nullopt;
 }
 
-double SiteAdvertiser::get_channel_capacity_bps(NodeId peer) const {
+ShareLimits SiteAdvertiser::get_channel_limits(NodeId peer) const {
   const auto link = links_.find(peer.site);
   if (link == links_.end()) {
-    return 0;
+    return {};
   }
   const double configured_bps = link->second.configured_capacity_bps;
   const double capacity_bps = find_degraded_capacity_bps(peer.site).value_or(configured_bps);
@@ -314,7 +312,7 @@ double SiteAdvertiser::get_channel_capacity_bps(NodeId peer) const {
       channel_share.add_demand(channel.demand_bps, node == peer);
     }
   }
-  return channel_share.compute_share_bps(node_share.compute_share_bps(capacity_bps));
+  return channel_share.divide_limits(node_share.divide_limits({capacity_bps, capacity_bps}));
 }
 
 void SiteAdvertiser::collect_metrics(MetricsSink& sink) const {

@@ -7,6 +7,7 @@
 #include "routing/link_monitor.h"
 #include "routing/link_state_database.h"
 #include "routing/origination_schedule.h"
+#include "site/capacity_share.h"
 #include "site/site_membership.h"
 #include "site/slow_node_selector.h"
 
@@ -49,8 +50,8 @@ class SiteAdvertiser {
   [[nodiscard]] const GatewayMap& get_gateways() const { return gateways_; }
   /// See `Router::has_faster_gateway`.
   [[nodiscard]] bool has_faster_gateway(SiteId neighbor) const;
-  /// See `Router::get_channel_capacity_bps`.
-  [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
+  /// See `Router::get_channel_limits`.
+  [[nodiscard]] ShareLimits get_channel_limits(NodeId peer) const;
   /// The advertised capacity towards `neighbor`, if it is below the configured one.
   [[nodiscard]] std::optional<double> find_degraded_capacity_bps(SiteId neighbor) const;
   void collect_metrics(MetricsSink& sink) const;

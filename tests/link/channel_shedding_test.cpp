@@ -55,6 +55,25 @@ TEST_F(SheddingTest, DeliversTheHighestPriorityWhenTheConfiguredCapacityIsExceed
             0.99 * sent_sizes.size());
 }
 
+TEST_F(SheddingTest, PacesOnlyABacklogOfReplaysToTheExclusiveCapacity) {
+  start_link({.delay_ms = 20});
+  get_sender().set_capacity(40e6);
+  get_sender().set_exclusive_capacity(10e6);
+  // 100 ms at the exclusive capacity.
+  const auto count_burst_packets_after_60_ms = [&](bool is_replay) {
+    const size_t initial_count = received_ids.size();
+    for (int index = 0; index < 100; ++index) {
+      send_stream_packet({.is_replay = is_replay});
+    }
+    link->run_for(60ms);
+    const size_t count = received_ids.size() - initial_count;
+    expect_exactly_once_delivery();
+    return count;
+  };
+  EXPECT_LT(count_burst_packets_after_60_ms(/*is_replay=*/true), 55);
+  EXPECT_EQ(count_burst_packets_after_60_ms(/*is_replay=*/false), 100);
+}
+
 TEST_F(SheddingTest, KeepsTheOrderOfDueTimesForAReplayThatFits) {
   start_link({.delay_ms = 20});
   get_sender().set_capacity(10e6);

@@ -71,7 +71,9 @@ class ShortBurstPolicyTest : public testing::Test {
   size_t count_parity(Duration slack, bool is_overloaded = false, uint8_t loss_count = 0) {
     size_t count = 0;
     for (int block_index = 0; block_index < 50; ++block_index) {
-      policy.update_conditions(measurements, loss, {200ms, is_overloaded}, now);
+      policy.update_conditions(
+          measurements, loss,
+          {200ms, is_overloaded, /*has_overflow_loss=*/false, is_only_backlogged}, now);
       BlockSummary block{.symbol_size = max_symbol_bytes};
       for (uint64_t sequence = 0; sequence < 40; ++sequence) {
         if (loss_count > 0) {
@@ -93,6 +95,7 @@ class ShortBurstPolicyTest : public testing::Test {
   ChannelConfig config;
   ParityPolicy policy{config, TimePoint(1h)};
   ChannelMeasurements measurements;
+  bool is_only_backlogged = false;
   LossEstimator loss;
   TimePoint now{1h};
 };
@@ -138,6 +141,18 @@ TEST_F(ShortBurstPolicyTest, StartsNoParityIfOverloadTakesTheSlack) {
   record_bursts(8);
   measurements = {.base_delay = 90ms, .offered_bps = 50e6, .capacity_bps = 250e6};
   EXPECT_EQ(count_parity(450ms), 0);
+  EXPECT_EQ(count_parity(150ms, true), 0);
+}
+
+TEST_F(ShortBurstPolicyTest, ProtectsABacklogWithoutSlackIfTheOfferedLoadFits) {
+  measurements.capacity_bps = 250e6;
+  is_only_backlogged = true;
+  set_load(0.75);
+  EXPECT_EQ(count_parity(450ms, true), 0);
+  const size_t parity_count = count_parity(150ms, true);
+  EXPECT_GT(parity_count, 0.04 * 50 * 40);
+  EXPECT_LE(parity_count, 0.08 * 50 * 40);
+  set_load(0.95);
   EXPECT_EQ(count_parity(150ms, true), 0);
 }
 

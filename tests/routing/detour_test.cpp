@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "routing/router_network.h"
+#include "site/ownership.h"
 
 namespace zephyr {
 namespace {
@@ -60,6 +61,24 @@ TEST(DetourTest, SplitsHeavyTrafficBySpareCapacity) {
     count_through_site_3 += tree[1].site == to_site(3) ? 1 : 0;
   }
   EXPECT_NEAR(count_through_site_3, 1000, 100);
+}
+
+TEST(DetourTest, SpreadsEachPathOverAllOwners) {
+  RouterNetwork network = make_network();
+  network.add_streams(600, to_node(0), {to_site(1)}, 1e6);
+  network.run_for(2s);
+  constexpr std::array<NodeIndex, 4> nodes{0, 1, 2, 3};
+  std::array<int, nodes.size()> counts_through_site_3{};
+  for (uint64_t flow = 0; flow < 4000; ++flow) {
+    const RouteSpan tree = network.get_router(to_node(0))
+                               .get_planner()
+                               .find_detour({to_site(1)}, first_link, flow, 400ms);
+    counts_through_site_3.at(select_owner(nodes, nodes.size(), StreamId{flow}).value()) +=
+        tree[1].site == to_site(3) ? 1 : 0;
+  }
+  for (const int count : counts_through_site_3) {
+    EXPECT_NEAR(count, 250, 50);
+  }
 }
 
 TEST(DetourTest, SecondMessagePathAvoidsTheFirstHopSite) {

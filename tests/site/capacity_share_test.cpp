@@ -25,6 +25,16 @@ TEST(CapacityShareTest, SharesAddUpToTheCapacityOfABusyLink) {
   }
 }
 
+TEST(CapacityShareTest, ExclusiveSharesAddUpToTheCapacityOfAnIdleLink) {
+  CapacityShare share;
+  for (int sender = 0; sender < 4; ++sender) {
+    share.add_demand(0, sender == 0);
+  }
+  const ShareLimits limits = share.divide_limits(share.divide_limits({capacity_bps, capacity_bps}));
+  EXPECT_NEAR(16 * limits.exclusive_bps, capacity_bps, 1);
+  EXPECT_GT(16 * limits.burst_bps, 3 * capacity_bps);
+}
+
 TEST(CapacityShareTest, GivesASingleSenderExactlyTheCapacity) {
   EXPECT_NEAR(compute_share_of_equal_senders(1, 0.2), capacity_bps, 1);
 }
