@@ -21,6 +21,8 @@ constexpr Duration round_trip_margin = 20ms;
 /// Times without a confirmation.
 constexpr Duration drain_delay = 1500ms;
 constexpr Duration round_trip_lifetime = 2s;
+/// A path that delivers less than this share of its recent rate is not full of the stream's bytes.
+constexpr double max_underuse_ratio = 0.75;
 
 }  // namespace
 
@@ -45,6 +47,9 @@ void DeliveryRateEstimator::record_progress(uint64_t sent_bytes, uint64_t delive
     const TimePoint send_time = send == history_.end() ? now : send->time;
     add_round_trip_sample(std::max(now - send_time, min_round_trip_time),
                           send == history_.end() || send->is_drained, now);
+    if (send != history_.end()) {
+      detect_foreign_queue(now - send_time, delivered_bytes - send->delivered_bytes, now);
+    }
   }
   const TimePoint due_time = now - round_trip_time_ - overdue_margin;
   const Duration sample_duration = std::max(min_sample_duration, round_trip_time_);
@@ -105,6 +110,38 @@ void DeliveryRateEstimator::add_round_trip_sample(Duration sample, bool is_drain
     round_trip_time_ = std::min(round_trip_time_, sample);
     confirmation_time_ = now;
     least_unconfirming_sample_ = Duration::max();
+  }
+}
+
+void DeliveryRateEstimator::detect_foreign_queue(Duration sample, uint64_t byte_count,
+                                                 TimePoint now) {
+  if (sample <= round_trip_time_ + max_queue_delay) {
+    long_queue_.reset();
+    return;
+  }
+  LongQueue& queue = long_queue_ ? *long_queue_ : long_queue_.emplace(now);
+  const TimePoint send_time = now - sample;
+  // An earlier byte's rate may be that before a drop of the capacity.
+  if (send_time < queue.start_time) {
+    return;
+  }
+  // With a smaller window, the stream's own queue shortens, and the rate stays. Behind another
+  // queue the rate falls instead, which shrinks the window further.
+  const double bytes_per_second = static_cast<double>(byte_count) / to_seconds(sample);
+  if (bytes_per_second >= max_underuse_ratio * queue.max_bytes_per_second) {
+    queue = {queue.start_time, std::max(queue.max_bytes_per_second, bytes_per_second)};
+    return;
+  }
+  queue.underuse_start_time = std::min(queue.underuse_start_time, now);
+  queue.least_round_trip = std::min(queue.least_round_trip, sample);
+  if (send_time >= queue.underuse_start_time) {
+    round_trip_time_ = queue.least_round_trip;
+    confirmation_time_ = now;
+    least_unconfirming_sample_ = Duration::max();
+    for (double& rate : samples_) {
+      rate = std::max(rate, queue.max_bytes_per_second);
+    }
+    long_queue_.reset();
   }
 }
 

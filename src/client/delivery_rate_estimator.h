@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 
 #include "base/time.h"
 
@@ -17,6 +18,10 @@ class DeliveryRateEstimator {
  public:
   /// Keeps a window open on a very slow path.
   static constexpr double min_window_bytes = 6000;
+
+  /// A frame is written while the network's queue is shorter than this. It covers jitter and the
+  /// client's tick, and lets the rate double in each round trip of a mobile link.
+  static constexpr Duration max_queue_delay = 80ms;
 
   DeliveryRateEstimator();
 
@@ -44,9 +49,21 @@ class DeliveryRateEstimator {
     bool is_drained = false;
   };
 
+  /// A period in which every round trip has exceeded the estimate by `max_queue_delay`.
+  struct LongQueue {
+    TimePoint start_time;
+    /// The highest delivery rate in the round trip of a byte that was sent in the period.
+    double max_bytes_per_second = 0;
+    /// Since when the rates have been well below that, and their least round trip.
+    TimePoint underuse_start_time = never;
+    Duration least_round_trip = Duration::max();
+  };
+
   /// Returns the newest entry at or before `time`, or else the oldest one.
   [[nodiscard]] const Progress& find_progress(TimePoint time) const;
   void add_round_trip_sample(Duration sample, bool is_drained, TimePoint now);
+  /// `byte_count` bytes were delivered during the round trip `sample`.
+  void detect_foreign_queue(Duration sample, uint64_t byte_count, TimePoint now);
   void add_busy_interval(uint64_t delivered_bytes, Duration duration, TimePoint now);
 
   /// Oldest first. Covers the undelivered bytes and at least one sample duration.
@@ -61,6 +78,7 @@ class DeliveryRateEstimator {
   /// When a sample last confirmed `round_trip_time_`, and the least drained sample since.
   TimePoint confirmation_time_;
   Duration least_unconfirming_sample_ = Duration::max();
+  std::optional<LongQueue> long_queue_;
 
   /// The incomplete sample.
   uint64_t busy_bytes_ = 0;

@@ -3,9 +3,7 @@
 namespace zephyr {
 namespace {
 
-/// A frame is written while the network's queue is shorter than this. It covers jitter and the
-/// client's tick, and lets the rate double in each round trip of a mobile link.
-constexpr Duration max_frame_queue_delay = 80ms;
+constexpr Duration max_frame_queue_delay = DeliveryRateEstimator::max_queue_delay;
 /// The same for backfill and padding, which delay a later frame by up to this time.
 constexpr Duration max_filler_queue_delay = 50ms;
 /// Every 10 s, BBR sends almost nothing for 200 ms to measure the round trip, and on a busy uplink

@@ -90,6 +90,27 @@ TEST(TcpUplinkTest, UsesMostOfTheRateBehindAForeignQueue) {
   EXPECT_GT(stream.delivered_bytes - start_bytes, 0.98 * 20 * 2 * 125'000);
 }
 
+TEST(TcpUplinkTest, BacklogStaysShortWhenAForeignQueueBuildsUp) {
+  for (const Duration queue_delay : {100ms, 150ms, 200ms, 300ms}) {
+    for (const int step_count : {1, 5, 20}) {
+      BottleneckStream stream;
+      stream.rate_mbps = 100;
+      stream.send_media(2, 3s);
+      const uint64_t start_bytes = stream.delivered_bytes;
+      Duration max_wait{};
+      for (int step = 1; step <= 50; ++step) {
+        stream.foreign_queue_delay = queue_delay * std::min(step, step_count) / step_count;
+        stream.send_media(2, 100ms);
+        const auto delivered_s =
+            static_cast<double>(stream.delivered_bytes - start_bytes) / 250'000;
+        max_wait = std::max(max_wait,
+                            step * 100ms - from_seconds(delivered_s) - stream.foreign_queue_delay);
+      }
+      EXPECT_LT(max_wait, 3 * queue_delay) << to_milliseconds(queue_delay) << ", " << step_count;
+    }
+  }
+}
+
 TEST(TcpUplinkPropertyTest, RestoresRateAndShortQueueWithin15SecondsAfterAnyHistory) {
   for (uint32_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
