@@ -5,7 +5,6 @@
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <openssl/rand.h>
-#include <openssl/sha.h>
 
 #include <memory>
 
@@ -34,8 +33,13 @@ HmacContext create_hmac_context() {
 }  // namespace
 
 Digest compute_sha256(ByteSpan input) {
+  // `SHA256` looks up its algorithm in each call, which takes longer than hashing a stream's name.
+  // It is never freed, because other threads may run while the process exits.
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, OSSL_DIGEST_NAME_SHA2_256, nullptr);
   Digest digest{};
-  SHA256(input.data(), input.size(), digest.data());
+  if (EVP_Digest(input.data(), input.size(), digest.data(), nullptr, algorithm, nullptr) != 1) {
+    throw_error("SHA-256 of {} bytes has failed", input.size());
+  }
   return digest;
 }
 

@@ -21,6 +21,7 @@ uint64_t append_tag(const StreamName& name, uint64_t start_nonce, uint64_t rando
   const uint64_t prefix = is_long ? long_tag_prefix | (random_bits & marker_mask)
                                   : marker | (random_bits & short_tag_random_mask);
   Bytes input;
+  input.reserve(2 * sizeof(uint64_t) + name.get_text().size());
   ByteWriter writer(input);
   writer.write_uint<8>(prefix);
   writer.write_uint<8>(start_nonce);

@@ -106,7 +106,17 @@ NodeCoreConfig Relay::create_core_config(const std::filesystem::path& data_direc
     });
   };
   core.storage.get_wall_time = [clock = clock_](TimePoint) { return clock.get_wall_time(); };
-  core.session.get_wall_time = core.storage.get_wall_time;
+  // The registrars need the second in each iteration and for each message. With
+  // `clock.wall_offset_file`, as in the testbed, each reading opens that file.
+  core.session.get_wall_time = [clock = clock_, expiry_time = TimePoint::min(),
+                                wall_time = WallTime()](TimePoint now) mutable {
+    constexpr Duration reading_lifetime = 10ms;
+    if (now >= expiry_time) {
+      expiry_time = now + reading_lifetime;
+      wall_time = clock.get_wall_time();
+    }
+    return wall_time;
+  };
   core.session.get_receive_time = [clock = clock_](TimePoint) { return clock.get_time(); };
   return core;
 }
