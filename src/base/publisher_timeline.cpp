@@ -34,7 +34,7 @@ std::optional<TimelineFrame> PublisherTimeline::take_frame(TimePoint now) {
   }
   release_time_.reset();
   TimelineFrame frame = std::move(frames_.front());
-  frames_.pop_front();
+  frames_.erase(frames_.begin());
   return frame;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "base/timeline_normalizer.h"
 
@@ -62,7 +62,7 @@ class PublisherTimeline {
   [[nodiscard]] Duration get_max_reordering_delay() const;
 
   TimelineNormalizer decode_times_;
-  std::deque<TimelineFrame> frames_;
+  std::vector<TimelineFrame> frames_;
   std::optional<TimePoint> release_time_;
   /// The last video frame's decode time before normalization, and the step before it.
   std::optional<Duration> video_input_time_;

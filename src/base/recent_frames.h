@@ -13,19 +13,21 @@ class RecentFrames {
  public:
   /// Older frames are omitted even if they have not expired.
   static constexpr size_t max_frame_count = 256;
-  /// A keyframe starts a release, as does reaching one of these limits since the last release.
+  /// A release follows each keyframe at once and after one deadline, or else after these limits.
   static constexpr size_t release_interval_bytes = size_t{32} << 10;
-  static constexpr Duration release_interval = 2500ms;
+  static constexpr Duration release_interval = 2s;
 
   void append_frame(const FramePtr& frame, TimePoint now) {
+    ++appended_count_;
     appended_bytes_ += sizeof(Frame) + frame->media.payload.size();
     // A `GroupOfPictures` releases the same frames at a keyframe, so they are loaded only once.
     if (frame->media.is_keyframe || appended_bytes_ >= release_interval_bytes ||
         now >= release_time_) {
-      appended_bytes_ = 0;
-      release_time_ = now + release_interval;
-      prefetch_frames(frames_);
+      // In a steady stream, as many frames have expired as were appended.
+      prefetch_frames(std::span(frames_).first(std::min(frames_.size(), appended_count_ + 1)));
       release_first_frames(frames_, frames_.size() - get_frames(now).size());
+      appended_count_ = appended_bytes_ = 0;
+      release_time_ = now + (frame->media.is_keyframe ? relay_frame_deadline : release_interval);
     }
     frames_.push_back(frame);
   }
@@ -47,6 +49,8 @@ class RecentFrames {
 
  private:
   std::vector<FramePtr> frames_;
+  /// Since the last release.
+  size_t appended_count_ = 0;
   size_t appended_bytes_ = 0;
   TimePoint release_time_ = TimePoint::min();
 };

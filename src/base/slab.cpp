@@ -44,15 +44,24 @@ class Slab {
 using SmallBufferSlab = Slab<size_t{16} << 10>;
 using PacketSlab = Slab<size_t{64} << 10>;
 
-}  // namespace
-
-std::shared_ptr<uint8_t[]> allocate_slab_buffer(size_t size) {
-  thread_local SmallBufferSlab slab;
+std::shared_ptr<uint8_t[]> allocate_and_prefetch(SmallBufferSlab& slab, size_t size) {
   std::shared_ptr<uint8_t[]> buffer = slab.allocate_buffer(size);
   if (size <= SmallBufferSlab::max_buffer_bytes) {
     prefetch_bytes(buffer.get() + prefetch_distance_bytes, size);
   }
   return buffer;
+}
+
+}  // namespace
+
+std::shared_ptr<uint8_t[]> allocate_slab_buffer(size_t size) {
+  thread_local SmallBufferSlab slab;
+  return allocate_and_prefetch(slab, size);
+}
+
+std::shared_ptr<uint8_t[]> allocate_fragment_buffer(size_t size) {
+  thread_local SmallBufferSlab slab;
+  return allocate_and_prefetch(slab, size);
 }
 
 std::shared_ptr<uint8_t[]> allocate_packet_buffer(size_t size) {

@@ -17,6 +17,10 @@ std::shared_ptr<uint8_t[]> allocate_slab_buffer(size_t size);
 /// 64 KiB only with each other, so copy their bytes to keep them longer.
 std::shared_ptr<uint8_t[]> allocate_packet_buffer(size_t size);
 
+/// The same for the fragments that a node sends. Their slabs contain no frames, which a group of
+/// pictures keeps for several deadlines.
+std::shared_ptr<uint8_t[]> allocate_fragment_buffer(size_t size);
+
 SharedBytes copy_to_slab(ByteSpan bytes);
 
 /// The allocator of `make_slab_shared`. A header before each allocation refers to the slab.

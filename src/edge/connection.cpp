@@ -526,7 +526,10 @@ void Connection::enable_outage_reset() {
 
 void Connection::check_for_outage() {
   const TimePoint now = worker_.record_activity();
-  downlink_meter_.record_silence(read_tcp_sample(socket_.get_value()), now);
+  // The samples of recent writes usually show that the timeout has not passed.
+  if (downlink_meter_.get_silence_start() + outage_timeout <= now) {
+    downlink_meter_.record_silence(read_tcp_sample(socket_.get_value()), now);
+  }
   const Duration remaining_time = downlink_meter_.get_silence_start() + outage_timeout - now;
   if (remaining_time <= Duration::zero()) {
     spdlog::debug("resetting the connection of {}: it has acknowledged nothing for {} ms",

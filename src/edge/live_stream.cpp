@@ -23,6 +23,10 @@ constexpr Duration fetch_command_interval = 100ms;
 constexpr size_t initial_entry_capacity = 8;
 /// A new entry usually evicts the oldest one, and reads the ingest time of the second.
 constexpr size_t examined_entry_count = 2;
+/// The frames of one coalesced write.
+constexpr size_t max_prefetched_entry_count = 10;
+/// With more viewers, most writes find the frames in the cache.
+constexpr uint32_t max_prefetching_viewer_count = 16;
 
 /// Bounds the entries of a stream that delivers only gaps.
 constexpr size_t max_leading_gap_count = 16;
@@ -97,29 +101,35 @@ void LiveStream::update_flow(TimePoint now) {
   flow_deadline_.set_time(flow_.get_next_wakeup());
 }
 
-const Frame* LiveStream::find_frame(uint64_t index) const {
-  const auto* entry = index >= begin_index_ && index < get_end_index()
-                          ? std::get_if<StreamFrame>(&get_entry(index))
-                          : nullptr;
-  return entry != nullptr ? entry->frame.get() : nullptr;
-}
-
-void LiveStream::prefetch_entry(uint64_t index) const {
-  if (index >= begin_index_ && index < get_end_index()) {
-    prefetch_object(get_entry(index));
+void LiveStream::visit_prefetched_entries(uint64_t index, const auto& visit_entry) const {
+  if (viewer_count_ > max_prefetching_viewer_count) {
+    return;
+  }
+  index = std::max(index, begin_index_);
+  for (const uint64_t end = std::min(index + max_prefetched_entry_count, get_end_index());
+       index < end; ++index) {
+    visit_entry(get_entry(index));
   }
 }
 
-void LiveStream::prefetch_frame(uint64_t index) const {
-  if (const Frame* frame = find_frame(index)) {
-    prefetch_object(*frame);
-  }
+void LiveStream::prefetch_pending_entries(uint64_t index) const {
+  visit_prefetched_entries(index, [](const Entry& entry) { prefetch_object(entry); });
 }
 
-void LiveStream::prefetch_payload(uint64_t index) const {
-  if (const Frame* frame = find_frame(index)) {
-    prefetch_buffer(frame->media.payload.data(), frame->media.payload.size());
-  }
+void LiveStream::prefetch_pending_frames(uint64_t index) const {
+  visit_prefetched_entries(index, [](const Entry& entry) {
+    if (const auto* frame = std::get_if<StreamFrame>(&entry)) {
+      prefetch_object(*frame->frame);
+    }
+  });
+}
+
+void LiveStream::prefetch_pending_payloads(uint64_t index) const {
+  visit_prefetched_entries(index, [](const Entry& entry) {
+    if (const auto* frame = std::get_if<StreamFrame>(&entry)) {
+      prefetch_buffer(frame->frame->media.payload.data(), frame->frame->media.payload.size());
+    }
+  });
 }
 
 void LiveStream::prefetch_entries() const {
@@ -128,8 +138,8 @@ void LiveStream::prefetch_entries() const {
     group_of_pictures_->prefetch_end();
   }
   frame_builder_.prefetch_configuration();
-  for (size_t index = 0; index < examined_entry_count; ++index) {
-    prefetch_entry(begin_index_ + index);
+  for (size_t index = 0; index < std::min(entries_.size(), examined_entry_count); ++index) {
+    prefetch_object(entries_[index]);
   }
   if (!entries_.empty()) {
     // Unless the newest entry is at the end of the buffer, the next one follows it.
@@ -142,9 +152,9 @@ void LiveStream::prefetch_entries() const {
 }
 
 void LiveStream::prefetch_oldest_frames() const {
-  for (size_t index = 0; index < examined_entry_count; ++index) {
-    if (const Frame* frame = find_frame(begin_index_ + index)) {
-      prefetch_shared_object(*frame);
+  for (size_t index = 0; index < std::min(entries_.size(), examined_entry_count); ++index) {
+    if (const auto* entry = std::get_if<StreamFrame>(&entries_[index])) {
+      prefetch_shared_object(*entry->frame);
     }
   }
 }
@@ -358,12 +368,14 @@ LiveStream& StreamTable::open_stream(const StreamName& name) {
 
 void StreamTable::prefetch_streams(std::span<const CoreEvent> events) const {
   PrefetchGroup<const Frame*> frames;
+  PrefetchGroup<StreamId> ids;
   for (const CoreEvent& event : events) {
     if (const auto* delivery = std::get_if<FrameDelivered>(&event)) {
       prefetch_shared_object(*frames.emplace_back(delivery->frame.get()));
+    } else if (const auto* watermark = std::get_if<WatermarkReached>(&event)) {
+      ids.push_back(watermark->received.stream);
     }
   }
-  PrefetchGroup<StreamId> ids;
   for (const Frame* frame : frames) {
     ids.push_back(frame->stream);
   }

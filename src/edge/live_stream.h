@@ -82,11 +82,11 @@ class LiveStream {
   [[nodiscard]] const Entry& get_entry(uint64_t index) const {
     return entries_[index - begin_index_];
   }
-  /// These start loading the entry at `index`, its frame and that frame's payload. Each reads what
-  /// the previous one loads, and does nothing if there is no such frame.
-  void prefetch_entry(uint64_t index) const;
-  void prefetch_frame(uint64_t index) const;
-  void prefetch_payload(uint64_t index) const;
+  /// These start loading the entries from `index` on, their frames and the frames' payloads. Each
+  /// reads what the previous one loads. They do nothing for a large audience.
+  void prefetch_pending_entries(uint64_t index) const;
+  void prefetch_pending_frames(uint64_t index) const;
+  void prefetch_pending_payloads(uint64_t index) const;
   /// Returns the index of the newest keyframe that a viewer can start from, if there is one.
   [[nodiscard]] std::optional<uint64_t> find_start_index(TimePoint now) const;
   /// Returns the index of the first entry that is not wholly before `position`.
@@ -118,7 +118,7 @@ class LiveStream {
  private:
   friend class StreamTable;
 
-  [[nodiscard]] const Frame* find_frame(uint64_t index) const;
+  void visit_prefetched_entries(uint64_t index, const auto& visit_entry) const;
   void prefetch_entries() const;
   void prefetch_oldest_frames() const;
   void append_entry(Entry entry, TimePoint ingest_time, TimePoint now);
@@ -176,7 +176,7 @@ class StreamTable {
   [[nodiscard]] LiveStream* find_stream(StreamId id, const Epoch& epoch) const {
     return streams_.find_by_session(id, epoch);
   }
-  /// Starts loading what `LiveStream::append_frame` reads for the frames among `events`.
+  /// Starts loading what the frames and watermarks among `events` visit.
   void prefetch_streams(std::span<const CoreEvent> events) const;
 
   /// Sends the changed viewer counts and the requests, and deletes the streams that have

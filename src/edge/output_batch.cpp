@@ -6,7 +6,7 @@ namespace zephyr {
 namespace {
 
 /// Copying a range this short costs less than the kernel's work for two more I/O vectors.
-constexpr size_t max_copied_range_bytes = 128;
+constexpr size_t max_copied_range_bytes = 1024;
 
 }  // namespace
 

@@ -28,7 +28,7 @@ struct StreamFrame {
   mutable MessageBodyPtr native_body;
   /// Set by the first WHEP viewer.
   mutable std::shared_ptr<const RtpPacketization> rtp_packetization;
-  mutable std::array<Bytes, wire_format_count> headers;
+  mutable std::array<absl::InlinedVector<uint8_t, 24>, wire_format_count> headers;
   mutable FramePtr join_point;
   /// Set by the first FLV viewer; null if the frame has no timed metadata.
   mutable std::optional<std::shared_ptr<const FlvMetadataTags>> metadata_tags;
@@ -41,10 +41,12 @@ struct StreamFrame {
   /// first viewer only.
   template <typename Function>
   ByteSpan get_header(WireFormat format, Function&& write_header) const {
-    Bytes& header = headers[std::to_underlying(format)];
+    auto& header = headers[std::to_underlying(format)];
     if (header.empty()) {
-      header.reserve(64);
-      std::forward<Function>(write_header)(header);
+      thread_local Bytes buffer;
+      buffer.clear();
+      std::forward<Function>(write_header)(buffer);
+      header.assign(buffer.begin(), buffer.end());
     }
     return header;
   }

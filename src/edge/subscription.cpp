@@ -112,7 +112,8 @@ void Subscription::prefetch_writes(std::span<const Subscription* const> subscrip
     prefetch_bytes(&subscription->encoder_, typical_encoder_bytes);
   }
   for (const auto prefetch_stage :
-       {&LiveStream::prefetch_entry, &LiveStream::prefetch_frame, &LiveStream::prefetch_payload}) {
+       {&LiveStream::prefetch_pending_entries, &LiveStream::prefetch_pending_frames,
+        &LiveStream::prefetch_pending_payloads}) {
     for (const Subscription* subscription : subscriptions) {
       (subscription->stream_->*prefetch_stage)(subscription->cursor_);
     }

@@ -103,7 +103,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// The same, for an entry of another rendition; does nothing if a write is already scheduled.
   void wake_if_idle(TimePoint ingest_time, TimePoint now);
 
-  /// Starts loading what `write_pending` reads for the next frame of each of `subscriptions`.
+  /// Starts loading what `write_pending` reads for each of `subscriptions`.
   static void prefetch_writes(std::span<const Subscription* const> subscriptions);
 
   /// Encodes pending entries until `output` holds `max_byte_count` bytes, and charges them to

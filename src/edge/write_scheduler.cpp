@@ -45,6 +45,9 @@ constexpr size_t max_slot_target_count = 100;
 /// An earlier write coalesces less, so under overload the advance must not grow further.
 constexpr int max_advance_divisor = 4;
 
+/// Of a `Connection`.
+constexpr size_t typical_target_bytes = 1024;
+
 }  // namespace
 
 void WriteTarget::add_ready_subscription(Subscription& subscription, TimePoint time) {
@@ -89,7 +92,7 @@ void WriteTarget::collect_output(OutputBatch& output, size_t max_byte_count,
   DownlinkBudget budget(downlink, now);
   for (size_t count = 0; !ready_subscriptions_.empty() && output.get_byte_count() < max_byte_count;
        ++count) {
-    if (count % prefetch_group_size == 0 && count < ready_addresses_.size()) {
+    if (count % prefetch_group_size == 0 && count < std::max<size_t>(ready_addresses_.size(), 1)) {
       prefetch_ready_subscriptions(std::span(ready_addresses_).subspan(count));
     }
     Subscription& subscription = ready_subscriptions_.front();
@@ -210,9 +213,12 @@ bool WriteScheduler::flush_next(TimePoint now, Duration lookahead) {
     }
     WriteTarget& target = targets.front();
     targets.pop_front();
-    // The next call then finds the successor of its target without a cache miss.
+    // The next calls then find their state in the cache.
     if (!targets.empty()) {
-      prefetch_object(targets.front());
+      targets.front().prefetch_subscription();
+      if (const auto second = std::next(targets.begin()); second != targets.end()) {
+        prefetch_bytes(&*second, typical_target_bytes);
+      }
     }
     target.resume_paced_subscriptions();
     if (const Result<void> result = run_client_task([&] { target.flush_output(now); }); !result) {

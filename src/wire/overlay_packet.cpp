@@ -124,7 +124,7 @@ BodyList build_fragment_bodies(ByteSpan body_head, ByteSpan content_head, ByteSp
   const size_t fragment_size = divide_rounding_up(content_size, count);
 
   const auto buffer =
-      allocate_slab_buffer(content_size + count * (body_head.size() + max_position_bytes));
+      allocate_fragment_buffer(content_size + count * (body_head.size() + max_position_bytes));
   uint8_t* end = buffer.get();
   Bytes position;
   position.reserve(max_position_bytes);

@@ -36,6 +36,9 @@ TEST_F(RecentFramesTest, OmitsExpiredFramesAndReleasesThemAtAKeyframe) {
   EXPECT_EQ(count_held_frames(), 19);
   append_frames(1, 100ms, 750, /*is_keyframe=*/true);
   EXPECT_EQ(count_held_frames(), 5);
+  // The rest of the previous group must not outlast the deadline by a whole group.
+  append_frames(5, 100ms, 750);
+  EXPECT_EQ(count_held_frames(), 5);
 }
 
 TEST_F(RecentFramesTest, ReleasesLargeFramesAsTheyExpire) {

@@ -3,9 +3,6 @@
 namespace zephyr {
 namespace {
 
-/// The kernel takes longer for two more I/O vectors than a copy of this size takes.
-constexpr size_t max_copied_payload_bytes = 1024;
-
 /// Encodes it for the first viewer only.
 ByteSpan prepare_prefix(const StreamFrame& entry) {
   if (entry.native_prefix.empty()) {
@@ -28,11 +25,7 @@ void NativeCarrier::write_frame(NativeMessageType type, ChannelId channel, const
   write_envelope(header.size() + prefix.size() + payload.size(), output);
   output.append_copy(header);
   output.append_copy(prefix);
-  if (payload.size() <= max_copied_payload_bytes) {
-    output.append_copy(payload.get_span());
-  } else {
-    output.append_shared(payload);
-  }
+  output.append_shared(payload);
 }
 
 void NativeCarrier::write_control(Bytes message, OutputBatch& output) {

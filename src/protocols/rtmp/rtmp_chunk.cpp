@@ -3,11 +3,16 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/slab.h"
+
 namespace zephyr {
 namespace {
 
 constexpr uint32_t extended_timestamp_marker = 0xffffff;
 constexpr uint8_t continuation_format = 3;
+/// A copy of an audio or video message up to this size costs less than freeing its heap blocks
+/// after its group of pictures.
+constexpr size_t max_slab_message_bytes = 4000;
 
 uint8_t get_chunk_stream_id(RtmpMessageType type) {
   if (type <= RtmpMessageType::peer_bandwidth) {
@@ -176,8 +181,13 @@ Result<void> RtmpChunkReader::read_payload(ByteSpan& data, const MessageHandler&
     return {};
   }
   buffered_bytes_ -= stream.body.size();
+  Bytes body = std::exchange(stream.body, {});
+  const RtmpMessageType type = stream.header.message.type;
+  const bool uses_slab = body.size() <= max_slab_message_bytes &&
+                         (type == RtmpMessageType::audio || type == RtmpMessageType::video);
   return handle_complete_message(
-      {stream.header.message, SharedBytes(std::exchange(stream.body, {}))}, handle_message);
+      {stream.header.message, uses_slab ? copy_to_slab(body) : SharedBytes(std::move(body))},
+      handle_message);
 }
 
 Result<void> RtmpChunkReader::handle_complete_message(const RtmpMessage& message,
