@@ -10,6 +10,8 @@ namespace {
 
 /// With a one-way queue, one direction takes over this multiple of the other.
 constexpr int one_way_delay_factor = 3;
+/// A link's advertised base delay absorbs a queue after 5 s, and not that of all links at once.
+constexpr Duration max_comparable_queue_age = 3s;
 /// Repair cannot deliver frames in time over a link that loses more.
 constexpr float max_repairable_loss_ratio = 0.6F;
 
@@ -28,7 +30,8 @@ bool has_timely_link(const AdvertisementMap& advertisements, SiteId site, Durati
 
 /// The queue of `channel` is not that of every link: it is in one direction only, or the neighbor
 /// measures it toward `site` and at the same time not toward another site.
-bool is_local_queue(const ChannelReport& channel, const Advertisement& neighbor, SiteId site) {
+bool is_local_queue(const ChannelReport& channel, Duration age, const Advertisement& neighbor,
+                    SiteId site) {
   const Duration reverse_delay = channel.round_trip - channel.delay;
   if (const auto [shorter, longer] = std::minmax(channel.delay, reverse_delay);
       longer > one_way_delay_factor * shorter) {
@@ -36,7 +39,7 @@ bool is_local_queue(const ChannelReport& channel, const Advertisement& neighbor,
   }
   const auto get_queue = [](const AdvertisedLink& link) { return link.delay - link.base_delay; };
   const auto reverse = neighbor.links.find(site);
-  return reverse != neighbor.links.end() &&
+  return age < max_comparable_queue_age && reverse != neighbor.links.end() &&
          get_queue(reverse->second) > max_responsive_queue_delay &&
          std::ranges::any_of(neighbor.links | std::views::values, [&](const AdvertisedLink& link) {
            return link.is_up && get_queue(link) <= overload::lag_delay;
@@ -63,6 +66,12 @@ LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
 
 bool ChannelTable::store_report(NodeId peer, const ChannelReport& report, TimePoint now) {
   const ChannelReport previous = std::exchange(channels_[peer], report);
+  report_time_ = now;
+  if (report.queue_delay > max_responsive_queue_delay) {
+    queue_start_times_.try_emplace(peer, now);
+  } else if (previous.queue_delay > max_responsive_queue_delay) {
+    queue_start_times_.erase(peer);
+  }
   if (previous.is_up != report.is_up && previous.is_suspect && peer.site != local_site_) {
     link_failure_time_ = now;
   }
@@ -151,8 +160,8 @@ std::optional<LinkFault> ChannelTable::find_link_fault(Duration max_path_delay) 
       is_local = is_only_node() && has_excess_loss(max_loss_ratio, min_loss_ratio);
     } else if (channel.queue_delay > max_responsive_queue_delay) {
       fault = {.cause = NodeFault::link_queue, .is_distinct = true};
-      is_local =
-          is_local_queue(channel, *advertisements.find_advertisement(peer.site), local_site_);
+      is_local = is_local_queue(channel, report_time_ - queue_start_times_.at(peer),
+                                *advertisements.find_advertisement(peer.site), local_site_);
     } else if (!fault) {
       // A queue becomes part of a channel's base delay after some minutes.
       fault = {.cause = NodeFault::link_queue};

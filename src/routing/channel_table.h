@@ -50,6 +50,10 @@ class ChannelTable {
   SiteId local_site_;
   const LinkStateDatabase& database_;
   std::map<NodeId, ChannelReport> channels_;
+  /// Of the channels whose queue exceeds `max_responsive_queue_delay`.
+  std::map<NodeId, TimePoint> queue_start_times_;
+  /// Of the latest report.
+  TimePoint report_time_;
   /// For each restarted peer, the stamp of its site's advertisement that named the previous boot.
   std::map<NodeId, AdvertisementStamp> outdated_stamps_;
   /// When a suspect channel to another site last went down.
