@@ -88,7 +88,8 @@ void QuicEndpoint::receive_datagrams(QuicPort& port) {
     const QuicPath path{port.is_wildcard ? train.local_address : port.address, train.source};
     worker_.get_statistics().received_bytes.add(std::ssize(train.bytes));
     train.for_each_datagram([&](ByteSpan bytes) {
-      QuicSession* session = route_datagram(port, path, bytes, time);
+      QuicSession* session =
+          route_datagram(port, path, bytes, time, sessions.empty() ? nullptr : sessions.back());
       if (session != nullptr && std::ranges::count(sessions, session) == 0) {
         sessions.push_back(session);
       }
@@ -112,7 +113,8 @@ void QuicEndpoint::receive_datagrams(QuicPort& port) {
 }
 
 QuicSession* QuicEndpoint::route_datagram(QuicPort& port, const QuicPath& path, ByteSpan bytes,
-                                          TimePoint arrival_time) {
+                                          TimePoint arrival_time,
+                                          const QuicSession* previous_session) {
   const std::optional<QuicConnectionId> id = last_mile::parse_destination_id(bytes);
   if (!id) {
     statistics_.invalid_datagrams.add();
@@ -120,8 +122,10 @@ QuicSession* QuicEndpoint::route_datagram(QuicPort& port, const QuicPath& path, 
   }
   const auto entry = sessions_by_id_.find(*id);
   QuicSession* session = entry != sessions_by_id_.end() ? entry->second : nullptr;
-  if (session != nullptr) {
+  // A publisher's datagrams arrive in bursts, of which only the first finds the session uncached.
+  if (session != nullptr && session != previous_session) {
     prefetch_object(*session);
+    session->prefetch_for_receiving();
   }
   // Late replies make clients send more, so the queue of a full worker would never drain.
   if ((session == nullptr || !session->has_admission()) &&

@@ -103,7 +103,7 @@ class QuicEndpoint {
   void receive_datagrams(QuicPort& port);
   /// Returns the session that has taken the datagram, if any.
   QuicSession* route_datagram(QuicPort& port, const last_mile::QuicPath& path, ByteSpan bytes,
-                              TimePoint arrival_time);
+                              TimePoint arrival_time, const QuicSession* previous_session);
   QuicSession* accept_connection(QuicPort& port, const last_mile::QuicPath& path, ByteSpan bytes,
                                  last_mile::QuicConnectionId id);
   QuicSession* resume_connection(QuicPort& port, const last_mile::QuicPath& path, ByteSpan bytes,

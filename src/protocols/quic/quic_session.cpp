@@ -78,11 +78,16 @@ void QuicSession::queue_reply(last_mile::OutgoingMessage message) {
   schedule_output();
 }
 
-void QuicSession::receive_datagram(const QuicPath& path, ByteSpan bytes, TimePoint arrival_time) {
-  if (direct_ && direct_->is_addressed(bytes)) {
+void QuicSession::prefetch_for_receiving() {
+  if (direct_) {
     direct_->prefetch_for_receiving();
     prefetch_bytes(connection_.get(), sizeof(last_mile::ResumedConnection));
     media_->get_sender().prefetch_for_feedback();
+  }
+}
+
+void QuicSession::receive_datagram(const QuicPath& path, ByteSpan bytes, TimePoint arrival_time) {
+  if (direct_ && direct_->is_addressed(bytes)) {
     std::array<uint8_t, last_mile::max_packet_bytes> buffer;
     if (const std::optional<ByteSpan> packet = direct_->open_packet(bytes, buffer)) {
       run_task([&] { handle_udp_packet(*packet, arrival_time); });

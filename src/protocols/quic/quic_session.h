@@ -27,6 +27,8 @@ class QuicSession final : public WriteTarget,
   /// wait until the connection is established.
   void receive_early_data(ByteSpan messages, TimePoint arrival_time);
 
+  /// Starts loading the state that `receive_datagram` uses outside this object.
+  void prefetch_for_receiving();
   /// The caller then calls `send_output`.
   void receive_datagram(const last_mile::QuicPath& path, ByteSpan bytes, TimePoint arrival_time);
   /// Queues what is due in the send batch of the port, which the caller flushes. Sets the timer,
