@@ -15,6 +15,9 @@ constexpr size_t max_separate_extent_count = 16;
 /// A listing reads the whole record, and each segment behind a hole would start one.
 constexpr Duration assigning_listing_interval = 1s;
 constexpr Duration assignment_retry_delay = 2s;
+/// The streams beyond these limits read their order for each segment.
+constexpr size_t max_cached_order_count = 16'384;
+constexpr size_t max_cached_run_count = 32;
 
 void run_callbacks(std::vector<PositionAssigner::Callback>& callbacks, bool is_confirmed,
                    TimePoint now) {
@@ -36,6 +39,28 @@ void PositionAssigner::confirm_extent(const StreamName& name, const ExtentId& id
   }
 }
 
+void PositionAssigner::confirm_entry(const StreamName& name, const SegmentId& id,
+                                     const CatalogWrite& commit, Callback callback, TimePoint now) {
+  const auto cached = cached_orders_.extract(name.get_text());
+  const auto broadcast = commit.record.broadcasts.find(id.generation);
+  // Only a read finds the later entries that have waited for this one.
+  if (cached && cached.mapped().next_id == id && broadcast != commit.record.broadcasts.end() &&
+      broadcast->second.last_id == id && get_members(name).size() == 2 &&
+      commit.voters == get_members(name) && !streams_.contains(name.get_text())) {
+    CatalogRecord record = commit.record;
+    record.order = cached.mapped();
+    if (const std::optional<SegmentOrder> order = continue_order(record);
+        order && *order != record.order) {
+      const auto stream = std::make_shared<Stream>(Stream{
+          .name = name, .active_id = get_extent_id(id), .active_callbacks = {std::move(callback)}});
+      streams_.emplace(name.get_text(), stream);
+      propose_order(stream, record.order, *order, commit.voters, now);
+      return;
+    }
+  }
+  confirm_extent(name, get_extent_id(id), std::move(callback), now);
+}
+
 void PositionAssigner::schedule_extent(const StreamName& name, const ExtentId& id) {
   // A salvaged extent can lack its name.
   if (name.get_id() == id.first_segment.stream && get_members(name).size() == 2) {
@@ -44,6 +69,7 @@ void PositionAssigner::schedule_extent(const StreamName& name, const ExtentId& i
 }
 
 void PositionAssigner::schedule_seal(const StreamName& name, uint64_t generation) {
+  cached_orders_.erase(name.get_text());
   if (get_members(name).size() <= 2) {
     insert_extent(name, {get_first_id(name.get_id(), generation)});
   }
@@ -123,21 +149,39 @@ void PositionAssigner::commit_positions(const StreamPtr& stream, const CatalogRe
   } else if (*order == read.record.order && (read.is_order_committed || *order == SegmentOrder())) {
     finish_extent(stream, /*is_committed=*/true, 0s, now);
   } else {
-    const auto handle_order = [this, stream, order](const std::optional<SegmentOrder>& committed,
-                                                    TimePoint time) {
-      // Another proposal has preceded this one, and may lack its entries.
-      if (committed && committed != order) {
-        std::ranges::move(std::exchange(stream->active_callbacks, {}),
-                          std::back_inserter(stream->waiting_extents[stream->active_id]));
-      }
-      if (committed) {
-        verify_order(stream, 0s, time);
-      } else {
-        finish_extent(stream, /*is_committed=*/false, 0s, time);
-      }
-    };
-    context_.catalog.replace_order(stream->name, read.record.order, *order, read.voters,
-                                   handle_order, now);
+    propose_order(stream, read.record.order, *order, read.voters, now);
+  }
+}
+
+void PositionAssigner::propose_order(const StreamPtr& stream, const SegmentOrder& base,
+                                     const SegmentOrder& order, const HolderSet& voters,
+                                     TimePoint now) {
+  const auto handle_order = [this, stream, order](const std::optional<SegmentOrder>& committed,
+                                                  bool has_quorum, TimePoint time) {
+    // Another proposal has preceded this one, and may lack its entries.
+    if (committed && committed != order) {
+      std::ranges::move(std::exchange(stream->active_callbacks, {}),
+                        std::back_inserter(stream->waiting_extents[stream->active_id]));
+    }
+    if (committed == order && has_quorum) {
+      cache_order(stream->name, order);
+      finish_extent(stream, /*is_committed=*/true, 0s, time);
+    } else if (committed) {
+      verify_order(stream, 0s, time);
+    } else {
+      finish_extent(stream, /*is_committed=*/false, 0s, time);
+    }
+  };
+  context_.catalog.propose_order(stream->name, base, order, voters, handle_order, now);
+}
+
+void PositionAssigner::cache_order(const StreamName& name, const SegmentOrder& order) {
+  // A broadcast that ends without a seal of this node leaves its order here.
+  if (cached_orders_.size() >= max_cached_order_count) {
+    cached_orders_.clear();
+  }
+  if (order.runs.size() <= max_cached_run_count) {
+    cached_orders_[name.get_text()] = order;
   }
 }
 

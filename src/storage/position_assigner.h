@@ -22,6 +22,9 @@ class PositionAssigner {
   /// Also reports, after one attempt, whether both members of two have the positions that its
   /// entries can get. For any other shard, `callback` runs before this function returns.
   void confirm_extent(const StreamName& name, const ExtentId& id, Callback callback, TimePoint now);
+  /// The same for the extent of `id`, whose entry `commit` has committed with a write quorum.
+  void confirm_entry(const StreamName& name, const SegmentId& id, const CatalogWrite& commit,
+                     Callback callback, TimePoint now);
   void schedule_seal(const StreamName& name, uint64_t generation);
   void collect_metrics(MetricsSink& sink) const;
 
@@ -52,6 +55,9 @@ class PositionAssigner {
   void spread_entries(const StreamPtr& stream, CatalogRead read, TimePoint now);
   /// Appends the entries that continue the order. Any other change needs a listing.
   void commit_positions(const StreamPtr& stream, const CatalogRead& read, TimePoint now);
+  void propose_order(const StreamPtr& stream, const SegmentOrder& base, const SegmentOrder& order,
+                     const HolderSet& voters, TimePoint now);
+  void cache_order(const StreamName& name, const SegmentOrder& order);
   void queue_listing(const StreamPtr& stream, size_t weight, TimePoint now);
   void start_listings(TimePoint now);
   void handle_listing(const SegmentsListed& listing);
@@ -64,6 +70,8 @@ class PositionAssigner {
   SegmentLister lister_;
   /// By name.
   std::map<std::string, StreamPtr> streams_;
+  /// By name: the result of the last proposal. The proposer refuses an outdated one as a base.
+  std::map<std::string, SegmentOrder> cached_orders_;
   std::deque<StreamPtr> waiting_listings_;
   std::map<RequestId, StreamPtr> active_listings_;
   size_t active_listing_weight_ = 0;

@@ -362,9 +362,9 @@ void Replicator::start_commit(const PendingPtr& pending, const HolderSet& holder
       finish_segment(*pending, time);
       repairer_.schedule_verification(get_extent_id(id), time);
     } else if (entry.is_durable && result.has_quorum) {
-      positions_.confirm_extent(pending->segment.name, get_extent_id(id),
-                                std::bind_front(&Replicator::finish_commit, this, pending, entry),
-                                time);
+      positions_.confirm_entry(pending->segment.name, id, result,
+                               std::bind_front(&Replicator::finish_commit, this, pending, entry),
+                               time);
     } else {
       finish_commit(pending, entry, !entry.is_durable && (result.is_visible || is_sole_local_copy),
                     time);

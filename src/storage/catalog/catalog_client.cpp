@@ -309,6 +309,16 @@ void CatalogClient::prepare_and_accept(const StreamName& name, CatalogEntries en
 void CatalogClient::replace_order(const StreamName& name, const SegmentOrder& base,
                                   const SegmentOrder& order, const HolderSet& voters,
                                   OrderCallback callback, TimePoint now) {
+  propose_order(
+      name, base, order, voters,
+      [callback = std::move(callback)](const std::optional<SegmentOrder>& committed, bool,
+                                       TimePoint time) { callback(committed, time); },
+      now);
+}
+
+void CatalogClient::propose_order(const StreamName& name, const SegmentOrder& base,
+                                  const SegmentOrder& order, const HolderSet& voters,
+                                  ProposalCallback callback, TimePoint now) {
   pb::Request request = create_request(name);
   catalog_pb::ReplaceOrder& replacement = *request.mutable_catalog()->mutable_replace_order();
   replacement.set_base_digest(compute_order_digest(base));
@@ -324,10 +334,11 @@ void CatalogClient::replace_order(const StreamName& name, const SegmentOrder& ba
 }
 
 void CatalogClient::send_order_request(pb::Request request, StreamId stream,
-                                       std::vector<NodeId> proposers, OrderCallback callback,
+                                       std::vector<NodeId> proposers, ProposalCallback callback,
                                        TimePoint now) {
   if (proposers.empty()) {
-    timers_.schedule_timer(now, std::bind_front(std::move(callback), std::nullopt));
+    timers_.schedule_timer(
+        now, std::bind_front(std::move(callback), std::nullopt, /*has_quorum=*/false));
     return;
   }
   const NodeId proposer = proposers.front();
@@ -344,7 +355,8 @@ void CatalogClient::send_order_request(pb::Request request, StreamId stream,
     }
     if (const auto& records = reply.response.catalog().records();
         reply.is_ok() && records.size() == 1) {
-      callback(decode_order(stream, records[0].order()), time);
+      callback(decode_order(stream, records[0].order()), reply.response.catalog().is_synced(),
+               time);
     } else {
       send_order_request(request, stream, proposers, callback, time);
     }

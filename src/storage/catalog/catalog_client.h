@@ -85,6 +85,9 @@ class CatalogClient {
   using WriteCallback = std::function<void(const CatalogWrite& result, TimePoint now)>;
   /// Gets nothing without a quorum.
   using OrderCallback = std::function<void(const std::optional<SegmentOrder>&, TimePoint now)>;
+  /// Also gets `CatalogWrite::has_quorum` of that order; a proposer of release 0.4.0 omits it.
+  using ProposalCallback =
+      std::function<void(const std::optional<SegmentOrder>&, bool has_quorum, TimePoint now)>;
 
   CatalogClient(BootId boot_id, const NetworkView& view, RpcEndpoint& rpc, TimerQueue& timers)
       : view_(view),
@@ -127,6 +130,9 @@ class CatalogClient {
   /// The first of `voters` that answers proposes it, so that edges do not compete for ballots.
   void replace_order(const StreamName& name, const SegmentOrder& base, const SegmentOrder& order,
                      const HolderSet& voters, OrderCallback callback, TimePoint now);
+  /// The same for a caller that must know whether both members of two have the order.
+  void propose_order(const StreamName& name, const SegmentOrder& base, const SegmentOrder& order,
+                     const HolderSet& voters, ProposalCallback callback, TimePoint now);
 
   /// Deletes the segments below `point`, a complete id. With `has_quorum`, stores may erase those
   /// below the trim point of the result.
@@ -150,7 +156,7 @@ class CatalogClient {
   void prepare_and_accept(const StreamName& name, CatalogEntries entries, size_t attempt,
                           WriteCallback callback, TimePoint now);
   void send_order_request(pb::Request request, StreamId stream, std::vector<NodeId> proposers,
-                          OrderCallback callback, TimePoint now);
+                          ProposalCallback callback, TimePoint now);
   void trim_record(const StreamName& name, const SegmentId& point, CatalogRead read, size_t attempt,
                    WriteCallback callback, TimePoint now);
 

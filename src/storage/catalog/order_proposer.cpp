@@ -14,7 +14,7 @@ void OrderProposer::handle_request(const Caller& caller, const StreamName& name,
                                    const catalog_pb::ReplaceOrder& request, TimePoint now) {
   if (const NodeId local_node = context_.view.get_local_node();
       context_.find_sole_proposer(name).value_or(local_node) != local_node) {
-    send_result(caller, name, nullptr, now);
+    send_failure(caller, pb::STATUS_UNAVAILABLE, now);
     return;
   }
   const auto [queue, is_idle] = queues_.try_emplace(get_record_key(name));
@@ -39,7 +39,7 @@ void OrderProposer::start_round(const StreamName& name, TimePoint now) {
       return;
     }
     if (!promise.has_read_quorum || (proposer && !promise.voters.contains(*proposer))) {
-      finish_round(name, batch, nullptr, time);
+      finish_round(name, batch, time);
       return;
     }
     CatalogRecord delta;
@@ -61,15 +61,20 @@ void OrderProposer::accept_order(const StreamName& name, const Batch& batch,
                                  const CatalogRecord& delta, TimePoint now) {
   const auto send_accept = [this, name, batch, delta](bool is_synced, TimePoint time) {
     if (!is_synced) {
-      finish_round(name, batch, nullptr, time);
+      finish_round(name, batch, time);
       return;
     }
     const auto handle_result = [this, name, batch, delta](const CatalogWrite& result,
                                                           TimePoint end_time) {
       if (result.is_refused && !result.is_visible) {
         repeat_proposals(name, batch, result.record.order_promise, end_time);
+      } else if (!result.is_visible) {
+        finish_round(name, batch, end_time);
       } else {
-        finish_round(name, batch, result.is_visible ? &delta : nullptr, end_time);
+        for (const Proposal& proposal : batch) {
+          send_order(proposal.caller, name, delta, result.has_quorum, end_time);
+        }
+        finish_round(name, {}, end_time);
       }
     };
     context_.catalog.merge_record(name, delta, handle_result, time);
@@ -87,16 +92,20 @@ void OrderProposer::accept_order(const StreamName& name, const Batch& batch,
       now, SyncMode::await_group);
 }
 
-void OrderProposer::send_result(const Caller& caller, const StreamName& name,
-                                const CatalogRecord* committed, TimePoint now,
-                                pb::Status failure_status) {
+void OrderProposer::send_order(const Caller& caller, const StreamName& name,
+                               const CatalogRecord& committed, bool has_quorum, TimePoint now) {
   pb::Response response;
-  response.set_status(failure_status);
-  catalog_pb::Response& result = *response.mutable_catalog();
-  if (committed != nullptr) {
-    response.set_status(pb::STATUS_OK);
-    encode_record(name.get_id(), *committed, result.add_records());
-  }
+  response.set_status(pb::STATUS_OK);
+  encode_record(name.get_id(), committed, response.mutable_catalog()->add_records());
+  response.mutable_catalog()->set_is_synced(has_quorum);
+  context_.rpc.send_response(caller, std::move(response), {}, now);
+}
+
+void OrderProposer::send_failure(const Caller& caller, pb::Status status, TimePoint now) {
+  pb::Response response;
+  response.set_status(status);
+  // Only a reply of release f418d12 lacks this field.
+  response.mutable_catalog();
   context_.rpc.send_response(caller, std::move(response), {}, now);
 }
 
@@ -108,16 +117,15 @@ void OrderProposer::repeat_proposals(const StreamName& name, Batch batch, Ballot
     if (++proposal.preemption_count < max_preemption_count && queue.size() < max_batch_size) {
       queue.push_back(std::move(proposal));
     } else {
-      send_result(proposal.caller, name, nullptr, now, pb::STATUS_CONFLICT);
+      send_failure(proposal.caller, pb::STATUS_CONFLICT, now);
     }
   }
-  finish_round(name, {}, nullptr, now);
+  finish_round(name, {}, now);
 }
 
-void OrderProposer::finish_round(const StreamName& name, const Batch& batch,
-                                 const CatalogRecord* committed, TimePoint now) {
-  for (const Proposal& proposal : batch) {
-    send_result(proposal.caller, name, committed, now);
+void OrderProposer::finish_round(const StreamName& name, const Batch& failed_batch, TimePoint now) {
+  for (const Proposal& proposal : failed_batch) {
+    send_failure(proposal.caller, pb::STATUS_UNAVAILABLE, now);
   }
   if (const auto queue = queues_.find(get_record_key(name)); queue->second.empty()) {
     queues_.erase(queue);

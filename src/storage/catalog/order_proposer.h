@@ -28,14 +28,14 @@ class OrderProposer {
   void start_round(const StreamName& name, TimePoint now);
   void accept_order(const StreamName& name, const Batch& batch, const CatalogRecord& delta,
                     TimePoint now);
-  /// `committed` is null after a failure.
-  void send_result(const Caller& caller, const StreamName& name, const CatalogRecord* committed,
-                   TimePoint now, pb::Status failure_status = pb::STATUS_UNAVAILABLE);
+  void send_order(const Caller& caller, const StreamName& name, const CatalogRecord& committed,
+                  bool has_quorum, TimePoint now);
+  void send_failure(const Caller& caller, pb::Status status, TimePoint now);
   /// Another member's prepare has overtaken the round. A failure would send the callers to further
   /// members, which would then compete too. The last preemption gives `STATUS_CONFLICT`.
   void repeat_proposals(const StreamName& name, Batch batch, Ballot higher_ballot, TimePoint now);
-  void finish_round(const StreamName& name, const Batch& batch, const CatalogRecord* committed,
-                    TimePoint now);
+  /// Fails the proposals of `failed_batch`.
+  void finish_round(const StreamName& name, const Batch& failed_batch, TimePoint now);
 
   StorageContext& context_;
   CatalogTable& table_;

@@ -95,5 +95,37 @@ TEST(TwoSiteAcknowledgementTest, BroadcastsThatStartTogetherDoNotQueueForListing
   EXPECT_LE(measure_delay(200).count(), 2 * single_delay.count());
 }
 
+TEST(TwoSiteAcknowledgementTest, RunningBroadcastCommitsItsPositionsWithoutReads) {
+  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/1);
+  const StreamName name = make_stream_name("r0.show");
+  size_t read_count = 0;
+  cluster.edit_envelope = [&](const proto::storage::Envelope& envelope) {
+    read_count += envelope.request().catalog().has_read() ? 1 : 0;
+  };
+  for (uint32_t index = 0; index < 6; ++index) {
+    read_count = index == 2 ? 0 : read_count;
+    cluster.upload_segment(1, name, index, 100);
+    cluster.run_for(2s);
+  }
+  EXPECT_EQ(cluster.acknowledged_ids.size(), 6);
+  EXPECT_EQ(read_count, 0);
+  cluster.kill_node(0);
+  EXPECT_EQ(cluster.request_listing(1, {.name = name}).timeline.size(), 6);
+}
+
+TEST(TwoSiteAcknowledgementTest, OutdatedOrderOfTheIngestNodeLosesNoPosition) {
+  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/1);
+  const StreamName name = make_stream_name("r0.show");
+  // Site 1 is unaware of the segments that site 0 uploads, one of them ahead of a hole.
+  for (const auto& [site, index] : std::initializer_list<std::pair<size_t, uint32_t>>{
+           {1, 0}, {1, 1}, {1, 2}, {0, 3}, {1, 4}, {1, 5}, {0, 7}, {1, 6}, {1, 8}}) {
+    cluster.upload_segment(site, name, index, 100);
+    cluster.run_for(2s);
+  }
+  EXPECT_EQ(cluster.acknowledged_ids.size(), 9);
+  cluster.kill_node(0);
+  EXPECT_EQ(cluster.request_listing(1, {.name = name}).timeline.size(), 9);
+}
+
 }  // namespace
 }  // namespace zephyr::storage
