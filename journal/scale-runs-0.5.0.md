@@ -7,3 +7,4 @@
 Each was written down before its cluster started. 32 cores hold about 100 relays of the scale scenario with their clients, and have one scheduler and no queue in the network, so they answer none of them.
 
 1. After the bug fixes and before any work on speed, which promises do 300 relays on separate machines keep, where does their time go, and what causes the stalls that have no stalled machine at either end?
+2. Do two seeds keep every promise at 300 relays after the first gains and the fixes for those traces? Do the machines carry twice the share of full-rate, recorded phones?
