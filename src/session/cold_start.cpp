@@ -43,6 +43,7 @@ bool ColdStart::awaits_first_answer() const {
 void ColdStart::write_status(session_proto::ColdStartStatus& status) const {
   status.set_disk_counter(disk_.counter);
   status.set_has_lost_disk(has_lost_local_disk());
+  status.set_has_missed_merge(disk_.has_missed_merge);
   status.set_declared_incarnation(declared_incarnation_);
 }
 
@@ -60,7 +61,10 @@ std::vector<NodeId> ColdStart::list_lost_members(const Recovery& recovery) const
   }
   // A newcomer that has never recovered lacks what it should have taken from a lost disk. No cell
   // has one in version 1, where a disk without a counter may be from release 0.3.1.
-  if (members.empty() || context_.view.get_topology().version <= 1) {
+  if (members.empty() || context_.view.get_topology().version <= 1 ||
+      std::ranges::any_of(recovery.get_peers(), [](const Recovery::Peer& peer) {
+        return peer.has_sent_recovered_state && peer.has_merged_former_cell;
+      })) {
     return members;
   }
   const auto add_newcomer = [&](NodeId node, uint64_t counter) {
@@ -75,6 +79,24 @@ std::vector<NodeId> ColdStart::list_lost_members(const Recovery& recovery) const
     }
   }
   return members;
+}
+
+bool ColdStart::may_lack_former_quorum(const Recovery& recovery,
+                                       std::span<const NodeId> lost_members) const {
+  const auto is_lost = [&](NodeId node) { return std::ranges::count(lost_members, node) > 0; };
+  const auto has_merged = [&](const Recovery::Peer& peer) {
+    return peer.has_sent_state && !is_lost(peer.node) &&
+           !(peer.status && peer.status->has_missed_merge());
+  };
+  return 2 * lost_members.size() == cell_.members.size() && recovery.is_complete() &&
+         (disk_.has_missed_merge || is_lost(context_.view.get_local_node())) &&
+         std::ranges::none_of(recovery.get_peers(), has_merged);
+}
+
+bool ColdStart::has_lost_quorum(const Recovery& recovery) const {
+  const std::vector<NodeId> lost_members = list_lost_members(recovery);
+  return lost_members.size() >= get_quorum_size(cell_) ||
+         may_lack_former_quorum(recovery, lost_members);
 }
 
 uint64_t ColdStart::get_declared_incarnation(const Recovery& recovery) const {
@@ -97,7 +119,7 @@ bool ColdStart::try_reset_cell(const Recovery& recovery) {
   const std::vector<NodeId> lost_members = list_lost_members(recovery);
   declared_incarnation_ = get_declared_incarnation(recovery);
   if (declared_incarnation_ == 0) {
-    if (lost_members.size() < get_quorum_size(cell_)) {
+    if (!has_lost_quorum(recovery)) {
       if (!std::exchange(is_blocked_, awaits_first_answer()) && is_blocked_) {
         log_blockage(lost_members);
       }
@@ -152,8 +174,7 @@ void ColdStart::log_blockage(std::span<const NodeId> lost_members) const {
 bool ColdStart::is_complete(const Recovery& recovery) const {
   if (!has_reset_cell_) {
     return recovery.is_complete() && get_declared_incarnation(recovery) == 0 &&
-           list_lost_members(recovery).size() < get_quorum_size(cell_) &&
-           !survey_.awaits_reachable_node() && !awaits_first_answer();
+           !has_lost_quorum(recovery) && !survey_.awaits_reachable_node() && !awaits_first_answer();
   }
   // A quorum refuses the void tickets, and none of its members is left waiting for a declaration.
   const auto follows_reset = [](const Recovery::Peer& peer) {

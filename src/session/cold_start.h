@@ -17,6 +17,8 @@ class ColdStart {
   struct LocalDisk {
     uint64_t counter = 0;
     bool is_damaged = false;
+    /// See `session_proto::ColdStartStatus`.
+    bool has_missed_merge = false;
   };
 
   /// `declared_incarnation` is 0 unless the operator has declared the quorum lost.
@@ -45,6 +47,11 @@ class ColdStart {
   /// tickets or other members. Any other node can.
   [[nodiscard]] bool awaits_first_answer() const;
   [[nodiscard]] std::vector<NodeId> list_lost_members(const Recovery& recovery) const;
+  /// The lost disks and the member that the last step has removed can be a former quorum, whose
+  /// entries no other member has merged.
+  [[nodiscard]] bool may_lack_former_quorum(const Recovery& recovery,
+                                            std::span<const NodeId> lost_members) const;
+  [[nodiscard]] bool has_lost_quorum(const Recovery& recovery) const;
   [[nodiscard]] uint64_t get_declared_incarnation(const Recovery& recovery) const;
   void reset_cell();
   void log_blockage(std::span<const NodeId> lost_members) const;

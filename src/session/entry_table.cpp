@@ -72,6 +72,9 @@ EntryTable::EntryTable(SessionContext& context, KeyValueStore& store, const std:
     const auto record = parse_message<session_proto::DiskRecord>(value);
     if (record && record->node() == pack_node_id(context_.view.get_local_node())) {
       disk_counter_ = record->counter().value();
+      if (record->has_merged_cell_version()) {
+        merged_cell_version_ = record->merged_cell_version();
+      }
     }
   });
   store.scan_prefix(key_prefix_, [&](std::string_view key, ByteSpan value) {
@@ -118,6 +121,10 @@ void EntryTable::start_counter(uint64_t witnessed_counter) {
   is_counter_due_ = true;
 }
 
+void EntryTable::set_merged_cell_version(uint64_t version) {
+  is_counter_due_ |= std::exchange(merged_cell_version_, version) != version;
+}
+
 void EntryTable::erase_counter() {
   if (std::exchange(disk_counter_, 0) > 0) {
     store_.commit_writes({{counter_key_, std::nullopt}}, [](const Result<void>&, TimePoint) {});
@@ -150,6 +157,9 @@ void EntryTable::start_commit() {
     session_proto::DiskRecord record;
     record.set_node(pack_node_id(context_.view.get_local_node()));
     record.mutable_counter()->set_value(*counter);
+    if (merged_cell_version_) {
+      record.set_merged_cell_version(*merged_cell_version_);
+    }
     writes.push_back({counter_key_, serialize_message(record)});
     next_counter_ = *counter + 1;
   }

@@ -71,6 +71,11 @@ class EntryTable {
   void stop_counter() { next_counter_.reset(); }
   /// A member that leaves its cell misses later entries, so it is a newcomer if it returns.
   void erase_counter();
+  /// See `session_proto::DiskRecord`. The value is stored with the next counter.
+  void set_merged_cell_version(uint64_t version);
+  [[nodiscard]] std::optional<uint64_t> get_merged_cell_version() const {
+    return merged_cell_version_;
+  }
 
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const {
@@ -95,6 +100,7 @@ class EntryTable {
   uint64_t first_counter_ = 0;
   std::optional<uint64_t> next_counter_;
   bool is_counter_due_ = false;
+  std::optional<uint64_t> merged_cell_version_;
   bool is_committing_ = false;
   TimePoint next_commit_ = immediately;
   bool has_failed_commit_ = false;

@@ -54,6 +54,7 @@ bool Recovery::accept_reply(NodeId source, const session_proto::StateReply& repl
   if (peer->next_stream == 0) {
     peer->boot_id = BootId{reply.boot_id()};
     peer->is_recovered = reply.is_recovered();
+    peer->has_merged_former_cell = reply.has_merged_former_cell();
   } else if (peer->boot_id != BootId{reply.boot_id()} ||
              (peer->is_recovered && !reply.is_recovered())) {
     peer->next_stream = 0;

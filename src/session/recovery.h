@@ -18,6 +18,7 @@ class Recovery {
     /// The peer's boot and state at the first page. A change restarts the transfer.
     BootId boot_id{};
     bool is_recovered = false;
+    bool has_merged_former_cell = false;
     /// From the last complete transfer.
     std::optional<session_proto::ColdStartStatus> status;
     bool has_sent_state = false;

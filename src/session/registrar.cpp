@@ -58,11 +58,23 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   } else if (is_member_ && needs_entry_merge(previous_cell, cell)) {
     merge_.emplace(context_, table_, cell, previous_cell, now);
   }
+  replacement_merge_.reset();
+  has_merged_former_cell_ = false;
+  if (is_member_ && keeps_voting && !merge_) {
+    table_.set_merged_cell_version(cell.version);
+    // With four members or more, a newcomer and one lost disk are no quorum.
+    if (!has_same_members && cell.members.size() == 3 && previous_cell.members.size() == 3) {
+      replacement_merge_.emplace(context_, table_, cell, previous_cell, now);
+    }
+  }
   if (is_member_ && !keeps_voting) {
+    const bool has_missed_merge =
+        table_.get_merged_cell_version().value_or(cell.version) != cell.version;
     recovery_.emplace(context_, cell_, silence_end_);
     // `CellPhase::rebuilding` is a declaration without a number.
     cold_start_.emplace(context_, floor_, survey_, cell_,
-                        ColdStart::LocalDisk{table_.get_disk_counter(), context_.has_lost_metadata},
+                        ColdStart::LocalDisk{table_.get_disk_counter(), context_.has_lost_metadata,
+                                             has_missed_merge},
                         std::max<uint64_t>(context_.config.declared_incarnation,
                                            cell.phase == CellPhase::rebuilding ? 1 : 0));
     if (cell.phase == CellPhase::importing) {
@@ -162,9 +174,7 @@ void Registrar::advance_time(TimePoint now) {
   if (recovery_) {
     advance_recovery(now);
   }
-  if (merge_ && merge_->try_finish(now)) {
-    merge_.reset();
-  }
+  advance_merges(now);
   if (next_readiness_check_ <= now) {
     next_readiness_check_ =
         leases_.have_edges_reclaimed(now) ? never : now + context_.config.heartbeat_interval;
@@ -200,7 +210,8 @@ TimePoint Registrar::get_next_wakeup() const {
   } else if (is_member_) {
     wakeup = std::min({wakeup, orphans_.get_next_wakeup(), deleter_.get_next_wakeup(),
                        releases_.get_next_wakeup(), announcer_.get_next_wakeup(),
-                       ban_backup_.get_next_wakeup(), merge_ ? merge_->get_next_wakeup() : never});
+                       ban_backup_.get_next_wakeup(), merge_ ? merge_->get_next_wakeup() : never,
+                       replacement_merge_ ? replacement_merge_->get_next_wakeup() : never});
   }
   return wakeup;
 }

@@ -115,6 +115,7 @@ class Registrar {
 
   /// Handles the state requests and replies of an `EntryMerge`.
   void handle_merge_message(NodeId source, const session_proto::Message& message, TimePoint now);
+  void advance_merges(TimePoint now);
   /// Handles the messages of a `BanBackup`, at either end.
   void handle_ban_message(NodeId source, const session_proto::Message& message, TimePoint now);
   void handle_request(const EdgeId& edge, const session_proto::Request& request, TimePoint now);
@@ -210,6 +211,10 @@ class Registrar {
   std::optional<EntryKey> cleanup_position_;
   TimePoint next_cleanup_ = immediately;
   std::optional<EntryMerge> merge_;
+  /// Runs after the replacement of a member, so that a lost disk beside a newcomer that has not
+  /// recovered is no lost quorum.
+  std::optional<EntryMerge> replacement_merge_;
+  bool has_merged_former_cell_ = false;
   /// The last step has removed this member while it was voting, so the others may merge from it.
   bool is_merge_source_ = false;
   /// Set during a recovery in `CellPhase::importing`.

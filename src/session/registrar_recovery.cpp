@@ -50,12 +50,30 @@ void Registrar::handle_merge_message(NodeId source, const session_proto::Message
     if (is_voting() || is_merge_source_ || (is_member_ && now >= silence_end_)) {
       send_state(source, message.state_request(), now);
     }
-  } else if (merge_ && merge_->accept_reply(source, message.state_reply(), now)) {
+  } else if (std::optional<EntryMerge>& merge = merge_ ? merge_ : replacement_merge_;
+             merge && merge->accept_reply(source, message.state_reply(), now)) {
     for (const session_proto::Entry& input : message.state_reply().entries()) {
       if (const RegistrarEntry* entry = merge_undeleted_entry(input, now)) {
-        merge_->await_sync(entry->key);
+        merge->await_sync(entry->key);
       }
     }
+  }
+}
+
+void Registrar::advance_merges(TimePoint now) {
+  if (replacement_merge_ && replacement_merge_->try_finish(now)) {
+    has_merged_former_cell_ = replacement_merge_->has_quorum();
+    replacement_merge_.reset();
+  }
+  if (!merge_ || !merge_->try_finish(now)) {
+    return;
+  }
+  if (merge_->has_quorum()) {
+    merge_.reset();
+    table_.set_merged_cell_version(cell_.version);
+  } else {
+    // Too few members vote, and only a cold start can tell whether they have kept their disks.
+    set_membership(CellSpec(cell_), /*is_single_step=*/false, now);
   }
 }
 
@@ -109,6 +127,7 @@ session_proto::StateReply& Registrar::start_state_reply(
   *reply.mutable_request() = request;
   reply.set_boot_id(std::to_underlying(context_.boot_id));
   reply.set_is_recovered(is_recovered());
+  reply.set_has_merged_former_cell(has_merged_former_cell_);
   if (recovery_ && cold_start_) {
     cold_start_->write_status(*reply.mutable_cold_start());
   }
@@ -221,6 +240,7 @@ void Registrar::finish_recovery(TimePoint now) {
   }
   table_.start_counter(survey_.get_witnessed_counter(cell_.region, context_.view.get_local_node(),
                                                      context_.boot_id));
+  table_.set_merged_cell_version(cell_.version);
   recovery_.reset();
   cleanup_position_.reset();
   import_.reset();

@@ -313,6 +313,31 @@ TEST_F(LostDiskDuringReplacementTest, KeepsTheNewestTicketIfTheReplacedMemberRun
   expect_members(members_);
 }
 
+TEST_F(LostDiskDuringReplacementTest, KeepsTheTicketsOnceTheOtherMemberHasMergedTheEntries) {
+  const Bytes newest_ticket = cluster_.obtain_ticket(first_edge, stream);
+  cluster_.stop_node(registrar_b);
+  // `registrar_c` can get the newest entry only by a merge, and the newcomer not at all.
+  cluster_.restart_node(first_edge);
+  cluster_.set_delay_function([](size_t, size_t destination, const auto& message) {
+    const bool is_lost = destination == registrar_c ? message.has_orphans() || message.has_updates()
+                                                    : message.has_state_reply();
+    return is_lost ? std::nullopt : std::optional(10ms);
+  });
+  cluster_.run_for(3s);
+  start_replacement();
+  expect_members(members_);
+  erase_disk(registrar_a);
+  cluster_.restart_node(registrar_a);
+  cluster_.set_delay_function([](size_t, size_t destination, const auto& message) {
+    return destination == third_edge && message.has_state_reply() ? std::nullopt
+                                                                  : std::optional(10ms);
+  });
+  cluster_.run_for(5s);
+  EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
+  ticket_ = newest_ticket;
+  establish_session(second_edge, 1);
+}
+
 class MergeTest : public CellChangeTest {
  protected:
   /// Removes `registrar_c` while `registrar_a` lacks the newest entry and gets no state.
@@ -348,6 +373,31 @@ TEST_F(MergeTest, TakesFromTheRemovedMemberWhatAnotherLosesWithItsDisk) {
   cluster_.set_delay_function({});
   cluster_.run_for(5s);
   EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
+}
+
+TEST_F(MergeTest, RefusesASupersededTicketAfterALostDiskAndARestartOfTheMergingMember) {
+  ASSERT_NO_FATAL_FAILURE(start_blocked_merge({registrar_a, registrar_b}));
+  erase_disk(registrar_b);
+  cluster_.restart_node(registrar_b);
+  cluster_.restart_node(registrar_a);
+  cluster_.set_delay_function({});
+  cluster_.run_for(5s);
+  EXPECT_EQ(claim_with_old_ticket(), CloseReason::rejected);
+  expect_takeover(second_edge);
+}
+
+TEST_F(MergeTest, RefusesASupersededTicketAfterALostDiskAndTheStopOfTheRemovedMember) {
+  ASSERT_NO_FATAL_FAILURE(start_blocked_merge({registrar_a, registrar_b}));
+  erase_disk(registrar_b);
+  cluster_.restart_node(registrar_b);
+  cluster_.stop_node(registrar_c);
+  cluster_.set_delay_function({});
+  cluster_.run_for(5s);
+  EXPECT_TRUE(claim_with_old_ticket());
+  cluster_.restart_node(registrar_c);
+  cluster_.run_for(5s);
+  EXPECT_EQ(claim_with_old_ticket(), CloseReason::rejected);
+  expect_takeover(second_edge);
 }
 
 TEST_F(CellChangeTest, HalvesOfACellDoNotEachStartASuccessor) {
