@@ -74,3 +74,24 @@ segment, and those of the control, storage and RocksDB threads each rose by 1 to
 postpones its decommit by the 2.5 s that [save CPU time](phone-cost.md). We did not try another delay or allocator, nor trace the live bytes beyond minute 15.
 
 Both runs also failed the bound on idle descriptors, with 3 to 5 more on four relays. Those are the catalog's table files, which stay open, so the check now omits one descriptor for each that exists. No full hour has run with that check.
+
+## Three allocators side by side
+
+One run of 40 minutes with 12,739 streams gave two relays jemalloc with its sampling profiler, and one mimalloc without huge pages. Other tests shared its three cores, so its bursts were larger than those of `make soak`.
+
+| MiB in the second and the last quarter | Resident | Live |
+| --- | --- | --- |
+| mimalloc, three relays | 64.4 to 70.7; 51.4 to 56.6; 61.3 to 68.2 | |
+| mimalloc without huge pages | 61.0 to 69.6 | |
+| jemalloc, two relays | 44.2 to 51.3; 47.1 to 53.9 | About 15 to 19, in minute 30 |
+
+**All six failed the bound, so neither the huge pages nor mimalloc is the cause.** Of the largest growing call stacks in the first 33 minutes, two rose steadily, both with each new name:
+
+| Allocation | KiB per minute | Limit |
+| --- | --- | --- |
+| The registrar's packed entries | 13 and 44 | 20 million names |
+| `TrimPointCache`, which holds each name three times | 30 | 65,536 names |
+
+That is 0.9 to 1.5 MiB of the 7. The memtable, the packets and the transfers in progress each varied by 2 to 4 MiB without a clear trend. The workers' TLS buffers and the queues between threads keep their largest size, in steps of about 100 KiB.
+We infer that the rest is each thread's high-water mark, which small blocks of a long lifetime keep from being returned: 65 s after the last client, jemalloc had given back 5 to 10 MiB, mimalloc without huge pages 11, and with them at most 2.5.
+So we found no leak, but the bound is still broken. Without huge pages the memory would return when idle, but not under churn, and the control thread would be [5 to 12% slower](herd-control.md).
