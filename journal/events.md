@@ -65,7 +65,7 @@ Both quorums share a voter, which presumes the start before its vote for the suc
 The first test of a release without frames passed on the old code, because the links had repaired its outage of 50 ms; it now lasts 1.5 s.
 
 What remains is the loss of the edge together with every voter, which is one node if the cell has one member. That member must accept publishers while it is cut off, since that looks like the death of the other site.
-If it then loses its disk, no remaining node has had a message about the broadcast. Without a partition the window is one round trip to the other site; closing it would add that round trip to each start.
+If it then loses its disk, no remaining node has had a message about the broadcast. Without a partition the window is one round trip to the other site; it was [closed later](#a-copy-before-the-acceptance).
 
 **A name that moves to an added region.** The simulator showed the new cell's `started` and `ended` of a later broadcast before the former cell's backlog.
 
@@ -85,3 +85,29 @@ An edge that is cut off with spooled segments and one that has died send nothing
 At the end of an upgrade from 0.3.1, the audit read a broadcast's start before the events of its predecessor, in two of three runs. The order relies on a quorum having each fact, but a voter of 0.3.1 keeps none.
 The log begins when the last member is upgraded, and two near members then logged without the distant one, which alone had the earlier facts.
 For 1 s after its recovery a member now logs only with every peer's answer. If that peer fails or is slower than that, the order can still be wrong.
+
+## A second phase
+
+Could the edge avoid false events by accepting a publisher only once a quorum has its report? We built that in the simulator, without presumed starts, and killed the edge at every second millisecond of a start. The round trip is 40 ms.
+
+| | Acceptance after | Kills that give events without an acceptance |
+| --- | --- | --- |
+| Votes, with presumed starts | 94 ms | From 50 to 92 ms |
+| A quorum has the report | 136 ms | From 94 to 134 ms |
+
+The interval keeps its length, and every start and failover takes another round trip, so this was not kept. No protocol can do better: the cell gets the same messages from an edge that dies
+just before the last reply and from one that dies just after it. It must log both or neither, and a missing broadcast is the worse error.
+
+## A copy before the acceptance
+
+With two sites, one node is the only voter, and its loss is within the promise. There the edge now passes the start to the other site's event member, and waits for the reply.
+The member adopts the fact as it does those of a round, so it logs it once the registrar has answered or has been removed, which keeps the order.
+
+| Start in the simulator, with a round trip of 40 ms | Before | After |
+| --- | --- | --- |
+| At the registrar's site | 14 ms | 58 ms |
+| At the other site | 92 ms | 94 ms |
+| The other site is down | 15 ms | 18 ms |
+| Its storage thread hangs | 11 ms | 1,014 ms |
+
+A later attempt of a native publisher does not wait, because a failover must stay under 1 s. A registrar that is cut off must still accept publishers, so their events remain at risk until the partition ends.

@@ -132,6 +132,8 @@ struct ClosePublisher {
   bool ends_stream = false;
   /// Frames that the edge discarded after the last `PublishFrame`.
   uint64_t lost_frame_count = 0;
+  /// The uplink may have lost further frames, so viewers get a gap of unknown length.
+  bool has_unknown_end = false;
 };
 
 /// Answered by `SegmentsListed`.

@@ -103,9 +103,10 @@ void Publication::upload_segment(uint32_t index, SharedBytes bytes) {
   }
 }
 
-void Publication::close_publisher(bool ends_stream, uint64_t lost_frame_count) {
+void Publication::close_publisher(bool ends_stream, uint64_t lost_frame_count,
+                                  bool has_unknown_end) {
   if (state_ != State::idle && state_ != State::closed) {
-    worker_.send_command(ClosePublisher{id_, ends_stream, lost_frame_count});
+    worker_.send_command(ClosePublisher{id_, ends_stream, lost_frame_count, has_unknown_end});
   }
   state_ = State::closed;
 }

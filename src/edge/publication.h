@@ -57,7 +57,8 @@ class Publication {
   void upload_segment(uint32_t index, SharedBytes bytes);
 
   /// See `ClosePublisher`. No call to the listener follows.
-  void close_publisher(bool ends_stream, uint64_t lost_frame_count = 0);
+  void close_publisher(bool ends_stream, uint64_t lost_frame_count = 0,
+                       bool has_unknown_end = false);
 
   /// Called by the worker with the events that carry this publication's id.
   void handle_event(const CoreEvent& event);

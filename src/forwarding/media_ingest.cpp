@@ -138,7 +138,10 @@ void MediaIngest::finish_sending(StreamId stream, const SessionEnd& end, TimePoi
   if (Session& session = *state.session; session.epoch == end.epoch) {
     session.seen_end = std::max(session.seen_end, end.end_sequence);
     session.last_destinations = state.demand.destinations;
-    session.end_state = end.is_final ? SessionState::closed : SessionState::interrupted;
+    // An idle watermark names the ingested frames without stating that they are the last.
+    session.end_state = end.has_unknown_end ? SessionState::idle
+                        : end.is_final      ? SessionState::closed
+                                            : SessionState::interrupted;
     session.remaining_watermark_count = end_watermark_count;
     announce_progress(state, session.seen_end, session.end_state, now);
     state.watermark_deadline.set_time(now + watermark_interval);

@@ -12,6 +12,8 @@ struct SessionEnd {
   /// The publisher closed the session after its last frame. Otherwise it may have sent frames that
   /// the node has not read.
   bool is_final = true;
+  /// See `ClosePublisher`.
+  bool has_unknown_end = false;
 };
 
 }  // namespace zephyr

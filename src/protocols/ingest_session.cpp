@@ -169,7 +169,8 @@ void IngestSession::forward_frame(TimelineFrame frame) {
   publication_->publish_frame(frame.sequence, frame.arrival_time, std::move(frame.media));
 }
 
-void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
+void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count,
+                                  bool has_unknown_end) {
   lost_frame_count += std::exchange(unreported_frame_count_, 0);
   release_frames(never);
   confirmation_time_ = never;
@@ -179,7 +180,7 @@ void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
   } else if (!pending_end_) {
     // Without the round trip, a claim could take the stream from a newer publisher.
     discard_pending_frames("the publisher left before its claim was accepted");
-    publication_->close_publisher(ends_stream, lost_frame_count);
+    publication_->close_publisher(ends_stream, lost_frame_count, has_unknown_end);
   }
 }
 

@@ -61,7 +61,7 @@ class IngestSession final : private PublicationListener,
   void skip_frames(uint64_t frame_count);
   /// See `ClosePublisher`. Only the first call has an effect, and no callback follows. If a
   /// broadcast ends before its acceptance, the session outlives its owner to publish its frames.
-  void close_session(bool ends_stream, uint64_t lost_frame_count = 0);
+  void close_session(bool ends_stream, uint64_t lost_frame_count = 0, bool has_unknown_end = false);
 
   [[nodiscard]] const StreamName& get_name() const { return publication_->get_name(); }
   /// See `IngestBudget::get_resume_time`.

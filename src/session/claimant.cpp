@@ -96,6 +96,14 @@ void Claimant::close_publisher(const ClosePublisher& command, TimePoint now) {
   }
 }
 
+void Claimant::finish_start_copy(PublisherId publisher, TimePoint now) {
+  if (const auto found = publishers_.find(publisher);
+      found != publishers_.end() && std::exchange(found->second->awaits_start_copy, false)) {
+    set_deadline(*found->second, now + context_.config.quorum_timeout);
+    try_decide_request(*found->second, now);
+  }
+}
+
 void Claimant::query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                            TimePoint now) {
   if (Request* request = try_add_request(publisher, name, now)) {
@@ -365,6 +373,9 @@ void Claimant::try_decide_request(Request& request, TimePoint now) {
     return;
   }
   if (request.stage == Stage::claiming) {
+    if (await_start_copy(request, now)) {
+      return;
+    }
     request.stage = Stage::accepted;
     request.cached_lease_expiry = compute_quorum_expiry(request, session_proto::PHASE_CLAIMED);
     request.cell->undecided_request_ids.erase(request.id);
@@ -374,6 +385,16 @@ void Claimant::try_decide_request(Request& request, TimePoint now) {
     return;
   }
   advance_reservation(request, now);
+}
+
+bool Claimant::await_start_copy(Request& request, TimePoint now) {
+  // RTMP, SRT and WHIP have attempt 0, and native clients count from 1. A failover must not wait.
+  if (!request.was_accepted && request.cell->channels.size() == 1 && request.epoch.attempt <= 1 &&
+      context_.listener.try_copy_start(request.publisher, request.name, request.epoch)) {
+    request.was_accepted = request.awaits_start_copy = true;
+    set_deadline(request, now + context_.config.start_copy_timeout);
+  }
+  return request.awaits_start_copy;
 }
 
 // A ticket needs the same generation from a quorum, so that no other ticket has it and every later
@@ -426,6 +447,10 @@ void Claimant::handle_refusal(Cell& cell, size_t member_index,
     handle_ban_refusal(found->second, member_index, from_proto(refusal.ban()), now);
     return;
   }
+  if (found != requests_.end() && found->second.awaits_start_copy) {
+    // The start will be an event, so the publisher is accepted before it is closed.
+    finish_start_copy(found->second.publisher, now);
+  }
   if (found != requests_.end() && found->second.moderation) {
     retry_moderation(found->second, refusal, describe_refusal(refusal.reason()).second, now);
   } else if (found != requests_.end() && found->second.stage != Stage::releasing) {
@@ -476,6 +501,10 @@ void Claimant::handle_refusal(Cell& cell, size_t member_index,
 }
 
 void Claimant::handle_deadline(Request& request, TimePoint now) {
+  if (request.awaits_start_copy) {
+    finish_start_copy(request.publisher, now);
+    return;
+  }
   if (request.stage == Stage::releasing) {
     // The heartbeats of the publisher's epoch query keep a registrar from forgetting its vote.
     if (publishers_.contains(request.publisher)) {
@@ -513,6 +542,7 @@ void Claimant::handle_deadline(Request& request, TimePoint now) {
 
 void Claimant::release_request(Request& request, bool ends_stream, TimePoint now) {
   publishers_.erase(request.publisher);
+  request.awaits_start_copy = false;
   if (request.stage == Stage::reserving || !request.was_sent) {
     erase_request(request);
     return;

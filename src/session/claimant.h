@@ -21,6 +21,7 @@ class Claimant {
   void request_ticket(const RequestTicket& command, TimePoint now);
   void claim_stream(const ClaimStream& command, TimePoint now);
   void close_publisher(const ClosePublisher& command, TimePoint now);
+  void finish_start_copy(PublisherId publisher, TimePoint now);
   void query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                    TimePoint now);
   void moderate_stream(const ModerateStream& command, ModerationCallback callback, TimePoint now);
@@ -92,7 +93,9 @@ class Claimant {
     FrameSequence end_sequence;
     /// Until it is set, no registrar knows the request, and closing it needs no release.
     bool was_sent = false;
+    /// Also once the start has been passed to `SessionListener::try_copy_start`.
     bool was_accepted = false;
+    bool awaits_start_copy = false;
     /// See `ClaimStream`.
     bool is_resume_only = false;
     bool has_closed_earlier_attempts = false;
@@ -137,6 +140,8 @@ class Claimant {
   static void retry_abstaining_members(Request& request);
   void handle_deadline(Request& request, TimePoint now);
   void try_decide_request(Request& request, TimePoint now);
+  /// Starts the copy if `request`, which has a quorum, needs one. Returns true while it is pending.
+  bool await_start_copy(Request& request, TimePoint now);
   /// Issues the ticket, or starts another round. Requires a quorum of answers.
   void advance_reservation(Request& request, TimePoint now);
   void release_request(Request& request, bool ends_stream, TimePoint now);

@@ -27,6 +27,8 @@ struct SessionConfig {
   Duration retransmission_delay = 150ms;
   /// A ticket request, a claim or a session is closed after this long without a quorum.
   Duration quorum_timeout = 5s;
+  /// The longest wait of an acceptance for `Sessions::finish_start_copy`.
+  Duration start_copy_timeout = 1s;
   /// An accepted session waits this long instead while a quorum is reachable, as when its cell has
   /// restarted: no other edge would do better, and new claims would add to the cell's backlog.
   Duration reclaim_timeout = 20s;

@@ -12,6 +12,13 @@ class SessionListener {
 
   virtual void handle_ticket_issued(TicketIssued event, TimePoint now) = 0;
 
+  /// A cell's sole member has voted for the first session of a broadcast. Returns true if the start
+  /// is being copied to another site; the acceptance then waits for `Sessions::finish_start_copy`.
+  virtual bool try_copy_start(PublisherId /*publisher*/, const StreamName& /*name*/,
+                              const Epoch& /*epoch*/) {
+    return false;
+  }
+
   /// A quorum has voted, so no lower epoch can admit another frame.
   virtual void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint now) = 0;
 

@@ -76,6 +76,10 @@ void Sessions::close_publisher(const ClosePublisher& command, TimePoint now) {
   claimant_->close_publisher(command, now);
 }
 
+void Sessions::finish_start_copy(PublisherId publisher, TimePoint now) {
+  claimant_->finish_start_copy(publisher, now);
+}
+
 void Sessions::query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                            TimePoint now) {
   claimant_->query_epoch(publisher, name, epoch, now);

@@ -45,6 +45,8 @@ class Sessions {
   void claim_stream(const ClaimStream& command, TimePoint now);
   /// Ignores an unknown or closed publisher.
   void close_publisher(const ClosePublisher& command, TimePoint now);
+  /// See `SessionListener::try_copy_start`. Has no effect unless `publisher` still waits.
+  void finish_start_copy(PublisherId publisher, TimePoint now);
   /// Asks until when `epoch`, that of the closed `publisher`, was the highest accepted one.
   /// Answered by `handle_epoch_confirmed` or `handle_publisher_closed`, without a timeout.
   void query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,

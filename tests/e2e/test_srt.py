@@ -398,3 +398,15 @@ def test_hevc_and_opus_replay_as_published(start_cluster, start_process, wait_un
     )
     wait_until(lambda: count_durable_segments(node, STREAM) >= 2)
     check_playback(f"{node['http_url']}/replay/{STREAM}/index.m3u8", source, duration_s=3)
+
+
+def test_timeout_of_a_publisher_is_a_gap_of_unknown_length(start_relay, start_publisher):
+    relay = start_relay()
+    with urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=40) as viewer:
+        url = f"srt://{relay.get_address('SRT')}"
+        publisher = start_publisher(url, format_stream_id(relay.create_token(STREAM)))
+        viewer.read(FLV_HEADER_BYTES)
+        tags = read_tags(viewer)
+        next(tag for tag in tags if tag.is_keyframe())
+        publisher.kill()
+        assert any(b"onGap" in tag.body and b"first" not in tag.body for tag in tags)

@@ -1,5 +1,6 @@
 """Publishes over WHIP and plays over WHEP in Chromium, from a page of another origin."""
 
+import json
 import pathlib
 import subprocess
 import urllib.request
@@ -7,10 +8,12 @@ import urllib.request
 import pytest
 from http_tools import count_durable_segments, read_metrics
 from media_tools import FFMPEG, FlvViewer, build_decode_command, parse_checksums
+from paced_publishers import FLV_HEADER_BYTES, read_tags
 
 STREAM = "europe.show"
 INBOUND_VIDEO = "inbound-rtp video"
 INBOUND_AUDIO = "inbound-rtp audio"
+OUTBOUND_AUDIO = "outbound-rtp audio"
 OUTBOUND_VIDEO = "outbound-rtp video"
 
 
@@ -138,3 +141,25 @@ def test_whep_says_what_it_cannot_play(start_relay, start_process, open_page):
     page.wait_for_increase("viewer", INBOUND_VIDEO, "framesDecoded", 30)
     assert "AAC" in page.call_function("sendRequest", viewer["location"], "GET")["body"]
     assert page.publish_stream("publisher", http_url, relay.create_token("other"))["status"] == 401
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_end_after_an_uplink_outage_is_a_gap(
+    start_relay, start_process, open_page, zephyr_binary, has_outage
+):
+    relay = start_relay()
+    http_url = relay.get_http_url()
+    command = [zephyr_binary, "emulate", f"--target={relay.get_address('WebRTC')}"]
+    proxy = start_process(command, stdout=subprocess.PIPE)
+    port = json.loads(proxy.stdout.readline())["listen"].rpartition(":")[2]
+    page = open_page(f"{http_url}/v1/edges")
+    with urllib.request.urlopen(f"{http_url}/live/{STREAM}.flv", timeout=30) as viewer:
+        session = page.publish_stream("publisher", http_url, relay.create_token(STREAM), port)
+        page.wait_for_increase("publisher", OUTBOUND_VIDEO, "framesSent", 25)
+        if has_outage:
+            proxy.kill()
+            page.wait_for_increase("publisher", OUTBOUND_AUDIO, "packetsSent", 50)
+        assert page.call_function("sendRequest", session["location"], "DELETE")["status"] == 200
+        viewer.read(FLV_HEADER_BYTES)
+        gaps = [tag.body for tag in read_tags(viewer) if b"onGap" in tag.body]
+    assert any(b"first" not in body for body in gaps) == has_outage, gaps

@@ -467,6 +467,15 @@ TEST_F(LoneRelayEventTest, EventsOutlastADayAndExpireAfterTwo) {
 class TwoSiteEventTest : public BroadcastEventTest {
  protected:
   TwoSiteEventTest() : BroadcastEventTest(2) {}
+
+  /// Returns at the first acceptance of another stream.
+  void run_until_accepted() {
+    const size_t initial_count = expected_.size();
+    for (Duration time{}; expected_.size() == initial_count; time += 1ms) {
+      ASSERT_LT(time, 5s);
+      simulation_.run_for(1ms);
+    }
+  }
 };
 
 TEST_F(TwoSiteEventTest, EitherSiteHasEveryEvent) {
@@ -483,12 +492,62 @@ TEST_F(TwoSiteEventTest, EitherSiteHasEveryEvent) {
   EXPECT_EQ(expected_.at("a").size(), 4);
 }
 
-TEST_F(TwoSiteEventTest, KnownIssueBroadcastThatIsLostWithItsOnlyVoterHasEvents) {
+TEST_F(TwoSiteEventTest, BroadcastThatIsLostWithItsOnlyVoterHasEvents) {
   start_broadcast("a", members[0]);
-  while (expected_.empty()) {
-    simulation_.run_for(1ms);
-  }
+  run_until_accepted();
   restart_node(members[0], DiskState::empty);
+  simulation_.run_for(60s);
+  EXPECT_EQ(receiver_.histories, expected_);
+}
+
+TEST_F(TwoSiteEventTest, BroadcastHasEventsIfItsOnlyVoterIsLostBeforeTheReport) {
+  const PublisherId publisher = start_broadcast("a", members[1]);
+  run_until_accepted();
+  simulation_.kill_node(members[0]);
+  simulation_.submit_command(members[1], ClosePublisher{publisher, /*ends_stream=*/true});
+  simulation_.run_for(60s);
+  restart_node(members[0], DiskState::empty);
+  simulation_.run_for(60s);
+  EXPECT_EQ(receiver_.histories, expected_);
+}
+
+TEST_F(TwoSiteEventTest, StartWaitsOneRoundTripAtMostUnlessTheOtherSiteHangs) {
+  const auto measure_start_ms = [&](const std::string& stream, NodeId node) {
+    const Duration start_time = simulation_.get_time();
+    start_broadcast(stream, node);
+    run_until_accepted();
+    return to_milliseconds(simulation_.get_time() - start_time);
+  };
+  // A round trip takes 40 ms. At the other site, the ticket and the claim need one each.
+  EXPECT_LT(measure_start_ms("local", members[0]), 40 + 35);
+  EXPECT_LT(measure_start_ms("remote", members[1]), 2 * 40 + 35);
+  simulation_.pause_storage(members[1], 5s);
+  EXPECT_LT(measure_start_ms("hanging", members[0]), 1100);
+  simulation_.kill_node(members[1]);
+  simulation_.run_for(3s);
+  EXPECT_LT(measure_start_ms("alone", members[0]), 35);
+}
+
+TEST_F(TwoSiteEventTest, StartThatIsSupersededDuringItsCopyIsAccepted) {
+  for (Duration delay = 0ms; delay < 90ms; delay += 3ms) {
+    const std::string stream = fmt::format("b{}", delay / 1ms);
+    const PublisherId first = start_broadcast(stream, members[0]);
+    simulation_.run_for(delay);
+    run_broadcast(stream, members[0]);
+    simulation_.submit_command(members[0], ClosePublisher{first, /*ends_stream=*/true});
+  }
+  simulation_.run_for(13s);
+  expect_all_events(members[0]);
+}
+
+// The member cannot tell a partition from the loss of the other site, which it must survive.
+TEST_F(TwoSiteEventTest, KnownIssueBroadcastThatIsLostWithItsCutOffVoterHasEvents) {
+  simulation_.set_node_isolated(members[0], true);
+  simulation_.run_for(3s);
+  start_broadcast("a", members[0]);
+  run_until_accepted();
+  restart_node(members[0], DiskState::empty);
+  simulation_.set_node_isolated(members[0], false);
   simulation_.run_for(60s);
   expect_known_issue([&] { EXPECT_EQ(receiver_.histories, expected_); });
 }

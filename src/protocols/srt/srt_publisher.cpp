@@ -173,7 +173,8 @@ void SrtPublisher::close_connection(std::string_view reason, bool ends_stream) {
     return;
   }
   if (ingest_) {
-    ingest_->close_session(ends_stream, demuxer_.count_unpublished_frames());
+    ingest_->close_session(ends_stream, demuxer_.count_unpublished_frames(),
+                           /*has_unknown_end=*/!ends_stream);
   }
   // SRT's shutdown message has no field for a reason.
   spdlog::log(select_client_log_level(/*is_authorized_publisher=*/true),

@@ -51,6 +51,7 @@ class WhipSession final : public WebrtcSession {
   }
 
   void handle_rtp(ByteSpan packet, TimePoint arrival_time) override {
+    last_packet_time_ = arrival_time;
     check_result(receiver_->handle_rtp(packet, arrival_time));
   }
 
@@ -75,7 +76,11 @@ class WhipSession final : public WebrtcSession {
 
   void close_ingest(bool ends_stream) {
     if (ingest_) {
-      ingest_->close_session(ends_stream, receiver_ ? receiver_->count_unpublished_frames() : 0);
+      // WHIP names no last packet, and a silence before the end may have been an outage.
+      const bool has_unknown_end =
+          last_packet_time_ < get_worker().get_time() - (ends_stream ? relay_frame_deadline : 0ms);
+      ingest_->close_session(ends_stream, receiver_ ? receiver_->count_unpublished_frames() : 0,
+                             has_unknown_end);
     }
   }
 
@@ -97,6 +102,8 @@ class WhipSession final : public WebrtcSession {
 
   std::shared_ptr<IngestSession> ingest_;
   std::unique_ptr<RtpReceiver> receiver_;
+  /// `never` until the first RTP packet.
+  TimePoint last_packet_time_ = never;
 };
 
 }  // namespace

@@ -300,6 +300,7 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const ClosePublisher& com
     return;
   }
   publisher->end_sequence = publisher->end_sequence + command.lost_frame_count;
+  publisher->has_unknown_end = command.has_unknown_end;
   if (publisher->state == PublisherEntryState::lapsed) {
     publishers_.defer_close(command, now + max_close_delay);
   } else if (!publisher->awaits_lease()) {
@@ -332,7 +333,9 @@ void NodeCore::complete_pending_closes(TimePoint now) {
       // The frames have expired for viewers. They are recorded if the session resumes.
       publishers_.end_live_session(id);
       for (const StreamId stream : publisher.list_streams()) {
-        backbone_.finish_sending(stream, {publisher.epoch, publisher.end_sequence, true}, now);
+        backbone_.finish_sending(
+            stream, {publisher.epoch, publisher.end_sequence, true, publisher.has_unknown_end},
+            now);
       }
     }
   }
@@ -365,6 +368,14 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const CancelRequest& comm
 void NodeCore::handle_ticket_issued(TicketIssued event, TimePoint /*now*/) {
   const PublisherId publisher = event.publisher;
   post_publisher_event(publisher, std::move(event));
+}
+
+bool NodeCore::try_copy_start(PublisherId publisher, const StreamName& name, const Epoch& epoch) {
+  if (backbone_.get_network_view().get_topology().sites.size() == 1) {
+    return false;
+  }
+  storage_.copy_start(publisher, name, epoch);
+  return true;
 }
 
 void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoint now) {
@@ -442,7 +453,9 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
   }
   const bool is_final = ends_stream || cause == PublicationEventType::disconnected;
   for (const StreamId stream : publisher->list_streams()) {
-    backbone_.finish_sending(stream, {publisher->epoch, publisher->end_sequence, is_final}, now);
+    backbone_.finish_sending(
+        stream, {publisher->epoch, publisher->end_sequence, is_final, publisher->has_unknown_end},
+        now);
     reference_frames_.finish_session(stream, publisher->epoch);
   }
   if (keeps_frames) {

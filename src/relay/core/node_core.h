@@ -214,9 +214,11 @@ class NodeCore final : BackboneListener,
 
   // SessionListener
   void handle_ticket_issued(TicketIssued event, TimePoint now) override;
+  bool try_copy_start(PublisherId publisher, const StreamName& name, const Epoch& epoch) override;
   void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint now) override;
   [[nodiscard]] FrameSequence get_end_sequence(PublisherId publisher) const override {
-    return publishers_.get_publisher(publisher).end_sequence;
+    const PublisherEntry& entry = publishers_.get_publisher(publisher);
+    return entry.has_unknown_end ? FrameSequence{} : entry.end_sequence;
   }
   [[nodiscard]] uint64_t get_highest_recorded_generation() const override {
     return storage_.get_highest_generation();
@@ -239,6 +241,9 @@ class NodeCore final : BackboneListener,
   void handle_isolation_change(bool is_isolated, TimePoint now) override;
 
   // StorageClient::Listener
+  void handle_start_copied(PublisherId publisher, TimePoint now) override {
+    sessions_.finish_start_copy(publisher, now);
+  }
   void handle_recording_failure(PublisherClosed event, TimePoint now) override;
   void handle_segment_acknowledged(const SegmentAcknowledged& event) override;
   void handle_segment_outcome(const StreamName& name, const Epoch& epoch, uint32_t segment_index,

@@ -55,6 +55,8 @@ struct PublisherEntry {
   TimePoint close_deadline;
   /// After the last frame, whether it was admitted, held or dropped.
   FrameSequence end_sequence;
+  /// See `ClosePublisher`.
+  bool has_unknown_end = false;
   /// Null with `PublishOptions::has_timeline`.
   std::unique_ptr<PublisherTimeline> timeline;
   ConfigurationRepeater configuration_repeater;

@@ -206,7 +206,13 @@ void StorageActor::execute_command(const SessionRecordChanged& command, TimePoin
 }
 
 void StorageActor::execute_command(const BroadcastFact& command, TimePoint now) {
-  get_events().add_broadcast_fact(command.name, command.record, now);
+  if (const std::optional<PublisherId> publisher = command.waiting_publisher) {
+    get_events().copy_start(
+        command.name, command.record.epoch,
+        [this, event = StartCopied{*publisher}] { events_.emplace_back(event); }, now);
+  } else {
+    get_events().add_broadcast_fact(command.name, command.record, now);
+  }
 }
 
 void StorageActor::merge_session(const OpenSession& update) {

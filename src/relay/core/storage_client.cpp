@@ -210,6 +210,8 @@ void StorageClient::deliver_event(StorageEvent& event, TimePoint now) {
     listener_.handle_segments_listed(std::move(*listed));
   } else if (auto* const fetched = std::get_if<SegmentFetched>(&event)) {
     listener_.handle_segment_fetched(std::move(*fetched));
+  } else if (const auto* const copied = std::get_if<StartCopied>(&event)) {
+    listener_.handle_start_copied(copied->publisher, now);
   } else {
     listener_.handle_recording_failure(std::get<PublisherClosed>(std::move(event)), now);
   }

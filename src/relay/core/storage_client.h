@@ -21,6 +21,7 @@ class StorageClient {
    public:
     /// The publisher must be closed, if it still exists.
     virtual void handle_recording_failure(PublisherClosed event, TimePoint now) = 0;
+    virtual void handle_start_copied(PublisherId publisher, TimePoint now) = 0;
   };
 
   /// Constructs the actor. The references must outlive the client.
@@ -72,6 +73,10 @@ class StorageClient {
   }
   void add_broadcast_fact(const StreamName& name, const StreamRecord& record) {
     queue_command(BroadcastFact{name, record});
+  }
+  /// See `EventService::copy_start`.
+  void copy_start(PublisherId publisher, const StreamName& name, const Epoch& epoch) {
+    queue_command(BroadcastFact{name, {epoch, StreamState::live}, publisher});
   }
 
   /// Delivers the actor's events, and passes on the commands that are due.

@@ -72,6 +72,8 @@ struct SessionRecordChanged {
 struct BroadcastFact {
   StreamName name;
   StreamRecord record;
+  /// If set, the fact is a start for `EventService::copy_start`, and `StartCopied` follows.
+  std::optional<PublisherId> waiting_publisher;
 };
 
 using StorageCommand =
@@ -86,6 +88,10 @@ struct SegmentOutcomeReported {
   Epoch epoch;
   uint32_t segment_index = 0;
   SegmentOutcome outcome{};
+};
+
+struct StartCopied {
+  PublisherId publisher{};
 };
 
 /// Follows the events of the commands up to `queue_position`.
@@ -105,7 +111,7 @@ struct StorageState {
 
 /// A `PublisherClosed` rejects an upload.
 using StorageEvent = std::variant<SegmentAcknowledged, SegmentOutcomeReported, SegmentsListed,
-                                  SegmentFetched, PublisherClosed, StorageState>;
+                                  SegmentFetched, PublisherClosed, StartCopied, StorageState>;
 
 /// All the state that the control part and the storage actor share.
 struct StorageExchange {

@@ -459,6 +459,11 @@ void EventReplica::handle_request(const Caller& caller, const event_pb::Request&
       add_fact(fact, now);
     }
   }
+  // `EventService::copy_start` reads nothing, and a publisher waits for the reply.
+  if (request.limit() == 0 && !request.facts().empty()) {
+    context_.rpc.send_status(caller, pb::STATUS_OK, now);
+    return;
+  }
   const auto read_log = [position = request.position(), limit = request.limit(), prefix,
                          requires_position = request.requires_position(),
                          first_open_stream = request.has_first_open_stream()

@@ -40,6 +40,18 @@ TrimResult trim_expired_events(EventLog& log) {
   return result;
 }
 
+event_pb::Event create_fact(const StreamName& name, const StreamRecord& record, int64_t time_us) {
+  event_pb::Event fact;
+  fact.set_type(record.state == StreamState::ended ? event_pb::BROADCAST_ENDED
+                                                   : event_pb::BROADCAST_STARTED);
+  fact.set_time_us(time_us);
+  fact.set_stream(name.get_text());
+  to_proto(record.epoch, fact.mutable_epoch());
+  fact.set_stop_generation(record.stop_generation);
+  fact.set_is_presumed(record.state == StreamState::claimed);
+  return fact;
+}
+
 }  // namespace
 
 EventService::EventService(storage::StorageContext& context, storage::CatalogTable& table,
@@ -69,16 +81,34 @@ void EventService::add_broadcast_fact(const StreamName& name, const StreamRecord
                                       TimePoint now) {
   if (const auto shard = shards_.find(context_.cells.get_home_cell(name).region);
       shard != shards_.end()) {
-    event_pb::Event fact;
-    fact.set_type(record.state == StreamState::ended ? event_pb::BROADCAST_ENDED
-                                                     : event_pb::BROADCAST_STARTED);
-    fact.set_time_us(storage::get_wall_time_us(context_, now));
-    fact.set_stream(name.get_text());
-    to_proto(record.epoch, fact.mutable_epoch());
-    fact.set_stop_generation(record.stop_generation);
-    fact.set_is_presumed(record.state == StreamState::claimed);
-    shard->second.replica.add_fact(fact, now);
+    shard->second.replica.add_fact(
+        create_fact(name, record, storage::get_wall_time_us(context_, now)), now);
   }
+}
+
+void EventService::copy_start(const StreamName& name, const Epoch& epoch,
+                              std::function<void()> callback, TimePoint now) {
+  const CellSpec& cell = context_.cells.get_home_cell(name);
+  const storage::HolderSet& members =
+      context_.catalog.get_shard_map().get_event_members().at(cell.region);
+  const auto member = std::ranges::find_if(members, [&](NodeId node) {
+    return !is_cell_member(cell, node) &&
+           context_.view.supports_protocol_version(node, ProtocolVersion::release_0_4) &&
+           context_.view.find_node_status(node);
+  });
+  if (member == members.end()) {
+    callback();
+    return;
+  }
+  storage::pb::Request request;
+  event_pb::Request& copy = *request.mutable_events();
+  copy.set_region(cell.region);
+  copy.set_is_from_member(true);
+  *copy.add_facts() =
+      create_fact(name, {epoch, StreamState::live}, storage::get_wall_time_us(context_, now));
+  context_.rpc.start_call(
+      *member, std::move(request), {}, {},
+      [callback = std::move(callback)](const storage::Reply&, TimePoint) { callback(); }, now);
 }
 
 void EventService::handle_request(const storage::Caller& caller, const event_pb::Request& request,

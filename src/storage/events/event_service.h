@@ -14,6 +14,11 @@ class EventService {
 
   /// A local registrar knows that the session of `record` was accepted, or that it has ended.
   void add_broadcast_fact(const StreamName& name, const StreamRecord& record, TimePoint now);
+  /// Passes the start of a broadcast to a reachable member of its shard that is no registrar, and
+  /// so in another site than a sole one. Calls `callback` once, also if there is none or the call
+  /// fails.
+  void copy_start(const StreamName& name, const Epoch& epoch, std::function<void()> callback,
+                  TimePoint now);
   /// Gives `event` an id, and logs it if the webhook takes its type.
   void add_node_event(event_pb::Event event, TimePoint now);
   void set_webhook(const std::optional<WebhookTarget>& target, TimePoint now);
