@@ -92,6 +92,6 @@ One run of 40 minutes with 12,739 streams gave two relays jemalloc with its samp
 | The registrar's packed entries | 13 and 44 | 20 million names |
 | `TrimPointCache`, which holds each name three times | 30 | 65,536 names |
 
-That is 0.9 to 1.5 MiB of the 7. The memtable, the packets and the transfers in progress each varied by 2 to 4 MiB without a clear trend. The workers' TLS buffers and the queues between threads keep their largest size, in steps of about 100 KiB.
+That is 0.9 to 1.5 MiB of the 7. The memtable, the packets and the transfers in progress each varied by 1.5 to 4 MiB without a clear trend. The workers' TLS buffers and the queues between threads keep their largest size, in steps of about 100 KiB.
 We infer that the rest is each thread's high-water mark, which small blocks of a long lifetime keep from being returned: 65 s after the last client, jemalloc had given back 5 to 10 MiB, mimalloc without huge pages 11, and with them at most 2.5.
 So we found no leak, but the bound is still broken. Without huge pages the memory would return when idle, but not under churn, and the control thread would be [5 to 12% slower](herd-control.md).
