@@ -307,6 +307,8 @@ void Directory::advance_time(TimePoint now) {
     const DelayedUnwatch& unwatch = delayed_unwatches_.front();
     if (view_.find_advertised_status(unwatch.parent.node)) {
       add_watch(unwatch.name, unwatch.level, unwatch.parent, unwatch.generation, now);
+    } else if (now < unwatch.expiry) {
+      delayed_unwatches_.emplace_back(unwatch).due_time = now + parent_linger;
     }
   }
   outbox_.advance_time(now);

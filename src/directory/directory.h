@@ -70,6 +70,8 @@ class Directory {
     WatchLevel level;
     EntryAddress parent;
     uint64_t generation;
+    /// Until the watch has expired, an unreachable parent postpones the unwatch.
+    TimePoint expiry;
   };
 
   static EntryKey get_key(const WatchEntry& entry) {
@@ -109,6 +111,7 @@ class Directory {
   /// Gives an ingest node destinations that the root may not know, or cannot report.
   void hand_over_interest(const WatchEntry& standby, NodeId ingest_node, bool needs_keyframe,
                           TimePoint now);
+  void schedule_unwatch(const WatchEntry& entry, const EntryAddress& parent, TimePoint now);
   /// Sends a watch, and its unwatch after `parent_linger`.
   proto::directory::Watch& send_temporary_watch(const WatchEntry& entry, const Interest& interest,
                                                 const EntryAddress& destination, TimePoint now);

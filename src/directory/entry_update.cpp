@@ -80,6 +80,8 @@ void Directory::update_entry(WatchEntry& entry, TimePoint now) {
     if (entry.parent) {
       add_watch(entry.name, entry.level, *entry.parent, next_generation_++, now)
           .set_unwatched_sites(encode_sites(entry.unwatched_sites));
+    } else if (entry.former_parent) {
+      schedule_unwatch(entry, *entry.former_parent, now);
     }
     if (entry.level == WatchLevel::node) {
       host_.set_receiving(entry.name, false, now);
@@ -192,9 +194,14 @@ proto::directory::Watch& Directory::send_temporary_watch(const WatchEntry& entry
                                                          TimePoint now) {
   proto::directory::Watch& watch = copy_interest(entry, interest, destination, now);
   outbox_.expedite_batch(destination.node);
-  delayed_unwatches_.push_back(
-      {now + parent_linger, entry.name, entry.level, destination, next_generation_++});
+  schedule_unwatch(entry, destination, now);
   return watch;
+}
+
+void Directory::schedule_unwatch(const WatchEntry& entry, const EntryAddress& parent,
+                                 TimePoint now) {
+  delayed_unwatches_.push_back({now + parent_linger, entry.name, entry.level, parent,
+                                next_generation_++, now + watch_lifetime});
 }
 
 proto::directory::Watch& Directory::copy_interest(const WatchEntry& entry, const Interest& interest,
@@ -221,12 +228,15 @@ void Directory::update_parent(WatchEntry& entry, TimePoint now) {
   if (parent == entry.parent) {
     return;
   }
-  // Without a new parent the old one may be only suspected, so its watch is left to expire.
+  // Without a new parent the old one may be only suspected, so it keeps the watch meanwhile.
   const bool has_ended =
       entry.level == WatchLevel::root && entry.record.state == StreamState::ended;
-  if (entry.parent && (parent || has_ended)) {
-    delayed_unwatches_.push_back(
-        {now + parent_linger, entry.name, entry.level, *entry.parent, next_generation_++});
+  entry.former_parent = entry.parent ? entry.parent : entry.former_parent;
+  if (parent || has_ended) {
+    if (entry.former_parent && entry.former_parent != parent) {
+      schedule_unwatch(entry, *entry.former_parent, now);
+    }
+    entry.former_parent.reset();
   }
   entry.parent = parent;
   entry.may_parent_lack_record = entry.level < WatchLevel::root;

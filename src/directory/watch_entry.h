@@ -90,6 +90,8 @@ struct WatchEntry {
   bool is_ingest_site = false;
 
   std::optional<EntryAddress> parent;
+  /// Without `parent`: the last one, which may still have the watch.
+  std::optional<EntryAddress> former_parent;
   bool reports_to_root_site = false;
   /// False once a location has passed that is outside the parent's site.
   bool may_report_to_ingest_site = true;

@@ -202,9 +202,12 @@ class DirectoryCluster {
   }
   void fail_site(int site) {
     network_.failed_sites.insert(static_cast<SiteId>(site));
-    for (auto& [id, node] : nodes_) {
-      node.directory.handle_network_change();
-    }
+    notify_network_change();
+  }
+  /// The nodes of `site` continue with the entries that they had.
+  void restore_site(int site) {
+    network_.failed_sites.erase(static_cast<SiteId>(site));
+    notify_network_change();
   }
   void fail_first_paths() { network_.is_first_path_failed = true; }
   void set_message_faults(double loss_ratio, Duration max_jitter) {
@@ -228,6 +231,12 @@ class DirectoryCluster {
   }
 
  private:
+  void notify_network_change() {
+    for (auto& [id, node] : nodes_) {
+      node.directory.handle_network_change();
+    }
+  }
+
   StreamName name_ = *StreamName::parse("home.stream");
   DirectoryNetwork network_;
   std::map<NodeId, DirectoryNode> nodes_;

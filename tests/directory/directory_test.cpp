@@ -491,5 +491,61 @@ TEST(KeyframeRequestTest, IsRepeatedAfterParentFails) {
   EXPECT_EQ(cluster.get_node(0).keyframe_request_count, request_count + 1);
 }
 
+/// Site 3 watches through site 1, and would use site 2 without it.
+class FormerParentTest : public testing::Test {
+ protected:
+  FormerParentTest() {
+    cluster.publish_stream(0, 1);
+    cluster.set_viewer_count(3, 0, 1);
+    cluster.run_for(1s);
+  }
+
+  DirectoryCluster cluster{4, 1, {{0, 1, 10ms}, {1, 3, 10ms}, {0, 2, 20ms}, {2, 3, 20ms}}};
+};
+
+TEST_F(FormerParentTest, IsUnwatchedIfAnotherFollowsAPeriodWithoutAParent) {
+  ASSERT_EQ(cluster.count_entries(1), 1);
+  cluster.fail_site(0);
+  cluster.run_for(500ms);
+  cluster.fail_site(1);
+  cluster.restore_site(0);
+  cluster.run_for(500ms);
+  cluster.set_viewer_count(3, 0, 0);
+  cluster.run_for(500ms);
+  cluster.restore_site(1);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.count_entries(1), 0);
+}
+
+TEST_F(FormerParentTest, IsUnwatchedIfTheViewerLeavesDuringAPeriodWithoutAParent) {
+  cluster.fail_site(0);
+  cluster.run_for(100ms);
+  cluster.set_viewer_count(3, 0, 0);
+  cluster.run_for(500ms);
+  cluster.restore_site(0);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.count_entries(1), 0);
+}
+
+TEST_F(FormerParentTest, IsUnwatchedWhenItReturnsAfterTheLinger) {
+  cluster.fail_site(1);
+  cluster.run_for(1s);
+  cluster.set_viewer_count(3, 0, 0);
+  cluster.run_for(4s);
+  cluster.restore_site(1);
+  cluster.run_for(2500ms);
+  EXPECT_EQ(cluster.count_entries(1), 0);
+}
+
+TEST_F(FormerParentTest, KeepsTheWatchIfItBecomesTheParentAgain) {
+  cluster.fail_site(0);
+  cluster.run_for(500ms);
+  cluster.restore_site(0);
+  for (int step = 0; step < 50; ++step) {
+    cluster.run_for(100ms);
+    ASSERT_EQ(cluster.count_entries(1), 1);
+  }
+}
+
 }  // namespace
 }  // namespace zephyr
