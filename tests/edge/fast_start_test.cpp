@@ -25,7 +25,11 @@ TEST(FastStartTest, DelaysNoOtherStreamOfItsConnection) {
     ShapedViewer& viewer = broadcast.add_viewer(8, {.uses_fast_start = true});
     broadcast.run_for(6s + delay);
     const SecondChannel second(viewer, broadcast.worker, {.uses_fast_start = true});
-    broadcast.run_for(4s);
+    broadcast.run_for(800ms);
+    // The next keyframe is over 1 s away, so only the current group can have given a picture.
+    EXPECT_TRUE(second.picture_count > 0 || delay >= 1s);
+    broadcast.run_for(3200ms);
+    // After 80 ms the keyframe is still in time, and needs no decode-only frames.
     EXPECT_TRUE(second.decode_only_count > 0 || delay != 400ms);
     EXPECT_TRUE(second.rendition);
     EXPECT_THAT(viewer.gaps, IsEmpty());

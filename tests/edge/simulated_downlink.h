@@ -165,6 +165,7 @@ class SecondChannel final : public ViewerEncoder {
   void write_frame(const StreamFrame& entry, OutputBatch& output) override {
     write_padding(entry.frame->media.payload.size(), output);
     rendition = entry.frame->media.rendition;
+    picture_count += entry.frame->media.track == Track::video ? 1 : 0;
   }
   void write_decode_only_frame(const StreamFrame& entry, OutputBatch& output) override {
     write_padding(entry.frame->media.payload.size(), output);
@@ -177,6 +178,7 @@ class SecondChannel final : public ViewerEncoder {
 
   /// Of the latest frame.
   std::optional<RenditionIndex> rendition;
+  size_t picture_count = 0;
   size_t decode_only_count = 0;
   size_t gap_count = 0;
 
