@@ -152,6 +152,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Forwarding on several threads](sharding.md)
 - [The cost of small frames](small-frame-cost.md)
 - [The cost of a phone](phone-cost.md)
+- [The cost of recording](recording-cost.md)
 - [When the shards get threads](thread-count.md)
 - [The cost of transit](transit-cost.md)
 - [The cost of a WHEP viewer](webrtc-encryption.md)

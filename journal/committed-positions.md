@@ -16,7 +16,7 @@ Only the last two options were built.
 | **The same, before the acknowledgement** | **Chosen.** A read, the proposal and a second read add up to five round trips. A segment behind a hole does not wait, since its position depends on a publisher. |
 
 The proposer syncs its own accept before it sends it. Otherwise the other member could serve an order that the proposer's next round, alone, would not find.
-`PositionAssigner` reads one extent and appends what directly follows; a start, an end, a hole or a late part takes a whole listing. The cost is two more commits for each segment, in deployments of two sites.
+`PositionAssigner` reads one extent and appends what directly follows; a start, an end, a hole or a late part takes a whole listing. The cost is two more commits for each segment, in deployments of two sites. A running broadcast has since [lost both reads](recording-cost.md#changes).
 
 The wait is a part of the commit: after a failure the replicator checks both copies again, because a late acknowledgement could otherwise follow the loss of one.
 

@@ -177,3 +177,36 @@ Not tried: AF_XDP, and zero-copy sends, which loopback copies.
 | WebTransport: 1.36 to 1.43x of 0.3.1, not 3x | ngtcp2 32%, our code 23%, kernel 22%, the ciphers 11%. | ngtcp2 keeps a record of each packet, and rejects the acknowledgement of a number that it has not sent. Bypassing it needs our own packet protection, key update and rewriting of acknowledgements, and would give at most 1.5x more. |
 | WHEP: 1.13 to 1.19x of 0.3.1, not 2,000 per core | Kernel 43%, our code 40%, AES-GCM 10%. | An RTP packet cannot span frames, and a segmented send ends at a change of size. So a write of three video and five audio frames is about six sends, not one. |
 | Recorded UDP publishers | At five viewers per stream, the publisher and its recording cost about as much as its viewers. The edge answers it up to 40 times per second. | A publisher takes 65 ms without an answer for a failed path, so less feedback needs an announcement, and slows its failover. |
+
+## The attempt at 1.5 times 0.4.0
+
+It failed: in three alternating pairs of `phones.toml`, for 18 s with four workers on 10 cores of a busy EPYC VM, 0.4.0 gave 3.93, 4.61 and 4.07 Gbit/s per core, and this version 3.97, 4.63 and 4.35.
+The fixes after 0.4.0 had added no measurable cost. The [cheaper catalog](recording-cost.md) matters little at 60 segments per second.
+
+| Part of 2.7 cores | Share |
+| --- | --- |
+| The kernel, outside the storage threads; two thirds of it are UDP sends | 32% |
+| Recording and the catalog | 12% |
+| AES-GCM | 9% |
+| The last mile's sender, and the sessions around it | 13% |
+| Streams, subscriptions and the write scheduler | 6% |
+| Links, parity and forwarding | 8% |
+| Copies and the allocator | 7% |
+| All other code | 13% |
+
+The target needs a third less. The kernel and the cipher are 41% and follow from the bytes and the writes, so all the rest would have to lose 57%. Apart from the copy, no function of it has 2%.
+Counters in a smaller run show that no write is wasted: a viewer gets 10.3 writes per second and returns one feedback for each, under 2% of the writes are lone packets, and the pacer splits almost none.
+
+These variants ran at the same time as an unchanged copy, once each, with three relays, 40 streams and 480 viewers:
+
+| Variant | Gbit/s per core, relative | Verdict |
+| --- | --- | --- |
+| No recording | 1.30 | The bound for all work on storage at this size, where recording has twice its share of the full job |
+| One worker, not four | 1.04 | The bound for packing the sessions into fewer workers. Not built. |
+| An inline interval of 5 ms | 1.03 | Left, for the joins. |
+| A heap that keeps its huge pages: 96% of it instead of 60% | 0.99 | No gain |
+| The executable's code in huge pages | 0.96 | No gain, again |
+
+The runs in which the viewer relays stayed inline gave 4.6, and those with worker threads 3.9 to 4.4. A slower minute of the host causes both, so that is only an upper bound for the cost of the threads.
+
+What is left changes the product: a longer write interval costs latency, and one feedback for two writes costs failover time.
