@@ -13,16 +13,17 @@ class RecentFrames {
  public:
   /// Older frames are omitted even if they have not expired.
   static constexpr size_t max_frame_count = 256;
-  /// A release follows each keyframe at once and after one deadline, or else after these limits.
-  static constexpr size_t release_interval_bytes = size_t{32} << 10;
+  /// A release follows each keyframe at once and after one deadline, or else after these limits or
+  /// `max_frame_count` frames.
+  static constexpr size_t release_interval_bytes = size_t{256} << 10;
   static constexpr Duration release_interval = 2s;
 
   void append_frame(const FramePtr& frame, TimePoint now) {
     ++appended_count_;
-    appended_bytes_ += sizeof(Frame) + frame->media.payload.size();
+    appended_bytes_ += frame->media.payload.size();
     // A `GroupOfPictures` releases the same frames at a keyframe, so they are loaded only once.
-    if (frame->media.is_keyframe || appended_bytes_ >= release_interval_bytes ||
-        now >= release_time_) {
+    if (frame->media.is_keyframe || appended_count_ >= max_frame_count ||
+        appended_bytes_ >= release_interval_bytes || now >= release_time_) {
       // In a steady stream, as many frames have expired as were appended.
       prefetch_frames(std::span(frames_).first(std::min(frames_.size(), appended_count_ + 1)));
       release_first_frames(frames_, frames_.size() - get_frames(now).size());

@@ -85,9 +85,7 @@ std::optional<NodeId> EgressClient::find_ingest_node(StreamId stream) const {
 
 void EgressClient::handle_local_frame(const FramePtr& frame) {
   if (is_receiving(frame->stream)) {
-    post_command(frame->stream, [frame](MediaEgress& egress, TimePoint now) {
-      egress.handle_local_frame(frame, now);
-    });
+    context_.outbox.post_to_stream(frame->stream, LocalFrame{frame});
   }
 }
 

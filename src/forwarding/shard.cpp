@@ -61,6 +61,8 @@ class Shard::Implementation {
       for (const ShardMessage& message : messages) {
         if (const auto* const incoming = std::get_if<EgressPacket>(&message)) {
           streams.push_back(incoming->packet.get_stream());
+        } else if (const auto* const local = std::get_if<LocalFrame>(&message)) {
+          streams.push_back(local->frame->stream);
         }
       }
       egress_.prefetch_streams(streams);
@@ -109,6 +111,9 @@ class Shard::Implementation {
   void handle_message(RoutesChanged /*change*/, TimePoint /*now*/) { lanes_.request_review(); }
   void handle_message(const EgressCommand& command, TimePoint now) {
     command.execute(egress_, now);
+  }
+  void handle_message(const LocalFrame& local, TimePoint now) {
+    egress_.handle_local_frame(local.frame, now);
   }
   void handle_message(const ReceivingStop& stop, TimePoint /*now*/) {
     egress_.stop_receiving(stop.stream, stop.name);

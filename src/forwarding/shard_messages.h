@@ -85,6 +85,11 @@ struct EgressCommand {
   std::function<void(MediaEgress& egress, TimePoint now)> execute;
 };
 
+/// A frame that this node ingests and receives.
+struct LocalFrame {
+  FramePtr frame;
+};
+
 /// The shard returns it after the stream's last event.
 struct ReceivingStop {
   StreamId stream{};
@@ -94,7 +99,7 @@ struct ReceivingStop {
 using ShardMessage =
     std::variant<LanePacket, LaneOpening, EgressPacket, MisdirectedDatagram, LaneStatusChange,
                  NeighborSettings, LaneCapacity, NodeConditions, RoutesChanged, EgressCommand,
-                 ReceivingStop, CodingRequest, CodedSource, CodedParity>;
+                 LocalFrame, ReceivingStop, CodingRequest, CodedSource, CodedParity>;
 
 struct LaneReport {
   LaneId lane;
