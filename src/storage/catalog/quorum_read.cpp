@@ -172,15 +172,29 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
   }
 
   /// An unsynced entry counts, because a member that restarts catches up before it votes.
+  [[nodiscard]] SegmentSet find_confirmed_segments(const ExtentId& id, size_t quorum_size) const {
+    // By count: the segments that at least that many voters have.
+    std::vector<SegmentSet> segments(quorum_size + 1);
+    segments.front().set();
+    for (const NodeId voter : result_.voters) {
+      const SegmentsByExtentId& extents = members_.at(voter).segments;
+      if (const auto extent = extents.find(id); extent != extents.end()) {
+        for (size_t count = quorum_size; count > 0; --count) {
+          segments[count] |= segments[count - 1] & extent->second;
+        }
+      }
+    }
+    return segments.back();
+  }
+
   void list_unconfirmed_ids(size_t write_quorum_size) {
+    std::optional<ExtentId> extent_id;
+    SegmentSet confirmed_segments;
     for (const auto& [id, entry] : result_.record.entries) {
-      const auto has_entry = [&](NodeId voter) {
-        const SegmentsByExtentId& segments = members_.at(voter).segments;
-        const auto extent = segments.find(get_extent_id(id));
-        return extent != segments.end() && extent->second.test(get_segment_offset(id.index));
-      };
-      if (entry.has_bytes() &&
-          std::cmp_less(std::ranges::count_if(result_.voters, has_entry), write_quorum_size)) {
+      if (std::exchange(extent_id, get_extent_id(id)) != get_extent_id(id)) {
+        confirmed_segments = find_confirmed_segments(*extent_id, write_quorum_size);
+      }
+      if (entry.has_bytes() && !confirmed_segments.test(get_segment_offset(id.index))) {
         result_.unconfirmed_ids.insert(result_.unconfirmed_ids.end(), id);
       }
     }

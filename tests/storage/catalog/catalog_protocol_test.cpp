@@ -39,6 +39,8 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
   /// What the listings that have ended have shown.
   struct Knowledge {
     std::set<SegmentId> acknowledged_ids;
+    /// Listed as durable, which is the confirmation for publishers without acknowledgements.
+    std::set<SegmentId> durable_ids;
     uint64_t end_position = 0;
     std::set<uint64_t> finished_generations;
     /// The segments below it are deleted.
@@ -133,10 +135,10 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
   /// Whether the deletion of `id` is justified. A trim also deletes all lower ids.
   [[nodiscard]] bool may_be_deleted(const SegmentId& id) const {
     if (deletion == Deletion::by_age) {
-      // A segment is recorded before those with higher ids, even if it is uploaded after them.
+      // A segment is recorded before those with higher ids, also of later broadcasts, even if it is
+      // uploaded after them.
       return std::any_of(upload_times.find(id), upload_times.end(), [&](const auto& upload) {
-        return upload.first.generation == id.generation &&
-               cluster.now - upload.second >= retention_age;
+        return cluster.now - upload.second >= retention_age;
       });
     }
     if (deletion == Deletion::by_size) {
@@ -256,10 +258,15 @@ class CatalogProtocolTest : public testing::TestWithParam<uint64_t> {
       if (earlier.acknowledged_ids.contains(info.id)) {
         ASSERT_EQ(info.size_bytes, acknowledged_sizes.at(info.id));
       }
+      if (info.is_durable) {
+        knowledge.durable_ids.insert(info.id);
+      }
     }
     ASSERT_TRUE(ids.empty() || *ids.begin() >= earlier.trim_point)
         << "deleted segment " << format_segment_id(*ids.begin());
-    for (const SegmentId& id : earlier.acknowledged_ids) {
+    std::set<SegmentId> confirmed_ids = earlier.durable_ids;
+    confirmed_ids.insert(earlier.acknowledged_ids.begin(), earlier.acknowledged_ids.end());
+    for (const SegmentId& id : confirmed_ids) {
       if (!ids.contains(id)) {
         ASSERT_TRUE((ids.empty() || id < *ids.begin()) && may_be_deleted(id))
             << format_segment_id(id);

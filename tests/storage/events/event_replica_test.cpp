@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "storage/events/event_service.h"
 #include "storage/storage_cluster.h"
 
@@ -39,6 +40,20 @@ TEST(EventReplicaTest, NewLogOrdersAFactThatOnlyItsSlowestMemberHas) {
   get_events(7).read_events({}, 10, add_generations, cluster.now);
   cluster.run_for(1s);
   EXPECT_THAT(generations, testing::ElementsAre(2, 3));
+}
+
+TEST(EventReplicaTest, KnownIssueKeepsEveryFactThatWaitsForAQuorum) {
+  constexpr uint64_t fact_count = 1'000'001;
+  StorageCluster cluster;
+  const StreamName name = make_stream_name("r2.show");
+  cluster.set_isolated(6, true);
+  for (uint64_t generation = 1; generation <= fact_count; ++generation) {
+    cluster.get_node(6).storage->get_events().add_broadcast_fact(
+        name, {.epoch = {generation}, .state = StreamState::live}, cluster.now);
+  }
+  const double kept_count = cluster.get_metric(6, "event_unlogged_facts");
+  ASSERT_GE(kept_count, fact_count - 1);
+  expect_known_issue([&] { EXPECT_EQ(kept_count, fact_count); });
 }
 
 }  // namespace
