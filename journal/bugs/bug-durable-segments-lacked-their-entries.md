@@ -13,3 +13,4 @@ member that has missed a commit does not keep a segment from that list. Asking a
 **Cost.** While either of two members is absent, all segments are under `single_region_segments`, even if another node of its site has the copies. The other member cannot tell which entries it has.
 
 **Tests.** `TwoSiteSealTest.ListsAsDurableOnlyTheEntriesOfBothMembers`, `SealTest.ListsAsDurableTheEntriesThatOneVoterHasMissed` and `survivor_of_two_sites_omits_durable_segments`.
+`CatalogProtocolTest` also requires each segment that was listed as durable. It does not require its size: if a native publisher sends two versions of one id, only the acknowledgement says which one is decided.

@@ -107,6 +107,14 @@ void confirm_positioned_entries(const HolderSet& members, CatalogRead& read) {
   }
 }
 
+/// Another listing has closed the broadcast whose session `listing` has seen. Only a later lookup
+/// tells whether that session is a resumption or has ended since.
+bool has_closed_live_broadcast(const ListingState& listing, const SegmentOrder& order) {
+  const uint64_t generation = listing.hints.live_generation;
+  return generation != 0 && listing.catalog.record.order.next_id.generation <= generation &&
+         order.next_id.generation > generation;
+}
+
 /// Whether the members know `generation` only from the data of an older release, which has no
 /// seals.
 bool is_imported_broadcast(const CatalogRecord& record, StreamId stream, uint64_t generation) {
@@ -423,7 +431,9 @@ void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
   }
   const auto handle_order = [this](const ListingPtr& current,
                                    const std::optional<SegmentOrder>& order, TimePoint time) {
-    if (order) {
+    if (order && has_closed_live_broadcast(*current, *order)) {
+      start_listing(current->request, time);
+    } else if (order) {
       current->catalog.record.order = *order;
       current->catalog.is_order_committed = true;
       current->has_read_positions = false;

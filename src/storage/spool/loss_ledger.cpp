@@ -103,7 +103,11 @@ bool LossLedger::is_implied(Records::const_iterator record) const {
 void LossLedger::limit_records(const SegmentId& id, TimePoint now) {
   auto record = records_.find(id);
   if (!record->second.is_committed && !is_implied(record)) {
-    if (record == records_.begin() || !(--record)->second.is_lost || !is_implied(record)) {
+    if (record == records_.begin()) {
+      return;
+    }
+    --record;
+    if (!record->second.is_lost || !is_implied(record)) {
       return;
     }
   }

@@ -431,6 +431,9 @@ INSTANTIATE_TEST_SUITE_P(PositionsWithoutEntries, CatalogProtocolTest,
 INSTANTIATE_TEST_SUITE_P(FilledGap, CatalogProtocolTest, testing::Values(57018));
 // The disk of the proposer of two members stalls after it has committed positions alone.
 INSTANTIATE_TEST_SUITE_P(StalledProposer, CatalogProtocolTest, testing::Values(1022004, 1168022));
+// A listing that has seen a session adopts an order that has closed its broadcast since.
+INSTANTIATE_TEST_SUITE_P(StaleSession, CatalogProtocolTest,
+                         testing::Values(108020, 131010, 174019));
 
 }  // namespace
 }  // namespace zephyr
