@@ -7,13 +7,9 @@
 namespace zephyr {
 namespace {
 
-/// Between the iterations of a burst, such as the steps of a listing.
+/// A busy thread is woken no more often. A longer interval exceeds the pacing credit of
+/// `RpcEndpoint`.
 constexpr Duration batch_interval = 1ms;
-/// The same under sustained load, where each wake-up runs much code with cold caches. It is below
-/// the pacing credit of `RpcEndpoint`; see journal/recording-cost.md.
-constexpr Duration busy_iteration_interval = 8ms;
-/// A burst has this many iterations.
-constexpr Duration max_iteration_debt = 32 * busy_iteration_interval;
 /// Bounds the deferred lane changes in the mailbox of the `StoragePort`.
 constexpr Duration max_wait_time = 60s;
 
@@ -65,26 +61,13 @@ void StorageThread::run_loop() {
   thread_id_ = gettid();
   while (true) {
     loop_.start_iteration();
-    if (const TimePoint now = clock_.get_time(); actor_->get_next_wakeup() <= now) {
-      iteration_budget_.consume_tokens(busy_iteration_interval, now);
-      iteration_budget_.limit_debt(max_iteration_debt + 2 * busy_iteration_interval, now);
-    }
     const bool is_last = is_stopping_;
     tasks_.run_tasks(clock_);
     actor_->run_iteration([this] { return clock_.get_time(); });
     if (is_last) {
       return;
     }
-    wait_for_work();
-  }
-}
-
-void StorageThread::wait_for_work() {
-  const TimePoint now = clock_.get_time();
-  if (iteration_budget_.get_debt(now) > max_iteration_debt && !actor_->is_recording_queue_ready()) {
-    loop_.wait_for_tick(busy_iteration_interval);
-  } else {
-    loop_.wait_for_work(std::min(actor_->get_next_wakeup(), now + max_wait_time));
+    loop_.wait_for_work(std::min(actor_->get_next_wakeup(), clock_.get_time() + max_wait_time));
   }
 }
 

@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "base/metrics_buffer.h"
-#include "base/token_bucket.h"
 #include "relay/core/storage_actor.h"
 #include "relay/core_task_queue.h"
 #include "relay/shard_loop.h"
@@ -35,15 +34,12 @@ class StorageThread {
 
  private:
   void run_loop();
-  void wait_for_work();
 
   const Clock& clock_;
   /// It has no shards.
   ShardLoop loop_;
   CoreTaskQueue tasks_{loop_.get_waker()};
   StorageActor* actor_ = nullptr;
-  /// Charged for each iteration in which the actor has work.
-  TokenBucket iteration_budget_;
   std::thread thread_;
   std::atomic<pid_t> thread_id_ = 0;
   std::atomic<bool> is_stopping_ = false;

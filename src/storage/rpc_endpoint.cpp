@@ -27,9 +27,7 @@ constexpr Duration pacing_duration = 40ms;
 /// The lowest rate, as bytes per `pacing_duration`.
 constexpr size_t min_paced_bytes = size_t{1} << 20;
 /// A late wake-up may use the sending time of this much of the past.
-constexpr Duration max_pacing_credit = 10ms;
-/// The same for a window that has not waited for its pacer.
-constexpr Duration initial_pacing_credit = 2ms;
+constexpr Duration max_pacing_credit = 2ms;
 
 /// Covers the transmission of a chunk and its disk access without a queue.
 constexpr Duration max_service_time = 100ms;
@@ -296,13 +294,10 @@ void RpcEndpoint::update_repair_credit(const Call& call, Duration reply_delay) {
 // Deferred, so that a transfer queues or cancels all its chunks before any is transmitted.
 void RpcEndpoint::schedule_fill(Window& window, TimePoint now) {
   if (!std::exchange(window.is_fill_scheduled, true)) {
-    const Duration credit = window.next_send_time > now ? max_pacing_credit : initial_pacing_credit;
-    timers_.schedule_timer(std::max(now, window.next_send_time),
-                           [this, &window, credit](TimePoint time) {
-                             window.is_fill_scheduled = false;
-                             window.next_send_time = std::max(window.next_send_time, time - credit);
-                             fill_window(window, time);
-                           });
+    timers_.schedule_timer(std::max(now, window.next_send_time), [this, &window](TimePoint time) {
+      window.is_fill_scheduled = false;
+      fill_window(window, time);
+    });
   }
 }
 
@@ -357,8 +352,9 @@ void RpcEndpoint::fill_window(Window& window, TimePoint now) {
     if (call != calls_.end() && call->second.window == &window && !call->second.deadline) {
       const CallOptions& options = call->second.options;
       window.in_flight_bytes[std::to_underlying(options.priority)] += options.transfer_bytes;
-      window.next_send_time += pacing_duration * options.transfer_bytes /
-                               std::max(window.unfinished_bytes, min_paced_bytes);
+      window.next_send_time = std::max(window.next_send_time, now - max_pacing_credit) +
+                              pacing_duration * options.transfer_bytes /
+                                  std::max(window.unfinished_bytes, min_paced_bytes);
       call->second.deadline = now + options.timeout;
       transmit_request(call->first, now);
     }

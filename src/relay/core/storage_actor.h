@@ -29,8 +29,6 @@ class StorageActor final : StorageListener, KeyValueStore {
   /// that was read after its arrival.
   void run_iteration(ReadClock read_clock);
   [[nodiscard]] TimePoint get_next_wakeup() const;
-  /// The last iteration has left frames or uploads that the next one can execute.
-  [[nodiscard]] bool is_recording_queue_ready() const;
 
   /// Constant after the construction, so any thread may call it.
   [[nodiscard]] const std::vector<HeldSession>& get_restored_sessions() const {
@@ -57,6 +55,7 @@ class StorageActor final : StorageListener, KeyValueStore {
   void receive_command(StorageCommand& command, ReadClock read_clock);
   /// Also encodes and submits the segment that the command completes.
   void execute_recording_command(ReadClock read_clock);
+  [[nodiscard]] bool is_recording_queue_ready() const;
 
   void execute_command(const StartRecording& command, TimePoint now);
   void execute_command(const PublishFrame& command, TimePoint now);
