@@ -181,7 +181,7 @@ Not tried: AF_XDP, and zero-copy sends, which loopback copies.
 ## The attempt at 1.5 times 0.4.0
 
 It failed: in three alternating pairs of `phones.toml`, for 18 s with four workers on 10 cores of a busy EPYC VM, 0.4.0 gave 3.93, 4.61 and 4.07 Gbit/s per core, and this version 3.97, 4.63 and 4.35.
-The fixes after 0.4.0 had added no measurable cost. The [cheaper catalog](recording-cost.md) matters little at 60 segments per second.
+That build still had the longer storage interval, which was reverted. The fixes after 0.4.0 had added no measurable cost. The [cheaper catalog](recording-cost.md) matters little at 60 segments per second.
 
 | Part of 2.7 cores | Share |
 | --- | --- |

@@ -26,8 +26,7 @@ On a disk that keeps up, the p99 is the first segment of a broadcast: 1.1 s, of 
 
 | Change | Own gain | Cost |
 | --- | --- | --- |
-| A busy catalog commits new segments every 50 ms. The first 9 commits, any other change, and a group of 32 do not wait. | The sync thread from 0.155 cores to 0.030, and the transaction thread from 0.147 to 0.085 | Up to 50 ms for each commit of an acknowledgement: one, or four with two sites. There, a listing's or a trim's commit of positions waits likewise. |
-| A busy storage thread runs every 8 ms, after a burst of 32 iterations. | 1,189 wake-ups per second became 339, and 0.275 cores 0.194, together with the fewer completions of the row above. | Up to 8 ms for each step of a replay on such a node. Up to 10 ms of a window's chunks leave together. |
+| A busy catalog commits new segments every 50 ms. The first 9 commits, any other change, and a group of 32 do not wait. | The sync thread from 0.155 cores to 0.030, and the transaction thread from 0.147 to 0.085, with the longer storage interval below | Up to 50 ms for each commit of an acknowledgement: one, or four with two sites. There, a listing's or a trim's commit of positions waits likewise. |
 | With two sites, the ingest node proposes on the order that it committed last, and the proposer says whether both members have the result. | Two round trips and four transactions fewer. The transaction thread from about 0.085 cores to 0.071, in separate runs. | One order in memory for each stream. An outdated one costs a further proposal. |
 
 The shortcut applies only if the entry is the last of its broadcast: a later one may have waited for it, and only a read finds that.
@@ -36,24 +35,24 @@ Together, with other work on the frame path, in three runs of 18 s with 220 stre
 
 | Version | Relay CPU, s | `ack_ms_p99` |
 | --- | --- | --- |
-| 0.3.1 | 10.3, 9.9, 12.0 | 424, 424, 466 |
-| 0.4.0 | 14.2, 13.7, 16.5 | 2,940, 3,155, 3,541 |
-| This version | 10.5, 10.8, 13.4 | 1,135, 1,151, 1,262 |
+| 0.3.1 | 10.4, 9.6, 9.8 | 363, 2,134, 368 |
+| 0.4.0 | 14.7, 13.5, 13.5 | 2,966, 4,976, 3,474 |
+| This version | 11.9, 11.1, 11.3 | 1,111, 2,831, 1,133 |
 
-So it takes 2 to 12% more than 0.3.1, where 0.4.0 took 38% more. Three earlier runs gave 6 to 12%.
+So it takes 15% more than 0.3.1, where 0.4.0 took 40% more.
 
 ## What did not help
 
 | Attempt | Result |
 | --- | --- |
 | The same changes at the load of `phones.toml` | Within the noise at half its size, where a member commits under 20 times per second. A wake-up there costs 160 us with cold caches, and no function has 1% of the samples. |
-| A pacing credit of 10 ms for every window | An idle window then started with a burst, which `PacesChunksOfSegment` found. It applies only after a wait for the pacer. |
+| A busy storage thread runs every 8 ms, not every 1 ms | Built and reverted. It had a third of the wake-ups, and the total was 2 to 12% above 0.3.1 instead of 15%. But a sequence of replay requests is a sustained load too, and each listing with its fetches took about 90 ms longer: a test that replays 300 streams took 71 s instead of 43. |
 | Delaying every commit | Not built: recovery, repair and deletions are chains of commits, and would slow down by the interval. |
 
 ## What remains
 
-The catalog's threads still take about 0.075 cores more than the metadata thread did. That is the price of committed positions with two sites: three further merges and a prepare phase for each segment.
-A sole proposer could keep its ballot and skip the prepare phase, and a cache of recent values could replace most reads of the memtable. Neither was built.
+The catalog's threads still take about 0.08 cores more than the metadata thread did. That is the price of committed positions with two sites: three further merges and a prepare phase for each segment.
+A sole proposer could keep its ballot and skip the prepare phase, a cache of recent values could replace most reads of the memtable, and new segments could share the syncs of the segment log. None was built.
 
 The spool still writes a file for each held stream every 500 ms, so an edge with 1,500 publishers writes 3,000 per second during an outage, and needs a free core for that.
 Held frames would have to go to the shared journal, which changes its format.
