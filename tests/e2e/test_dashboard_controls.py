@@ -4,6 +4,7 @@ import re
 import signal
 
 import pytest
+from http_tools import fetch_status
 from scenario_tools import resolve_scenario
 from selenium.webdriver import ActionChains
 
@@ -34,6 +35,8 @@ def open_live_list(browser, wait_until):
     """open_live_list(relay, names) shows a list of `names`; stops reach the real relay."""
 
     def open_list(relay, names, token=None):
+        # A registrar refuses a stop that has arrived before the end of its recovery.
+        wait_until(lambda: fetch_status(relay.get_http_url("admin") + "/healthz") == 200)
         browser.get(relay.get_http_url("admin"))
         if token:
             wait_until(browser.select_element("#token").is_displayed)
