@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
+
 namespace zephyr {
 namespace {
 
@@ -73,6 +75,29 @@ TEST(TcpDownlinkMeterTest, FirstCapacityReplacesSmallerLowerBound) {
   meter.record_sample(sample, start_time + 120ms);
   EXPECT_FALSE(meter.get_estimate().is_lower_bound);
   EXPECT_NEAR(meter.get_estimate().bytes_per_second, 450'000, 1);
+}
+
+TEST(TcpDownlinkMeterTest, KnownIssueForeignQueueLowersNoCapacity) {
+  constexpr Duration interval = 20ms;
+  constexpr Duration round_trip = 240ms;
+  TcpDownlinkMeter meter;
+  TimePoint now(1h);
+  // The path delivers whatever it gets: 600 KB/s for 2 s, and then a tenth of that.
+  std::vector<uint64_t> total_bytes(round_trip / interval);
+  for (int step = 0; step < 200; ++step, now += interval) {
+    meter.record_sample({.delivered_bytes = total_bytes[step],
+                         .window_packets = 200,
+                         .min_round_trip = 1ms,
+                         .smoothed_round_trip = round_trip},
+                        now);
+    total_bytes.push_back(total_bytes.back() + (step < 100 ? 12'000 : 1'200));
+    meter.record_write(total_bytes.back(), now);
+  }
+  const DownlinkEstimate estimate = meter.get_estimate();
+  expect_known_issue([&] {
+    EXPECT_TRUE(estimate.is_lower_bound || estimate.bytes_per_second > 500'000)
+        << estimate.bytes_per_second;
+  });
 }
 
 /// A connection on which a keyframe has shown a lower bound of 1 MB/s.
