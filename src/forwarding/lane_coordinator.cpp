@@ -21,7 +21,10 @@ constexpr int max_probe_backoff = 6;
 constexpr size_t min_stalled_channel_count = 2;
 constexpr size_t stalled_channel_divisor = 8;
 
-constexpr Duration max_round_trip_age = 200ms;
+/// An active channel renews its peak sooner. That of a standby channel has missed the last stall.
+constexpr Duration max_queue_peak_age = 250ms;
+/// Between two channels' peaks of one stall, whose start each misses by up to its report interval.
+constexpr int max_peak_ratio = 3;
 constexpr Duration dormancy_delay = 3s;
 
 /// The lanes to a neighbor are halved when the remaining ones would be filled to this share.
@@ -312,26 +315,28 @@ bool LaneCoordinator::has_common_stall() const {
          std::max(min_stalled_channel_count, channel_count / stalled_channel_divisor);
 }
 
-DelayPeak LaneCoordinator::compute_site_round_trip(TimePoint now) const {
-  const auto collect_peaks = [&](const auto& neighbors) {
-    absl::InlinedVector<DelayPeak, max_nodes_per_site> peaks;
-    for (const auto& [node, neighbor] : neighbors) {
-      const LaneReport* const report = neighbor.find_first_report();
-      if (report != nullptr && now - report->time < max_round_trip_age &&
-          context_.neighbors.get_status(report->lane).state != ChannelState::down) {
-        peaks.push_back(report->measurements.queue_peak);
-      }
+DelayPeak LaneCoordinator::estimate_host_queue(TimePoint now) const {
+  using Peaks = absl::InlinedVector<DelayPeak, max_nodes_per_site>;
+  Peaks site_peaks;
+  Peaks link_peaks;
+  for (const auto& [node, neighbor] : neighbors_) {
+    const LaneReport* const report = neighbor.find_first_report();
+    if (report != nullptr && now < report->measurements.queue_peak.end_time + max_queue_peak_age &&
+        context_.neighbors.get_status(report->lane).state != ChannelState::down) {
+      (node.site == context_.local_node.site ? site_peaks : link_peaks)
+          .push_back(report->measurements.queue_peak);
     }
-    std::ranges::sort(peaks);
-    return peaks;
-  };
-  const auto site_peaks = collect_peaks(list_neighbors(context_.local_node.site));
-  if (site_peaks.size() != 1) {
-    return site_peaks.empty() ? DelayPeak{} : site_peaks[(site_peaks.size() - 1) / 2];
   }
-  const auto peaks = collect_peaks(neighbors_);
-  return peaks.size() == 1 ? DelayPeak{}
-                           : std::min(site_peaks.front(), peaks[(peaks.size() - 1) / 2]);
+  std::ranges::sort(site_peaks);
+  std::ranges::sort(link_peaks);
+  // A queue may be that of other nodes, unless all of several have it, or most links do too.
+  const Duration confirmed_delay =
+      std::max(site_peaks.size() > 1 ? site_peaks.front().delay : 0us,
+               link_peaks.empty() ? 0us : link_peaks[(link_peaks.size() - 1) / 2].delay);
+  // A channel with little traffic misses a stall, so the largest such peak counts.
+  const auto excess =
+      std::ranges::upper_bound(site_peaks, max_peak_ratio * confirmed_delay, {}, &DelayPeak::delay);
+  return excess == site_peaks.begin() ? DelayPeak{} : *std::prev(excess);
 }
 
 void LaneCoordinator::collect_metrics(MetricsSink& sink) const {

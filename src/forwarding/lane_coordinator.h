@@ -26,9 +26,8 @@ class LaneCoordinator {
   /// Publishes the `NodeConditions` if they have changed. It needs no wake-up of its own.
   void advance_time(TimePoint now);
 
-  /// The queue in this host's network: the lower median over the recently active in-site channels.
-  /// One channel does not tell which end is slow, so it counts only up to the median of all.
-  [[nodiscard]] DelayPeak compute_site_round_trip(TimePoint now) const;
+  /// The queue in this host's network, from the recently active channels.
+  [[nodiscard]] DelayPeak estimate_host_queue(TimePoint now) const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "simulator/simulation.h"
 
 namespace zephyr {
@@ -125,11 +126,25 @@ TEST_F(SlowHostTest, HalfOfASiteMovesItsClients) {
   EXPECT_THAT(unavailable_nodes_, testing::ElementsAre(large_member, second_member));
 }
 
+TEST_F(SlowHostTest, QueuesAtHalfOfASiteMoveOnlyItsClients) {
+  constexpr NodeId second_member{large_member.site, 3};
+  run_with_fault(1200ms, [&](Duration time) {
+    simulation_.set_node_delay(large_member, time / 7);
+    simulation_.set_node_delay(second_member, time / 7);
+  });
+  EXPECT_THAT(unavailable_nodes_, testing::ElementsAre(large_member, second_member));
+}
+
 TEST_F(SlowHostTest, OnlyNodeOfASiteMovesItsClientsBehindAQueue) {
   run_with_fault(2s, [&](Duration time) {
     simulation_.set_node_delay(single_node, std::min<Duration>(time / 7, 150ms));
   });
   EXPECT_THAT(unavailable_nodes_, testing::ElementsAre(single_node));
+}
+
+TEST_F(SlowHostTest, KnownIssueOnlyNodeOfASiteMovesItsClientsWithinOneSecond) {
+  run_with_fault(1s, [&](Duration time) { simulation_.set_node_delay(single_node, time / 7); });
+  expect_known_issue([&] { EXPECT_THAT(unavailable_nodes_, testing::ElementsAre(single_node)); });
 }
 
 TEST_F(SlowHostTest, QueueAtEveryHostMovesNoClient) {
