@@ -74,19 +74,6 @@ const AdvertisedLink* find_advertised_link(const AdvertisementMap& advertisement
   return link != advertisement->links.end() && link->second.is_up ? &link->second : nullptr;
 }
 
-bool has_link_within_delay(const AdvertisementMap& advertisements, SiteId site,
-                           Duration max_delay) {
-  const auto is_within_delay = [&](SiteId from, SiteId to) {
-    const AdvertisedLink* link = find_advertised_link(advertisements, from, to);
-    return link != nullptr && link->delay <= max_delay;
-  };
-  const Advertisement* advertisement = advertisements.find_advertisement(site);
-  return advertisement != nullptr &&
-         std::ranges::any_of(advertisement->links, [&](const auto& link) {
-           return is_within_delay(site, link.first) && is_within_delay(link.first, site);
-         });
-}
-
 std::vector<WorkingLink> collect_working_links(const AdvertisementMap& advertisements) {
   std::vector<WorkingLink> links;
   for (const SiteId site : advertisements.get_sites()) {

@@ -109,9 +109,6 @@ bool has_working_link(const Advertisement& advertisement);
 const AdvertisedLink* find_advertised_link(const AdvertisementMap& advertisements, SiteId from,
                                            SiteId to);
 
-/// True if both directions of a link of `site` are up and take at most `max_delay`.
-bool has_link_within_delay(const AdvertisementMap& advertisements, SiteId site, Duration max_delay);
-
 /// The links that both ends advertise as up, each once.
 std::vector<WorkingLink> collect_working_links(const AdvertisementMap& advertisements);
 
