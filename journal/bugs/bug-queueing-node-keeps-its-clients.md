@@ -14,6 +14,6 @@ With a growing send queue, a real relay answered 503 within 0.7 s of the last fr
 
 **Open.** Otherwise the node waits 2 s, because a stall of all links looks the same until the neighbors' delayed advertisements have arrived, and would
 move every client of the network. We tried 400 ms for every queue: a growing queue on all links then made all ten nodes unhealthy,
-and a node with a two-way queue still took 2.1 s. A receive queue takes about 2 s too. `KnownIssueTwoWayQueueMovesThePublisherWithinOneSecond` is the expected failure.
+and a node with a two-way queue still took 2.1 s. A receive queue takes about 2 s too. A [later change](../stalled-networks.md) fixed most of that.
 
 **Tests.** `QueueingNodeMovesItsPublisherWithinOneSecond`, `GrowingQueueOnEveryLinkMakesNoNodeUnhealthy`, `QueueingNodeDeliversOrMovesItsPublisher`, `QueueingNodeTest`, `PartialFailureTest.QueueOnEveryLinkMakesNoNodeUnhealthy`.
