@@ -31,10 +31,20 @@ constexpr double thin_channel_bps = 6e6;
 /// A media packet with less slack than this beyond one round trip needs prompt feedback.
 constexpr Duration urgent_slack = 100ms;
 constexpr Duration urgency_duration = 1s;
+/// After this time without data, a channel's reports share a wake-up with those of the others.
+constexpr Duration report_realignment_delay = 500ms;
 
 double compute_train_phase(const ChannelIdentity& identity) {
   return to_unit_interval(uint64_t{pack_node_id(identity.local_node)} << 32 |
                           uint64_t{pack_node_id(identity.neighbor)} << 8 | identity.lane);
+}
+
+/// Of the report at the end of `plaintext`; 0 without one.
+size_t get_report_size(DatagramType type, ByteSpan plaintext) {
+  if (type == DatagramType::report) {
+    return plaintext.size();
+  }
+  return type == DatagramType::data ? plaintext[embedded_report_size_offset] : 0;
 }
 
 Duration get_report_interval(const ChannelConfig& config, ProbeMode mode) {
@@ -51,6 +61,7 @@ LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& ide
                          const SessionParameters& parameters, TimePoint now)
     : config_(config),
       counters_(counters),
+      accepts_embedded_reports_(parameters.neighbor_version >= ProtocolVersion::release_0_5),
       receive_keys_(parameters.receive_key, config.key_lifetime_bits),
       delay_(config.max_clock_drift_ppm, parameters.first_sample, parameters.known_base_delay,
              parameters.known_asymmetry, now),
@@ -85,22 +96,51 @@ bool LinkSession::receive_datagram(const DatagramHeader& header, ByteSpan datagr
     return false;
   }
   has_incoming_loss_ |= sequence > report_writer_.get_end_sequence();
-  if (header.type != DatagramType::report) {
-    const FeedbackRequest request = received_flags_.allows_delayed_feedback
-                                        ? FeedbackRequest::delayed
-                                        : FeedbackRequest::prompt;
-    return report_writer_.record_datagram(sequence, request, arrival_time) &&
-           handle_symbol(header.type, plaintext, arrival_time, packets);
-  }
-  const std::optional<Report> report = parse_report(plaintext);
-  if (!report || report->end_sequence > sender_.get_history().get_next_sequence() ||
-      !report_writer_.record_datagram(
-          sequence, report->flags.requests_report ? FeedbackRequest::prompt : FeedbackRequest::none,
-          arrival_time)) {
+  const bool has_symbol = header.type != DatagramType::report;
+  if (has_symbol && plaintext.size() < block_header_bytes) {
     return false;
   }
-  handle_report(*report, arrival_time, now);
-  return true;
+  const size_t report_size = get_report_size(header.type, plaintext);
+  std::optional<Report> report;
+  if (report_size > 0) {
+    if (has_symbol && report_size > plaintext.size() - block_header_bytes) {
+      return false;
+    }
+    report = parse_report(plaintext.last(report_size));
+    if (!report || report->end_sequence > sender_.get_history().get_next_sequence()) {
+      return false;
+    }
+  }
+  FeedbackRequest request = FeedbackRequest::none;
+  if (report && report->flags.requests_report) {
+    request = FeedbackRequest::prompt;
+  } else if (has_symbol) {
+    request = select_data_feedback(report ? report->flags : received_flags_, arrival_time);
+  }
+  if (!report_writer_.record_datagram(sequence, request, arrival_time)) {
+    return false;
+  }
+  bool is_valid = true;
+  if (has_symbol) {
+    data_arrival_time_ = arrival_time;
+    is_valid = handle_symbol(header.type, plaintext.first(plaintext.size() - report_size),
+                             arrival_time, packets);
+  }
+  if (report) {
+    handle_report(*report, arrival_time, now);
+  }
+  return is_valid;
+}
+
+FeedbackRequest LinkSession::select_data_feedback(const ReportFlags& flags,
+                                                  TimePoint arrival_time) const {
+  if (!flags.allows_delayed_feedback) {
+    return FeedbackRequest::prompt;
+  }
+  return accepts_embedded_reports_ &&
+                 sender_.get_last_data_time() > arrival_time - config_.idle_report_interval
+             ? FeedbackRequest::embedded
+             : FeedbackRequest::delayed;
 }
 
 void LinkSession::handle_report(const Report& report, TimePoint arrival_time, TimePoint now) {
@@ -146,11 +186,8 @@ void LinkSession::update_neighbor_backlog(const Report& report, TimePoint arriva
 
 bool LinkSession::handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint arrival_time,
                                 std::vector<ReceivedPacket>& packets) {
-  if (plaintext.size() < block_header_bytes) {
-    return false;
-  }
   const BlockHeader header{boost::endian::load_big_u24(plaintext.data()), plaintext[3],
-                           plaintext[4]};
+                           type == DatagramType::parity ? plaintext[4] : uint8_t{0}};
   const ByteSpan symbol = plaintext.subspan(block_header_bytes);
   bool is_valid = true;
   const auto assemble_symbol = [&](ByteSpan source) {
@@ -199,7 +236,13 @@ TimePoint LinkSession::get_report_time() const {
   const ProbeMode mode =
       std::min({sent_flags_.applied_mode, usage_.probe_mode, received_flags_.requested_mode});
   const bool is_up = get_state() == ChannelState::up;
-  TimePoint time = get_next_multiple(last_report_time_, config_.idle_report_interval);
+  // Data causes reports between the multiples of the interval, each of which replaces an idle one.
+  const Duration interval = config_.idle_report_interval;
+  const bool has_recent_data = std::max(data_arrival_time_, sender_.get_last_data_time()) >
+                               last_report_time_ - report_realignment_delay;
+  TimePoint time = has_recent_data
+                       ? get_next_multiple(last_report_time_ + interval / 2, interval / 2)
+                       : get_next_multiple(last_report_time_, interval);
   if (failure_detector_.is_probing()) {
     time = last_report_time_ + probe_backoff_ * probe_interval;
   } else if (is_up && mode == ProbeMode::dormant && usage_.aligns_reports) {
@@ -231,7 +274,18 @@ void LinkSession::record_packet(const OutgoingPacket& packet, TimePoint now) {
   }
 }
 
+bool LinkSession::can_embed_report() const {
+  // An overloaded neighbor discards large datagrams, and then requests reports.
+  return accepts_embedded_reports_ && !failure_detector_.is_probing() &&
+         !received_flags_.requests_report && neighbor_backlog_ == 0us;
+}
+
 void LinkSession::send_report(bool allows_delayed_feedback, TimePoint now) {
+  const ByteSpan report = write_report(allows_delayed_feedback, now);
+  sender_.send_report(report, sent_flags_.requests_report, now);
+}
+
+ByteSpan LinkSession::write_report(bool allows_delayed_feedback, TimePoint now) {
   if (sent_flags_.allows_delayed_feedback) {
     delayed_feedback_end_ = now + delay_.get_round_trip_time() + 2 * config_.idle_report_interval;
   }
@@ -245,14 +299,13 @@ void LinkSession::send_report(bool allows_delayed_feedback, TimePoint now) {
                  .applied_mode = mode,
                  .allows_delayed_feedback = allows_delayed_feedback,
                  .is_unused = usage_.is_unused};
-  sender_.send_report(report_writer_.write_report(sent_flags_, now), sent_flags_.requests_report,
-                      now);
   last_report_time_ = now;
   if (failure_detector_.is_probing()) {
     failure_detector_.record_probe(now);
   }
   decoder_.expire_blocks(now - block_retention);
   assembler_.expire_packets(now);
+  return report_writer_.write_report(sent_flags_, now);
 }
 
 void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelUsage usage,
@@ -288,8 +341,9 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
       now >= overload_end_ && (now < urgency_end_ || measurements.loss_ratio > elevated_loss_ratio);
   const bool allows_delayed_feedback =
       !needs_prompt_repair && probed_capacity_bps_ == 0 && measurements.sent_bps < thin_channel_bps;
-  const bool is_report_due = now >= get_report_time() || has_new_usage ||
-                             (sent_flags_.allows_delayed_feedback && !allows_delayed_feedback);
+  const TimePoint report_time = get_report_time();
+  bool is_report_due = now >= report_time || has_new_usage ||
+                       (sent_flags_.allows_delayed_feedback && !allows_delayed_feedback);
   const bool is_mtu_probe_due = now >= get_mtu_probe_time();
   // A report after the symbols ends their train, which saves a train but shares their fate at a
   // router with a smaller MTU.
@@ -310,10 +364,21 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   const Duration retransmission_delay =
       std::max(timeout, delay_.get_round_trip_time() + config_.retransmission_margin);
   sender_.set_retransmitting(get_state() == ChannelState::up);
+  // A report that will soon be due leaves early if that saves it a datagram.
+  const bool is_report_near = report_time <= now + config_.delayed_feedback_interval &&
+                              last_report_time_ <= now - 2 * config_.feedback_interval;
+  bool should_embed = (is_report_due || is_report_near) && !is_report_first && can_embed_report();
+  const auto embed_report = [&](size_t max_bytes) {
+    if (!should_embed || report_writer_.get_max_report_bytes() > max_bytes) {
+      return ByteSpan();
+    }
+    should_embed = is_report_due = false;
+    return write_report(allows_delayed_feedback, now);
+  };
   sender_.send_symbols(measurements,
                        {retransmission_delay, is_overloaded, has_overflow_loss,
                         is_overloaded && now >= overload_end_},
-                       now);
+                       embed_report, now);
   capacity_probe_.update_conditions(
       {.is_needed = probed_capacity_bps_ > 0 && get_state() == ChannelState::up && !is_host_late,
        .is_withholding_traffic = is_withholding_traffic_,

@@ -71,10 +71,16 @@ class LinkSession {
  private:
   void handle_report(const Report& report, TimePoint arrival_time, TimePoint now);
   void update_neighbor_backlog(const Report& report, TimePoint arrival_time);
+  [[nodiscard]] FeedbackRequest select_data_feedback(const ReportFlags& flags,
+                                                     TimePoint arrival_time) const;
   bool handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint arrival_time,
                      std::vector<ReceivedPacket>& packets);
   TimePoint update_state(TimePoint now);
+  /// The caller transmits the result.
+  ByteSpan write_report(bool allows_delayed_feedback, TimePoint now);
   void send_report(bool allows_delayed_feedback, TimePoint now);
+  /// Whether a data datagram may carry the next report.
+  [[nodiscard]] bool can_embed_report() const;
   /// How much longer than `feedback_interval` the neighbor may hold a report.
   [[nodiscard]] Duration get_extra_feedback_delay(TimePoint now) const;
   /// How much later than their recorded send time datagrams may leave.
@@ -84,6 +90,7 @@ class LinkSession {
 
   const ChannelConfig& config_;
   ChannelCounters& counters_;
+  bool accepts_embedded_reports_;
   KeySchedule receive_keys_;
   DelayEstimator delay_;
   QueueSample queue_sample_;
@@ -104,6 +111,7 @@ class LinkSession {
   Duration last_backlog_sample_{};
   TimePoint overload_end_ = TimePoint::min();
   TimePoint last_report_time_;
+  TimePoint data_arrival_time_ = TimePoint::min();
   /// When the last `DelaySample` arrived.
   TimePoint sample_arrival_time_;
   ChannelUsage usage_;

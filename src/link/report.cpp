@@ -5,7 +5,8 @@
 namespace zephyr {
 namespace {
 
-/// With 31 bytes of other fields, a report fits `base_datagram_bytes`.
+constexpr size_t max_field_bytes = 31;
+/// With the other fields, a report fits `base_datagram_bytes`.
 constexpr uint64_t max_bitmap_bytes = 1176;
 /// A report is due at once after this many datagrams, so that the bitmap still repeats them.
 constexpr size_t max_unreported_count = 2048;
@@ -76,15 +77,29 @@ bool ReportWriter::record_datagram(uint64_t sequence, FeedbackRequest request,
   if (++unreported_count_ >= max_unreported_count) {
     due_time_ = std::min(due_time_, arrival_time);
   }
-  if (request == FeedbackRequest::delayed && due_time_ == never) {
+  if ((request == FeedbackRequest::delayed || request == FeedbackRequest::embedded) &&
+      due_time_ == never) {
+    const Duration min_delay = request == FeedbackRequest::embedded
+                                   ? delayed_feedback_interval_ - feedback_interval_
+                                   : 0us;
     due_time_ = std::max(get_next_multiple(arrival_time, delayed_feedback_interval_),
-                         arrival_time + feedback_interval_);
+                         arrival_time + std::max(min_delay, feedback_interval_));
   }
   if (request == FeedbackRequest::prompt ||
       (due_time_ != never && (is_out_of_order || unreported_count_ >= max_delayed_count))) {
     due_time_ = std::min(due_time_, arrival_time + feedback_interval_);
   }
   return true;
+}
+
+uint64_t ReportWriter::get_bitmap_bytes() const {
+  const uint64_t oldest_end = reported_ends_[report_count_ % repetition_count];
+  const uint64_t end_byte = (window_.get_end() + 7) / 8;
+  return std::min({end_byte - oldest_end / 8 + 1, end_byte, max_bitmap_bytes});
+}
+
+size_t ReportWriter::get_max_report_bytes() const {
+  return max_field_bytes + get_bitmap_bytes();
 }
 
 ByteSpan ReportWriter::write_report(ReportFlags flags, TimePoint now) {
@@ -96,13 +111,11 @@ ByteSpan ReportWriter::write_report(ReportFlags flags, TimePoint now) {
   writer.write_varint(end_sequence);
   writer.write_signed_varint(end_sequence > 0 ? (now - largest_arrival_time_).count() : 0);
 
-  uint64_t& oldest_end = reported_ends_[report_count_++ % repetition_count];
   const uint64_t end_byte = (end_sequence + 7) / 8;
-  const uint64_t byte_count = std::min({end_byte - oldest_end / 8 + 1, end_byte, max_bitmap_bytes});
-  for (uint64_t index = end_byte - byte_count; index < end_byte; ++index) {
+  for (uint64_t index = end_byte - get_bitmap_bytes(); index < end_byte; ++index) {
     writer.write_uint<1>(window_.get_byte(index));
   }
-  oldest_end = end_sequence;
+  reported_ends_[report_count_++ % repetition_count] = end_sequence;
   unreported_count_ = 0;
   due_time_ = never;
   return buffer_;

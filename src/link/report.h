@@ -20,7 +20,13 @@ struct ReportFlags {
   bool is_unused = false;
 };
 
-enum class FeedbackRequest : uint8_t { none, delayed, prompt };
+enum class FeedbackRequest : uint8_t {
+  none,
+  delayed,
+  /// Like `delayed`, but held for longer, so that outgoing data is likely to carry the report.
+  embedded,
+  prompt,
+};
 
 /// Acknowledges datagrams, carries timestamps and serves as a probe. Times are on the clock of the
 /// report's sender.
@@ -60,6 +66,8 @@ class ReportWriter {
   /// The result is valid until the next call.
   ByteSpan write_report(ReportFlags flags, TimePoint now);
 
+  /// An upper bound of the size of the next report.
+  [[nodiscard]] size_t get_max_report_bytes() const;
   /// When the neighbor is due a report; `never` if it has requested none.
   [[nodiscard]] TimePoint get_due_time() const { return due_time_; }
   [[nodiscard]] uint64_t get_end_sequence() const { return window_.get_end(); }
@@ -67,6 +75,8 @@ class ReportWriter {
  private:
   /// Each sequence number appears in this many reports, so that losing reports loses nothing.
   static constexpr size_t repetition_count = 16;
+
+  [[nodiscard]] uint64_t get_bitmap_bytes() const;
 
   Duration feedback_interval_;
   Duration delayed_feedback_interval_;

@@ -23,6 +23,12 @@ constexpr Duration shedding_interval = 20ms;
 /// egress nodes.
 constexpr Duration shedding_slack = 50ms;
 
+/// The room for a report beside a symbol. Reports must arrive at any path MTU.
+size_t get_report_capacity(size_t symbol_size) {
+  constexpr size_t capacity = get_symbol_capacity(base_datagram_bytes);
+  return std::min(capacity - std::min(symbol_size, capacity), max_embedded_report_bytes);
+}
+
 void write_block_header(const BlockHeader& header, uint8_t* output) {
   boost::endian::store_big_u24(output, header.block_id);
   output[3] = header.index;
@@ -101,13 +107,14 @@ void SessionSender::send_padding(CapacityProbe& probe, TimePoint now) {
 }
 
 void SessionSender::send_symbols(const ChannelMeasurements& measurements,
-                                 LinkConditionSample condition, TimePoint now) {
+                                 LinkConditionSample condition, ReportSource write_report,
+                                 TimePoint now) {
   dependencies_.queue.set_symbol_capacity(
       get_symbol_capacity(history_.get_path_mtu().get_datagram_bytes()), now);
   pacer_.refill_tokens(measurements.capacity_bps, now);
   policy_.update_conditions(measurements, history_.get_loss_estimator(), condition, now);
   update_overload(measurements, now);
-  while (pacer_.can_send() && send_next_symbol(now)) {
+  while (pacer_.can_send() && send_next_symbol(write_report, now)) {
   }
   if (dependencies_.queue.is_overloaded() && now >= next_shedding_time_) {
     next_shedding_time_ = now + shedding_interval;
@@ -138,7 +145,7 @@ void SessionSender::update_overload(const ChannelMeasurements& measurements, Tim
   }
 }
 
-bool SessionSender::send_next_symbol(TimePoint now) {
+bool SessionSender::send_next_symbol(ReportSource write_report, TimePoint now) {
   PacketQueue& queue = dependencies_.queue;
   if (retransmit_next_symbol(TrafficClass::control, now)) {
     return true;
@@ -153,7 +160,9 @@ bool SessionSender::send_next_symbol(TimePoint now) {
     return false;
   }
   if (auto symbol = queue.pop_symbol(now + dependencies_.delay.get_minimum_delay())) {
-    send_data(std::move(*symbol), now);
+    const ByteSpan report = write_report(get_report_capacity(symbol->size));
+    send_data(std::move(*symbol), report, now);
+    last_data_time_ = now;
   }
   return true;
 }
@@ -206,7 +215,7 @@ bool SessionSender::retransmit_next_symbol(TrafficClass traffic_class, TimePoint
     dependencies_.queue.request_second_path(symbol);
   }
   dependencies_.counters.retransmitted_bytes += get_wire_size(block_header_bytes + symbol.size);
-  send_data(std::move(symbol), now);
+  send_data(std::move(symbol), {}, now);
   return true;
 }
 
@@ -234,10 +243,11 @@ std::optional<ProtectionRequest> SessionSender::request_protection(const Symbol&
   return policy_.request_protection(symbol, get_slack(symbol.due_time, now));
 }
 
-void SessionSender::send_data(Symbol symbol, TimePoint now) {
+void SessionSender::send_data(Symbol symbol, ByteSpan report, TimePoint now) {
   const std::optional<ProtectionRequest> request = request_protection(symbol, now);
   const uint64_t sequence = history_.get_next_sequence();
-  send_datagram(DatagramType::data, block_header_bytes + symbol.size, now,
+  dependencies_.counters.report_bytes += report.size();
+  send_datagram(DatagramType::data, block_header_bytes + symbol.size + report.size(), now,
                 [&](uint8_t* output, SentDatagram& sent) {
                   const MutableByteSpan bytes(output + block_header_bytes, symbol.size);
                   symbol.write_bytes(bytes.data());
@@ -247,6 +257,8 @@ void SessionSender::send_data(Symbol symbol, TimePoint now) {
                     placement = encoder_.add_source(*request, bytes, sequence, now);
                   }
                   write_block_header(placement.header, output);
+                  output[embedded_report_size_offset] = static_cast<uint8_t>(report.size());
+                  std::ranges::copy(report, bytes.data() + bytes.size());
                   sent.block = std::move(placement.outcome);
                   if (symbol.path_coding != PathCoding::parity) {
                     sent.symbol = std::move(symbol);

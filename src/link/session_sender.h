@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "link/capacity_probe.h"
 #include "link/channel.h"
 #include "link/delay_estimator.h"
@@ -23,11 +25,14 @@ class SessionSender {
     const DelayEstimator& delay;
   };
 
+  /// Writes a report of at most `max_bytes` for a data datagram to carry, or returns an empty span.
+  using ReportSource = absl::FunctionRef<ByteSpan(size_t max_bytes)>;
+
   SessionSender(const Dependencies& dependencies, KeySchedule keys, TimePoint now);
 
   /// Sends retransmissions, parity and new symbols as pacing allows.
   void send_symbols(const ChannelMeasurements& measurements, LinkConditionSample condition,
-                    TimePoint now);
+                    ReportSource write_report, TimePoint now);
   /// Lost symbols wait while this is false. Without any acknowledgement every datagram times out,
   /// although a stalled host still has it in its queue.
   void set_retransmitting(bool is_retransmitting) { is_retransmitting_ = is_retransmitting; }
@@ -44,16 +49,18 @@ class SessionSender {
   [[nodiscard]] TimePoint get_next_wakeup() const;
   [[nodiscard]] TimePoint get_next_send_time() const { return pacer_.get_next_send_time(); }
   [[nodiscard]] const LossModel& get_random_loss() const { return policy_.get_random_loss(); }
+  /// When the last new symbol left.
+  [[nodiscard]] TimePoint get_last_data_time() const { return last_data_time_; }
   SendHistory& get_history() { return history_; }
   [[nodiscard]] const SendHistory& get_history() const { return history_; }
 
  private:
   /// Decides whether the queue is overloaded, and orders the lost media accordingly.
   void update_overload(const ChannelMeasurements& measurements, TimePoint now);
-  bool send_next_symbol(TimePoint now);
+  bool send_next_symbol(ReportSource write_report, TimePoint now);
   bool send_next_parity(TimePoint now);
   bool retransmit_next_symbol(TrafficClass traffic_class, TimePoint now);
-  void send_data(Symbol symbol, TimePoint now);
+  void send_data(Symbol symbol, ByteSpan report, TimePoint now);
 
   /// How long the repair of a symbol that is sent now may take for it to arrive by `time`.
   [[nodiscard]] Duration get_slack(TimePoint time, TimePoint now) const;
@@ -72,6 +79,7 @@ class SessionSender {
   ParityEncoder encoder_{policy_};
   SendHistory history_;
   TimePoint next_shedding_time_ = TimePoint::min();
+  TimePoint last_data_time_ = TimePoint::min();
   bool is_retransmitting_ = true;
 };
 

@@ -23,6 +23,10 @@ struct BlockHeader {
 
 inline constexpr uint32_t max_block_id = 0xff'ffff;
 inline constexpr size_t block_header_bytes = 5;
+/// From protocol version 3, a data datagram can end with a report. Its size then replaces
+/// `BlockHeader::source_count`.
+inline constexpr size_t embedded_report_size_offset = 4;
+inline constexpr size_t max_embedded_report_bytes = UINT8_MAX;
 inline constexpr size_t max_plaintext_bytes =
     max_datagram_bytes - datagram_header_bytes - aead_tag_bytes;
 inline constexpr size_t max_symbol_bytes = max_plaintext_bytes - block_header_bytes;

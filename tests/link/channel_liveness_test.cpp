@@ -218,6 +218,62 @@ TEST_F(ChannelTest, DelaysFeedbackOnlyForThinTrafficWithSlack) {
   EXPECT_EQ(get_sender().get_counters().retransmitted_bytes, 0);
 }
 
+/// Thin traffic in both directions, at intervals that share no phase with the reports.
+class ThinDuplexChannelTest : public ChannelTest {
+ protected:
+  void run_duplex_traffic(Duration duration) {
+    link->run_for(duration, [&] {
+      const Duration time = link->get_time().time_since_epoch();
+      if (time % 11ms == 0us) {
+        send_packet(300);
+      }
+      if (time % 13ms == 0us) {
+        link->send_packet(1, {.deadline = link->get_time() + relay_frame_deadline,
+                              .payload = SharedBytes(Bytes(300))});
+      }
+    });
+  }
+};
+
+TEST_F(ThinDuplexChannelTest, DataDatagramsCarryTheReports) {
+  start_link({.delay_ms = 20});
+  run_duplex_traffic(1s);
+  size_t report_count = 0;
+  for (SimulatedLink::End& end : link->ends) {
+    end.observe_datagram = [&](const Bytes& datagram) {
+      report_count += parse_datagram_header(datagram)->type == DatagramType::report ? 1 : 0;
+    };
+  }
+  run_duplex_traffic(10s);
+  EXPECT_LE(report_count, 20);
+  EXPECT_EQ(get_sender().get_counters().retransmitted_bytes, 0);
+  EXPECT_NEAR(to_milliseconds(get_sender().get_measurements().round_trip_time), 40, 1);
+  expect_exactly_once_delivery();
+}
+
+TEST_F(ThinDuplexChannelTest, SuspectsAFailureWithinTheTimeoutOfDelayedFeedback) {
+  start_link({.delay_ms = 20});
+  for (int count = 0; count < 20; ++count) {
+    run_duplex_traffic(2s + count * 1ms);
+    const TimePoint failure_time = link->get_time();
+    link->ends[0].outgoing_model.set_failed(true);
+    while (get_sender().get_state() == ChannelState::up) {
+      // The next packet, the round trip, the delayed feedback and the timeout.
+      ASSERT_LE(link->get_time() - failure_time, 11ms + 40ms + 25ms + 60ms);
+      run_duplex_traffic(1ms);
+    }
+    link->ends[0].outgoing_model.set_failed(false);
+  }
+}
+
+TEST_F(ThinDuplexChannelTest, RepairsLossOfDatagramsWithReports) {
+  start_link({.delay_ms = 20, .loss_percent = 1});
+  run_duplex_traffic(30s);
+  EXPECT_GT(get_sender().get_counters().retransmitted_bytes, 0);
+  EXPECT_EQ(get_sender().get_counters().failures, 0);
+  expect_exactly_once_delivery();
+}
+
 TEST_F(ChannelTest, StandbyChannelReportsRarelyAndDetectsAFailureWhenUsed) {
   start_link({.delay_ms = 1});
   get_sender().set_usage({.probe_mode = ProbeMode::standby});
