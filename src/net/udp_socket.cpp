@@ -21,7 +21,6 @@ constexpr size_t max_queued_trains = 64;
 /// cache before they are read; see journal/transit-cost.md.
 constexpr size_t send_queue_bytes = size_t{112} << 10;
 constexpr size_t target_read_bytes = 100'000;
-constexpr size_t receive_batch_trains = 8;
 constexpr size_t receive_slot_bytes = size_t{64} << 10;
 /// Without CAP_NET_ADMIN the kernel reduces this to net.core.rmem_max and net.core.wmem_max.
 constexpr int kernel_buffer_bytes = 64 << 20;

@@ -65,7 +65,9 @@ class UdpSocket {
   /// Takes ownership of a bound UDP socket.
   explicit UdpSocket(FileDescriptor descriptor);
 
-  /// Reads one batch of pending trains and returns their number; 0 means that none is pending.
+  static constexpr size_t receive_batch_trains = 8;
+
+  /// Reads up to `receive_batch_trains` and returns their number; with fewer, the socket was empty.
   /// `handle_train` may send on any socket, but must not receive.
   size_t receive_trains(absl::FunctionRef<void(const DatagramTrain&)> handle_train);
 

@@ -83,7 +83,8 @@ BackboneSocket::ReceiveResult BackboneSocket::receive_datagrams(DatagramHandler 
     });
   };
   Duration backlog_age{};
-  while (socket_.receive_trains(handle_train) > 0 && arrival_time < start_time) {
+  while (socket_.receive_trains(handle_train) == UdpSocket::receive_batch_trains &&
+         arrival_time < start_time) {
     if (now - arrival_time <= (is_overloaded ? overload::discard_delay : max_backlog_age) &&
         clock.get_time() >= end_time) {
       backlog_age = now - arrival_time;

@@ -54,10 +54,6 @@ void ShardLoop::start_iteration() {
 }
 
 void ShardLoop::run_shards(ControlStep run_control) {
-  for (ShardRunner* const runner : runners_) {
-    runner->lock();
-    runner->apply_peer_addresses();
-  }
   // Timeouts are judged at a time before the sockets were drained. If the thread is descheduled in
   // between, datagrams that it has not read are then not mistaken for silence.
   const TimePoint start_time = clock_.get_time();
@@ -75,13 +71,11 @@ void ShardLoop::run_shards(ControlStep run_control) {
   run_control(start_time);
   const TimePoint now = clock_.get_time();
   for (ShardRunner* const runner : runners_) {
-    runner->advance_time(poll_time_, monitor_.get_smoothed_delay(), now);
+    small_flush_count_ += runner->advance_time(poll_time_, monitor_.get_smoothed_delay(), now);
   }
   next_shard_wakeup_ = never;
   for (ShardRunner* const runner : runners_) {
     next_shard_wakeup_ = std::min(next_shard_wakeup_, runner->get_next_wakeup());
-    small_flush_count_ += runner->take_small_flush_count();
-    runner->unlock();
   }
 }
 

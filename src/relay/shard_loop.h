@@ -23,7 +23,6 @@ class ShardLoop {
   /// `clock` must outlive the loop.
   ShardLoop(Duration batch_interval, const Clock& clock);
 
-  /// `runners` are in the order of their shards, in which every thread locks them.
   void set_runners(std::vector<ShardRunner*> runners);
 
   /// Call it before looking for work.

@@ -224,7 +224,6 @@ LoopLoad ShardPool::get_worst_load() const {
 
 void ShardPool::collect_metrics(MetricsSink& sink) {
   for (ShardRunner& runner : runners_) {
-    const std::lock_guard lock(runner);
     runner.collect_metrics(sink);
   }
   for (const Thread& thread : threads_) {

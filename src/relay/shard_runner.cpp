@@ -30,45 +30,50 @@ bool ShardRunner::receive_datagrams(Duration max_duration, LoopMonitor& monitor)
       shard_->handle_datagram(datagram, arrival_time, now);
     }
   };
+  const std::unique_lock lock = lock_shard();
+  apply_peer_addresses();
   const auto [now, backlog_age] =
       socket_.receive_datagrams(handle_datagram, max_duration, monitor, clock_);
   read_time_ = now - backlog_age;
   shard_->exchange_messages(now);
-  cached_wakeup_.reset();
+  next_wakeup_.store(TimePoint::min(), std::memory_order_relaxed);
   return backlog_age == 0us;
 }
 
 void ShardRunner::exchange_messages() {
-  if (get_next_wakeup() == TimePoint::min() && shard_->has_messages()) {
+  if (get_next_wakeup() != TimePoint::min()) {
+    return;
+  }
+  const std::unique_lock lock = lock_shard();
+  if (shard_->has_messages()) {
     shard_->exchange_messages(clock_.get_time());
-    cached_wakeup_.reset();
+    next_wakeup_.store(read_time_ ? TimePoint::min() : shard_->get_next_wakeup(),
+                       std::memory_order_relaxed);
   }
 }
 
-void ShardRunner::advance_time(TimePoint poll_time, Duration smoothed_delay, TimePoint now) {
-  if (!read_time_ && get_next_wakeup() > now) {
-    return;
+uint64_t ShardRunner::advance_time(TimePoint poll_time, Duration smoothed_delay, TimePoint now) {
+  if (get_next_wakeup() > now) {
+    return 0;
   }
+  const std::unique_lock lock = lock_shard();
+  apply_peer_addresses();
   now = clock_.get_time();
   const uint64_t previous_flush_count = shard_->get_small_flush_count();
   shard_->advance_time(
       now, {now - std::exchange(read_time_, std::nullopt).value_or(poll_time), smoothed_delay});
   socket_.flush_datagrams();
-  small_flush_count_ += shard_->get_small_flush_count() - previous_flush_count;
-  cached_wakeup_.reset();
+  next_wakeup_.store(shard_->get_next_wakeup(), std::memory_order_relaxed);
+  return shard_->get_small_flush_count() - previous_flush_count;
 }
 
-TimePoint ShardRunner::get_next_wakeup() {
-  if (*urgent_flag_) {
-    return TimePoint::min();
-  }
-  if (!cached_wakeup_) {
-    cached_wakeup_ = shard_->get_next_wakeup();
-  }
-  return *cached_wakeup_;
+std::unique_lock<std::mutex> ShardRunner::lock_shard() {
+  const std::lock_guard queue_lock(queue_mutex_);
+  return std::unique_lock(mutex_);
 }
 
-void ShardRunner::collect_metrics(MetricsSink& sink) const {
+void ShardRunner::collect_metrics(MetricsSink& sink) {
+  const std::unique_lock lock = lock_shard();
   shard_->collect_metrics(sink);
   socket_.collect_metrics(sink);
 }

@@ -10,8 +10,8 @@
 
 namespace zephyr {
 
-/// One shard with its sockets. A thread locks the runner while it calls anything but
-/// `post_peer_addresses`.
+/// One shard with its sockets. Thread-safe, since two threads can run it while it moves from one
+/// to the other.
 class ShardRunner {
  public:
   /// `socket` is bound to the backbone address. `divert_datagram` takes the datagrams of the
@@ -22,41 +22,37 @@ class ShardRunner {
 
   void attach_shard(Shard& shard);
 
-  /// A waiting thread precedes the next iteration of the one that holds the lock.
-  void lock() {
-    const std::lock_guard queue_lock(queue_mutex_);
-    mutex_.lock();
-  }
-  void unlock() { mutex_.unlock(); }
-
   void post_peer_addresses(const PeerAddresses& peers);
-  void apply_peer_addresses();
   DatagramSink& get_sink(LaneIndex lane) { return lane == 0 ? socket_ : socket_.get_lane_sink(); }
 
   /// Returns false if datagrams are left unread after `max_duration`.
   bool receive_datagrams(Duration max_duration, LoopMonitor& monitor);
   void exchange_messages();
   /// Does nothing unless the shard has work. The socket was empty at `poll_time`, unless
-  /// `receive_datagrams` has been called since the last call.
-  void advance_time(TimePoint poll_time, Duration smoothed_delay, TimePoint now);
+  /// `receive_datagrams` has been called since the last call. Returns the increase of
+  /// `Shard::get_small_flush_count`.
+  uint64_t advance_time(TimePoint poll_time, Duration smoothed_delay, TimePoint now);
 
-  [[nodiscard]] TimePoint get_next_wakeup();
-  /// Since the previous call.
-  uint64_t take_small_flush_count() { return std::exchange(small_flush_count_, 0); }
+  [[nodiscard]] TimePoint get_next_wakeup() const {
+    return *urgent_flag_ ? TimePoint::min() : next_wakeup_.load(std::memory_order_relaxed);
+  }
   [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
-  void collect_metrics(MetricsSink& sink) const;
+  void collect_metrics(MetricsSink& sink);
 
  private:
+  /// A waiting thread precedes the next call of the one that holds the lock.
+  std::unique_lock<std::mutex> lock_shard();
+  void apply_peer_addresses();
+
+  const std::atomic<bool>* urgent_flag_ = nullptr;
+  /// As of the end of `advance_time`, and in the past from the shard's next input. An iteration
+  /// thus neither locks an idle shard nor reads its memory; see journal/wake-up-cost.md.
+  std::atomic<TimePoint> next_wakeup_ = TimePoint::min();
   std::mutex queue_mutex_;
   std::mutex mutex_;
   Shard* shard_ = nullptr;
-  const std::atomic<bool>* urgent_flag_ = nullptr;
-  /// The shard's next wake-up; reset whenever the shard runs. An iteration thus reads no memory of
-  /// an idle shard; see journal/idle-control-cost.md.
-  std::optional<TimePoint> cached_wakeup_;
   /// Set from `receive_datagrams` until `advance_time`: every earlier datagram has been read.
   std::optional<TimePoint> read_time_;
-  uint64_t small_flush_count_ = 0;
   BatchQueue<PeerAddresses> new_peers_;
   std::function<void(ByteSpan)> divert_datagram_;
   const Clock& clock_;
