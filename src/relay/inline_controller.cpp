@@ -1,5 +1,6 @@
 #include "relay/inline_controller.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace zephyr {
@@ -7,10 +8,11 @@ namespace {
 
 /// Bounds the backlog that a sudden load builds before the workers have their threads again.
 constexpr Duration inline_sample_interval = 50ms;
-/// Inline operation starts above the first rate and ends below the second. With fewer messages an
-/// iteration has too little to batch to justify its delay.
+/// From this rate an iteration has enough to batch to justify its delay.
 constexpr double high_messages_per_second = 800;
-constexpr double low_messages_per_second = 400;
+/// From this rate for each worker, its wake-ups cost more than polling it in each iteration; see
+/// journal/wake-up-cost.md.
+constexpr double high_worker_messages_per_second = 150;
 /// Frames arrive in bursts, and one low sample would restart `switch_delay`.
 constexpr double message_rate_weight = 0.25;
 /// Of all threads together. The same work takes less time inline, which provides the hysteresis.
@@ -24,7 +26,11 @@ constexpr Duration contention_lifetime = 10s;
 
 }  // namespace
 
-InlineController::InlineController() : switch_timer_(switch_delay) {}
+InlineController::InlineController(size_t worker_count)
+    : entry_messages_per_second_(
+          std::min(high_worker_messages_per_second * static_cast<double>(worker_count),
+                   high_messages_per_second)),
+      switch_timer_(switch_delay) {}
 
 void InlineController::record_usage(const Usage& usage, TimePoint now) {
   if (now - sample_time_ < inline_sample_interval) {
@@ -50,8 +56,7 @@ void InlineController::record_usage(const Usage& usage, TimePoint now) {
 
   const bool needs_threads = usage.has_shard_threads || utilization > max_inline_utilization;
   const bool should_inline =
-      !needs_threads &&
-      messages_per_second > (is_inline_ ? low_messages_per_second : high_messages_per_second);
+      !needs_threads && messages_per_second > entry_messages_per_second_ / (is_inline_ ? 2 : 1);
   if (switch_timer_.record_sample(!needs_threads && should_inline != is_inline_, now) ||
       needs_threads) {
     is_inline_ = should_inline;

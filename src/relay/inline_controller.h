@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "base/ewma.h"
@@ -26,7 +27,7 @@ class InlineController {
     bool has_shard_threads = false;
   };
 
-  InlineController();
+  explicit InlineController(size_t worker_count);
 
   /// Call it in each iteration.
   void record_usage(const Usage& usage, TimePoint now);
@@ -36,6 +37,8 @@ class InlineController {
   [[nodiscard]] bool uses_fixed_interval() const { return uses_fixed_interval_; }
 
  private:
+  /// Inline operation starts above this rate, and ends below half of it.
+  double entry_messages_per_second_;
   bool is_inline_ = false;
   bool uses_fixed_interval_ = false;
   Ewma messages_per_second_;

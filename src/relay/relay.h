@@ -113,7 +113,7 @@ class Relay final : CoreEventSink, ConfigurationHost {
   LocalConfiguration configuration_copy_ = core_.get_configuration().get_local();
   /// As of the last `publish_peer_addresses`.
   std::set<NodeId> foreign_peers_;
-  InlineController inline_controller_;
+  InlineController inline_controller_{edge_.get_worker_count()};
   /// See `InlineController::Usage`; renewed with the status.
   double worker_utilization_ = 0;
   double control_wait_ratio_ = 0;

@@ -39,7 +39,7 @@ def test_inline_workers_keep_every_promise_under_faults(run_scenario, tmp_path):
 def test_workers_do_not_run_inline_under_light_load(run_scenario, tmp_path):
     scenario = write_small_scenario(tmp_path, 12, FAULT_EVENTS)
 
-    run_scenario(scenario, "--state-dir", tmp_path / "state", "--set=edge.workers=2")
+    run_scenario(scenario, "--state-dir", tmp_path / "state", "--set=edge.workers=6")
 
     for site in ("cgk", "sin", "fra", "lon"):
         assert read_inline_iteration_count(tmp_path / f"state/{site}-0") == 0, site

@@ -32,7 +32,7 @@ class InlineControllerTest : public testing::Test {
     return controller_.is_inline();
   }
 
-  InlineController controller_;
+  InlineController controller_{8};
   InlineController::Usage usage_;
   TimePoint now_;
 };
@@ -43,6 +43,14 @@ TEST_F(InlineControllerTest, FollowsMessageRateWithHysteresis) {
   EXPECT_TRUE(apply_load({}, 400ms));
   EXPECT_TRUE(apply_load({.messages_per_second = 600}, 2s));
   EXPECT_FALSE(apply_load({.messages_per_second = 200}, 1s));
+}
+
+TEST_F(InlineControllerTest, RunsASingleWorkerInlineAtALowerRate) {
+  controller_ = InlineController(1);
+  EXPECT_FALSE(apply_load({.messages_per_second = 100}, 2s));
+  EXPECT_TRUE(apply_load({.messages_per_second = 200}, 1s));
+  EXPECT_TRUE(apply_load({.messages_per_second = 100}, 2s));
+  EXPECT_FALSE(apply_load({.messages_per_second = 0}, 1s));
 }
 
 TEST_F(InlineControllerTest, KeepsThreadsThatWouldNotFitOneCore) {
