@@ -110,6 +110,12 @@ SegmentId find_first_hole(const CatalogRecord& record, SegmentId first_id) {
   return first_id;
 }
 
+bool has_gap_entry(const CatalogRecord& record, uint64_t generation) {
+  return std::ranges::any_of(list_current_versions(record), [&](const auto* version) {
+    return version->first.generation == generation && !version->second.has_bytes();
+  });
+}
+
 /// Asks the nodes of the broadcast `generation`, whose entries `record` has. `callback` may run
 /// before the function returns.
 void query_ingest_nodes(StorageContext& context, const StreamName& name, uint64_t generation,
@@ -279,9 +285,12 @@ void BroadcastMonitor::check_recording(const std::string& key,
   };
   const auto handle_read = [this, recording, handle_ingest_state](CatalogRead read,
                                                                   TimePoint time) {
-    if (read.has_quorum && read.record.broadcasts[recording.generation].has_final_seal()) {
+    const bool is_sealed = read.record.broadcasts[recording.generation].has_final_seal();
+    // The seal can precede the entry of a segment whose only copy is at the ingest node.
+    if (read.has_quorum && is_sealed && !has_gap_entry(read.record, recording.generation)) {
       complete_recording(recording, read.record, time);
-    } else if (!read.has_quorum || recording.pending.check_count() < last_seal_check) {
+    } else if (!read.has_quorum ||
+               (!is_sealed && recording.pending.check_count() < last_seal_check)) {
       --active_read_count_;
     } else {
       query_ingest_nodes(context_, recording.name, recording.generation, std::move(read.record),
