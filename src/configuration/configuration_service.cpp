@@ -14,6 +14,8 @@ constexpr Duration founding_delay = 1s;
 /// A node that is still provisional after this time logs what it waits for.
 constexpr Duration provisional_log_delay = 5s;
 constexpr Duration retry_interval = 1s;
+/// After the stop of a node, every catalog member advertises within this time that it is counting.
+constexpr Duration count_announcement_delay = 1s;
 /// Further messages of one iteration are dropped, and their senders retry.
 constexpr size_t max_inbox_size = 512;
 
@@ -101,6 +103,19 @@ Result<Configuration> ConfigurationService::build_change(const Topology& target,
       size > max_document_bytes) {
     return make_error("the compressed configuration would have {} bytes; the limit is {}", size,
                       max_document_bytes);
+  }
+  if (!next || is_forced || next->topology.cells.size() == 1) {
+    return next;
+  }
+  for (const auto& [node, boot] : node_boots_) {
+    if (applied_topology_.find_node(node) != nullptr && target.find_node(node) == nullptr &&
+        !view_.find_node_status(node) &&
+        (boot.boot_id || last_poll_time_ < boot.change_time + count_announcement_delay)) {
+      return make_error(
+          "{} has just stopped, and the catalog is still counting the segments that have no "
+          "reachable copy; retry later",
+          applied_topology_.format_node(node));
+    }
   }
   return next;
 }
@@ -503,6 +518,7 @@ void ConfigurationService::flush_datagrams(TimePoint now) {
 }
 
 void ConfigurationService::poll_state(TimePoint now) {
+  last_poll_time_ = now;
   next_poll_ = now + poll_interval;
   exchange_.poll_peers(now);
   if (local_.awaits_confirmation()) {

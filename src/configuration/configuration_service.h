@@ -160,6 +160,7 @@ class ConfigurationService final : DatagramSink {
   bool can_found_alone_ = false;
   /// Since when a peer has been live while the document awaits confirmation.
   TimePoint peer_contact_time_ = never;
+  TimePoint last_poll_time_;
   TimePoint next_poll_;
   TimePoint next_submission_ = TimePoint::min();
   TimePoint next_store_retry_ = never;
