@@ -3,7 +3,8 @@
 
 The middle of three processes is measured. With the path `veth` it runs in a network namespace of
 its own, behind a veth pair that segments every send in software. `minimal_forwarder` in the same
-position gives the roofline.
+position gives the roofline. The streams are recorded, so the middle relay is also a replica of
+their catalog; a second row measures it without recording.
 """
 
 import argparse
@@ -35,6 +36,8 @@ from transit_network import Network, create_veth_network, enter_private_network,
 SITES = ["ingest", "transit", "egress"]
 BACKBONE_PORT, RTMP_PORT, HTTP_PORT, ADMIN_PORT, SRT_PORT = 7400, 7410, 7420, 7430, 7440
 SRT_LATENCY_MS = 120
+NO_RECORDING = "record.enabled=false"
+DEFAULT_VARIANTS = ["zephyr", f"zephyr-unrecorded {NO_RECORDING}"]
 CLUSTER_SECRET = secrets.token_hex()
 
 
@@ -81,7 +84,6 @@ def build_relay_command(
         "native.listen=127.0.0.1:0",
         "auth.anonymous_publish=true",
         "edge.workers=2",
-        "record.enabled=false",  # The transit relay would also be a replica of the catalog.
         *variant_settings,
     ]
     options = [f"--set={setting}" for setting in settings]
@@ -115,7 +117,7 @@ def measure_forwarder(
             "ingest": {"ingest": ingest, "egress": transit},
             "egress": {"ingest": transit, "egress": egress},
         }.items():
-            start_process(stack, build_relay_command(directory, site, addresses, []))
+            start_process(stack, build_relay_command(directory, site, addresses, [NO_RECORDING]))
         measurement = measure_process(forwarder.pid, arguments)
     return measurement
 
@@ -205,7 +207,7 @@ def main() -> None:
     arguments = parse_arguments()
     candidates: dict[str, Callable[[argparse.Namespace, Network], Measurement]] = {
         label: functools.partial(measure_zephyr, words)
-        for label, *words in map(str.split, arguments.zephyr or ["zephyr"])
+        for label, *words in map(str.split, arguments.zephyr or DEFAULT_VARIANTS)
     }
     for label, *words in map(str.split, arguments.forwarder or ["minimal-forwarder --cipher"]):
         candidates[label] = functools.partial(measure_forwarder, words)
