@@ -19,10 +19,14 @@ std::map<NodeIndex, int> attribute_loss(const std::map<NodeIndex, NodeReport>& r
     loss_percents[node] = std::max(path.loss_percent, reports.at(node).advertiser_loss_percent);
     queued_path_count += path.queue_delay > max_gateway_excess_delay ? 1 : 0;
   }
-  // The loss that all paths share is the advertiser's. If most paths have a queue, so is that, and
-  // the loss that one of them shows first.
-  const auto [min_percent, max_percent] = std::ranges::minmax(loss_percents | std::views::values);
-  if (const int shared_percent = 2 * queued_path_count > paths.size() ? max_percent : min_percent;
+  // The loss that over two thirds of the paths share is the advertiser's; the estimate of a thin
+  // path can miss it. If most paths have a queue, so is that, and the loss that one shows first.
+  const auto values = loss_percents | std::views::values;
+  std::vector<int> percents(values.begin(), values.end());
+  std::ranges::sort(percents);
+  const bool has_common_queue = 2 * queued_path_count > paths.size();
+  if (const int shared_percent =
+          has_common_queue ? percents.back() : percents[(percents.size() - 1) / 3];
       shared_percent > 0) {
     for (const NodeIndex node : reports | std::views::keys) {
       loss_percents[node] = paths.contains(node) ? 0 : shared_percent;
