@@ -29,7 +29,8 @@ class NetworkSnapshot final : public NetworkView {
   }
 
   [[nodiscard]] size_t get_size_bytes() const {
-    return sizeof(*this) + sizeof(RouteSnapshot) + statuses_.size() * sizeof(NodeStatus);
+    return sizeof(*this) + sizeof(RouteSnapshot) + statuses_.size() * sizeof(NodeStatus) +
+           first_statuses_.size() * sizeof(uint16_t);
   }
 
   [[nodiscard]] NodeId get_local_node() const override { return routes_->get_local_node(); }
@@ -68,7 +69,7 @@ class NetworkSnapshot final : public NetworkView {
   /// Of the live nodes, ascending.
   std::vector<NodeStatus> statuses_;
   /// By site id: the index of its first live node in `statuses_`.
-  std::array<uint16_t, max_site_count + 1> first_statuses_{};
+  std::vector<uint16_t> first_statuses_ = std::vector<uint16_t>(max_site_count + 1);
   /// Of the routes that `path_delays_` was taken from.
   std::optional<uint64_t> graph_version_;
   /// By site id.

@@ -82,6 +82,7 @@ using StorageCommand =
                  AbandonSegments, ListSegments, FetchSegment, CancelRequest, ReceivedMessage,
                  NetworkSnapshot, MetadataCompletion, QueuePosition, SessionRecordChanged,
                  BroadcastFact, DeleteRecordings>;
+static_assert(sizeof(StorageCommand) <= 192, "each recorded frame occupies a whole StorageCommand");
 
 struct SegmentOutcomeReported {
   StreamName name;
