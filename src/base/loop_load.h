@@ -47,6 +47,8 @@ struct LocalDelay {
   Duration backlog_age{};
   /// See `LoopMonitor::get_smoothed_delay`.
   Duration smoothed_delay{};
+  /// See `NodeHealth::has_host_queue`.
+  bool has_host_queue = false;
 };
 
 }  // namespace zephyr

@@ -219,8 +219,9 @@ void Backbone::set_local_status(const NodeStatus& status, TimePoint now) {
 void Backbone::record_load(const NodeLoad& load, TimePoint now) {
   Implementation& self = *implementation_;
   self.overload.record_load(load, self.coordinator.estimate_host_queue(now), now);
-  self.router.set_local_health(self.overload.get_health());
-  self.router.set_cpu_wait_ratio(load.core.cpu_wait_ratio);
+  const NodeHealth health = self.overload.get_health();
+  self.coordinator.set_host_queue(health.has_host_queue);
+  self.router.set_local_health(health);
 }
 
 void Backbone::send_message(NodeId destination, Service service, Bytes payload,

@@ -262,7 +262,9 @@ void LaneCoordinator::advance_time(TimePoint now) {
   if (!std::exchange(has_new_conditions_, false) && is_dormant == conditions_.is_dormant) {
     return;
   }
-  NodeConditions conditions{.is_dormant = is_dormant, .has_common_stall = has_common_stall()};
+  NodeConditions conditions{.is_dormant = is_dormant,
+                            .has_common_stall = has_common_stall(),
+                            .has_host_queue = has_host_queue_};
   SiteSet probed_sites;
   std::bitset<max_nodes_per_site> probed_local_nodes;
   for (const auto& [node, neighbor] : neighbors_) {

@@ -23,6 +23,10 @@ class LaneCoordinator {
   /// Without a call for a while, the node is dormant.
   void record_traffic(TimePoint now) { last_traffic_time_ = now; }
 
+  /// See `NodeHealth::has_host_queue`.
+  void set_host_queue(bool has_host_queue) {
+    has_new_conditions_ |= std::exchange(has_host_queue_, has_host_queue) != has_host_queue;
+  }
   /// Publishes the `NodeConditions` if they have changed. It needs no wake-up of its own.
   void advance_time(TimePoint now);
 
@@ -74,6 +78,7 @@ class LaneCoordinator {
   std::map<NodeId, Neighbor> neighbors_;
   NodeConditions conditions_;
   /// A report has changed an input of `conditions_`.
+  bool has_host_queue_ = false;
   bool has_new_conditions_ = false;
   TimePoint last_traffic_time_;
   uint64_t queue_bypass_count_ = 0;

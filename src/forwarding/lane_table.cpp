@@ -251,6 +251,7 @@ void LaneTable::advance_channel(Lane& lane, TimePoint now, LocalDelay local_dela
   const ChannelCounters& counters = lane.channel->get_counters();
   const uint64_t previous_bytes = counters.sent_bytes - counters.report_bytes;
   lane.channel->set_probe_backoff(conditions_.probe_backoff);
+  local_delay.has_host_queue = conditions_.has_host_queue;
   lane.channel->advance_time(now, local_delay);
   if (const uint64_t data_bytes = counters.sent_bytes - counters.report_bytes - previous_bytes;
       data_bytes > 0) {

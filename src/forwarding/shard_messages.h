@@ -70,6 +70,8 @@ struct NodeConditions {
   /// Several links have overdue acknowledgements. No single failure causes that, but a stalled host
   /// or switch does, and local repair would prolong its stall.
   bool has_common_stall = false;
+  /// See `NodeHealth::has_host_queue`.
+  bool has_host_queue = false;
   /// See `Channel::set_probe_backoff` and `Channel::set_known_base_delay`.
   int probe_backoff = 1;
   std::map<SiteId, Duration> base_delays;

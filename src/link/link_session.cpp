@@ -363,6 +363,7 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   // The loss of the last datagrams of a frame shows only at the timeout.
   const Duration retransmission_delay =
       std::max(timeout, delay_.get_round_trip_time() + config_.retransmission_margin);
+  sender_.set_host_queue(local_delay_.has_host_queue);
   sender_.set_retransmitting(get_state() == ChannelState::up);
   // A report that will soon be due leaves early if that saves it a datagram.
   const bool is_report_near = report_time <= now + config_.delayed_feedback_interval &&

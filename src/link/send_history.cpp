@@ -200,8 +200,4 @@ TimePoint SendHistory::get_oldest_unanswered_time() const {
   return index < datagrams_.size() ? datagrams_[index].send_time : never;
 }
 
-bool SendHistory::has_lost_symbols() const {
-  return std::ranges::any_of(lost_symbols_, [](const auto& symbols) { return !symbols.empty(); });
-}
-
 }  // namespace zephyr

@@ -73,7 +73,9 @@ class SendHistory {
   std::deque<Symbol>& get_lost_symbols(TrafficClass traffic_class) {
     return lost_symbols_[std::to_underlying(traffic_class)];
   }
-  [[nodiscard]] bool has_lost_symbols() const;
+  [[nodiscard]] bool has_lost_symbols(TrafficClass traffic_class) const {
+    return !lost_symbols_[std::to_underlying(traffic_class)].empty();
+  }
   [[nodiscard]] const LossEstimator& get_loss_estimator() const { return loss_estimator_; }
   PathMtuDiscovery& get_path_mtu() { return path_mtu_; }
   [[nodiscard]] const PathMtuDiscovery& get_path_mtu() const { return path_mtu_; }

@@ -41,6 +41,7 @@ SessionSender::SessionSender(const Dependencies& dependencies, KeySchedule keys,
     : dependencies_(dependencies),
       keys_(std::move(keys)),
       pacer_(now),
+      storage_throttle_(now),
       policy_(dependencies.config, now) {}
 
 template <typename Function>
@@ -114,6 +115,7 @@ void SessionSender::send_symbols(const ChannelMeasurements& measurements,
   pacer_.refill_tokens(measurements.capacity_bps, now);
   policy_.update_conditions(measurements, history_.get_loss_estimator(), condition, now);
   update_overload(measurements, now);
+  update_storage_throttle(measurements.capacity_bps, now);
   while (pacer_.can_send() && send_next_symbol(write_report, now)) {
   }
   if (dependencies_.queue.is_overloaded() && now >= next_shedding_time_) {
@@ -121,6 +123,30 @@ void SessionSender::send_symbols(const ChannelMeasurements& measurements,
     dependencies_.queue.shed_starved_media(now + dependencies_.delay.get_delay() + shedding_slack,
                                            history_.get_lost_symbols(TrafficClass::media));
   }
+}
+
+void SessionSender::update_storage_throttle(double capacity_bps, TimePoint now) {
+  const ChannelIdentity& identity = dependencies_.identity;
+  // Between sites, the excess alone may be a longer route, or a full link, which routing handles.
+  const bool is_host_suspected =
+      has_host_queue_ || identity.neighbor.site == identity.local_node.site;
+  storage_throttle_.update_rate(is_host_suspected && dependencies_.delay.get_excess_delay() >
+                                                         StorageThrottle::max_excess_delay,
+                                capacity_bps, now);
+}
+
+bool SessionSender::has_sendable_packet() const {
+  const PacketQueue& queue = dependencies_.queue;
+  return storage_throttle_.can_send() ? !queue.is_empty()
+                                      : queue.get_queued_bytes(TrafficClass::control) > 0 ||
+                                            queue.get_queued_bytes(TrafficClass::media) > 0;
+}
+
+bool SessionSender::has_sendable_retransmission() const {
+  return is_retransmitting_ &&
+         (history_.has_lost_symbols(TrafficClass::control) ||
+          history_.has_lost_symbols(TrafficClass::media) ||
+          (history_.has_lost_symbols(TrafficClass::storage) && storage_throttle_.can_send()));
 }
 
 void SessionSender::update_overload(const ChannelMeasurements& measurements, TimePoint now) {
@@ -152,11 +178,11 @@ bool SessionSender::send_next_symbol(ReportSource write_report, TimePoint now) {
   }
   if (queue.get_queued_bytes(TrafficClass::control) == 0 &&
       (retransmit_next_symbol(TrafficClass::media, now) || send_next_parity(now) ||
-       (queue.get_queued_bytes(TrafficClass::media) == 0 &&
+       (queue.get_queued_bytes(TrafficClass::media) == 0 && storage_throttle_.can_send() &&
         retransmit_next_symbol(TrafficClass::storage, now)))) {
     return true;
   }
-  if (queue.is_empty()) {
+  if (!has_sendable_packet()) {
     return false;
   }
   if (auto symbol = queue.pop_symbol(now + dependencies_.delay.get_minimum_delay())) {
@@ -244,6 +270,7 @@ std::optional<ProtectionRequest> SessionSender::request_protection(const Symbol&
 }
 
 void SessionSender::send_data(Symbol symbol, ByteSpan report, TimePoint now) {
+  storage_throttle_.record_bytes(symbol.traffic_class == TrafficClass::storage ? symbol.size : 0);
   const std::optional<ProtectionRequest> request = request_protection(symbol, now);
   const uint64_t sequence = history_.get_next_sequence();
   dependencies_.counters.report_bytes += report.size();
@@ -267,10 +294,12 @@ void SessionSender::send_data(Symbol symbol, ByteSpan report, TimePoint now) {
 }
 
 TimePoint SessionSender::get_next_wakeup() const {
-  const bool has_backlog =
-      !dependencies_.queue.is_empty() || (is_retransmitting_ && history_.has_lost_symbols());
-  return std::max(pacer_.get_next_send_time(),
-                  has_backlog ? TimePoint::min() : encoder_.get_next_wakeup());
+  if (has_sendable_packet() || has_sendable_retransmission()) {
+    return pacer_.get_next_send_time();
+  }
+  const TimePoint storage_time =
+      storage_throttle_.can_send() ? never : storage_throttle_.get_next_send_time();
+  return std::max(pacer_.get_next_send_time(), std::min(storage_time, encoder_.get_next_wakeup()));
 }
 
 }  // namespace zephyr

@@ -10,6 +10,7 @@
 #include "link/packet_queue.h"
 #include "link/parity_encoder.h"
 #include "link/send_history.h"
+#include "link/storage_throttle.h"
 
 namespace zephyr {
 
@@ -36,6 +37,8 @@ class SessionSender {
   /// Lost symbols wait while this is false. Without any acknowledgement every datagram times out,
   /// although a stalled host still has it in its queue.
   void set_retransmitting(bool is_retransmitting) { is_retransmitting_ = is_retransmitting; }
+  /// See `NodeHealth::has_host_queue`.
+  void set_host_queue(bool has_host_queue) { has_host_queue_ = has_host_queue; }
 
   /// A report is not delayed by pacing.
   void send_report(ByteSpan report, bool requests_report, TimePoint now);
@@ -55,6 +58,10 @@ class SessionSender {
   [[nodiscard]] const SendHistory& get_history() const { return history_; }
 
  private:
+  void update_storage_throttle(double capacity_bps, TimePoint now);
+  /// Whether a queued packet, or a lost symbol, may be sent as soon as `pacer_` allows.
+  [[nodiscard]] bool has_sendable_packet() const;
+  [[nodiscard]] bool has_sendable_retransmission() const;
   /// Decides whether the queue is overloaded, and orders the lost media accordingly.
   void update_overload(const ChannelMeasurements& measurements, TimePoint now);
   bool send_next_symbol(ReportSource write_report, TimePoint now);
@@ -75,12 +82,14 @@ class SessionSender {
   Dependencies dependencies_;
   KeySchedule keys_;
   Pacer pacer_;
+  StorageThrottle storage_throttle_;
   ParityPolicy policy_;
   ParityEncoder encoder_{policy_};
   SendHistory history_;
   TimePoint next_shedding_time_ = TimePoint::min();
   TimePoint last_data_time_ = TimePoint::min();
   bool is_retransmitting_ = true;
+  bool has_host_queue_ = false;
 };
 
 }  // namespace zephyr

@@ -13,7 +13,7 @@ constexpr uint32_t protocol_version = 1;
 
 /// Advertisements that are not urgent wait this long for others to share their message.
 constexpr Duration flood_batch_delay = 10ms;
-/// Added for each site of the network while the node is short of CPU time.
+/// Added for each site of the network at the highest shortage.
 constexpr Duration shortage_batch_delay_per_site = 500us;
 
 /// An advertisement of 128 nodes and 254 links takes under 16 KB, so this many fit one message.
@@ -235,7 +235,7 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
     pending_floods_[site] |= targets;
     const bool is_immediate = source == local_node_ || is_urgent_change(stored, advertisement);
     const Duration batch_delay =
-        flood_batch_delay + from_seconds(cpu_shortage_ * advertisements_.get_sites().size() *
+        flood_batch_delay + from_seconds(shortage_ * advertisements_.get_sites().size() *
                                          to_seconds(shortage_batch_delay_per_site));
     flood_time_ = std::min(flood_time_, is_immediate ? now : now + batch_delay);
   }

@@ -45,8 +45,8 @@ class LinkStateDatabase {
   /// For the other peers, which are flooded to only if no monitored one of their site is up.
   void handle_unmonitored_peer_state(NodeId peer, bool is_up, TimePoint now);
   void set_gateways(GatewayMap gateways, TimePoint now);
-  /// See `Router::set_cpu_wait_ratio`. It lengthens the batches of advertisements.
-  void set_cpu_shortage(double shortage) { cpu_shortage_ = shortage; }
+  /// See `NodeHealth::shortage`. It lengthens the batches of advertisements.
+  void set_shortage(double shortage) { shortage_ = shortage; }
 
   DatabaseChange handle_message(NodeId source, ByteSpan payload, TimePoint now);
   void advance_time(TimePoint now);
@@ -112,7 +112,7 @@ class LinkStateDatabase {
   TimePoint digest_time_;
   NodeId last_digest_peer_;
   TokenBucket answer_budget_;
-  double cpu_shortage_ = 0;
+  double shortage_ = 0;
   uint64_t installed_count_ = 0;
   uint64_t originated_count_ = 0;
   uint64_t sent_bytes_ = 0;

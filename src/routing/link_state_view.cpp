@@ -16,7 +16,7 @@ constexpr int measurement_shortage_factor = 4;
 TimePoint LinkStateView::get_ready_time(const Budget& budget) const {
   return std::max(
       budget.bucket.get_ready_time(update_burst_count * budget.interval),
-      budget.update_time + from_seconds(cpu_shortage_ * to_seconds(budget.shortage_interval)));
+      budget.update_time + from_seconds(shortage_ * to_seconds(budget.shortage_interval)));
 }
 
 void LinkStateView::set_topology(const Topology& topology) {

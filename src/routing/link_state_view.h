@@ -16,8 +16,8 @@ class LinkStateView {
 
   void set_topology(const Topology& topology);
   void record_change(DatabaseChange change);
-  /// See `Router::set_cpu_wait_ratio`. It spaces the updates that follow the first of a burst.
-  void set_cpu_shortage(double shortage) { cpu_shortage_ = shortage; }
+  /// See `NodeHealth::shortage`. It spaces the updates that follow the first of a burst.
+  void set_shortage(double shortage) { shortage_ = shortage; }
 
   /// When the budget allows `update_advertisements`; `never` without a recorded change.
   [[nodiscard]] TimePoint get_update_time() const;
@@ -34,7 +34,7 @@ class LinkStateView {
   struct Budget {
     TokenBucket bucket;
     Duration interval{};
-    /// The shortest interval at the highest CPU shortage.
+    /// The shortest interval at the highest shortage.
     Duration shortage_interval{};
     TimePoint update_time = TimePoint::min();
     uint64_t update_count = 0;
@@ -46,7 +46,7 @@ class LinkStateView {
   const RouterConfig& config_;
   LinkStateDatabase& database_;
   AdvertisementMap advertisements_;
-  double cpu_shortage_ = 0;
+  double shortage_ = 0;
   /// The largest change since the last update.
   DatabaseChange pending_change_ = DatabaseChange::none;
   SiteSet membership_sites_;

@@ -55,7 +55,7 @@ TimePoint OriginationSchedule::get_origination_time(const Advertisement* previou
                  load_budget_.get_ready_time(burst_count * get_load_interval()));
   }
   const TimePoint spaced_time =
-      significant_time + from_seconds(cpu_shortage_ * to_seconds(get_cost_interval()));
+      significant_time + from_seconds(shortage_ * to_seconds(get_cost_interval()));
   if (is_significant_edge_load_change(*previous, next)) {
     allow_change(spaced_time, load_budget_.get_ready_time(burst_count * get_load_interval()));
   }

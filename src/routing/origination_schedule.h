@@ -18,9 +18,9 @@ class OriginationSchedule {
   explicit OriginationSchedule(const RouterConfig& config) : config_(config) {}
 
   void set_site_count(size_t site_count) { site_count_ = static_cast<int>(site_count); }
-  /// See `Router::set_cpu_wait_ratio`. The shortage itself then changes the delays and edge
+  /// See `NodeHealth::shortage`. The shortage itself then changes the delays and edge
   /// loads that the site measures, so those are advertised less often.
-  void set_cpu_shortage(double shortage) { cpu_shortage_ = shortage; }
+  void set_shortage(double shortage) { shortage_ = shortage; }
 
   /// When `next` may replace the site's advertisement `previous`, which is null before the first.
   [[nodiscard]] TimePoint get_origination_time(const Advertisement* previous,
@@ -44,7 +44,7 @@ class OriginationSchedule {
 
   const RouterConfig& config_;
   int site_count_ = 1;
-  double cpu_shortage_ = 0;
+  double shortage_ = 0;
   /// By this node.
   TimePoint last_origination_ = TimePoint::min();
   std::optional<Advertisement> last_advertisement_;

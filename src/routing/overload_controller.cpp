@@ -19,6 +19,14 @@ constexpr Duration max_sample_interval = 300ms;
 /// An overloaded thread gets its input in waves.
 constexpr Duration served_ratio_time_constant = 400ms;
 
+/// Rises from 0 to 1 between two shares of the time spent waiting for a CPU.
+float compute_cpu_shortage(double cpu_wait_ratio) {
+  constexpr double min_wait_ratio = 0.05;
+  constexpr double max_wait_ratio = 0.2;
+  return static_cast<float>(
+      std::clamp((cpu_wait_ratio - min_wait_ratio) / (max_wait_ratio - min_wait_ratio), 0.0, 1.0));
+}
+
 }  // namespace
 
 void OverloadController::record_load(const NodeLoad& load, DelayPeak host_queue, TimePoint now) {
@@ -27,6 +35,7 @@ void OverloadController::record_load(const NodeLoad& load, DelayPeak host_queue,
   // A round trip passes the queue twice.
   if (host_queue.delay > 2 * overload::lag_delay) {
     add_lag(host_queue);
+    host_queue_end_time_ = std::max(host_queue_end_time_, host_queue.end_time);
   }
   if (load.core.max_queue_delay > overload::lag_delay && elapsed > 0us) {
     add_lag({load.core.max_queue_delay, now});
@@ -36,6 +45,8 @@ void OverloadController::record_load(const NodeLoad& load, DelayPeak host_queue,
              .has_recent_lag = now < lag_end_time_ + recent_lag_duration,
              .is_busy = std::max(load.core.running_ratio, load.workers.running_ratio) >=
                         overload::recovered_utilization};
+  health_.has_host_queue = now < host_queue_end_time_ + recent_lag_duration;
+  health_.shortage = health_.has_host_queue ? 1 : compute_cpu_shortage(load.core.cpu_wait_ratio);
   is_core_saturated_ = load.core.is_saturated;
   LoopLoad worst_load = load.core;
   // Inline workers wait as part of the control thread.

@@ -48,6 +48,7 @@ class OverloadController {
   std::optional<TimePoint> sample_time_;
   double lag_ratio_ = 0;
   TimePoint lag_end_time_ = TimePoint::min();
+  TimePoint host_queue_end_time_ = TimePoint::min();
   NodeHealth health_;
   bool is_core_saturated_ = false;
 

@@ -9,13 +9,6 @@
 #include "routing/stream_placer.h"
 
 namespace zephyr {
-namespace {
-
-/// The CPU shortage rises from 0 to 1 between these shares of time spent waiting for a CPU.
-constexpr double min_shortage_wait_ratio = 0.05;
-constexpr double max_shortage_wait_ratio = 0.2;
-
-}  // namespace
 
 struct Router::Components {
   Components(const NetworkView& view, RouterConfig router_config, NodeId node, BootId boot_id,
@@ -106,15 +99,8 @@ void Router::set_local_status(const NodeStatus& status, TimePoint now) {
 
 void Router::set_local_health(NodeHealth health) {
   components_->advertiser.set_local_health(health);
-}
-
-void Router::set_cpu_wait_ratio(double ratio) {
-  const double shortage = std::clamp(
-      (ratio - min_shortage_wait_ratio) / (max_shortage_wait_ratio - min_shortage_wait_ratio), 0.0,
-      1.0);
-  components_->advertiser.set_cpu_shortage(shortage);
-  components_->database.set_cpu_shortage(shortage);
-  components_->link_state.set_cpu_shortage(shortage);
+  components_->database.set_shortage(health.shortage);
+  components_->link_state.set_shortage(health.shortage);
 }
 
 const PriorityHistogram& Router::get_priority_histogram() const {

@@ -63,10 +63,6 @@ class Router final : public NetworkView {
   /// The `boot_id` field is ignored.
   void set_local_status(const NodeStatus& status, TimePoint now);
   void set_local_health(NodeHealth health);
-  /// `ratio` is the share of time in which the node waits for a CPU, and determines its CPU
-  /// shortage from 0 to 1. With a shortage it advertises, floods and applies measurements less
-  /// often. The first failure of a series is never delayed.
-  void set_cpu_wait_ratio(double ratio);
 
   /// The load of all streams of the network. Changes in place.
   [[nodiscard]] const PriorityHistogram& get_priority_histogram() const;

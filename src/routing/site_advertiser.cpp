@@ -80,6 +80,7 @@ void SiteAdvertiser::set_local_status(NodeStatus status, TimePoint now) {
 }
 
 void SiteAdvertiser::set_local_health(NodeHealth health) {
+  schedule_.set_shortage(health.shortage);
   if (is_lagging(std::exchange(local_health_, health)) != is_lagging(health)) {
     schedule_update(last_update_);
   }
@@ -91,8 +92,9 @@ void SiteAdvertiser::set_local_histogram(const PriorityHistogram& histogram) {
   }
 }
 
-void SiteAdvertiser::handle_channel_report(NodeId peer, const ChannelReport& report,
-                                           TimePoint now) {
+void SiteAdvertiser::handle_channel_report(NodeId peer, ChannelReport report, TimePoint now) {
+  // The host's queue says nothing about a link's capacity, and would lower that of all its links.
+  report.is_queued &= !local_health_.has_host_queue;
   if (channels_.store_report(peer, report, now)) {
     schedule_update(now);
     if (peer.site == local_node_.site &&

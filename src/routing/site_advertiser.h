@@ -23,11 +23,10 @@ class SiteAdvertiser {
   void set_topology(const Topology& topology, TimePoint now);
   void set_local_status(NodeStatus status, TimePoint now);
   void set_local_health(NodeHealth health);
-  void set_cpu_shortage(double shortage) { schedule_.set_cpu_shortage(shortage); }
   /// Call it when `get_next_wakeup` is due, with the histogram of the streams that the node
   /// ingests.
   void set_local_histogram(const PriorityHistogram& histogram);
-  void handle_channel_report(NodeId peer, const ChannelReport& report, TimePoint now);
+  void handle_channel_report(NodeId peer, ChannelReport report, TimePoint now);
   void handle_site_message(NodeIndex source, ByteSpan payload, TimePoint now);
 
   /// Call it when another node's advertisement of the local site arrives.

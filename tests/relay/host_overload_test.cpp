@@ -65,5 +65,45 @@ TEST_F(HostOverloadTest, PausedHostNetworkCausesFewRetransmissions) {
   EXPECT_LT(measure_rate("channel_retransmitted_bytes_total", 400ms), 1.5 * normal_bytes);
 }
 
+constexpr std::string_view recording_scenario = R"(
+duration_s = 30
+sites = [{name = "a", region = "x", latitude = 0, longitude = 0, nodes = 3},
+         {name = "b", region = "x", latitude = 0, longitude = 1, nodes = 3},
+         {name = "c", region = "y", latitude = 0, longitude = 2, nodes = 3},
+         {name = "d", region = "y", latitude = 0, longitude = 3, nodes = 3}]
+links = [{sites = ["a", "b"], delay_ms = 10, capacity_mbps = 1000},
+         {sites = ["b", "c"], delay_ms = 30, capacity_mbps = 1000},
+         {sites = ["c", "d"], delay_ms = 10, capacity_mbps = 1000},
+         {sites = ["d", "a"], delay_ms = 30, capacity_mbps = 1000}]
+publishers = [{group = "thin", count = 200, bitrate_kbps = 40, fps = 10, ramp_s = 0.5, record = false},
+              {group = "recorded", count = 4, bitrate_kbps = 1000, ramp_s = 2}]
+viewers = [{group = "thin", count = 600, start_s = 0.5, ramp_s = 0.5}]
+)";
+
+TEST(SaturatedHostTest, RecoversWithoutLoweringLinkCapacitiesOrSendingItsBacklogIntoTheQueue) {
+  HostNetwork host;
+  const Scenario scenario = parse_scenario(recording_scenario, "recording");
+  SimulatedWorkload workload({.step_interval = 4ms}, scenario);
+  Simulation& simulation = workload.get_simulation();
+  const auto measure_frame_rate = [&](Duration duration) {
+    const uint64_t initial_count = workload.get_counts().on_time_count;
+    workload.run_until(simulation.get_time() + duration);
+    return (workload.get_counts().on_time_count - initial_count) / to_seconds(duration);
+  };
+  workload.run_until(5s);
+  for (const NodeId node : scenario.list_nodes()) {
+    simulation.set_host_network(node, host);
+  }
+  const double normal_rate = measure_frame_rate(2s);
+  const double load_bps = 8.0 * host.offered_bytes / 2;
+  host.max_wait = 1s;
+  host.capacity_bps = 0.6 * load_bps;
+  measure_frame_rate(3s);
+  host.capacity_bps = 1.4 * load_bps;
+  measure_frame_rate(2s);
+  EXPECT_GT(measure_frame_rate(4s), 0.97 * normal_rate);
+  EXPECT_EQ(workload.sum_metric("routing_capacity_reductions_total"), 0);
+}
+
 }  // namespace
 }  // namespace zephyr

@@ -116,10 +116,10 @@ TEST_F(LargeNetworkTest, RoutineChangesUpdateTheViewLessOftenThanSignificantOnes
   EXPECT_GE(count_updates(DatabaseChange::measurements, 10s), 110);
 }
 
-TEST_F(LargeNetworkTest, ACpuShortageSpacesUpdatesButDelaysNoFirstFailure) {
+TEST_F(LargeNetworkTest, AShortageSpacesUpdatesButDelaysNoFirstFailure) {
   EXPECT_GE(count_updates(DatabaseChange::structure, 100ms), 20);
   now += 10s;
-  view.set_cpu_shortage(1);
+  view.set_shortage(1);
   EXPECT_LE(count_updates(DatabaseChange::measurements, 10s), 28);
   EXPECT_EQ(count_updates(DatabaseChange::structure, 5ms), 1);
   EXPECT_EQ(count_updates(DatabaseChange::structure, 200ms), 2);
@@ -130,10 +130,10 @@ TEST_F(LargeNetworkTest, AnEdgeLoadIsAdvertisedPromptlyOnceItHalvesTheSpareCapac
   EXPECT_EQ(get_origination_delay([](auto& next) { next.nodes[0].edge_load_percent = 50; }), 100ms);
 }
 
-TEST_F(LargeNetworkTest, ACpuShortagePostponesDelaysButNoFailureStatusOrLinkLoad) {
+TEST_F(LargeNetworkTest, AShortagePostponesDelaysButNoFailureStatusOrLinkLoad) {
   const auto raise_delay = [](Advertisement& next) { next.links[SiteId{1}].delay = 40ms; };
   EXPECT_EQ(get_origination_delay(raise_delay), 100ms);
-  schedule.set_cpu_shortage(1);
+  schedule.set_shortage(1);
   EXPECT_GE(get_origination_delay(raise_delay), 2s);
   EXPECT_EQ(get_origination_delay([](auto& next) { next.links[SiteId{1}].is_up = false; }), 10ms);
   EXPECT_EQ(get_origination_delay([](auto& next) { next.nodes[0].is_slow = true; }), 10ms);
