@@ -69,6 +69,10 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   return link_;
 }
 
+void LinkMonitor::reset_damping() {
+  damper_ = FlapDamper(config_.flap_damper);
+}
+
 void LinkMonitor::update_storage_backlog(double demand_bps, TimePoint now) {
   const bool is_saturated = demand_bps > config_.target_utilization * link_.capacity_bps &&
                             load_bps_.get_mean() < config_.return_utilization * link_.capacity_bps;

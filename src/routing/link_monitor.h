@@ -26,6 +26,9 @@ class LinkMonitor {
     return capacity_.get_reduction_count();
   }
 
+  /// The next recovery of the link has no hold-down.
+  void reset_damping();
+
  private:
   void update_storage_backlog(double demand_bps, TimePoint now);
   void update_base_delay(Duration measured, TimePoint now);

@@ -404,6 +404,14 @@ AdvertisedLinks SiteAdvertiser::update_links(TimePoint now) {
     advertised_links[neighbor] =
         link.monitor.update_link(combine_samples(samples), link.configured_capacity_bps, now);
   }
+  // The fault is then the site's, and its neighbors withhold the links, or the whole network's, in
+  // which hold-downs that end at different times would only lengthen the paths.
+  if (links_.size() > 1 &&
+      std::ranges::none_of(advertised_links | std::views::values, &AdvertisedLink::is_up)) {
+    for (auto& [neighbor, link] : links_) {
+      link.monitor.reset_damping();
+    }
+  }
   return advertised_links;
 }
 

@@ -47,6 +47,22 @@ TEST(UpdateCostTest, AnEdgeLoadLeavesTheGraphAndItsCachesAsTheyAre) {
   EXPECT_EQ(observer.get_routes().get_graph().get_version(), version);
 }
 
+TEST(UpdateCostTest, AnOutageOfAllLinksWithholdsNoneButThatOfOneSiteWithholdsItsLinks) {
+  RouterNetwork network({1, 1, 1, 1}, {{0, 1}, {1, 2}, {2, 3}, {3, 0}});
+  const auto count_withheld_after_outage = [&](const std::vector<TestLink>& links) {
+    for (const bool is_failed : {true, false}) {
+      for (const TestLink& link : links) {
+        network.set_link_failed(link.first, link.second, is_failed);
+      }
+      network.run_for(1s);
+    }
+    return std::ranges::count_if(network.get_router(to_node(0)).take_snapshot().links,
+                                 &LinkSnapshot::is_withheld);
+  };
+  EXPECT_EQ(count_withheld_after_outage({{0, 1}, {1, 2}, {2, 3}, {3, 0}}), 0);
+  EXPECT_EQ(count_withheld_after_outage({{1, 2}, {2, 3}}), 4);
+}
+
 TEST(UpdateCostTest, ABaseDelayRisesOnlyAfterItHasLasted) {
   const RouterConfig config;
   const PriorityHistogram histogram;
