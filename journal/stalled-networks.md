@@ -90,3 +90,4 @@ estimator adopted the longer round trip only after 2 s. Now it watches what the 
 | Clients leave any silent edge while another replies. | If all nodes pause independently for 70% of the time in 300 ms, 24 publishers make 520 sessions in 6 s, before and after. |
 
 With a UDP session for each client, one node that lost 10% of its time in 500 ms, or 50% in 10 ms, stalled no viewer for over 476 ms.
+Stalls of 10 or 50 ms, or a queue of 40 ms, at every node at once moved no client. In runs on a third of the cores, where the harness was late and most frames were lost, the 13 nodes began to answer 503 about 25 times in 6 s; we have no such run from before the change.
