@@ -11,4 +11,7 @@ they would lose recordings once their backlogs are full. That was not built.
 **Failed attempt.** `StorageClient` kept the publisher and skipped the frames that met a full queue. Viewers then got all 170 frames of the test, but the recording had 120, and its listing
 reported no loss. A move costs a reconnect and loses no admitted frame, so it stays.
 
+Committing the skipped frames as a gap would state that loss, but it discards admitted frames, which `FullQueueClosesPublisherAndKeepsItsAdmittedFrames` forbids in the same situation. Only a further thread that spills the queue
+to disk would keep both the frames and the publisher. It is not built: it needs the processor time and the disk that the storage thread lacks.
+
 **Test.** `KnownIssueStarvedActorInterruptsNoLiveStream`.
