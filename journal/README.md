@@ -8,6 +8,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Backbone addresses](backbone-addresses.md)
 - [A clock offset that errs toward older](clock-offset.md)
 - [One budget for each link](link-budget.md)
+- [The second after a trunk's failure](trunk-failure.md)
 - [Long bursts on a busy link](long-bursts.md)
 - [Loss recovery on one hop](loss-recovery.md)
 - [Lost reports postponed failure detection](lost-reports.md)

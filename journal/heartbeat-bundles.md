@@ -47,6 +47,17 @@ In a ramp, each request caused two renewals: an empty one at once, and its answe
 About 900 of those packets are not for leases, so leases take a fifth of their former packets. A heartbeat that is sent only for its requests now gets no renewal of its own;
 by itself, that took the ramp to 1,834 packets and 502 messages.
 
+48 real relays in six sites, with 600 thin streams of which half switch regions; totals of 24 s, one run each on a busy machine:
+
+| | Before | After |
+| --- | --- | --- |
+| Packets; messages | 808,000; 209,000 | 454,000; 186,000 |
+| Cores of all relays after the switches | 3.5 | 3.4 |
+| A switch until its acceptance, p50 and p99, ms | 309, 456 | 296, 456 |
+| Failed lease checks when one aggregator is killed, one is paused and the trunk fails | 3 | 0 |
+
+So these nearly idle relays save no processor time, which we attribute to their wake-ups. An upgrade of 11 of them from 0.4.0 failed no lease check either.
+
 ## Costs
 
 - **Slack.** A lease tolerated 200 ms of added round trip. The two waits take 30 ms of that, or 60 while the primary has failed, plus two hops inside the site. An edge with little slack therefore sends directly, and gains nothing.
@@ -58,3 +69,5 @@ by itself, that took the ramp to 1,834 packets and 502 messages.
 ## What remains
 
 A start takes three requests (ticket, claim, report of the acceptance) to five registrars, and as many answers: 30 messages instead of 45. Bundling those would add 10 to 30 ms to each start and takeover.
+
+Nearly half of the directory's messages are acknowledgements. Holding them for 40 ms instead of 1 saved 11% of all messages and 4 to 7% of the packets in the viewers' ramp. It was not kept, since it takes 40 of the 100 ms after which a batch is repeated.

@@ -102,6 +102,6 @@ The price: a busy link that has recovered, and sheds nothing, takes about 12 s i
 - **A backlog of segments with 1 Mbit/s per node** still does not drain. One cause is that a chunk is on one channel, which has an equal part of its node's headroom. Sending all of a node's storage on one channel
   left 5.1 segments per stream instead of 17.8 (the limit is 5), and giving a sole backlogged channel all the headroom 14.6. Neither was kept.
 - **Real relays still lose frames when the trunk fails**, although the simulator does not: `herd.toml` with all other capacities at 92%, on a shared machine, lost 7,300 and 19,500 viewer-frames,
-  against 194,000 and 16,900 before, in alternating runs. The simulator spends three times its usual CPU time in the 100 ms in which the sources reroute, so we suspect CPU time; it was not profiled.
+  against 194,000 and 16,900 before, in alternating runs. The simulator spends three times its usual CPU time in the 100 ms in which the sources reroute, so we suspected CPU time. [That was wrong](trunk-failure.md).
 - A channel orders only its own streams. With 2.5 streams per channel, 5 to 13 of 40 streams were never shed, instead of 15 to 20.
 - A node that lacks CPU time still sheds only through the sources. Its neighbors could pace to the rate at which it reads, but a delay that they do not cause would then starve them all.

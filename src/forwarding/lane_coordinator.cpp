@@ -151,6 +151,7 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
     report.burst_loss_ratio = std::max(report.burst_loss_ratio, measurements.burst_loss_ratio);
     report.load_bps += load_bps;
     report.demand_bps += get_demand_bps(measurements);
+    report.has_replay_backlog |= measurements.has_replay_backlog;
     lost_bps += load_bps * measurements.loss_ratio;
     report.sent_bps += measurements.delivery.sent_bps;
     report.delivered_bps += measurements.delivery.delivered_bps;

@@ -293,6 +293,7 @@ ChannelMeasurements Channel::get_measurements() const {
   measurements.capacity_bps =
       std::min(self.configured_capacity_bps_,
                self.has_replay_backlog_ ? self.exclusive_capacity_bps_ : HUGE_VAL);
+  measurements.has_replay_backlog = self.has_replay_backlog_;
   measurements.is_degraded = self.degraded_link_bps_.has_value();
   measurements.spare_capacity_bps =
       std::max(measurements.capacity_bps - measurements.offered_bps - measurements.repair_bps, 0.0);

@@ -61,6 +61,8 @@ struct ChannelMeasurements {
   double capacity_bps = 0;
   /// The link has less than its configured capacity.
   bool is_degraded = false;
+  /// See `Channel::set_exclusive_capacity`.
+  bool has_replay_backlog = false;
   /// `capacity_bps - offered_bps - repair_bps`, at least 0.
   double spare_capacity_bps = 0;
   /// Time to transmit the queued control and media packets at `capacity_bps`.

@@ -105,7 +105,9 @@ void SiteAdvertiser::handle_channel_report(NodeId peer, ChannelReport report, Ti
   }
   if (peer.site == local_node_.site) {
     membership_.set_channel_suspect(peer.index, report.is_suspect);
-  } else if (report.is_queued && report.delivered_bps < urgent_delivery_ratio * report.sent_bps) {
+  } else if (report.has_replay_backlog ||
+             (report.is_queued && report.delivered_bps < urgent_delivery_ratio * report.sent_bps)) {
+    // The shares of the link's other senders depend on this report.
     schedule_update(std::max(now, last_update_ + OriginationSchedule::min_urgent_interval));
   }
 }

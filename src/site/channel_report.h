@@ -40,6 +40,8 @@ struct ChannelReport {
   Duration send_queue_delay{};
   /// The pacing rate that the channel needs: all that it sends, plus its backlog.
   double demand_bps = 0;
+  /// The channel has a backlog of local repair, and cannot exceed its share for a burst.
+  bool has_replay_backlog = false;
   /// From the handshake of lane 0. It is the neighbor's boot id unless that has reopened the lane.
   std::optional<BootId> session_boot_id;
 };

@@ -50,9 +50,24 @@ TEST_F(SheddingTest, DeliversTheHighestPriorityWhenTheConfiguredCapacityIsExceed
   get_sender().set_capacity(6.5e6);
   run_streams(5s);
   EXPECT_EQ(count_received_packets(9), 500);
-  EXPECT_LT(count_received_packets(0), 100);
   EXPECT_GT(get_sender().take_shed_packets().size() + received_ids.size(),
             0.99 * sent_sizes.size());
+  // The backlog of the last 500 ms may arrive, since no traffic follows it.
+  std::erase_if(received_ids, [](uint32_t id) { return id >= 4500; });
+  EXPECT_LT(count_received_packets(0), 75);
+}
+
+TEST_F(SheddingTest, ShedsNoBacklogOnceTheOfferedLoadFitsAgain) {
+  start_link({.delay_ms = 20});
+  get_sender().set_capacity(5e6);
+  for (int count = 0; count < 1000; ++count) {
+    send_stream_packet();
+    link->run_for(1ms);
+  }
+  ASSERT_THAT(get_sender().take_shed_packets(), testing::Not(testing::IsEmpty()));
+  get_sender().set_capacity(13e6);
+  run_streams(2s);
+  EXPECT_THAT(get_sender().take_shed_packets(), testing::IsEmpty());
 }
 
 TEST_F(SheddingTest, PacesOnlyABacklogOfReplaysToTheExclusiveCapacity) {
