@@ -35,6 +35,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Nodes that are slow but alive](slow-nodes.md)
 - [One assessment of a node's health](node-health.md)
 - [A host whose network queues](stalled-hosts.md)
+- [Hosts whose network stalls, and their clients](stalled-networks.md)
 - [Stream affinity](stream-affinity.md)
 - [Which node of a site owns a stream](stream-ownership.md)
 - [Bounding the control plane's work](view-updates.md)
@@ -132,6 +133,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Browser playout](browser-player.md)
 - [WebTransport in the browser player](browser-transport.md)
 - [Client failover and rolling restarts](client-failover.md)
+- [The legs of a failover from a hung site](hang-failover-legs.md)
 - [A client library that a phone can link](client-portability.md)
 - [Congestion control of client connections](congestion-control.md)
 - [Resuming sessions at any edge](session-resumption.md)
