@@ -154,6 +154,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Reading publishers several frames at a time](read-coalescing.md)
 - [Forwarding on several threads](sharding.md)
 - [The cost of small frames](small-frame-cost.md)
+- [Frames without cache misses](cold-stream-state.md)
 - [The cost of a phone](phone-cost.md)
 - [The cost of recording](recording-cost.md)
 - [When the shards get threads](thread-count.md)
