@@ -20,6 +20,7 @@ Each entry records a design decision: the problem, the options with their number
 - [A sliding window, blocks and copies on one path](sliding-window.md)
 - [A target time beside the deadline](target-time.md)
 - [Timers for many thin channels](thin-channels.md)
+- [The cost of a wake-up and of a report](wake-up-cost.md)
 
 ## Routing, sites and overload
 
