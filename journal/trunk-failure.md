@@ -63,7 +63,7 @@ Causes 4 and 5 showed when the trunk of `herd.toml` suddenly loses 30%; simulate
 | Or a report within 10 ms of a rise in demand (4) | 5 | 0 | 496 |
 | **All five;** only a backlog of replays causes that report, since every keyframe would in a large site | 41 | 0 | 562 |
 
-So that case is slightly worse than before, in two seeds of 12. We did not trace those.
+So that case is slightly worse than before, in two seeds of 12. We did not trace those. With the unshortened ramps of `herd.toml`, one of ten seeds still sheds: seed 1, with 354 viewer-frames and a stall of 967 ms. Just before these changes that seed lost nothing; the others were not run then.
 
 Not built: replaying last the packets that were sent more than half a round trip before the silence. They are a third of the replay, and have all arrived in our emulator. But a real cut loses them as often as not, and the sender cannot tell.
 
