@@ -41,6 +41,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Which node of a site owns a stream](stream-ownership.md)
 - [Bounding the control plane's work](view-updates.md)
 - [Control messages in a large network](control-plane-growth.md)
+- [The cost of link state, and its feedback under overload](link-state-cost.md)
 
 ## Directory and sessions
 
