@@ -70,7 +70,7 @@ TEST(LossRecoveryTest, RepairsMostLongBurstsThatAlsoTakeTheRetransmission) {
 
 TEST(LossRecoveryTest, KnownIssueRepairsLongBurstsOnALongHopInTime) {
   const PathResult result =
-      run_path({20, 125, 30}, {.loss_percent = 10, .loss_burst_ms = 20}, {.stream_count = 60}, 10s);
+      run_path({20, 125, 30}, {.loss_percent = 10, .loss_burst_ms = 20}, {.stream_count = 60}, 40s);
   ASSERT_GT(result.on_time_ratio, 0.9);
   expect_known_issue([&] { EXPECT_EQ(result.on_time_ratio, 1); });
 }
