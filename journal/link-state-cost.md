@@ -60,10 +60,11 @@ The rows with S and C together also had a slower load budget, whose removal chan
 | Every channel | 2.4; 2.7 | Rejected: a longer route looks like a queue for 15 to 30 s, and would stop a trunk's recordings. |
 | Every channel, from 150 ms | 2.9; 4.1 | |
 | In-site channels | 3.5; 5.5 | |
-| **Those, and all channels of a host with a queue** | 2.7; 2.7 | Chosen. The finished version lost 2.4, 3.4 and 3.2 s with three seeds. |
+| **Those, and all channels of a host with a queue** | 2.7; 2.7 | Chosen. The finished version lost 2.4, 3.4 and 3.2 s with three seeds, and 3.4 and 3.3 s with the cheaper reports, which lower the capacity that the benchmark derives. |
 
 **Not solved.** Each burst of segments still costs B 10 to 25% of the frames for half a second, since it leaves before any feedback. And twelve nodes behind one queue, with 60% of the capacity for 3 s and then 140%, gain nothing: they lost 4.8 to 6.5 s of frames against 4.8 before.
 No capacity is lowered there any more, but the links carry 1.5 times the usual media for about 9 s, for a reason that we did not find. Ending the hold-downs of a host with a queue did not help.
+That case is near its capacity: with 3.5% more it [recovers within 5 s](wake-up-cost.md).
 
 ## The regression from 0.3.1 to 0.4.0
 
