@@ -146,7 +146,7 @@ void Repairer::start_review(const Review& review, TimePoint now) {
   for (const ExtentId& id : scheduler_.get_active_ids()) {
     review_extent(review, id, states_.at(id), now);
   }
-  (next_review_ ? *next_review_ : next_review_.emplace()).merge_review(review);
+  (next_review_ ? *next_review_ : next_review_.emplace(Review{})).merge_review(review);
   if (!is_sweeping_) {
     start_sweep(now);
   }
