@@ -8,4 +8,6 @@ Each was written down before its cluster started. 32 cores hold about 100 relays
 
 1. After the bug fixes and before any work on speed, which promises do 300 relays on separate machines keep, where does their time go, and what causes the stalls that have no stalled machine at either end?
 2. Do two seeds keep every promise at 300 relays after the first gains and the fixes for those traces? Do the machines carry twice the share of full-rate, recorded phones?
-3. Do two seeds keep every promise at 300 relays with all the work on speed? If so, or if only stalls of the clients' own machines remain, which promises do 1,000 relays keep, and where does their time go?
+3. Do two seeds keep every promise at 300 relays with all the work on speed?
+4. In both of those runs one client machine lost 40 to 70% of its time, and its tunnel saturated. Do two seeds keep every promise if the same clients have 30 machines instead of 15?
+5. Only if they do: which promises do 1,000 relays keep, and where does their time go?
