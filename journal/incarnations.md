@@ -123,7 +123,8 @@ disks. So it resumes T in B. For the same reason it opens the same incarnation i
 the declaration, separates the two. A witness writes its record within 1 s, so a power loss of every witness within that time has the same effect on the last commits.
 
 Release 0.5.0 makes two more inputs differ. A data directory whose stored configuration has another inode is a copy, and counts as a lost disk. A sole member waits for one other node's answer.
-That leaves a rollback of the block devices of every node that answers. Refusing all tickets whenever every node has restarted would stop P1 there too. `experiments/void-tickets-after-every-full-restart.patch` does that in deployments of several nodes.
+So does one with [a replaced commit count](bugs/bug-incremental-or-declared-restore-omitted-segments.md).
+That leaves a rollback of the block devices of every node that answers, or of their files in place. Refusing all tickets whenever every node has restarted would stop P1 there too. `experiments/void-tickets-after-every-full-restart.patch` does that in deployments of several nodes.
 It is not applied, because it breaks a promise after an ordinary fault: that a native publisher's backlog is uploaded after a reconnect. With three relays killed and started during a broadcast of 225 frames,
 the replay had 30 and the publisher was rejected, against 225 without the patch (one run each). Five session tests fail too, and with one node still down the reset would wait for the operator.
 

@@ -10,6 +10,7 @@
 #include "relay/admin/moderation_api.h"
 #include "relay/admin/prometheus_sink.h"
 #include "relay/backbone_address.h"
+#include "relay/copy_detection.h"
 #include "relay/recovery_declaration.h"
 #include "relay/stored_configuration.h"
 #include "storage/catalog/rocks_catalog_database.h"
@@ -43,7 +44,8 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       edge_selection_(config_.node, *config_.topology.find_site(config_.node.site)),
       peer_resolver_(config_.topology, config_.node, config_.backbone_address),
       metadata_(data_directory / "metadata", data_directory, damage_report_,
-                create_completion_poster(tasks_)),
+                create_completion_poster(tasks_),
+                is_data_directory_copied(data_directory, damage_report_)),
       catalog_(open_catalog_database(data_directory / "metadata/catalog", damage_report_,
                                      create_completion_poster(storage_thread_.get_tasks()))),
       segments_(open_segment_log(
@@ -60,6 +62,7 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
             {shards_, *this, metadata_, *catalog_, *segments_, spool_, *this}, clock_.get_time()),
       admin_api_(core_, tasks_, peer_resolver_, damage_report_, spool_),
       next_status_time_(clock_.get_time()) {
+  record_commit_count_identities(data_directory);
   shards_.set_peer_addresses(peer_resolver_.get_addresses());
   token_verifier_.set_revocations(core_.get_revocations().get_list());
   event_api_.set_webhook(config_.webhook);

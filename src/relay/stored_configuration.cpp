@@ -1,37 +1,23 @@
 #include "relay/stored_configuration.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
 
-#include "base/byte_codec.h"
 #include "base/file_io.h"
 #include "relay/recovery_declaration.h"
 #include "session/entry_table.h"
 #include "session/older_release_cells.h"
+#include "storage/file_identity.h"
 #include "topology/site_id_file.h"
 
 namespace zephyr {
 
 namespace {
 
-constexpr size_t file_identity_bytes = 20;
-
-/// The inode number and the creation time, which a rename keeps and a copy does not.
-Bytes read_file_identity(const std::filesystem::path& file) {
-  struct statx status{};
-  if (statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
-    throw_error("cannot read the status of {}: {}", file.string(), std::strerror(errno));
-  }
-  Bytes identity;
-  ByteWriter writer(identity);
-  writer.write_uint<8>(status.stx_ino);
-  writer.write_uint<8>(status.stx_btime.tv_sec);
-  writer.write_uint<4>(status.stx_btime.tv_nsec);
-  return identity;
-}
+using storage::file_identity_bytes;
+using storage::read_file_identity;
 
 Result<LocalConfiguration> read_configuration_file(const std::filesystem::path& file,
                                                    bool is_declared) {
@@ -46,7 +32,8 @@ Result<LocalConfiguration> read_configuration_file(const std::filesystem::path& 
         get_value_or_throw(LocalConfiguration::decode_state(content.first(state_size)));
     if (is_declared) {
       local.confirm_document();
-    } else if (!std::ranges::equal(content.subspan(state_size), read_file_identity(file))) {
+    } else if (!std::ranges::equal(content.subspan(state_size),
+                                   get_value_or_throw(read_file_identity(file)))) {
       local.mark_restored();
     }
     return local;
@@ -61,6 +48,12 @@ LocalConfiguration read_stored_configuration(const std::filesystem::path& data_d
   return read_configuration_file(data_directory / configuration_file_name,
                                  read_recovery_declaration(data_directory) != 0)
       .value_or(LocalConfiguration());
+}
+
+bool is_configuration_copied(const std::filesystem::path& data_directory) {
+  const auto local =
+      read_configuration_file(data_directory / configuration_file_name, /*is_declared=*/false);
+  return local && local->is_restored();
 }
 
 void report_damaged_configuration(const std::filesystem::path& data_directory,
@@ -78,7 +71,7 @@ Result<void> write_stored_configuration(const std::filesystem::path& data_direct
     const std::filesystem::path file = data_directory / configuration_file_name;
     const std::filesystem::path staged_file = file.string() + ".new";
     write_file_atomically(staged_file, to_string_view(state), std::filesystem::perms{0600});
-    const Bytes identity = read_file_identity(staged_file);
+    const Bytes identity = get_value_or_throw(read_file_identity(staged_file));
     const FileDescriptor output(open(staged_file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
     if (std::cmp_not_equal(write(output.get_value(), identity.data(), identity.size()),
                            identity.size()) ||

@@ -13,6 +13,8 @@ namespace zephyr {
 /// Has no document if the file is missing or damaged. A copy is marked as
 /// restored, unless the operator has declared a recovery.
 LocalConfiguration read_stored_configuration(const std::filesystem::path& data_directory);
+/// Regardless of a declaration, which confirms the document but not the other data.
+bool is_configuration_copied(const std::filesystem::path& data_directory);
 void report_damaged_configuration(const std::filesystem::path& data_directory,
                                   DamageReport& damage_report);
 Result<void> write_stored_configuration(const std::filesystem::path& data_directory,

@@ -41,7 +41,7 @@ bool can_open_new_database(const std::filesystem::path& directory) {
 
 LmdbKeyValueStore::LmdbKeyValueStore(std::filesystem::path directory,
                                      std::filesystem::path mirror_directory,
-                                     DamageReport& damage_report, PostCompletion post)
+                                     DamageReport& damage_report, PostCompletion post, bool is_copy)
     : directory_(std::move(directory)),
       mirror_directory_(std::move(mirror_directory)),
       damage_report_(damage_report),
@@ -51,6 +51,10 @@ LmdbKeyValueStore::LmdbKeyValueStore(std::filesystem::path directory,
   damage_report_.add_set_aside_files(directory_);
   storage::check_commit_count_file(directory_, damage_report_);
   detect_restore();
+  if (is_copy) {
+    spdlog::warn("{} is a copy, which may lack later commits", mirror_directory_.string());
+    get_value_or_throw(commit_with_count({{std::string(metadata_loss_key), Bytes()}}));
+  }
   if (const std::filesystem::path path = mirror_directory_ / floor_mirror_name;
       !storage::read_mirror_file(path, damage_report_)) {
     scan_prefix(generation_floor_key, [&](std::string_view, ByteSpan value) {

@@ -17,9 +17,9 @@ class LmdbKeyValueStore final : public KeyValueStore {
  public:
   /// Creates `directory` if needed. Throws if it is unusable. `mirror_directory` must exist, and
   /// outlast a restore of `directory`. `damage_report` and `post` must stay usable until this
-  /// object is destroyed.
+  /// object is destroyed. With `is_copy`, `metadata_loss_key` is synced before this returns.
   LmdbKeyValueStore(std::filesystem::path directory, std::filesystem::path mirror_directory,
-                    DamageReport& damage_report, PostCompletion post);
+                    DamageReport& damage_report, PostCompletion post, bool is_copy = false);
 
   void scan_prefix(std::string_view prefix, const Visitor& visitor) const override;
   void commit_writes(std::vector<KeyValueWrite> writes, CommitCallback callback) override;

@@ -181,6 +181,15 @@ TEST_F(LmdbKeyValueStoreTest, DeclaresTheLossOfARestoredOrErasedDirectory) {
   EXPECT_THAT(damage_report.get_descriptions(), testing::IsEmpty());
 }
 
+TEST_F(LmdbKeyValueStoreTest, KeepsTheEntriesOfACopyAndStoresItsLoss) {
+  reopen_store();
+  commit_random_writes(10);
+  open_store.emplace(directory, directory, damage_report, post, /*is_copy=*/true);
+  reopen_store();
+  EXPECT_EQ(read_entries(metadata_loss_key).size(), 1);
+  EXPECT_EQ(read_entries("key/"), expected_entries);
+}
+
 TEST_F(LmdbKeyValueStoreTest, DeclaresNoLossForAStaleOrDamagedCommitCountMirror) {
   const std::filesystem::path mirror = directory / "metadata-commits";
   reopen_store();

@@ -1,0 +1,101 @@
+"""Every member of a catalog is restored from a backup of its files while a holder is down."""
+
+import filecmp
+import json
+import pathlib
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+
+import pytest
+from http_tools import fetch_url
+from known_issue import check_promise, expect_known_issue
+from restartable_deployment import (  # noqa: F401
+    RestartableDeployment,
+    deployment,
+    encode_short_clip,
+)
+
+STREAM = "europe.show"
+MEMBERS = ["a", "b", "c"]
+HOLDER = "d"
+# Exceeds the 2 s in which a member discovers its peers, and the 2 s of a document's confirmation.
+OBSERVATION_S = 8
+
+
+def restore_changed_files(directory: pathlib.Path, backup: pathlib.Path, in_place: bool) -> None:
+    """Act like `rsync -a --delete`, with or without `--inplace`."""
+    for path in sorted(directory.rglob("*"), reverse=True):
+        source = backup / path.relative_to(directory)
+        if path.is_file() and not source.exists():
+            path.unlink()
+    for source in backup.rglob("*"):
+        path = directory / source.relative_to(backup)
+        if source.is_dir() or (path.exists() and filecmp.cmp(source, path, shallow=False)):
+            continue
+        destination = path if in_place else path.with_name(f"{path.name}.partial")
+        shutil.copy2(source, destination)
+        destination.rename(path)
+
+
+@pytest.mark.parametrize(
+    "procedure",
+    [
+        "incremental",
+        "declared",
+        # A member detects the restore if it happens to store its configuration after the backup.
+        pytest.param(
+            "in_place",
+            marks=expect_known_issue("an overwritten file keeps its inode", is_intermittent=True),
+        ),
+    ],
+)
+def test_restored_members_omit_no_segment(
+    deployment: RestartableDeployment,  # noqa: F811
+    wait_until: Callable[..., object],
+    tmp_path: pathlib.Path,
+    procedure: str,
+) -> None:
+    def count_listed_segments() -> int | None:
+        """Return None if the listing fails."""
+        url = f"{deployment.get_admin_url('a')}/v1/streams/{STREAM}/segments"
+        try:
+            status, body = fetch_url(url)
+        except OSError:
+            return None
+        if status != 200:
+            return 0 if status == 404 else None
+        listing = json.loads(body)
+        return len(listing["segments"]) + len(listing["single_region_segments"])
+
+    clip = encode_short_clip(tmp_path / "clip.flv", 0.3)
+    deployment.write_topology({"europe": ["a", "b", HOLDER], "asia": ["c"]}, {"europe": MEMBERS})
+    deployment.start_relays()
+    deployment.publish_clip(HOLDER, [STREAM], clip)
+    wait_until(lambda: count_listed_segments() == 1)
+    for site in MEMBERS:
+        deployment.processes[site].send_signal(signal.SIGSTOP)
+        shutil.copytree(deployment.get_data_directory(site), tmp_path / f"{site}.backup")
+        deployment.processes[site].send_signal(signal.SIGCONT)
+    deployment.publish_clip(HOLDER, [STREAM], clip)
+    deployment.kill_relays()
+
+    for site in MEMBERS:
+        directory, backup = deployment.get_data_directory(site), tmp_path / f"{site}.backup"
+        if procedure == "declared":
+            shutil.rmtree(directory)
+            backup.rename(directory)
+            command = [deployment.binary, "recover", "--data-dir", directory, "--incarnation=50"]
+            subprocess.run(command, check=True)
+        else:
+            restore_changed_files(directory, backup, in_place=procedure == "in_place")
+    deployment.launch_relays(MEMBERS)
+    deadline = time.monotonic() + OBSERVATION_S
+    while time.monotonic() < deadline:
+        segment_count = count_listed_segments()
+        check_promise(segment_count in (None, 2), f"{segment_count} of 2 segments are listed")
+        time.sleep(0.2)
+    deployment.start_relays([HOLDER])
+    wait_until(lambda: count_listed_segments() == 2)
