@@ -287,17 +287,18 @@ def test_broadcast_that_ends_during_its_claim_is_recorded(start_cluster, wait_un
     with RtmpPublisher(cluster.create_publish_url("cgk", stream), answers_ping=False) as publisher:
         for tag in tags:
             publisher.send_tag(tag)
-    path = tmp_path / "replay.flv"
-    edge = cluster.get_node("cgk")["native_address"]
-    command = [cluster.binary, "replay", "--edge", edge, stream]
-
-    def is_recorded_whole():
-        result = subprocess.run([*command, "-o", path], timeout=30)
-        return result.returncode == 0 and decode_track(path, "v") == expected_checksums
-
-    expected_checksums = decode_track(tmp_path / "clip.flv", "v")
-    wait_until(is_recorded_whole, timeout_s=15, description="every frame is recorded")
     node = cluster.get_node("cgk")
+
+    def is_recording_finished():
+        reply = fetch_json(f"{node['admin_url']}/v1/streams/{stream}/broadcasts")
+        return [broadcast["is_finished"] for broadcast in reply["broadcasts"]] == [True]
+
+    # An earlier replay may end with the first segment, the one audio frame before the keyframe.
+    wait_until(is_recording_finished, timeout_s=15, description="the recording is finished")
+    path = tmp_path / "replay.flv"
+    command = [cluster.binary, "replay", "--edge", node["native_address"], stream, "-o", path]
+    subprocess.run(command, timeout=30, check=True)
+    assert decode_track(path, "v") == decode_track(tmp_path / "clip.flv", "v")
     url = f"{node['admin_url']}/v1/streams/{stream}/segments"
     wait_until(lambda: not fetch_json(url)["single_region_segments"], timeout_s=15)
     assert count_durable_segments(node, stream) > 0
