@@ -36,10 +36,16 @@ def test_inline_workers_keep_every_promise_under_faults(run_scenario, tmp_path):
     assert read_inline_iteration_count(tmp_path / "state/sin-0") > 100
 
 
-def test_workers_do_not_run_inline_under_light_load(run_scenario, tmp_path):
+@pytest.mark.parametrize("worker_count, frame_rate", [(2, 10), (6, 30)])
+def test_workers_do_not_run_inline_under_light_load(
+    run_scenario, tmp_path, worker_count, frame_rate
+):
+    """The threshold is a rate for each worker, so both cases have the same load for each."""
     scenario = write_small_scenario(tmp_path, 12, FAULT_EVENTS)
+    text = scenario.read_text().replace("[[publishers]]", f"[[publishers]]\nfps = {frame_rate}")
+    scenario.write_text(text)
 
-    run_scenario(scenario, "--state-dir", tmp_path / "state", "--set=edge.workers=6")
+    run_scenario(scenario, "--state-dir", tmp_path / "state", f"--set=edge.workers={worker_count}")
 
     for site in ("cgk", "sin", "fra", "lon"):
         assert read_inline_iteration_count(tmp_path / f"state/{site}-0") == 0, site

@@ -48,11 +48,13 @@ TEST_F(SheddingTest, DeliversTheStreamsThatFitDespiteLossAndReturnsTheShedPacket
 TEST_F(SheddingTest, DeliversTheHighestPriorityWhenTheConfiguredCapacityIsExceeded) {
   start_link({.delay_ms = 20});
   get_sender().set_capacity(6.5e6);
-  run_streams(5s);
-  EXPECT_EQ(count_received_packets(9), 500);
+  run_streams(5500ms);
+  EXPECT_EQ(count_received_packets(9), 550);
   EXPECT_GT(get_sender().take_shed_packets().size() + received_ids.size(),
             0.99 * sent_sizes.size());
   // The backlog of the last 500 ms may arrive, since no traffic follows it.
+  std::erase_if(received_ids, [](uint32_t id) { return id >= 5000; });
+  EXPECT_LT(count_received_packets(0), 100);
   std::erase_if(received_ids, [](uint32_t id) { return id >= 4500; });
   EXPECT_LT(count_received_packets(0), 75);
 }

@@ -69,10 +69,16 @@ TEST(LossRecoveryTest, RepairsMostLongBurstsThatAlsoTakeTheRetransmission) {
 }
 
 TEST(LossRecoveryTest, KnownIssueRepairsLongBurstsOnALongHopInTime) {
-  const PathResult result =
-      run_path({20, 125, 30}, {.loss_percent = 10, .loss_burst_ms = 20}, {.stream_count = 60}, 40s);
-  ASSERT_GT(result.on_time_ratio, 0.9);
-  expect_known_issue([&] { EXPECT_EQ(result.on_time_ratio, 1); });
+  const auto measure_on_time_ratio = [](Duration duration) {
+    return run_path({20, 125, 30}, {.loss_percent = 10, .loss_burst_ms = 20}, {.stream_count = 60},
+                    duration)
+        .on_time_ratio;
+  };
+  // A longer run would dilute the losses of its start.
+  ASSERT_GT(measure_on_time_ratio(10s), 0.9);
+  const double on_time_ratio = measure_on_time_ratio(40s);
+  ASSERT_GT(on_time_ratio, 0.9);
+  expect_known_issue([&] { EXPECT_EQ(on_time_ratio, 1); });
 }
 
 TEST(LossRecoveryTest, MeetsTargetTimeWhereRetransmissionMeetsOnlyDeadline) {

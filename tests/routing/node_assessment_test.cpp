@@ -2,10 +2,63 @@
 
 #include <gtest/gtest.h>
 
+#include "base/loop_monitor.h"
+#include "routing/channel_table.h"
+#include "routing/overload_controller.h"
+
 namespace zephyr {
 namespace {
 
 using enum NodeCapability;
+
+class UnusedFloodSender final : public MessageSender {
+ public:
+  void send_message(NodeId /*destination*/, Service /*service*/, Bytes /*payload*/,
+                    const SendOptions& /*options*/, TimePoint /*now*/) override {}
+};
+
+/// Site 0 has a queue of 500 ms toward sites 1 and 2, whose link to each other is timely. The first
+/// `one_way_count` queues are in one direction only.
+LinkObservations observe_queued_links(int one_way_count) {
+  const RouterConfig config;
+  UnusedFloodSender sender;
+  LinkStateDatabase database(config, {SiteId{0}, 0}, sender, never);
+  ChannelTable channels(SiteId{0}, database);
+  for (const int index : {1, 2}) {
+    const auto site = static_cast<SiteId>(index);
+    database.store_provisional_advertisement(
+        {.site = site,
+         .nodes = {{0, {}}},
+         .links = {{static_cast<SiteId>(3 - index), {.is_up = true}}}});
+    channels.store_report({site, 0},
+                          {.is_up = true,
+                           .delay = index <= one_way_count ? 510ms : 260ms,
+                           .min_round_trip = 20ms,
+                           .round_trip = 520ms,
+                           .queue_delay = 500ms},
+                          TimePoint{10s});
+  }
+  return channels.observe_links(config.max_path_delay);
+}
+
+/// The health of a node whose core has run and waited for these shares of 2 s, with late input.
+NodeHealth measure_lagging_health(double running_ratio, double waiting_ratio) {
+  TimePoint now{1h};
+  LoopMonitor monitor(now);
+  const RouterConfig config;
+  const PriorityHistogram histogram;
+  OverloadController controller(config, histogram);
+  SchedulerTimes times;
+  for (const TimePoint end_time = now + 2s; now < end_time;) {
+    now += LoopMonitor::sample_interval;
+    times.running += from_seconds(running_ratio * to_seconds(LoopMonitor::sample_interval));
+    times.waiting += from_seconds(waiting_ratio * to_seconds(LoopMonitor::sample_interval));
+    monitor.record_input(now - 100ms, now);
+    monitor.take_sample(times, now);
+    controller.record_load({.core = monitor.get_load()}, {}, now);
+  }
+  return controller.get_health();
+}
 
 class NodeAssessmentTest : public testing::Test {
  protected:
@@ -51,6 +104,16 @@ TEST_F(NodeAssessmentTest, BusyNodeKeepsItsClients) {
   EXPECT_EQ(find_fault_after(keep_clients, 10s), std::nullopt);
 }
 
+TEST_F(NodeAssessmentTest, OnlyItsOwnWorkMakesASaturatedNodeKeepItsClients) {
+  node.is_slow = true;
+  node.health = measure_lagging_health(0.95, 0);
+  ASSERT_NEAR(node.health.core_load_percent, 95, 1);
+  EXPECT_EQ(find_fault_after(keep_clients, 10s), std::nullopt);
+  node.health = measure_lagging_health(0.3, 0.65);
+  ASSERT_NEAR(node.health.core_load_percent, 95, 1);
+  EXPECT_EQ(find_fault_after(keep_clients), NodeFault::stalled_host);
+}
+
 TEST_F(NodeAssessmentTest, InterruptionRestartsTheConfirmationPeriod) {
   node.links.fault = {.cause = NodeFault::link_queue, .is_distinct = true};
   EXPECT_EQ(find_fault_after(keep_clients, 1900ms), std::nullopt);
@@ -61,6 +124,14 @@ TEST_F(NodeAssessmentTest, InterruptionRestartsTheConfirmationPeriod) {
   EXPECT_EQ(find_fault_after(keep_clients, 1900ms), std::nullopt);
   EXPECT_EQ(find_fault_after(keep_clients, 100ms), NodeFault::link_queue);
   EXPECT_EQ(capabilities.get_next_wakeup(), never);
+}
+
+TEST_F(NodeAssessmentTest, OneWayQueuesToSeveralSitesShortenTheConfirmation) {
+  node.links.fault = observe_queued_links(1).fault;
+  ASSERT_TRUE(node.links.fault.has_value());
+  EXPECT_EQ(find_fault_after(keep_clients, 500ms), std::nullopt);
+  node.links.fault = observe_queued_links(2).fault;
+  EXPECT_EQ(find_fault_after(keep_clients, 250ms), NodeFault::link_queue);
 }
 
 TEST_F(NodeAssessmentTest, LocalLinkFaultShortensTheConfirmation) {
