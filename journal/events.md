@@ -110,4 +110,7 @@ The member adopts the fact as it does those of a round, so it logs it once the r
 | The other site is down | 15 ms | 18 ms |
 | Its storage thread hangs | 11 ms | 1,014 ms |
 
+Independent testing then showed that the copy was only in memory while it waited. It is now synced before the reply, which adds one sync to these times.
+Logging it at once would need no new table, but it could then precede events of the stream that only a cut-off registrar has. A publisher that leaves during the copy is accepted first, since the copy cannot be recalled.
+
 A later attempt of a native publisher does not wait, because a failover must stay under 1 s. A registrar that is cut off must still accept publishers, so their events remain at risk until the partition ends.

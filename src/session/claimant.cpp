@@ -548,7 +548,7 @@ void Claimant::release_request(Request& request, bool ends_stream, TimePoint now
     return;
   }
   if (request.stage == Stage::accepted) {
-    request.end_sequence = context_.listener.get_end_sequence(request.publisher);
+    request.end_sequence = context_.listener.get_end_sequence(request.publisher, now);
     request.was_accepted = true;
   } else if (request.is_resume_only) {
     // Registrars merge any ended epoch, and none has confirmed that this one may run.

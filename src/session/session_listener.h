@@ -28,7 +28,8 @@ class SessionListener {
                                       bool /*is_stopped*/, TimePoint /*now*/) {}
 
   /// The sequence number after the last frame of a publisher whose claim is being released.
-  [[nodiscard]] virtual FrameSequence get_end_sequence(PublisherId publisher) const = 0;
+  [[nodiscard]] virtual FrameSequence get_end_sequence(PublisherId publisher,
+                                                       TimePoint now) const = 0;
 
   /// Of all streams that this node stores segments of; 0 for none.
   [[nodiscard]] virtual uint64_t get_highest_recorded_generation() const = 0;

@@ -2,6 +2,8 @@
 
 import signal
 import subprocess
+import time
+import urllib.request
 
 import pytest
 from media_tools import (
@@ -14,6 +16,7 @@ from media_tools import (
     encode_clip,
     parse_checksums,
 )
+from paced_publishers import FLV_HEADER_BYTES, read_tags
 
 
 @pytest.fixture(scope="module")
@@ -103,3 +106,19 @@ def test_wrong_token_leaves_live_stream_alone(start_cluster, start_publisher, cl
     assert publisher.poll() is None
     assert len(viewer.video_records) == 1
     assert b"onGap" not in viewer.data
+
+
+def test_disconnect_after_a_silence_is_a_gap_of_unknown_length(start_relay, start_process, clips):
+    stream = "europe.show"
+    relay = start_relay()
+    url = f"rtmp://{relay.get_address('RTMP')}/live/{stream}?token={relay.create_token(stream)}"
+    with urllib.request.urlopen(f"{relay.get_http_url()}/live/{stream}.flv", timeout=40) as viewer:
+        publisher = start_process(FFMPEG + ["-re", "-i", clips[0], "-c", "copy", "-f", "flv", url])
+        viewer.read(FLV_HEADER_BYTES)
+        tags = read_tags(viewer)
+        next(tag for tag in tags if tag.is_keyframe())
+        publisher.send_signal(signal.SIGSTOP)
+        # Longer than the frame deadline.
+        time.sleep(1)
+        publisher.kill()
+        assert any(b"onGap" in tag.body and b"first" not in tag.body for tag in tags)

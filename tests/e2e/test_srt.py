@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import itertools
 import mmap
 import pathlib
 import select
@@ -410,3 +411,19 @@ def test_timeout_of_a_publisher_is_a_gap_of_unknown_length(start_relay, start_pu
         next(tag for tag in tags if tag.is_keyframe())
         publisher.kill()
         assert any(b"onGap" in tag.body and b"first" not in tag.body for tag in tags)
+
+
+def test_reconnect_after_an_outage_is_a_gap_of_unknown_length(start_relay, start_publisher):
+    relay = start_relay()
+    with urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=40) as viewer:
+        url = f"srt://{relay.get_address('SRT')}"
+        publisher = start_publisher(url, format_stream_id(relay.create_token(STREAM)))
+        viewer.read(FLV_HEADER_BYTES)
+        tags = read_tags(viewer)
+        next(tag for tag in tags if tag.is_keyframe())
+        publisher.kill()
+        # Longer than the frame deadline, and shorter than the connection's timeout of 5 s.
+        time.sleep(1)
+        start_publisher(url, format_stream_id(relay.create_token(STREAM)))
+        later_tags = itertools.islice(tags, 150)
+        assert any(b"onGap" in tag.body and b"first" not in tag.body for tag in later_tags)

@@ -89,7 +89,7 @@ class SessionCluster::Node final : public NetworkView,
     highest = std::max(highest, epoch);
     cluster_.accepted_publishers_.push_back(publisher);
   }
-  FrameSequence get_end_sequence(PublisherId) const override { return end_sequence; }
+  FrameSequence get_end_sequence(PublisherId, TimePoint) const override { return end_sequence; }
   uint64_t get_highest_recorded_generation() const override { return 0; }
   void handle_publisher_closed(PublisherClosed event, TimePoint) override {
     PublisherHistory& history = cluster_.histories_[std::to_underlying(event.publisher)];

@@ -511,6 +511,42 @@ TEST_F(TwoSiteEventTest, BroadcastHasEventsIfItsOnlyVoterIsLostBeforeTheReport) 
   EXPECT_EQ(receiver_.histories, expected_);
 }
 
+TEST_F(TwoSiteEventTest, CopiedStartSurvivesARestartWhileItsOnlyVoterIsLost) {
+  start_broadcast("a", members[1]);
+  run_until_accepted();
+  simulation_.kill_node(members[0]);
+  restart_node(members[1], DiskState::kept);
+  simulation_.run_for(12s);
+  restart_node(members[0], DiskState::empty);
+  simulation_.run_for(60s);
+  expect_all_events(members[1]);
+}
+
+TEST_F(TwoSiteEventTest, CellIsUnreachableWhileACopiedStartWaitsForItsVoter) {
+  start_broadcast("a", members[1]);
+  run_until_accepted();
+  simulation_.kill_node(members[0]);
+  simulation_.run_for(12s);
+  EXPECT_THAT(read_events(poller_, members[1]), ElementsAre("asia"));
+  restart_node(members[0], DiskState::empty);
+  simulation_.run_for(60s);
+  expect_all_events(members[1]);
+}
+
+TEST_F(TwoSiteEventTest, PublisherThatLeavesDuringTheCopyIsAccepted) {
+  for (Duration delay = 0ms; delay < 90ms; delay += 3ms) {
+    const PublisherId publisher = start_broadcast(fmt::format("b{}", delay / 1ms), members[0]);
+    last_ticket_.clear();
+    while (last_ticket_.empty()) {
+      simulation_.run_for(1ms);
+    }
+    simulation_.run_for(delay);
+    simulation_.submit_command(members[0], ClosePublisher{publisher, /*ends_stream=*/true});
+  }
+  simulation_.run_for(13s);
+  expect_all_events(members[0]);
+}
+
 TEST_F(TwoSiteEventTest, StartWaitsOneRoundTripAtMostUnlessTheOtherSiteHangs) {
   const auto measure_start_ms = [&](const std::string& stream, NodeId node) {
     const Duration start_time = simulation_.get_time();

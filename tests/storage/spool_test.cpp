@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "known_issue.h"
 #include "storage/spool/frame_journal.h"
 #include "storage/spool/ledger_format.h"
 #include "storage/storage_cluster.h"
@@ -187,6 +188,31 @@ TEST_F(SpoolTest, AllPublishersShareOneGroupCommit) {
   cluster.run_for(510ms);
   cluster.get_node(0).spool.complete_operations(cluster.now);
   EXPECT_EQ(get_spool().files.size(), publisher_count);
+}
+
+// With 1,500 publishers, these file writes need a free core to keep the bound of 500 ms.
+TEST_F(SpoolTest, KnownIssueWritesFewerFilesPerSecondThanItHasHeldPublishers) {
+  constexpr uint64_t publisher_count = 100;
+  constexpr Duration frame_interval = 100ms;
+  constexpr Duration outage_duration = 2s;
+  for (uint64_t index = 0; index < publisher_count; ++index) {
+    get_storage().start_recording(PublisherId{index},
+                                  make_stream_name(fmt::format("r1.s{}", index)), {1, 7}, {});
+  }
+  std::map<SpoolKey, size_t> file_sizes;
+  uint64_t write_count = 0;
+  for (Duration time{}; time < outage_duration; time += frame_interval) {
+    for (uint64_t index = 0; index < publisher_count; ++index) {
+      PublishFrame frame{.publisher = PublisherId{index}, .media = make_keyframe(time, 10, 0)};
+      frame.media.is_keyframe = time == 0s;
+      get_storage().hold_frame(frame, cluster.now, cluster.now);
+    }
+    cluster.run_for(frame_interval);
+    for (const auto& [key, file] : get_spool().files) {
+      write_count += std::exchange(file_sizes[key], file.bytes.size()) != file.bytes.size() ? 1 : 0;
+    }
+  }
+  expect_known_issue([&] { EXPECT_LT(write_count / (outage_duration / 1s), publisher_count); });
 }
 
 TEST_F(SpoolTest, SlowDiskHoldsBackNewSegmentsAndLosesNone) {

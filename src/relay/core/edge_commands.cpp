@@ -125,6 +125,7 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, PublishFrame& command, Ti
   }
   PublisherEntry& publisher = publishers_.get_publisher(command.publisher);
   publisher.end_sequence = command.sequence + 1;
+  publisher.last_frame_time = now;
   if (publisher.awaits_lease()) {
     admit_held_frames(command.publisher, now);
   }
@@ -175,6 +176,7 @@ void NodeCore::hold_frame(PublishFrame&& frame, TimePoint now) {
     return;
   }
   record_unsent_frame(*publisher, frame.sequence);
+  publisher->last_frame_time = now;
   if (publisher->spools_held_frames()) {
     record_frame(*publisher, frame, /*is_held=*/true, now);
   }
@@ -300,7 +302,8 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const ClosePublisher& com
     return;
   }
   publisher->end_sequence = publisher->end_sequence + command.lost_frame_count;
-  publisher->has_unknown_end = command.has_unknown_end;
+  publisher->has_unknown_end =
+      command.has_unknown_end || (!command.ends_stream && publisher->is_end_unknown(now));
   if (publisher->state == PublisherEntryState::lapsed) {
     publishers_.defer_close(command, now + max_close_delay);
   } else if (!publisher->awaits_lease()) {
@@ -334,7 +337,7 @@ void NodeCore::complete_pending_closes(TimePoint now) {
       publishers_.end_live_session(id);
       for (const StreamId stream : publisher.list_streams()) {
         backbone_.finish_sending(
-            stream, {publisher.epoch, publisher.end_sequence, true, publisher.has_unknown_end},
+            stream, {publisher.epoch, publisher.end_sequence, true, publisher.is_end_unknown(now)},
             now);
       }
     }
@@ -342,6 +345,14 @@ void NodeCore::complete_pending_closes(TimePoint now) {
 }
 
 void NodeCore::close_publisher(ClosePublisher command, TimePoint now) {
+  if (PublisherEntry* const publisher = publishers_.find_publisher(command.publisher);
+      publisher != nullptr && publisher->state == PublisherEntryState::claiming &&
+      std::exchange(publisher->has_unclaimed_frames, false)) {
+    // The worker has discarded them, so the acceptance below would not publish them.
+    storage_.finish_unclaimed_frames(command.publisher, /*is_accepted=*/false);
+  }
+  // A start that is being copied will be an event, so the publisher is accepted before it leaves.
+  sessions_.finish_start_copy(command.publisher, now);
   sessions_.close_publisher(command, now);
   release_publisher(
       command.publisher,
@@ -454,8 +465,8 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
   const bool is_final = ends_stream || cause == PublicationEventType::disconnected;
   for (const StreamId stream : publisher->list_streams()) {
     backbone_.finish_sending(
-        stream, {publisher->epoch, publisher->end_sequence, is_final, publisher->has_unknown_end},
-        now);
+        stream,
+        {publisher->epoch, publisher->end_sequence, is_final, publisher->is_end_unknown(now)}, now);
     reference_frames_.finish_session(stream, publisher->epoch);
   }
   if (keeps_frames) {

@@ -216,9 +216,10 @@ class NodeCore final : BackboneListener,
   void handle_ticket_issued(TicketIssued event, TimePoint now) override;
   bool try_copy_start(PublisherId publisher, const StreamName& name, const Epoch& epoch) override;
   void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint now) override;
-  [[nodiscard]] FrameSequence get_end_sequence(PublisherId publisher) const override {
+  [[nodiscard]] FrameSequence get_end_sequence(PublisherId publisher,
+                                               TimePoint now) const override {
     const PublisherEntry& entry = publishers_.get_publisher(publisher);
-    return entry.has_unknown_end ? FrameSequence{} : entry.end_sequence;
+    return entry.is_end_unknown(now) ? FrameSequence{} : entry.end_sequence;
   }
   [[nodiscard]] uint64_t get_highest_recorded_generation() const override {
     return storage_.get_highest_generation();

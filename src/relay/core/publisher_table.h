@@ -55,8 +55,9 @@ struct PublisherEntry {
   TimePoint close_deadline;
   /// After the last frame, whether it was admitted, held or dropped.
   FrameSequence end_sequence;
-  /// See `ClosePublisher`.
-  bool has_unknown_end = false;
+  TimePoint last_frame_time = never;
+  /// `is_end_unknown` as of `ClosePublisher`; empty until that command.
+  std::optional<bool> has_unknown_end;
   /// Null with `PublishOptions::has_timeline`.
   std::unique_ptr<PublisherTimeline> timeline;
   ConfigurationRepeater configuration_repeater;
@@ -71,6 +72,12 @@ struct PublisherEntry {
   [[nodiscard]] bool has_left() const { return state >= PublisherEntryState::closing; }
   [[nodiscard]] bool awaits_lease() const {
     return state >= PublisherEntryState::lapsed && state != PublisherEntryState::closable;
+  }
+  /// Unless it ends the broadcast itself, the silence of an RTMP, SRT or WHIP publisher, which has
+  /// attempt 0, may be an outage of its uplink.
+  [[nodiscard]] bool is_end_unknown(TimePoint now) const {
+    return has_unknown_end.value_or(epoch.attempt == 0 &&
+                                    last_frame_time < now - relay_frame_deadline);
   }
   /// Held frames go to the spool, unless the publisher uploads them again or has no recording.
   [[nodiscard]] bool spools_held_frames() const {

@@ -24,6 +24,8 @@ class EventLog {
     ended_broadcasts = 'c',
     /// By the id of the outstanding event.
     pending_recordings = 'r',
+    /// By stream name and epoch: the facts of `EventService::copy_start`, until they are logged.
+    copied_starts = 's',
   };
 
   struct Identity {

@@ -14,6 +14,8 @@ struct ShardRead {
   /// Each is a member, and whether it must know its position in `cursor`.
   std::deque<std::pair<NodeId, bool>> attempts;
   std::optional<event_pb::Page> page;
+  /// The member has answered with a fact that it cannot log yet.
+  bool has_withheld_fact = false;
   /// Of `page`.
   int taken_count = 0;
 };
@@ -88,7 +90,8 @@ void finish_event_read(EventRead& read) {
     const auto live_count = std::ranges::count_if(shard.members, [&](NodeId node) {
       return read.context.view.find_node_status(node).has_value();
     });
-    if (!shard.page || std::cmp_less(live_count, get_read_quorum_size(shard.members.size()))) {
+    if (!shard.page || shard.has_withheld_fact ||
+        std::cmp_less(live_count, get_read_quorum_size(shard.members.size()))) {
       list.unreachable_regions.push_back(shard.cursor.region());
     }
     if (shard.page) {
@@ -123,6 +126,7 @@ void read_shard_page(const std::shared_ptr<EventRead>& read, ShardRead& shard, T
     if (reply.is_ok() &&
         std::ranges::all_of(reply.response.events().page().events(), is_valid_shard_event)) {
       shard.page = reply.response.events().page();
+      shard.has_withheld_fact = !reply.response.events().facts().empty();
     } else if (!reply.response.has_events()) {
       std::erase(shard.attempts, std::pair(node, false));
     }

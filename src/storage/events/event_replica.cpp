@@ -53,6 +53,27 @@ bool is_next_page(EventLog& log, const event_pb::Page& page) {
              page.position().sequence();
 }
 
+std::string format_copied_start_key(const event_pb::Event& fact) {
+  return fmt::format("{}/{}", fact.stream(), fact.epoch().SerializeAsString());
+}
+
+std::vector<event_pb::Event> read_copied_starts(EventLog& log) {
+  std::vector<event_pb::Event> facts;
+  log.scan_values<event_pb::Event>(EventLog::Table::copied_starts, "",
+                                   [&](std::string_view, event_pb::Event& fact) {
+                                     facts.push_back(std::move(fact));
+                                     return true;
+                                   });
+  return facts;
+}
+
+void erase_copied_start(EventLog& log, const event_pb::Event& fact) {
+  if (const std::string key = format_copied_start_key(fact);
+      log.find_value<event_pb::Event>(EventLog::Table::copied_starts, key)) {
+    log.erase_value(EventLog::Table::copied_starts, key);
+  }
+}
+
 }  // namespace
 
 EventReplica::EventReplica(StorageContext& context, EventTable table, TimePoint now)
@@ -67,6 +88,15 @@ EventReplica::EventReplica(StorageContext& context, EventTable table, TimePoint 
       activity_time_(now),
       round_time_(now) {
   webhooks_.set_enabled(false);
+  table_.start_transaction(
+      &read_copied_starts,
+      [this](std::optional<std::vector<event_pb::Event>> facts, TimePoint time) {
+        for (const event_pb::Event& fact :
+             std::move(facts).value_or(std::vector<event_pb::Event>())) {
+          add_fact(fact, time);
+        }
+      },
+      now);
   schedule_tick(now);
 }
 
@@ -417,6 +447,9 @@ void EventReplica::try_finish_round(TimePoint now) {
       [facts = std::move(facts)](EventLog& log) {
         for (const auto& [key, fact] : facts) {
           apply_fact(log, fact);
+          if (fact.type() == event_pb::BROADCAST_STARTED) {
+            erase_copied_start(log, fact);
+          }
         }
         return true;
       },
@@ -427,6 +460,33 @@ bool EventReplica::has_released_names(const std::string& region, const std::stri
   const auto fact = facts_.lower_bound({prefix, {}, {}});
   return context_.catalog.get_shard_map().get_event_members().contains(region) &&
          (fact == facts_.end() || !fact->second.stream().starts_with(prefix));
+}
+
+void EventReplica::store_copied_start(const Caller& caller, event_pb::Event fact, TimePoint now) {
+  fact.set_is_adopted(true);
+  table_.start_transaction(
+      [fact](EventLog& log) {
+        log.write_value(EventLog::Table::copied_starts, format_copied_start_key(fact), fact);
+        return true;
+      },
+      [this, caller, fact](std::optional<bool> result, TimePoint time) {
+        // A round may have logged the fact before this write, which only a later round erases.
+        add_fact(fact, time);
+        context_.rpc.send_status(caller, result ? pb::STATUS_OK : pb::STATUS_UNAVAILABLE, time);
+      },
+      now, SyncMode::await);
+}
+
+const event_pb::Event* EventReplica::find_withheld_fact() const {
+  const HolderSet members = get_members();
+  if (members.size() != 2 || std::ranges::all_of(members, [&](NodeId node) {
+        return context_.view.find_node_status(node).has_value();
+      })) {
+    return nullptr;
+  }
+  const auto fact =
+      std::ranges::find_if(facts_, [](const auto& item) { return item.second.is_adopted(); });
+  return fact == facts_.end() ? nullptr : &fact->second;
 }
 
 void EventReplica::handle_request(const Caller& caller, const event_pb::Request& request,
@@ -459,10 +519,13 @@ void EventReplica::handle_request(const Caller& caller, const event_pb::Request&
       add_fact(fact, now);
     }
   }
-  // `EventService::copy_start` reads nothing, and a publisher waits for the reply.
-  if (request.limit() == 0 && !request.facts().empty()) {
-    context_.rpc.send_status(caller, pb::STATUS_OK, now);
+  // `EventService::copy_start` reads nothing.
+  if (request.limit() == 0 && request.facts_size() == 1 && is_valid_shard_event(request.facts(0))) {
+    store_copied_start(caller, request.facts(0), now);
     return;
+  }
+  if (const event_pb::Event* fact = request.is_from_member() ? nullptr : find_withheld_fact()) {
+    *result.add_facts() = *fact;
   }
   const auto read_log = [position = request.position(), limit = request.limit(), prefix,
                          requires_position = request.requires_position(),

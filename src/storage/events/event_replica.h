@@ -58,6 +58,10 @@ class EventReplica {
   /// Copies several pages after `previous` in one round trip, and then pulls again.
   void prefetch_pages(NodeId node, const event_pb::Page& previous, TimePoint now);
   void try_finish_round(TimePoint now);
+  /// Replies once the disk has `fact`, which may outlast the registrar's site and this process.
+  void store_copied_start(const Caller& caller, event_pb::Event fact, TimePoint now);
+  /// One of the facts that are not logged until the only other member returns, or null.
+  [[nodiscard]] const event_pb::Event* find_withheld_fact() const;
   /// The log has every event of the names that start with `prefix`, which have moved to `region`.
   [[nodiscard]] bool has_released_names(const std::string& region, const std::string& prefix) const;
 
