@@ -36,15 +36,31 @@ class HostOverloadTest : public testing::Test {
   Simulation& simulation_ = workload_.get_simulation();
 };
 
-TEST_F(HostOverloadTest, OwnersBehindAQueueAddNoCopyForEachNodeOfTheirSite) {
-  constexpr std::string_view metric = "forwarding_sent_packets_total";
-  const double normal_rate = measure_rate(metric, 1s);
-  for (const NodeIndex index : {3, 8, 13}) {
-    simulation_.set_node_delay({large_site, index}, 150ms);
-    simulation_.set_node_loss({large_site, index}, 0.2);
+// One run's ratio is 1.63 to 2.03, depending on its seed, so the limit applies to the mean.
+TEST(DelayedOwnerTest, OwnersBehindAQueueAddNoCopyForEachNodeOfTheirSite) {
+  constexpr uint64_t seed_count = 8;
+  constexpr SiteId large_site{1};
+  double ratio_sum = 0;
+  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
+    Scenario scenario = parse_scenario(large_site_scenario, "large-site");
+    scenario.seed = seed;
+    SimulatedWorkload workload({.step_interval = 4ms}, std::move(scenario));
+    Simulation& simulation = workload.get_simulation();
+    const auto measure_packet_rate = [&] {
+      const double initial_count = workload.sum_metric("forwarding_sent_packets_total");
+      simulation.run_for(1s);
+      return workload.sum_metric("forwarding_sent_packets_total") - initial_count;
+    };
+    workload.run_until(3s);
+    const double normal_rate = measure_packet_rate();
+    for (const NodeIndex index : {3, 8, 13}) {
+      simulation.set_node_delay({large_site, index}, 150ms);
+      simulation.set_node_loss({large_site, index}, 0.2);
+    }
+    ratio_sum += measure_packet_rate() / normal_rate;
   }
   // With a copy for each node, the ratio is 2.3.
-  EXPECT_LT(measure_rate(metric, 1s), 1.9 * normal_rate);
+  EXPECT_LT(ratio_sum / seed_count, 1.9);
 }
 
 TEST_F(HostOverloadTest, SlowNodeOpensNoThinChannels) {
