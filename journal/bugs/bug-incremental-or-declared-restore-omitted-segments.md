@@ -2,7 +2,7 @@
 
 Found by independent testing of [the first fix](bug-restored-catalog-quorum-omitted-segments.md).
 
-**Symptom.** With the ingest node down, both restored members listed 3 of 6 acknowledged segments with status 200, and `zephyr replay` exited with 0. That happened after `rsync -a --delete` of a backup from the relay's last run, and after a restore into a new directory with `zephyr recover`.
+**Symptom.** With the ingest node down, both restored members listed 3 of 6 acknowledged segments with status 200, and `zephyr replay` exited with 0. That happened after `rsync -a --delete` of a backup from the relay's last run, and after a restore into a new directory with `zephyr recover`. After such an rsync of every node, a superseded publisher also resumed.
 
 **Cause.** The only evidence of a copy was the inode of `configuration.bin`. That file does not change with the databases, so rsync left it alone. And a declaration, which must confirm the document, erased the evidence for the catalog too: the member counted as one that had kept its second copies.
 
@@ -17,4 +17,4 @@ Found by independent testing of [the first fix](bug-restored-catalog-quorum-omit
 | Compare the change time, which no tool can restore | `chown`, `chmod` and a hard link change it too. A container platform that sets the owner at each start would reset the cell at each restart. |
 | A new inode or file name for each commit | It would detect these restores, but adds a directory operation to every commit, and files vanish under a running backup. Its cost has not been measured. |
 
-**Tests.** `test_restored_members_omit_no_segment`, whose case `in_place` is expected to fail; `MirrorFileTest`; `LmdbKeyValueStoreTest.KeepsTheEntriesOfACopyAndStoresItsLoss`.
+**Tests.** `test_restored_members_omit_no_segment`, whose case `in_place` is expected to fail; `test_superseded_ticket_is_refused_after_an_incremental_restore`; `MirrorFileTest`; `LmdbKeyValueStoreTest.KeepsTheEntriesOfACopyAndStoresItsLoss`.

@@ -2,9 +2,11 @@
 
 import asyncio
 import shutil
+import signal
 import subprocess
 
 import pytest
+from file_backup import restore_changed_files
 from media_tools import decode_video
 from restartable_deployment import deployment, encode_short_clip  # noqa: F401
 
@@ -128,6 +130,28 @@ def test_superseded_ticket_is_refused_after_an_undeclared_restore(
     if not subdirectory:
         request.applymarker(pytest.mark.xfail(reason="known issue: generations repeat"))
     assert generation > later_generation
+
+
+def test_superseded_ticket_is_refused_after_an_incremental_restore(
+    deployment, clip, tmp_path  # noqa: F811
+):
+    deployment.write_topology({"europe": ["a", "b", "c"]})
+    deployment.start_relays()
+    reply = send_publish_request(deployment, native.REQUEST_TICKET, b"", native.TICKET)
+    ticket = reply.get_bytes(1)
+    claim_stream(deployment, ticket, attempt=1)
+    for site, process in deployment.processes.items():
+        process.send_signal(signal.SIGSTOP)
+        shutil.copytree(deployment.get_data_directory(site), tmp_path / f"{site}.old")
+        process.send_signal(signal.SIGCONT)
+    deployment.publish_clip("a", [STREAM], clip, "--no-record")
+    deployment.kill_relays()
+    for site in deployment.sites:
+        directory = deployment.get_data_directory(site)
+        restore_changed_files(directory, tmp_path / f"{site}.old", in_place=False)
+    deployment.start_relays()
+    with pytest.raises(ConnectionError, match="rejected: the registrars no longer know the ticket"):
+        claim_stream(deployment, ticket, attempt=2)
 
 
 @pytest.mark.parametrize("edge", ["b", "a"], ids=["other_edge", "edge_of_the_registrar"])

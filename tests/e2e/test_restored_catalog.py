@@ -1,6 +1,5 @@
 """Every member of a catalog is restored from a backup of its files while a holder is down."""
 
-import filecmp
 import json
 import pathlib
 import shutil
@@ -10,6 +9,7 @@ import time
 from collections.abc import Callable
 
 import pytest
+from file_backup import restore_changed_files
 from http_tools import fetch_url
 from known_issue import check_promise, expect_known_issue
 from restartable_deployment import (  # noqa: F401
@@ -23,21 +23,6 @@ MEMBERS = ["a", "b", "c"]
 HOLDER = "d"
 # Exceeds the 2 s in which a member discovers its peers, and the 2 s of a document's confirmation.
 OBSERVATION_S = 8
-
-
-def restore_changed_files(directory: pathlib.Path, backup: pathlib.Path, in_place: bool) -> None:
-    """Act like `rsync -a --delete`, with or without `--inplace`."""
-    for path in sorted(directory.rglob("*"), reverse=True):
-        source = backup / path.relative_to(directory)
-        if path.is_file() and not source.exists():
-            path.unlink()
-    for source in backup.rglob("*"):
-        path = directory / source.relative_to(backup)
-        if source.is_dir() or (path.exists() and filecmp.cmp(source, path, shallow=False)):
-            continue
-        destination = path if in_place else path.with_name(f"{path.name}.partial")
-        shutil.copy2(source, destination)
-        destination.rename(path)
 
 
 @pytest.mark.parametrize(
