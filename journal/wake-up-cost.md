@@ -77,6 +77,6 @@ Each change of the reports' timing made two to four other tests of the simulator
 | `TransientQueueTest` | In 2 of 80 cases |
 
 **A wrong guess.** `SaturatedHostTest` recovered within 5 s in only 3 of 8 phases with the new timing, and in all without the grid of 25 ms. We blamed the missing samples, but keeping them on overloaded channels changed nothing.
-The test sets its hosts' capacity to 1.4 times their normal load, which the grid lowers from 59.0 to 56.9 Mbit/s. At the earlier capacity the new timing recovers in 12 of 12 phases.
+The test sets its hosts' capacity to 1.4 times their normal load, which the grid lowers from 59.0 to 56.9 Mbit/s. At the earlier capacity the new timing recovers in 12 of 12 phases. The test of the 5 s now has that capacity as a constant.
 
 The expected failure for long bursts met no loss in its 10 s with the new timing, and now runs for 40 s.

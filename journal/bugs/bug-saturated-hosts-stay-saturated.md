@@ -13,5 +13,5 @@
 
 **Open.** A site with one node cannot tell its host's queue. Twelve nodes behind one queue still need about 9 s.
 
-**Tests.** `StorageThrottleTest`, and `SaturatedHostTest.KnownIssueRecoversWithinTwoSeconds`, which requires a recovery without any reduction of a capacity and has the 2 s as an expected failure.
+**Tests.** `StorageThrottleTest`, `SaturatedHostTest.RecoversWithoutLoweringTheCapacitiesOfLinks` (within 5 s), and `SaturatedHostTest.KnownIssueRecoversWithinTwoSeconds`, which requires a recovery without any reduction of a capacity and has the 2 s as an expected failure.
 The benchmark counted over 100 reductions in that scenario without the fix.
