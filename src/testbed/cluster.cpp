@@ -176,7 +176,7 @@ void Cluster::start_node(Node& node, const std::string& executable) {
   node.last_pid = node.process->get_pid();
 }
 
-void Cluster::wait_until_ready(TimePoint deadline) {
+void Cluster::wait_until_ready(TimePoint deadline, bool accepts_unhealthy) {
   for (const auto& [id, node] : nodes_) {
     const std::string url = layout_.nodes.at(id).get_admin_url() + "/healthz";
     while (true) {
@@ -194,6 +194,12 @@ void Cluster::wait_until_ready(TimePoint deadline) {
         throw_error("interrupted while the relays were starting");
       }
       if (clock_.get_time() >= deadline) {
+        if (accepts_unhealthy &&
+            send_http_request(url, {.timeout = 1s, .accepts_any_status = true})) {
+          fmt::print(stderr, "relay {} is unhealthy at the start time\n",
+                     topology_.format_node(id));
+          break;
+        }
         throw_error("relay {} did not become healthy in time; see {}: {}",
                     topology_.format_node(id), (node.directory / "relay.log").string(),
                     reply.error().message);

@@ -46,8 +46,9 @@ class Cluster {
   ~Cluster();
 
   /// Waits until every local relay's `/healthz` answers 200. Throws if a relay exits, at
-  /// `deadline`, and on a shutdown signal.
-  void wait_until_ready(TimePoint deadline);
+  /// `deadline`, and on a shutdown signal. With `accepts_unhealthy`, any answer suffices at
+  /// `deadline`.
+  void wait_until_ready(TimePoint deadline, bool accepts_unhealthy = false);
 
   /// Writes `cluster.json`, now and after each restart.
   void write_description();

@@ -215,7 +215,9 @@ RunRecord run_host_share(const Scenario& scenario, const RunOptions& options) {
       parse_host_list(hosts.entries, scenario, hosts.client_host_count);
   RunClock run_clock(host_list.front().address, hosts, options.start_time_s);
   Cluster cluster(scenario, options.cluster);
-  cluster.wait_until_ready(run_clock.get_planned_start_time() - warm_up_time);
+  // The relays of a stalled machine answer 503, which is a fault that the run has to survive.
+  cluster.wait_until_ready(run_clock.get_planned_start_time() - warm_up_time,
+                           /*accepts_unhealthy=*/true);
   const TimePoint start_time = run_clock.wait_for_start_time();
 
   const HostProbe probe(host_list, hosts, start_time);
