@@ -175,6 +175,7 @@ Each entry records a design decision: the problem, the options with their number
 - [Fuzzing the parsers](fuzzing.md)
 - [Judging a run](history-checker.md)
 - [100 and 300 nodes on separate machines](hundred-machines.md)
+- [Runs at scale for release 0.5.0](scale-runs-0.5.0.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Independent check of the catalog, the spool and the shared configuration](independent-check-catalog.md)
 - [Independent check of failures at peak and the control API](independent-check-peak-and-control.md)

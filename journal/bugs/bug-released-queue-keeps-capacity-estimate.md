@@ -10,6 +10,6 @@
 
 The first version drained its model by the unused share of the capacity. But the queue is measured when a datagram arrives, so it ends at once behind the last datagram of a burst, and that version withdrew correct estimates: 29,700 frames were on time instead of 38,100 behind a lasting bottleneck. We rejected longer trains, which delay the kept streams of a link that is really slow, and earlier padding, which overflows it.
 
-**Cost.** A field in the node reports. Behind a lasting bottleneck with a buffer of 1 s, the frames on time changed by -3 to +5% for one node with 20 or 60 streams, and by -29 to 0% with 4 streams. With three nodes behind one such queue they changed by -21 to +19%, in single runs. A stall that builds less than 60 ms of queue but drops packets still looks like a slow link.
+**Cost.** A field in the node reports. Behind a lasting bottleneck with a buffer of 1 s, the frames on time changed by -3 to +5% for one node with 20 or 60 streams, and by -29 to 0% with 4 streams. With three nodes behind one such queue they changed by -21 to +19%, in single runs. A stall that builds less than 60 ms of queue but drops packets still looks like a slow link. One of nine later runs had such an episode, of 1.5 s, with one capacity reduction.
 
 **Tests.** `TransientQueueTest` (14 of its 20 cases fail without the fix) and `DeepQueueEstimateTest`.
