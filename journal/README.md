@@ -150,6 +150,7 @@ Each entry records a design decision: the problem, the options with their number
 ## Cost
 
 - [Measuring release 0.4.0](release-figures.md)
+- [Measuring the speed work of 0.5.0](speed-figures-0.5.0.md)
 - [Baseline](baseline.md)
 - [Idle control cost](idle-control-cost.md)
 - [Running the workers on the control thread](inline-workers.md)
