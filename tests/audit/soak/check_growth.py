@@ -25,6 +25,10 @@ def check_growth(initial: Sample, samples: list[Sample], final: Sample) -> Itera
         medians = compute_quarter_medians(samples, resource)
         if medians[3] > medians[1] * (1 + MAX_GROWTH_RATIO) + tolerance:
             yield f"{resource} grew from {medians[1]} to {medians[3]} under churn"
+    yield from check_idle_growth(initial, final)
+
+
+def check_idle_growth(initial: Sample, final: Sample) -> Iterator[str]:
     for resource, tolerance in IDLE_TOLERANCES.items():
         if final[resource] > initial[resource] + tolerance:
             yield f"{resource} grew from {initial[resource]} to {final[resource]} without clients"
