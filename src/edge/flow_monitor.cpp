@@ -29,6 +29,7 @@ void FlowMonitor::record_watermark(const ReceivedWatermark& received, TimePoint 
       deadline_ = now;
     }
   } else if (watermark.state == SessionState::interrupted) {
+    interrupted_epoch_ = std::max(interrupted_epoch_, {watermark.epoch});
     // An ingest node that has stalled closes its sessions without reading their last frames.
     if (received.time <= deadline_) {
       close_session({end, now, now});

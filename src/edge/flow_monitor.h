@@ -54,6 +54,11 @@ class FlowMonitor {
   [[nodiscard]] const std::optional<ClosedSession>& get_closed_session() const {
     return closed_session_;
   }
+  /// True if the publisher of `epoch` did not close its session, and so may have sent frames after
+  /// the end that its ingest node has stated.
+  [[nodiscard]] bool is_interrupted(const Epoch& epoch) const {
+    return interrupted_epoch_ == epoch;
+  }
   /// Empty after a frame.
   [[nodiscard]] const std::optional<Silence>& get_silence() const { return silence_; }
 
@@ -79,6 +84,7 @@ class FlowMonitor {
   /// See `StreamStateChanged::is_current`.
   bool is_state_current_ = true;
   std::optional<ClosedSession> closed_session_;
+  std::optional<Epoch> interrupted_epoch_;
   /// Of `closed_session_`, until `update_state` has passed it; then `never`.
   TimePoint pending_expiry_time_ = never;
 };

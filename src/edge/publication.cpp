@@ -113,7 +113,7 @@ void Publication::close_publisher(bool ends_stream, uint64_t lost_frame_count,
 
 void Publication::handle_revocation() {
   if (state_ != State::closed) {
-    close_publisher(/*ends_stream=*/is_accepted());
+    close_publisher(/*ends_stream=*/is_accepted(), 0, /*has_unknown_end=*/true);
     listener_.handle_closed({id_, CloseReason::rejected, std::string(revoked_token_message)});
   }
 }

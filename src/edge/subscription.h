@@ -185,9 +185,19 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// the join, although their number is unknown.
   [[nodiscard]] bool may_have_lost_session(const StreamStateChanged& state, bool was_overdue,
                                            TimePoint now) const;
-  /// Reports the rest of the viewer's session. That is an `UnknownGap` if its end is unknown, or if
-  /// `next_epoch` resumes its broadcast.
+  /// Reports the rest of the viewer's session. That is an `UnknownGap` if its end is unknown, if it
+  /// was interrupted, or if `next_epoch` resumes its broadcast.
   void finish_session(const Epoch& next_epoch, OutputBatch& output);
+  /// Precedes each frame, gap or end of `epoch`. Writes an `UnknownGap` if a generation before
+  /// `epoch` has had none of those, since the edge may have missed a whole broadcast.
+  void report_missed_broadcasts(const Epoch& epoch, OutputBatch& output) {
+    if (covered_generation_ < epoch.generation) {
+      cover_generation(epoch, output);
+    }
+  }
+  void cover_generation(const Epoch& epoch, OutputBatch& output);
+  /// Before the viewer's first position: excludes the broadcasts that do not concern it.
+  void update_join_generation(FlowState flow_state, TimePoint now);
   void start_watching();
   /// After the last entry: writes the changes of the flow state and the stream state.
   void write_states(OutputBatch& output, TimePoint now);
@@ -210,6 +220,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// The lowest generation that the viewer knows of, apart from that of `next_`.
   uint64_t first_generation_ = UINT64_MAX;
   uint64_t reported_stop_generation_ = 0;
+  /// The viewer is owed no report of a missed broadcast up to this generation. Empty until the
+  /// edge knows a generation, or is overdue.
+  std::optional<uint64_t> covered_generation_;
   /// The first frame that is neither delivered nor in a gap; empty before the first keyframe or
   /// loss.
   std::optional<FramePosition> next_;

@@ -158,6 +158,7 @@ void Subscription::deliver_frame(const StreamFrame& entry, OutputBatch& output,
                                  DownlinkBudget& budget) {
   const MediaFrame& media = entry.frame->media;
   write_pending_gap(output);
+  report_missed_broadcasts(entry.frame->epoch, output);
   if (switch_presentation_time_ && media.track == Track::video && !media.is_placeholder()) {
     switch_presentation_time_ = media.is_keyframe && switch_presentation_time_ == Duration::max()
                                     ? std::optional(media.decode_time + media.composition_offset)

@@ -49,6 +49,9 @@ CatchUp::Status Subscription::advance_fast_start(const CatchUp::Output& output) 
     is_fast_start_pending_ = false;
     return CatchUp::Status::unavailable;
   }
+  if (const auto& position = stream_->get_newest_position()) {
+    report_missed_broadcasts(position->epoch, output.batch);
+  }
   const CatchUp::Status status =
       switcher_ && switcher_->awaits_first_rendition(budget.get_time())
           ? CatchUp::Status::waiting

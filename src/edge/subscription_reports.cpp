@@ -101,6 +101,7 @@ void Subscription::skip_until(FrameSequence end, GapReason reason, OutputBatch& 
 
 void Subscription::write_pending_gap(OutputBatch& output) {
   if (pending_gap_) {
+    report_missed_broadcasts(pending_gap_->epoch, output);
     encoder_.write_gap(*pending_gap_, output);
     catch_up_.decoder.add_gap(*pending_gap_);
     // A withheld frame ends the viewer's `idle` state, as a delivered one does.
@@ -118,8 +119,31 @@ void Subscription::write_pending_gap(OutputBatch& output) {
 
 void Subscription::write_unknown_gap(const Epoch& epoch, GapReason reason, OutputBatch& output) {
   encoder_.write_unknown_gap({stream_->get_name().get_main_id(), epoch, reason}, output);
+  covered_generation_ = std::max(covered_generation_, {epoch.generation});
   if (meter_) {
     meter_->record_gap(reason, 0);
+  }
+}
+
+void Subscription::cover_generation(const Epoch& epoch, OutputBatch& output) {
+  if (covered_generation_ && *covered_generation_ + 1 < epoch.generation) {
+    write_unknown_gap(epoch, GapReason::expired, output);
+  }
+  covered_generation_ = epoch.generation;
+}
+
+void Subscription::update_join_generation(FlowState flow_state, TimePoint now) {
+  const StreamStateChanged& state = stream_->get_state();
+  const bool is_known = state.state != StreamState::unknown;
+  if (prefetch_ == PrefetchMode::none && flow_state == FlowState::overdue) {
+    // The viewer is owed a report even of the newest broadcast that the edge knows.
+    if (state.state != StreamState::ended) {
+      covered_generation_ = std::min(covered_generation_.value_or(UINT64_MAX),
+                                     is_known ? state.epoch.generation - 1 : 0);
+    }
+  } else if (is_known &&
+             (!covered_generation_ || prefetch_ != PrefetchMode::none || is_within_join(now))) {
+    covered_generation_ = std::max(covered_generation_, {state.epoch.generation});
   }
 }
 
@@ -134,6 +158,7 @@ bool Subscription::try_enter_session(const FramePosition& position, OutputBatch&
       write_stop_notice(output);
     }
     has_unknown_end_ = false;
+    report_missed_broadcasts(position.epoch, output);
     next_ = {position.epoch, FrameSequence{}};
     awaited_frame_ = AwaitedFrame::session_start;
     is_all_video_lost_ = true;
@@ -159,18 +184,23 @@ bool Subscription::awaits_closed_session() const {
 }
 
 void Subscription::finish_session(const Epoch& next_epoch, OutputBatch& output) {
-  const auto& session = stream_->get_flow().get_closed_session();
+  const FlowMonitor& flow = stream_->get_flow();
+  const auto& session = flow.get_closed_session();
   const bool is_end_known = session && session->end.epoch == next_->epoch;
-  if (is_end_known && !has_reported_end(next_->epoch)) {
+  const bool is_open = !has_reported_end(next_->epoch);
+  if (is_end_known && is_open) {
     skip_until(session->end.sequence, skip_reason_, output);
   }
   write_pending_gap(output);
+  const bool may_lack_last_frames = is_open && (!is_end_known || flow.is_interrupted(next_->epoch));
   // No edge numbers the frames that a publisher produces between two sessions of one broadcast.
   const bool is_resumed = next_epoch != next_->epoch &&
                           next_epoch.generation == next_->epoch.generation &&
                           next_epoch.start_nonce == next_->epoch.start_nonce;
-  if ((!is_end_known || is_resumed) && !std::exchange(has_unknown_end_, true)) {
+  if ((may_lack_last_frames || is_resumed) && !std::exchange(has_unknown_end_, true)) {
     write_unknown_gap(next_->epoch, GapReason::failover, output);
+    // That gap extends to `next_epoch`.
+    covered_generation_ = std::max(covered_generation_, {next_epoch.generation - 1});
   }
 }
 
@@ -198,6 +228,9 @@ void Subscription::write_states(OutputBatch& output, TimePoint now) {
   const FlowState flow_state = flow.get_state() == FlowState::idle && next_ && !flow.has_session()
                                    ? FlowState::overdue
                                    : flow.get_state();
+  if (!next_) {
+    update_join_generation(flow_state, now);
+  }
   const bool may_follow_loss = flow_state == FlowState::idle && !next_ && awaits_closed_session();
   if (flow_state != flow_state_ && flow_state != FlowState::flowing && !may_follow_loss) {
     flow_state_ = flow_state;
@@ -222,6 +255,10 @@ void Subscription::write_states(OutputBatch& output, TimePoint now) {
         is_stop_epoch(state.epoch) ? state.epoch.generation : reported_stop_generation_;
     if (state.state == StreamState::ended && next_ && next_->epoch <= state.epoch) {
       finish_session(state.epoch, output);
+      // The viewer has no position in that broadcast, whose number of frames is unknown.
+      if (covered_generation_ < state.epoch.generation && !is_stop_epoch(state.epoch)) {
+        write_unknown_gap(state.epoch, GapReason::expired, output);
+      }
     }
     write_stream_state(state.epoch, state.state, output);
   }
@@ -246,6 +283,9 @@ void Subscription::write_stop_notice(OutputBatch& output) {
 }
 
 void Subscription::write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) {
+  if (state == StreamState::ended) {
+    report_missed_broadcasts(epoch, output);
+  }
   encoder_.write_stream_state(epoch, state, output);
   if (state == StreamState::ended) {
     ended_epoch_ = epoch;

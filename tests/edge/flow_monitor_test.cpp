@@ -119,12 +119,33 @@ TEST_F(FlowMonitorTest, LastFramesThatTheRecordNamesAreOverdueUntilTheirGap) {
   EXPECT_THAT(viewer.events, ElementsAre("1:1-2 expired", "ended"));
 }
 
-TEST_F(FlowMonitorTest, PromptTakeoverLosesNothing) {
+TEST_F(FlowMonitorTest, PromptRepublishLosesNothing) {
   start_session();
-  worker.deliver_watermark(1, 1, SessionState::interrupted);
+  worker.deliver_watermark(1, 1, SessionState::closed);
   worker.deliver_frame(2, 0, keyframe);
   worker.advance_time(100ms);
   EXPECT_THAT(viewer.events, ElementsAre("2:0"));
+}
+
+TEST_F(FlowMonitorTest, InterruptedSessionEndsWithItsKnownFramesAndAnUnknownGap) {
+  start_session();
+  worker.deliver_watermark(1, 3, SessionState::interrupted);
+  worker.deliver_frame(2, 0, keyframe);
+  worker.advance_time(100ms);
+  EXPECT_THAT(viewer.events, ElementsAre("1:1-2 expired", "1:unknown failover", "2:0"));
+}
+
+TEST_F(FlowMonitorTest, LostConnectionIsIdleAndEndsWithOneUnknownGap) {
+  start_session();
+  worker.deliver_watermark(1, 1, SessionState::interrupted);
+  worker.deliver_state(1, StreamState::live, 1);
+  worker.advance_time(10s);
+  worker.deliver_state(1, StreamState::ended, 1);
+  worker.advance_time(100ms);
+  worker.deliver_frame(2, 0, keyframe);
+  worker.advance_time(100ms);
+  EXPECT_THAT(viewer.flow_states, ElementsAre(FlowState::idle));
+  EXPECT_THAT(viewer.events, ElementsAre("1:unknown failover", "ended", "2:0"));
 }
 
 TEST_F(FlowMonitorTest, SessionOfAStalledIngestNodeEndsWithAnUnknownGap) {

@@ -455,21 +455,83 @@ TEST(SubscriptionTest, ReportsNothingOfASessionAfterItsUnknownEnd) {
   EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:unknown failover", "ended", "2:0"));
 }
 
-TEST(SubscriptionTest, KnownIssueReportsABroadcastThatIsMissedBetweenTwoOthers) {
+TEST(SubscriptionTest, ReportsABroadcastThatIsMissedBetweenTwoOthers) {
+  for (const bool has_seen_start : {false, true}) {
+    VirtualWorker worker;
+    const RecordingViewer& viewer = worker.add_viewer();
+    worker.deliver_frame(1, 0, keyframe);
+    worker.deliver_state(1, StreamState::ended, 1);
+    std::vector<std::string> expected_events{"1:0", "ended"};
+    if (has_seen_start) {
+      worker.deliver_state(2, StreamState::live);
+      expected_events.emplace_back("not ended");
+    }
+    worker.advance_time(5s);
+    worker.deliver_frame(3, 0, keyframe);
+    worker.deliver_frame(3, 1);
+    expected_events.insert(expected_events.end(), {"3:unknown expired", "3:0", "3:1"});
+    EXPECT_EQ(viewer.events, expected_events);
+  }
+}
+
+TEST(SubscriptionTest, ReportsABroadcastThatIsMissedBeforeTheFirstFrame) {
+  for (const bool uses_fast_start : {false, true}) {
+    for (const bool has_earlier_broadcast : {false, true}) {
+      VirtualWorker worker;
+      const RecordingViewer& viewer = worker.add_viewer({.uses_fast_start = uses_fast_start});
+      if (has_earlier_broadcast) {
+        worker.deliver_state(1, StreamState::ended, 50);
+        worker.advance_time(1s);
+      } else {
+        worker.get_stream().set_state({.is_current = false}, worker.now);
+      }
+      worker.advance_time(5s);
+      const auto event_count = std::ssize(viewer.events);
+      worker.deliver_frame(3, 0, keyframe);
+      EXPECT_THAT(std::span(viewer.events).subspan(event_count),
+                  ElementsAre("3:unknown expired", "3:0"));
+    }
+  }
+}
+
+TEST(SubscriptionTest, ReportsABroadcastThatIsMissedBeforeAStop) {
   VirtualWorker worker;
   const RecordingViewer& viewer = worker.add_viewer();
   worker.deliver_frame(1, 0, keyframe);
   worker.deliver_state(1, StreamState::ended, 1);
   worker.get_stream().set_state(
-      {worker.name.get_id(), {1}, StreamState::ended, {1}, /*is_current=*/false}, worker.now);
-  worker.advance_time(5s);
-  ASSERT_EQ(viewer.flow_states.back(), FlowState::overdue);
-  worker.deliver_frame(3, 0, keyframe);
-  expect_known_issue(
-      [&] { EXPECT_THAT(viewer.events, testing::Contains(testing::HasSubstr("unknown"))); });
+      {.epoch = {3, stop_start_nonce}, .state = StreamState::ended, .stop_generation = 3},
+      worker.now);
+  worker.deliver_frame(4, 0, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "ended", "3:unknown expired", "stopped", "4:0"));
 }
 
-TEST(SubscriptionTest, KnownIssueReportsNoGapOfACompleteBroadcastAfterItsEnd) {
+TEST(SubscriptionTest, ReportsALaterBroadcastOfWhichOnlyAnUnknownEndArrives) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 0, keyframe);
+  worker.deliver_state(1, StreamState::ended, 1);
+  worker.deliver_state(2, StreamState::ended);
+  worker.deliver_frame(3, 0, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "ended", "2:unknown expired", "ended", "3:0"));
+}
+
+TEST(SubscriptionTest, ReportsNoBroadcastFromBeforeTheJoinOrDuringAPrefetch) {
+  VirtualWorker worker;
+  const RecordingViewer& early_viewer = worker.add_viewer();
+  const RecordingViewer& prefetcher = worker.add_viewer({.prefetch = PrefetchMode::edge});
+  worker.advance_time(5s);
+  worker.deliver_state(70, StreamState::live);
+  worker.deliver_frame(70, 0, keyframe);
+  worker.advance_time(1s);
+  worker.deliver_state(75, StreamState::live);
+  prefetcher.subscription->try_end_prefetch(worker.now);
+  worker.deliver_frame(75, 0, keyframe);
+  EXPECT_THAT(std::span(early_viewer.events).first(2), ElementsAre("not ended", "70:0"));
+  EXPECT_THAT(prefetcher.events, ElementsAre("not ended", "not ended", "75:0"));
+}
+
+TEST(SubscriptionTest, ReportsNoGapOfACompleteBroadcastAfterItsEnd) {
   VirtualWorker worker;
   const RecordingViewer& viewer = worker.add_viewer();
   worker.deliver_frame(1, 0, keyframe);
@@ -477,8 +539,7 @@ TEST(SubscriptionTest, KnownIssueReportsNoGapOfACompleteBroadcastAfterItsEnd) {
   worker.advance_time(5s);
   worker.deliver_state(2, StreamState::ended, 9);
   worker.advance_time(1s);
-  expect_known_issue(
-      [&] { EXPECT_THAT(viewer.events, ElementsAre("1:0", "ended", "2:0-8 expired", "ended")); });
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "ended", "2:0-8 expired", "ended"));
 }
 
 TEST(SubscriptionTest, ReportsNoLossOfASessionThatWasSilentSinceTheJoin) {

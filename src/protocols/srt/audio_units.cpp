@@ -1,7 +1,6 @@
 #include "protocols/srt/audio_units.h"
 
 #include <array>
-#include <optional>
 
 #include "base/byte_codec.h"
 #include "media/aac_program_config.h"
@@ -46,35 +45,51 @@ bool move_program_config(AudioUnit& unit) {
   return true;
 }
 
-/// ISO/IEC 14496-3, section 1.A.2.2.
-std::optional<AudioUnit> read_adts_unit(ByteReader& reader) {
+/// Appends one unit for each raw data block of an ADTS frame (ISO/IEC 14496-3, section 1.A.2.2).
+/// Returns false for an invalid header.
+bool read_adts_frame(ByteReader& reader, std::vector<AudioUnit>& units) {
   const uint64_t header = reader.read_uint<adts_header_size>();
-  const size_t checksum_size = (header >> 40 & 1) == 0 ? adts_checksum_size : 0;
+  const bool has_checksums = (header >> 40 & 1) == 0;
   const uint64_t object_type = (header >> 38 & 3) + 1;
   const uint64_t rate_index = header >> 34 & 0xf;
   const uint64_t channel_configuration = header >> 30 & 7;
   const size_t size = header >> 13 & 0x1fff;
-  const bool has_single_block = (header & 3) == 0;
-  if (header >> 44 != 0xfff || rate_index >= aac_sample_rates.size() || !has_single_block ||
-      size <= adts_header_size + checksum_size) {
-    return std::nullopt;
+  const size_t block_count = (header & 3) + 1;
+  // The positions of the later blocks precede the header's checksum, and have its size.
+  const size_t field_size = has_checksums ? block_count * adts_checksum_size : 0;
+  if (header >> 44 != 0xfff || rate_index >= aac_sample_rates.size() ||
+      size <= adts_header_size + field_size) {
+    return false;
   }
-  reader.read_bytes(checksum_size);
-  AudioUnit unit{reader.read_bytes(size - adts_header_size - checksum_size),
-                 convert_ticks(aac_samples_per_unit, aac_sample_rates[rate_index])};
-  ByteWriter(unit.record)
-      .write_uint<2>(object_type << 11 | rate_index << 7 | channel_configuration << 3);
-  if (channel_configuration == 0 && !move_program_config(unit)) {
-    unit.record.clear();
+  ByteReader positions(reader.read_bytes(field_size));
+  const ByteSpan blocks = reader.read_bytes(size - adts_header_size - field_size);
+  size_t start = 0;
+  for (size_t index = 0; index < block_count; ++index) {
+    AudioUnit& unit = units.emplace_back();
+    unit.duration = convert_ticks(aac_samples_per_unit, aac_sample_rates[rate_index]);
+    if (block_count == 1) {
+      unit.payload = blocks;
+    } else if (has_checksums) {
+      const size_t end = index + 1 < block_count ? positions.read_uint<2>() : blocks.size();
+      if (start + adts_checksum_size < end && end <= blocks.size()) {
+        unit.payload = blocks.subspan(start, end - start - adts_checksum_size);
+      }
+      start = end;
+    }
+    ByteWriter(unit.record)
+        .write_uint<2>(object_type << 11 | rate_index << 7 | channel_configuration << 3);
+    if (channel_configuration == 0 && !move_program_config(unit)) {
+      unit.record.clear();
+    }
   }
-  return unit;
+  return true;
 }
 
 /// A control header with the packet's size precedes each packet.
-std::optional<AudioUnit> read_opus_unit(ByteReader& reader) {
+bool read_opus_packet(ByteReader& reader, std::vector<AudioUnit>& units) {
   const uint64_t header = reader.read_uint<2>();
   if (header >> 5 != 0x3ff) {
-    return std::nullopt;
+    return false;
   }
   size_t size = 0;
   for (uint64_t part = 0xff; part == 0xff; size += part) {
@@ -87,9 +102,10 @@ std::optional<AudioUnit> read_opus_unit(ByteReader& reader) {
   }
   const ByteSpan payload = reader.read_bytes(size);
   if (payload.empty()) {
-    return std::nullopt;
+    return false;
   }
-  return AudioUnit{payload, get_opus_packet_duration(payload)};
+  units.push_back({payload, get_opus_packet_duration(payload)});
+  return true;
 }
 
 /// True if `bytes`, which may be shorter, could start with a sync word.
@@ -108,19 +124,20 @@ std::vector<AudioUnit> read_audio_units(Codec codec, ByteSpan& stream, size_t pa
   while (!stream.empty()) {
     const size_t offset = stream_size - stream.size();
     ByteReader reader(stream);
-    std::optional<AudioUnit> unit;
-    if (matches_sync_word(codec, stream)) {
-      unit = codec == Codec::aac ? read_adts_unit(reader) : read_opus_unit(reader);
-    }
+    const size_t unit_count = units.size();
+    const bool has_header =
+        matches_sync_word(codec, stream) &&
+        (codec == Codec::aac ? read_adts_frame(reader, units) : read_opus_packet(reader, units));
     const ByteSpan successor = reader.get_remaining();
-    const bool needs_confirmation = unit && !is_synchronized && offset != packet_offset;
+    const bool needs_confirmation = has_header && !is_synchronized && offset != packet_offset;
     if (!reader.is_valid() || (needs_confirmation && successor.size() == 1)) {
+      units.resize(unit_count);
       break;
     }
-    is_synchronized = unit && (!needs_confirmation || matches_sync_word(codec, successor));
-    if (is_synchronized) {
-      unit->offset = offset;
-      units.push_back(std::move(*unit));
+    is_synchronized = has_header && (!needs_confirmation || matches_sync_word(codec, successor));
+    units.resize(is_synchronized ? units.size() : unit_count);
+    for (AudioUnit& unit : std::span(units).subspan(unit_count)) {
+      unit.offset = offset;
     }
     stream = is_synchronized ? successor : stream.subspan(1);
   }

@@ -8,6 +8,7 @@
 namespace zephyr {
 
 struct AudioUnit {
+  /// Empty for a raw data block of AAC whose ADTS frame does not state where it starts.
   ByteSpan payload;
   Duration duration{};
   /// For AAC, the AudioSpecificConfig that the unit's ADTS header implies. Empty if that needs a

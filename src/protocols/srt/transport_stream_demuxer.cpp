@@ -367,6 +367,11 @@ Result<void> TransportStreamDemuxer::add_audio_frames(ByteSpan payload,
     }
     const Duration time = std::exchange(*next_audio_time_, *next_audio_time_ + unit.duration);
     audio_duration_since_video_ += unit.duration;
+    if (unit.payload.empty()) {
+      ++skipped_count_;
+      builder_.record_lost_frame();
+      continue;
+    }
     if (Result<void> result = add_frame(codec, {.track = Track::audio,
                                                 .decode_time = time,
                                                 .payload = SharedBytes(to_bytes(unit.payload))});

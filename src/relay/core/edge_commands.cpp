@@ -337,7 +337,9 @@ void NodeCore::complete_pending_closes(TimePoint now) {
       publishers_.end_live_session(id);
       for (const StreamId stream : publisher.list_streams()) {
         backbone_.finish_sending(
-            stream, {publisher.epoch, publisher.end_sequence, true, publisher.is_end_unknown(now)},
+            stream,
+            {publisher.epoch, publisher.end_sequence, publisher.close_command.ends_stream,
+             publisher.is_end_unknown(now)},
             now);
       }
     }
@@ -462,7 +464,7 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
   if (publisher->options.record) {
     storage_.stop_recording(id, ends_stream, keeps_frames);
   }
-  const bool is_final = ends_stream || cause == PublicationEventType::disconnected;
+  const bool is_final = cause == PublicationEventType::ended;
   for (const StreamId stream : publisher->list_streams()) {
     backbone_.finish_sending(
         stream,

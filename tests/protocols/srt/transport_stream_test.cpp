@@ -368,7 +368,10 @@ class AudioPacketTest : public testing::Test {
       }
     }
     std::vector<size_t> indexes;
-    for (const MediaFrame& unit : demux_frames(stream)) {
+    const std::vector<DemuxedFrame> frames = BufferingDemuxer().parse_data(stream, {}).value();
+    for (const DemuxedFrame& demuxed : frames) {
+      const MediaFrame& unit = demuxed.built.media;
+      lost_frame_count_ += demuxed.built.lost_frame_count;
       indexes.push_back(unit.payload.get_span().back());
       EXPECT_EQ(unit.payload, SharedBytes(Bytes(unit_size - 7, indexes.back())));
       EXPECT_EQ(unit.decode_time, indexes.back() * 64ms);
@@ -394,6 +397,7 @@ class AudioPacketTest : public testing::Test {
   }
 
   Bytes units_;
+  uint64_t lost_frame_count_ = 0;
 };
 
 TEST_F(AudioPacketTest, TimesUnitsOfPacketsWithoutTimestamp) {
@@ -416,6 +420,30 @@ TEST_F(AudioPacketTest, ResumesAtNextHeaderAfterLostPacket) {
 TEST_F(AudioPacketTest, IgnoresFalseHeaderAfterLostPacket) {
   std::copy_n(units_.begin(), 7, units_.begin() + 320);
   EXPECT_EQ(demux_units(103, 1, 2).size(), unit_count - 2);
+}
+
+TEST_F(AudioPacketTest, SplitsAdtsFrameAtThePositionsOfItsRawDataBlocks) {
+  // The header has the position of the second block and a checksum. A checksum follows each block.
+  Bytes frame;
+  ByteWriter writer(frame);
+  writer.write_uint<7>(0xfff0'6040'001f'fd | uint64_t{2 * unit_size + 1} << 13);
+  writer.write_uint<4>((unit_size - 7 + 2) << 16);
+  for (const uint8_t index : {3, 4}) {
+    frame.resize(frame.size() + unit_size - 7, index);
+    writer.write_uint<2>(0xabcd);
+  }
+  units_.insert(units_.erase(units_.begin() + 3 * unit_size, units_.begin() + 5 * unit_size),
+                frame.begin(), frame.end());
+  EXPECT_EQ(demux_units(170, 1000).size(), unit_count);
+}
+
+TEST_F(AudioPacketTest, CountsRawDataBlocksWithoutPositionsAsLost) {
+  Bytes header;
+  ByteWriter(header).write_uint<7>(0xfff1'6040'001f'fe | uint64_t{3 * unit_size} << 13);
+  std::fill_n(units_.begin() + 3 * unit_size, 3 * unit_size, 0);
+  std::ranges::copy(header, units_.begin() + 3 * unit_size);
+  EXPECT_EQ(demux_units(170, 1000).size(), unit_count - 3);
+  EXPECT_EQ(lost_frame_count_, 3);
 }
 
 TEST(AudioUnitsTest, LeavesIncompleteUnitAndConsumesInvalidHeader) {
