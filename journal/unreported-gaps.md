@@ -65,6 +65,19 @@ whenever that notice is missing. The estimate runs to the new session's arrival,
 be ingested before its acceptance. The cost is a gap that names unsent frames when only the notice was overtaken; a keyframe follows it
 anyway. Waiting for the notice would delay every failover.
 
+That estimate has since become a gap of unknown length, which [follows every interrupted session](bugs/bug-interrupted-session-has-no-gap.md).
+
+## The end of a WHIP broadcast
+
+A WHIP session whose last packets are lost sends the edge exactly what a session sends that ended earlier: `DELETE` and the DTLS alert name no
+sequence number, and a sender report covers only the packets before it.
+
+| Option | Assessment |
+| --- | --- |
+| A gap of unknown length after every WHIP broadcast | It would be false on every healthy path, and so tell a viewer nothing. |
+| A gap after a silence of one audio interval | The `DELETE` takes another connection, often a new one, so that silence precedes clean ends too. |
+| A gap after a silence of 475 ms (kept) | It misses shorter losses. |
+
 ## A gap before the first frame
 
 `rolling-restart` showed it in over 20 of 600 joins. A new node gets a few delta frames, a hole, and then

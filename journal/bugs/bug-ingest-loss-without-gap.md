@@ -15,8 +15,7 @@ publisher dropped. The ingest node now skips them in its next watermark, within 
 
 **Still open.** A WHIP session whose last packets are lost sends the edge the same packets as one that ended earlier: `DELETE` names no sequence
 number, and a sender report covers only the packets before it. `KnownIssueCountsFramesAfterLastReceivedPacket` shows it.
-A gap of unknown length at the end of every WHIP session is possible, and is not built. It needs a flag in both the closing watermark and the stream's record, since either can reach a viewer first.
-Omitting the end sequence instead would let `ended` overtake the last frames, and registrars would take a closed session for a running one.
+[The options](../unreported-gaps.md#the-end-of-a-whip-broadcast) all give false gaps.
 
 **Test.** `RtpMediaTest.CountsLossOfSimulcastLayerAtNextKeyframe`, `CountsLossOfFirstKeyframe`,
 `CountsLostAudioAtNextKeyframe`, `TransportStreamTest.CountsLostAndSkippedFramesAtNextKeyframe`.
