@@ -19,6 +19,10 @@ zephyr_add_benchmark(catalog_benchmark
                      DEPENDS zephyr_storage mimalloc)
 zephyr_add_benchmark(cell_benchmark SOURCES session/cell_benchmark.cpp DEPENDS zephyr_testbed)
 zephyr_add_benchmark(configuration_spread SOURCES configuration_spread.cpp DEPENDS zephyr_simulator)
+zephyr_add_benchmark(degradation_sweep
+                     SOURCES degradation_sweep.cpp ../tests/simulator/degraded_network.cpp
+                             ../src/cli/allocator.cpp
+                     DEPENDS zephyr_simulator mimalloc)
 zephyr_add_benchmark(fill_segment_log SOURCES storage/fill_segment_log.cpp DEPENDS zephyr_storage)
 zephyr_add_benchmark(host_saturation
                      SOURCES host_saturation.cpp ../tests/relay/simulated_workload.cpp
