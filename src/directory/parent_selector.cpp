@@ -52,7 +52,7 @@ std::optional<ParentChoice> ParentSelector::select_parent(const WatchEntry& entr
 
 std::optional<NodeId> ParentSelector::select_standby(const WatchEntry& root) const {
   for (const NodeId member :
-       rank_cell_members(cell_map_.get_home_cell(root.name), root.name.get_main_id())) {
+       rank_directory_members(cell_map_.get_home_cell(root.name), root.name.get_main_id(), view_)) {
     if (member.site != view_.get_local_node().site && member.site != root.record.ingest_node.site &&
         view_.find_node_status(member)) {
       return member;
@@ -63,7 +63,8 @@ std::optional<NodeId> ParentSelector::select_standby(const WatchEntry& root) con
 
 std::vector<NodeId> ParentSelector::select_two_registrars(const StreamName& name) const {
   std::vector<NodeId> registrars;
-  for (const NodeId member : rank_cell_members(cell_map_.get_home_cell(name), name.get_main_id())) {
+  for (const NodeId member :
+       rank_directory_members(cell_map_.get_home_cell(name), name.get_main_id(), view_)) {
     if (registrars.size() < 2 && view_.find_node_status(member)) {
       registrars.push_back(member);
     }

@@ -11,6 +11,9 @@
 namespace zephyr {
 namespace {
 
+/// Exceeds any path, so that a delayed site is a parent only if there is no other.
+constexpr Duration avoided_site_delay = 1s;
+
 /// Orders by (delay to the root, site, proposed parent) in one comparison.
 struct TreeCandidate {
   TreeCandidate(Duration distance, SiteId site, SiteId parent)
@@ -42,7 +45,17 @@ SiteGraph::SiteGraph(std::span<const WorkingLink> links) : neighbors_(2 * links.
 }
 
 SiteGraph build_site_graph(const NetworkView& view) {
-  return SiteGraph(view.list_working_links());
+  std::vector<WorkingLink> links = view.list_working_links();
+  const auto is_avoided = [&](SiteId site) {
+    return std::ranges::all_of(
+               view.get_live_nodes(site),
+               [&](NodeIndex index) { return view.is_avoided_by_directory({site, index}); }) &&
+           !view.get_live_nodes(site).empty();
+  };
+  for (WorkingLink& link : links) {
+    link.base_delay += is_avoided(link.first) || is_avoided(link.second) ? avoided_site_delay : 0us;
+  }
+  return SiteGraph(links);
 }
 
 WatchTree::WatchTree(const SiteGraph& graph, SiteId root) {

@@ -84,6 +84,15 @@ std::vector<NodeId> rank_cell_members(const CellSpec& cell, StreamId stream) {
   return members;
 }
 
+std::vector<NodeId> rank_directory_members(const CellSpec& cell, StreamId stream,
+                                           const NetworkView& view) {
+  std::vector<NodeId> members = cell.members;
+  std::ranges::sort(members, std::greater{}, [&](NodeId member) {
+    return std::pair(!view.is_avoided_by_directory(member), compute_rank(member, stream));
+  });
+  return members;
+}
+
 CellMap::CellMap(const Topology& topology) {
   assert(!topology.sites.empty());
   std::set<std::string> regions;
@@ -172,7 +181,7 @@ bool CellMap::may_have_unreachable_quorum(const CellSpec& cell, const NetworkVie
 
 std::optional<NodeId> CellMap::find_root(const StreamName& name, const NetworkView& view) const {
   const CellSpec& cell = get_home_cell(name);
-  for (const NodeId member : rank_cell_members(cell, name.get_main_id())) {
+  for (const NodeId member : rank_directory_members(cell, name.get_main_id(), view)) {
     if (is_member_recovered(cell, member, view)) {
       return member;
     }

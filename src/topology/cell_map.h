@@ -40,6 +40,9 @@ inline bool needs_entry_merge(const CellSpec& current, const CellSpec& next) {
 
 /// Orders the members by rendezvous hashing, highest rank first; identical on every node.
 std::vector<NodeId> rank_cell_members(const CellSpec& cell, StreamId stream);
+/// The same, but the members that `view` avoids for the directory come last.
+std::vector<NodeId> rank_directory_members(const CellSpec& cell, StreamId stream,
+                                           const NetworkView& view);
 
 /// Maps stream names to registrar cells. A pure function of the topology, never of liveness.
 /// Construction is quadratic in the sites of a region: rebuild only when the topology changes.
@@ -75,7 +78,7 @@ class CellMap {
   [[nodiscard]] bool may_have_unreachable_quorum(const CellSpec& cell,
                                                  const NetworkView& view) const;
 
-  /// The highest-ranked member of the home cell that is live and recovered in `view`.
+  /// The first of `rank_directory_members` for the home cell that is live and recovered in `view`.
   [[nodiscard]] std::optional<NodeId> find_root(const StreamName& name,
                                                 const NetworkView& view) const;
 

@@ -57,6 +57,8 @@ struct NodeStatus {
   /// The node has just applied `zephyr recover`, so the catalog shards and event logs of its cells
   /// recover from a majority of their members.
   bool has_declared_loss = false;
+  /// The node has been `NetworkView::is_delayed` within the last seconds.
+  bool is_delayed = false;
 
   /// The site's other nodes take over the node's streams and transit.
   [[nodiscard]] bool is_bypassed() const { return is_slow || is_draining; }
@@ -117,8 +119,11 @@ class NetworkView {
 
   /// The local node's site has excluded it, so the network takes it for dead.
   [[nodiscard]] virtual bool is_excluded() const { return false; }
-  /// A lasting queue makes the local node's frames late, and other nodes do not have it.
+  /// A fault makes the local node's frames late, and other nodes do not have it.
   [[nodiscard]] virtual bool is_delayed() const { return false; }
+  /// The directory uses `node` only for lack of another: it advertises `NodeStatus::is_delayed`,
+  /// and every live node can read that, so that all choose the same roots and trees.
+  [[nodiscard]] virtual bool is_avoided_by_directory(NodeId /*node*/) const { return false; }
 
   /// Ascending; empty for an unreachable site. Valid until the version changes.
   [[nodiscard]] virtual std::span<const NodeIndex> get_live_nodes(SiteId site) const = 0;
