@@ -81,7 +81,10 @@ void DocumentExchange::push_chunks(std::vector<NodeId> peers) {
   if (header_.version <= 1) {
     return;
   }
-  std::erase_if(peers, [&](NodeId peer) { return view_.find_node_status(peer).has_value(); });
+  std::erase_if(peers, [&](NodeId peer) {
+    return view_.find_node_status(peer).value_or(NodeStatus{}).configuration_version >=
+           header_.version;
+  });
   const size_t chunk_count = (document_.size() + chunk_bytes - 1) / chunk_bytes;
   for (size_t count = std::min(pushed_chunks_per_poll, peers.size() * chunk_count); count > 0;
        --count, ++pushed_chunk_count_) {

@@ -36,8 +36,9 @@ struct DocumentHeader {
 ///     request:  the digest of the receiver's document, and a bitmap of the missing chunks
 ///     chunk:    its index, and up to `chunk_bytes` of the sender's document
 ///
-/// A peer with an empty or old disk may have a topology that lacks the sender, and then cannot
-/// answer. So a peer that is not alive gets the chunks without a request.
+/// A peer's older topology may lack the sender, or have another name for either site, and then no
+/// request is served. So every peer that does not advertise the version gets the chunks without
+/// one.
 class DocumentExchange {
  public:
   struct Config {
@@ -63,7 +64,7 @@ class DocumentExchange {
   void notify_peers();
   void handle_datagram(ByteSpan datagram, TimePoint now);
   /// Call it periodically. Asks the next peers that may have another document, and sends the next
-  /// chunks to those that are not alive.
+  /// chunks to those that do not advertise the version.
   void poll_peers(TimePoint now);
 
   /// Of the document that is being downloaded, or else of the one that is served.

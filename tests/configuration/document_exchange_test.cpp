@@ -8,7 +8,7 @@
 namespace zephyr {
 namespace {
 
-/// One of two linked nodes, neither of which sees the other in the overlay.
+/// One of two linked nodes, which sees the other in the overlay only with `peer_status`.
 class ExchangeNode final : public NetworkView, public DatagramSink {
  public:
   ExchangeNode(uint8_t site, std::string_view secret)
@@ -22,7 +22,7 @@ class ExchangeNode final : public NetworkView, public DatagramSink {
   NodeId get_local_node() const override { return node_; }
   const Topology& get_topology() const override { return topology_; }
   uint64_t get_version() const override { return 0; }
-  std::optional<NodeStatus> find_node_status(NodeId) const override { return {}; }
+  std::optional<NodeStatus> find_node_status(NodeId) const override { return peer_status; }
   std::span<const NodeIndex> get_live_nodes(SiteId) const override { return {}; }
   std::optional<NodeId> find_stream_owner(SiteId, StreamId) const override { return {}; }
   std::optional<Duration> find_path_delay(SiteId) const override { return {}; }
@@ -41,6 +41,9 @@ class ExchangeNode final : public NetworkView, public DatagramSink {
     std::erase_if(topology_.sites, [&](const SiteSpec& site) { return site.id != node_.site; });
   }
 
+  void rename_site(uint8_t site) { topology_.sites[site].name = "renamed"; }
+
+  std::optional<NodeStatus> peer_status;
   std::vector<Bytes> sent_datagrams;
   std::vector<Bytes> documents;
 
@@ -175,6 +178,29 @@ TEST_F(DocumentExchangeTest, PushesOnlyANewerDocumentToANodeWhoseTopologyLacksTh
   const Bytes document = push_document(4, /*deployment_id=*/1);
   EXPECT_EQ(receiver_.documents, std::vector<Bytes>{document});
   EXPECT_TRUE(receiver_.sent_datagrams.empty());
+}
+
+TEST_F(DocumentExchangeTest, LivePeerGetsTheVersionThatRenamesEitherSite) {
+  for (const uint8_t renamed_site : {0, 1}) {
+    ExchangeNode server(0, "secret");
+    ExchangeNode receiver(1, "secret");
+    const Bytes document = create_document(15'500);
+    server.rename_site(renamed_site);
+    server.set_document(2, document);
+    server.peer_status = {.configuration_version = 1};
+    receiver.set_document(1, create_document(100));
+    receiver.peer_status = {.configuration_version = 2};
+    for (const TimePoint end = now_ + 2s; now_ < end; now_ += 200ms) {
+      for (const auto& [source, destination] :
+           {std::pair(&server, &receiver), std::pair(&receiver, &server)}) {
+        source->get_exchange().poll_peers(now_);
+        for (const Bytes& datagram : std::exchange(source->sent_datagrams, {})) {
+          destination->get_exchange().handle_datagram(datagram, now_);
+        }
+      }
+    }
+    EXPECT_EQ(receiver.documents, std::vector<Bytes>{document}) << int{renamed_site};
+  }
 }
 
 TEST_F(DocumentExchangeTest, TakesNoDocumentOfAnotherDeployment) {

@@ -144,6 +144,17 @@ TEST_F(DeletionTest, AbsentNodeIsPendingAndErasesItsMediaWhenItReturns) {
   EXPECT_THAT(get_spool().recovered_segments, ElementsAre(Key(ids[0])));
 }
 
+TEST_F(DeletionTest, NodeWithAnOutdatedTopologyConfirmsNoErasure) {
+  record_broadcast(1);
+  cluster->get_node(2).topology = cluster->topology;
+  ++cluster->topology.version;
+  cluster->announce_change();
+  EXPECT_THAT(delete_broadcast(1), SizeIs(cluster->get_site_count() - 1));
+  cluster->get_node(2).topology.reset();
+  cluster->announce_change();
+  EXPECT_THAT(delete_broadcast(1), IsEmpty());
+}
+
 TEST_F(DeletionTest, KnownIssueRestoredNodeErasesARecoveredRecordingAfterALaterTrim) {
   start_cluster({.retention_age = 20s});
   const SegmentId id = record_broadcast(1);

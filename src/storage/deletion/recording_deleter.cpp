@@ -99,6 +99,7 @@ class RecordingDeletion : public std::enable_shared_from_this<RecordingDeletion>
     erasure.set_last_generation(request_.last_generation);
     erasure.set_committed_generation(result_.last_generation);
     const Topology& topology = context_.view.get_topology();
+    topology_version_ = topology.version;
     for (const NodeId node : topology.list_nodes()) {
       if (node != context_.view.get_local_node() && context_.peers.find_absence(node, now)) {
         result_.pending_nodes.push_back(topology.format_node(node));
@@ -113,7 +114,8 @@ class RecordingDeletion : public std::enable_shared_from_this<RecordingDeletion>
   }
 
   void handle_reply(const std::string& node_name, const Reply& reply, TimePoint now) {
-    if (!reply.is_ok()) {
+    // A newer topology may have nodes that were not asked.
+    if (!reply.is_ok() || reply.response.topology_version() > topology_version_) {
       result_.pending_nodes.push_back(node_name);
     }
     add_generation(reply.response.highest_generation());
@@ -146,6 +148,8 @@ class RecordingDeletion : public std::enable_shared_from_this<RecordingDeletion>
   /// The highest one in the requested range that the catalog or a node has.
   uint64_t known_generation_ = 0;
   RecordingsDeleted result_;
+  /// Of the topology whose nodes were asked to erase.
+  uint64_t topology_version_ = 0;
   size_t pending_call_count_ = 0;
   bool is_repeated_ = false;
 };

@@ -42,6 +42,7 @@ void RecordingEraser::handle_request(const Caller& caller, const pb::EraseRecord
       pb::Response response;
       response.set_status(result ? pb::STATUS_OK : pb::STATUS_UNAVAILABLE);
       response.set_highest_generation(find_highest_generation(name, last_generation, recovered));
+      response.set_topology_version(context_.view.get_topology().version);
       context_.rpc.send_response(caller, std::move(response), {}, time);
     });
   };
