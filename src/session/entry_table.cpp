@@ -72,6 +72,7 @@ EntryTable::EntryTable(SessionContext& context, KeyValueStore& store, const std:
     const auto record = parse_message<session_proto::DiskRecord>(value);
     if (record && record->node() == pack_node_id(context_.view.get_local_node())) {
       disk_counter_ = record->counter().value();
+      former_counter_ = record->former_counter();
       if (record->has_merged_cell_version()) {
         merged_cell_version_ = record->merged_cell_version();
       }
@@ -116,7 +117,8 @@ bool EntryTable::is_id_synced(StreamId stream) const {
 }
 
 void EntryTable::start_counter(uint64_t witnessed_counter) {
-  first_counter_ = std::max(disk_counter_, witnessed_counter) + recovery_counter_step;
+  first_counter_ =
+      std::max({disk_counter_, former_counter_, witnessed_counter}) + recovery_counter_step;
   next_counter_ = first_counter_;
   is_counter_due_ = true;
 }
@@ -126,9 +128,15 @@ void EntryTable::set_merged_cell_version(uint64_t version) {
 }
 
 void EntryTable::erase_counter() {
-  if (std::exchange(disk_counter_, 0) > 0) {
-    store_.commit_writes({{counter_key_, std::nullopt}}, [](const Result<void>&, TimePoint) {});
+  if (disk_counter_ == 0) {
+    return;
   }
+  former_counter_ = std::exchange(disk_counter_, 0);
+  session_proto::DiskRecord record;
+  record.set_node(pack_node_id(context_.view.get_local_node()));
+  record.set_former_counter(former_counter_);
+  store_.commit_writes({{counter_key_, serialize_message(record)}},
+                       [](const Result<void>&, TimePoint) {});
 }
 
 void EntryTable::advance_time(TimePoint now) {

@@ -69,7 +69,8 @@ class EntryTable {
   void start_counter(uint64_t witnessed_counter);
   /// During a recovery the counter stays, so that a further boot finds the same loss.
   void stop_counter() { next_counter_.reset(); }
-  /// A member that leaves its cell misses later entries, so it is a newcomer if it returns.
+  /// A member that leaves its cell misses later entries, so it is a newcomer if it returns. Its
+  /// next counter still exceeds the erased one, which the witnesses keep.
   void erase_counter();
   /// See `session_proto::DiskRecord`. The value is stored with the next counter.
   void set_merged_cell_version(uint64_t version);
@@ -97,6 +98,7 @@ class EntryTable {
   absl::btree_set<EntryKey> committing_;
   uint64_t highest_loaded_ban_generation_ = 0;
   uint64_t disk_counter_ = 0;
+  uint64_t former_counter_ = 0;
   uint64_t first_counter_ = 0;
   std::optional<uint64_t> next_counter_;
   bool is_counter_due_ = false;

@@ -44,6 +44,25 @@ TEST_F(CellChangeTest, MovesEveryMemberWithoutALapse) {
   expect_takeover(second_edge);
 }
 
+TEST_F(CellChangeTest, MemberThatReturnsToItsCellDoesNotCountAsALostDisk) {
+  // Each recovery raises the counter that the other nodes witness.
+  cluster_.restart_node(registrar_b);
+  ASSERT_TRUE(cluster_.run_until_ready());
+  establish_session(first_edge, 1);
+  for (const size_t member : {third_edge, registrar_b}) {
+    const std::vector<size_t> members{registrar_a, member, registrar_c};
+    ASSERT_EQ(apply_topology(first_edge, build_topology(first_edge, members)), "");
+    cluster_.run_for(12s);
+    expect_members(members);
+  }
+  erase_disk(registrar_a);
+  for (const size_t node : all_nodes_) {
+    cluster_.restart_node(node);
+  }
+  ASSERT_TRUE(cluster_.run_until_ready());
+  establish_session(second_edge, 2);
+}
+
 TEST_F(CellChangeTest, MovesASoleMemberWithinTheFrameDeadline) {
   ASSERT_EQ(apply_topology(first_edge, build_topology(first_edge, {registrar_a})), "");
   cluster_.run_for(12s);
