@@ -399,11 +399,6 @@ void ConfigurationService::finish_change(std::optional<PendingChange>& change, T
 }
 
 void ConfigurationService::track_node_boots(TimePoint now) {
-  if (std::ranges::count(local_.find_configuration()->voters, view_.get_local_node(),
-                         &Voter::node) == 0) {
-    node_boots_.clear();
-    return;
-  }
   if (std::exchange(tracked_view_version_, view_.get_membership_version()) ==
       view_.get_membership_version()) {
     return;

@@ -166,7 +166,7 @@ class ConfigurationService final : DatagramSink {
   TimePoint next_store_retry_ = never;
   /// Those that were running while the change that the file asks for was refused.
   std::set<NodeId> nodes_at_refusal_;
-  /// Only at a voter, as of the view's version `tracked_view_version_`.
+  /// As of the view's version `tracked_view_version_`.
   std::map<NodeId, NodeBoot> node_boots_;
   std::optional<uint64_t> tracked_view_version_;
   /// The view's version at which the planner last found no step.

@@ -36,8 +36,9 @@ class StoreRemovalTest : public testing::Test {
   static constexpr NodeId remote_node{SiteId{3}, 0};
   static constexpr NodeId ingest_node{SiteId{4}, 0};
 
-  explicit StoreRemovalTest(SimulationConfig config = {})
-      : workload_(complete_config(std::move(config)), scenario_) {
+  explicit StoreRemovalTest(SimulationConfig config = {}, std::string_view network = store_network)
+      : scenario_(parse_scenario(network, "stores")),
+        workload_(complete_config(std::move(config)), scenario_) {
     workload_.run_until(25s);
   }
 
@@ -63,7 +64,7 @@ class StoreRemovalTest : public testing::Test {
     topology.links.resize(site_count);
     std::optional<std::string> message;
     simulation_.apply_topology(
-        operator_node, topology, is_forced,
+        applying_node_, topology, is_forced,
         [&](const Result<uint64_t>& result) { message = result ? "" : result.error().message; });
     while (!message) {
       simulation_.run_for(2ms);
@@ -71,7 +72,8 @@ class StoreRemovalTest : public testing::Test {
     return *message;
   }
 
-  const Scenario scenario_ = parse_scenario(store_network, "stores");
+  NodeId applying_node_ = operator_node;
+  const Scenario scenario_;
   SimulatedWorkload workload_;
   Simulation& simulation_ = workload_.get_simulation();
 };
@@ -136,13 +138,22 @@ TEST_F(StoreRemovalTest, RemovedNodeStoresTheOpenSegmentsOfItsPublishersBeforeIt
   EXPECT_FALSE(simulation_.find_core(ingest_node)->has_pending_segments());
 }
 
-class SlowDiskStoreRemovalTest : public StoreRemovalTest {
+/// The parameter is the index of the node of site `a` that applies the change. Only 0 is a voter.
+class SlowDiskStoreRemovalTest : public StoreRemovalTest,
+                                 public testing::WithParamInterface<NodeIndex> {
  protected:
   SlowDiskStoreRemovalTest()
-      : StoreRemovalTest({.min_disk_latency = 100ms, .max_disk_latency = 100ms}) {}
+      : StoreRemovalTest({.min_disk_latency = 100ms, .max_disk_latency = 100ms},
+                         std::string(store_network)
+                             .insert(store_network.find("region"),
+                                     fmt::format("nodes = {}, ", GetParam() + 1))) {
+    applying_node_.index = GetParam();
+  }
 };
 
-TEST_F(SlowDiskStoreRemovalTest, RefusesToRemoveStoppedHoldersWhileTheirSegmentsAreCounted) {
+INSTANTIATE_TEST_SUITE_P(ApplyingNodes, SlowDiskStoreRemovalTest, testing::Values(0, 1));
+
+TEST_P(SlowDiskStoreRemovalTest, RefusesToRemoveStoppedHoldersWhileTheirSegmentsAreCounted) {
   simulation_.kill_node(ingest_node);
   simulation_.kill_node(remote_node);
   std::set<std::string> messages;
