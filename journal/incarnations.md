@@ -124,7 +124,8 @@ the declaration, separates the two. A witness writes its record within 1 s, so a
 
 Release 0.5.0 makes two more inputs differ. A data directory whose stored configuration has another inode is a copy, and counts as a lost disk. A sole member waits for one other node's answer.
 So does one with [a replaced commit count](bugs/bug-incremental-or-declared-restore-omitted-segments.md).
-That leaves a rollback of the block devices of every node that answers, or of their files in place. Refusing all tickets whenever every node has restarted would stop P1 there too. `experiments/void-tickets-after-every-full-restart.patch` does that in deployments of several nodes.
+So does one whose files were [overwritten in place](bugs/bug-restore-in-place-went-unnoticed.md).
+That leaves a rollback of the block devices of every node that answers. The kernel's boot id and the mount's id could prove that none has happened, but the service manager gives each start new mounts, and a volume can be replaced without a reboot. Refusing all tickets whenever every node has restarted would stop P1 there too. `experiments/void-tickets-after-every-full-restart.patch` does that in deployments of several nodes.
 It is not applied, because it breaks a promise after an ordinary fault: that a native publisher's backlog is uploaded after a reconnect. With three relays killed and started during a broadcast of 225 frames,
 the replay had 30 and the publisher was rejected, against 225 without the patch (one run each). Five session tests fail too, and with one node still down the reset would wait for the operator.
 

@@ -76,3 +76,9 @@ The lists that came with the changes named most changes, but seldom the lost ass
 | `ReplacedHolderPreventsNoTrim` | `ReplacedHolderKeepsItsPolicyUntilItLeavesTheTopology` | Reversed: it pinned the [loss](bugs/bug-absent-holder-lost-its-recordings.md). The same trim is asserted after the removal. |
 | `FullStoreWaitsForAnAbsentStoreWithoutALimit` | The same faults and assertions with a `replacement_delay` of 90 s, and the stores stay writable | It pinned the [unbounded wait](bugs/bug-unavailable-store-stopped-size-retention.md). Not checked independently yet. |
 | The three `ReplacedHolderTest`s | The same assertions | Their set-up needs a trim while a holder is absent. That holder now states a policy that allows it, the wiped metadata keeps the policies, and the full stores have size limits. |
+
+## A restart of a whole catalog
+
+| Test | Replacement | Why |
+| --- | --- | --- |
+| `RegistersCopiesMadeWithoutQuorumWhenQuorumReturns` | The same faults. The listing must fail until the two lost sites are removed, and is then complete. | No node can tell its history from that of [block snapshots](bugs/bug-block-snapshots-omitted-segments.md). Not checked independently yet. |

@@ -10,11 +10,6 @@ Found by independent testing of [the first fix](bug-restored-catalog-quorum-omit
 
 **Cost.** After a restore of a quorum, `zephyr recover` no longer makes its listings succeed without an absent node; the operator must remove that node. An incremental restore of a registrar quorum now resets its cell, like any other restore. There are two more files, each synced once per boot; the existing formats are unchanged.
 
-**Open.** `cp -a` over the existing files and `rsync --inplace` keep every inode. If `configuration.bin` has not been written since the backup, they look like a rollback of the block device. So does an incremental restore of a backup by 0.4.0 before the first boot of this release. Neither option was built:
+This fix [missed a restore in place](bug-restore-in-place-went-unnoticed.md).
 
-| Option | Objection |
-| --- | --- |
-| Compare the change time, which no tool can restore | `chown`, `chmod` and a hard link change it too. A container platform that sets the owner at each start would reset the cell at each restart. |
-| A new inode or file name for each commit | It would detect these restores, but adds a directory operation to every commit, and files vanish under a running backup. Its cost has not been measured. |
-
-**Tests.** `test_restored_members_omit_no_segment`, whose case `in_place` is expected to fail; `test_superseded_ticket_is_refused_after_an_incremental_restore`; `MirrorFileTest`; `LmdbKeyValueStoreTest.KeepsTheEntriesOfACopyAndStoresItsLoss`.
+**Tests.** `test_restored_members_omit_no_segment`; `test_superseded_ticket_is_refused_after_an_incremental_restore`; `CommitMirrorTest`; `LmdbKeyValueStoreTest.KeepsTheEntriesOfACopyAndStoresItsLoss`.

@@ -12,6 +12,6 @@ After `zephyr recover` without a settled member, the markers do not count either
 
 **Cost.** After a restore or a move of a quorum's data directories, listings fail until every node has answered or is removed. After such a declaration, they fail while nodes of two regions are absent.
 
-**Open.** This fix [missed two procedures](bug-incremental-or-declared-restore-omitted-segments.md), and still misses files that are overwritten in place. A block-level snapshot [looks like a restart](../incarnations.md#what-cannot-be-detected). Awaiting the stores after every restart of a quorum would cover it, but in a large deployment some nodes are always down, so a power failure would end a region's replay until they were removed.
+This fix missed [two procedures](bug-incremental-or-declared-restore-omitted-segments.md), [a restore in place](bug-restore-in-place-went-unnoticed.md) and [block snapshots](bug-block-snapshots-omitted-segments.md).
 
-**Tests.** `RestoredQuorumTest`, with `KnownIssueUndeclaredBlockSnapshotsOmitNoSegment`; `RestoredHolderTest`; `restored_quorum_omits_segments`.
+**Tests.** `RestoredQuorumTest`; `RestoredHolderTest`; `restored_quorum_omits_segments`.

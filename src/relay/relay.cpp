@@ -31,6 +31,14 @@ SegmentLogConfig create_segment_log_config(SegmentLogConfig config,
   return config;
 }
 
+/// Must follow the opening of the metadata, which stores that the directory is a copy.
+std::unique_ptr<CatalogDatabase> open_relay_catalog(const std::filesystem::path& data_directory,
+                                                    DamageReport& damage_report,
+                                                    PostCompletion post) {
+  record_commit_count_identities(data_directory, damage_report);
+  return open_catalog_database(data_directory / "metadata/catalog", damage_report, std::move(post));
+}
+
 }  // namespace
 
 Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
@@ -46,8 +54,8 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       metadata_(data_directory / "metadata", data_directory, damage_report_,
                 create_completion_poster(tasks_),
                 is_data_directory_copied(data_directory, damage_report_)),
-      catalog_(open_catalog_database(data_directory / "metadata/catalog", damage_report_,
-                                     create_completion_poster(storage_thread_.get_tasks()))),
+      catalog_(open_relay_catalog(data_directory, damage_report_,
+                                  create_completion_poster(storage_thread_.get_tasks()))),
       segments_(open_segment_log(
           data_directory / "segments", create_segment_log_config(config_.segment_log, metadata_),
           damage_report_, create_completion_poster(storage_thread_.get_tasks()))),
@@ -62,7 +70,6 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
             {shards_, *this, metadata_, *catalog_, *segments_, spool_, *this}, clock_.get_time()),
       admin_api_(core_, tasks_, peer_resolver_, damage_report_, spool_),
       next_status_time_(clock_.get_time()) {
-  record_commit_count_identities(data_directory);
   shards_.set_peer_addresses(peer_resolver_.get_addresses());
   token_verifier_.set_revocations(core_.get_revocations().get_list());
   event_api_.set_webhook(config_.webhook);

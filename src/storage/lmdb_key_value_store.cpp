@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/byte_codec.h"
+#include "storage/commit_mirror.h"
 #include "storage/file_system.h"
 #include "storage/mirror_file.h"
 
@@ -67,9 +68,9 @@ void LmdbKeyValueStore::detect_restore() {
   scan_prefix(commit_count_key, [this](std::string_view, ByteSpan value) {
     commit_count_ = parse_commit_count(value);
   });
-  const uint64_t mirrored_count = parse_commit_count(
-      storage::read_mirror_file(mirror_directory_ / commit_count_mirror_name, damage_report_)
-          .value_or(Bytes()));
+  const uint64_t mirrored_count =
+      storage::CommitMirror(mirror_directory_ / commit_count_mirror_name)
+          .read_count(damage_report_);
   if (commit_count_ < mirrored_count) {
     spdlog::warn(
         "the metadata database in {} has {} of at least {} commits; it has been restored or "
@@ -167,7 +168,7 @@ Result<void> LmdbKeyValueStore::commit_with_count(std::vector<KeyValueWrite> wri
   Result<void> result =
       run_operation([&](LmdbProcess& process) { return process.commit_writes(writes); });
   if (result) {
-    storage::update_mirror_file(mirror_directory_ / commit_count_mirror_name, count);
+    storage::CommitMirror(mirror_directory_ / commit_count_mirror_name).write_count(commit_count_);
   }
   return result;
 }

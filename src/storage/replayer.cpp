@@ -43,7 +43,8 @@ Replayer::Replayer(StorageContext& context, StorageListener& listener)
     : context_(context),
       listener_(listener),
       extent_cache_(context),
-      lister_(context, std::bind_front(&StorageListener::handle_segments_listed, &listener)),
+      lister_(context, std::bind_front(&StorageListener::handle_segments_listed, &listener),
+              /*serves_clients=*/true),
       segment_cache_(context.timers, segment_cache_lifetime) {}
 
 void Replayer::fetch_segment(const FetchSegment& request, TimePoint now) {

@@ -189,6 +189,7 @@ void SegmentLister::start_lookup(const StreamName& name, TimePoint now) {
     }
   }
   const auto handle_read = [this, name, lookup](CatalogRead read, TimePoint time) {
+    read.has_quorum &= read.is_verified || !serves_clients_;
     lookup->catalog = std::move(read);
     try_finish_lookup(name, *lookup, time);
   };

@@ -13,8 +13,9 @@ class SegmentLister {
   /// Gets the result of each request that is not cancelled.
   using ResultSink = std::function<void(SegmentsListed event)>;
 
-  SegmentLister(StorageContext& context, ResultSink sink)
-      : context_(context), sink_(std::move(sink)) {}
+  /// With `serves_clients`, a catalog read counts only if it `is_verified`.
+  SegmentLister(StorageContext& context, ResultSink sink, bool serves_clients = false)
+      : context_(context), sink_(std::move(sink)), serves_clients_(serves_clients) {}
 
   void list_segments(const ListSegments& request, TimePoint now);
   /// Starts each listing anew whose shard has other members now, since those ignore its requests.
@@ -99,6 +100,7 @@ class SegmentLister {
 
   StorageContext& context_;
   ResultSink sink_;
+  bool serves_clients_;
   /// Callbacks hold weak references, so erasing a listing ends its work.
   absl::btree_map<RequestId, ListingPtr> listings_;
   /// By name; only streams with a lookup in progress.

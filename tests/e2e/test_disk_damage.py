@@ -194,7 +194,7 @@ def test_one_node_survives_damaged_metadata_of_the_last_release(
     intact_content, generator = database.read_bytes(), random.Random(SEED)
     for kind in ("scatter", "truncate", "name"):
         shutil.rmtree(database.parent)
-        for mirror_name in ("generation-floor", "metadata-commits"):
+        for mirror_name in ("generation-floor", "metadata-commits", "metadata-commits.identity"):
             (database.parent.parent / mirror_name).unlink(missing_ok=True)
         database.parent.mkdir()
         database.write_bytes(intact_content)

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 from file_backup import restore_changed_files
 from media_tools import decode_video
+from releases import find_release
 from restartable_deployment import deployment, encode_short_clip  # noqa: F401
 
 from audit import native_connection as native
@@ -132,11 +133,13 @@ def test_superseded_ticket_is_refused_after_an_undeclared_restore(
     assert generation > later_generation
 
 
+@pytest.mark.parametrize("release", [None, "0.4.0"])
+@pytest.mark.parametrize("in_place", [False, True], ids=["replaced", "in_place"])
 def test_superseded_ticket_is_refused_after_an_incremental_restore(
-    deployment, clip, tmp_path  # noqa: F811
+    deployment, clip, tmp_path, in_place, release  # noqa: F811
 ):
     deployment.write_topology({"europe": ["a", "b", "c"]})
-    deployment.start_relays()
+    deployment.start_relays(binary=release and find_release(release))
     reply = send_publish_request(deployment, native.REQUEST_TICKET, b"", native.TICKET)
     ticket = reply.get_bytes(1)
     claim_stream(deployment, ticket, attempt=1)
@@ -148,10 +151,22 @@ def test_superseded_ticket_is_refused_after_an_incremental_restore(
     deployment.kill_relays()
     for site in deployment.sites:
         directory = deployment.get_data_directory(site)
-        restore_changed_files(directory, tmp_path / f"{site}.old", in_place=False)
+        restore_changed_files(directory, tmp_path / f"{site}.old", in_place)
     deployment.start_relays()
     with pytest.raises(ConnectionError, match="rejected: the registrars no longer know the ticket"):
         claim_stream(deployment, ticket, attempt=2)
+
+
+def test_ticket_outlasts_an_upgrade_and_a_later_change_of_file_modes(deployment):  # noqa: F811
+    deployment.write_topology({"europe": ["a"]})
+    deployment.start_relays(binary=find_release("0.4.0"))
+    reply = send_publish_request(deployment, native.REQUEST_TICKET, b"", native.TICKET)
+    for attempt, binary in enumerate([find_release("0.4.0"), None, None], start=1):
+        deployment.kill_relays()
+        if attempt == 3:
+            subprocess.check_call(["chmod", "-R", "g+r", deployment.get_data_directory("a")])
+        deployment.start_relays(binary=binary)
+        claim_stream(deployment, reply.get_bytes(1), attempt)
 
 
 @pytest.mark.parametrize("edge", ["b", "a"], ids=["other_edge", "edge_of_the_registrar"])

@@ -11,7 +11,6 @@ from collections.abc import Callable
 import pytest
 from file_backup import restore_changed_files
 from http_tools import fetch_url
-from known_issue import check_promise, expect_known_issue
 from restartable_deployment import (  # noqa: F401
     RestartableDeployment,
     deployment,
@@ -25,18 +24,7 @@ HOLDER = "d"
 OBSERVATION_S = 8
 
 
-@pytest.mark.parametrize(
-    "procedure",
-    [
-        "incremental",
-        "declared",
-        # A member detects the restore if it happens to store its configuration after the backup.
-        pytest.param(
-            "in_place",
-            marks=expect_known_issue("an overwritten file keeps its inode", is_intermittent=True),
-        ),
-    ],
-)
+@pytest.mark.parametrize("procedure", ["incremental", "declared", "in_place"])
 def test_restored_members_omit_no_segment(
     deployment: RestartableDeployment,  # noqa: F811
     wait_until: Callable[..., object],
@@ -80,7 +68,7 @@ def test_restored_members_omit_no_segment(
     deadline = time.monotonic() + OBSERVATION_S
     while time.monotonic() < deadline:
         segment_count = count_listed_segments()
-        check_promise(segment_count in (None, 2), f"{segment_count} of 2 segments are listed")
+        assert segment_count in (None, 2), f"{segment_count} of 2 segments are listed"
         time.sleep(0.2)
     deployment.start_relays([HOLDER])
     wait_until(lambda: count_listed_segments() == 2)

@@ -110,8 +110,15 @@ TEST_F(LossSequenceTest, RegistersCopiesMadeWithoutQuorumWhenQuorumReturns) {
     cluster.start_node(site);
   }
   cluster.run_for(10s);
+  // The disks of the members could be snapshots from before further segments of the lost sites.
+  expect_incomplete_listing(8);
+  std::erase_if(cluster.topology.sites, [&](const SiteSpec& site) {
+    return !cluster.get_node(std::to_underlying(site.id)).storage;
+  });
+  cluster.announce_change();
+  cluster.run_for(1s);
   EXPECT_TRUE(cluster.check_replay(8, name));
-  EXPECT_EQ(cluster.get_metric(8, "storage_lookups_without_quorum_total"), 0);
+  EXPECT_EQ(cluster.get_metric(8, "storage_lookups_without_quorum_total"), 1);
 }
 
 TEST_F(LossSequenceTest, IgnoresExtentThatWasRegisteredButNeverWritten) {

@@ -38,6 +38,8 @@ struct CatalogRead {
   CatalogRecord record;
   /// `record` has everything that was committed in the range before the read started.
   bool has_quorum = false;
+  /// `has_quorum` does not rest on disks that may all be snapshots; see `ShardRecovery`.
+  bool is_verified = false;
   /// A read quorum has answered, even if its members are catching up. One of them has synced each
   /// deletion.
   bool has_deletions = false;

@@ -180,6 +180,7 @@ void CatalogReplica::handle_read(const Caller& caller, const StreamName& name,
   catalog_pb::Response state;
   state.set_is_recovered(recovery_.is_recovered(shard));
   state.set_has_history(recovery_.has_history(shard, /*has_entries=*/false));
+  state.set_is_unverified(recovery_.is_unverified(shard));
   state.set_needs_write_quorum(context_.view.get_topology().is_site_change_announced);
   state.set_has_older_release(recovery_.has_older_release(shard));
   auto send_result = [this, caller, state = std::move(state),

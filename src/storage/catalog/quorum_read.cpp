@@ -65,6 +65,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     bool is_older_release = false;
     bool is_synced = true;
     bool has_history = true;
+    bool is_verified = true;
     /// Of the accepted order; empty while a higher ballot is promised.
     std::optional<Ballot> order_ballot;
   };
@@ -102,6 +103,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     member.boot_id = reply.boot_id;
     member.is_synced &= page.is_synced();
     member.has_history &= page.has_history();
+    member.is_verified &= !page.is_unverified();
     needs_write_quorum_ |= page.needs_write_quorum();
     member.is_older_release = is_older_release(reply);
     result_.has_older_release |= page.has_older_release() || member.is_older_release;
@@ -207,6 +209,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     size_t order_vote_count = 0;
     size_t entry_vote_count = 0;
     bool has_history = false;
+    result_.is_verified = false;
     const uint64_t entry_digest = compute_entry_digest(result_.record.entries);
     for (const auto& [node, member] : members_) {
       finished_count += member.range_count == 0 ? 1 : 0;
@@ -215,6 +218,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
       if (member.range_count == 0 && member.is_voter) {
         result_.voters.insert(node);
         has_history |= member.has_history;
+        result_.is_verified |= member.is_verified;
         if (member.is_synced) {
           order_vote_count += member.order_ballot == result_.record.order_ballot ? 1 : 0;
           entry_vote_count += member.entry_digest == entry_digest ? 1 : 0;
@@ -228,7 +232,8 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
           return required_voters_.contains(node);
         });
     if (finished_count < members_.size() &&
-        (result_.voters.size() < write_quorum_size || !has_history || !has_required_voter)) {
+        (result_.voters.size() < write_quorum_size || !has_history || !result_.is_verified ||
+         !has_required_voter)) {
       return;
     }
     const size_t read_quorum_size =

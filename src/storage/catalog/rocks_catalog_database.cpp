@@ -10,8 +10,8 @@
 #include "base/clock.h"
 #include "storage/catalog/checked_file_system.h"
 #include "storage/catalog/transaction_runner.h"
+#include "storage/commit_mirror.h"
 #include "storage/file_system.h"
-#include "storage/mirror_file.h"
 #include "storage/space_reserve.h"
 
 namespace zephyr {
@@ -89,9 +89,7 @@ class RocksStore final : public storage::SortedStore {
  public:
   RocksStore(std::filesystem::path directory, DamageReport& damage_report)
       : directory_(std::move(directory)), damage_report_(damage_report) {
-    synced_commit_count_ =
-        ByteReader(storage::read_mirror_file(commit_count_path_, damage_report_).value_or(Bytes()))
-            .read_uint<8>();
+    synced_commit_count_ = commit_mirror_.read_count(damage_report_);
     if (std::error_code error;
         synced_commit_count_ != 0 && !std::filesystem::exists(directory_, error)) {
       damage_report_.add_file(directory_, "the database is missing; an empty one replaces it");
@@ -176,8 +174,7 @@ class RocksStore final : public storage::SortedStore {
                    check_status(database_->Write(options, &batch));
     if (is_writable_) {
       synced_commit_count_ = ++commit_count_;
-      storage::update_mirror_file(commit_count_path_,
-                                  to_byte_span(key).subspan(commit_key_prefix.size()));
+      commit_mirror_.write_count(commit_count_);
     }
     return is_writable_;
   }
@@ -262,8 +259,7 @@ class RocksStore final : public storage::SortedStore {
 
   void reset_commit_count() {
     synced_commit_count_ = commit_count_ = 0;
-    std::error_code error;
-    std::filesystem::remove(commit_count_path_, error);
+    commit_mirror_.remove_files();
   }
 
   rocksdb::DB& get_database() {
@@ -300,7 +296,7 @@ class RocksStore final : public storage::SortedStore {
 
   std::filesystem::path directory_;
   DamageReport& damage_report_;
-  const std::filesystem::path commit_count_path_ = directory_.string() + "-commits";
+  const storage::CommitMirror commit_mirror_{directory_.string() + "-commits"};
   uint64_t synced_commit_count_ = 0;
   /// Can include a commit whose sync has failed.
   uint64_t commit_count_ = 0;

@@ -50,7 +50,8 @@ ShardRecovery::ShardRecovery(StorageContext& context, CatalogTable& table, BootI
   is_restored_ = marker_ && (history.is_restored() || is_disk_restored(context));
   for (const catalog_pb::Shard& shard : history.shards()) {
     shards_[decode_shard_id(shard)] = {.members = decode_nodes(shard.members()),
-                                       .is_intact = !is_restored_};
+                                       .is_intact = !is_restored_,
+                                       .is_unverified = !is_restored_};
   }
   // The next boot no longer detects the restore.
   if (is_restored_) {
@@ -102,6 +103,7 @@ std::optional<ShardRecovery::Shard> ShardRecovery::inherit_shard(
     shard.is_recovered &= previous.is_recovered;
     shard.is_settled &= previous.is_settled;
     shard.is_intact &= previous.is_intact;
+    shard.is_unverified |= previous.is_unverified;
     if (previous_id.contains(id.last_stream)) {
       return shard;
     }
@@ -214,7 +216,8 @@ void ShardRecovery::finish_pull(NodeId node, bool is_inventory,
     source.shards.clear();
     for (const catalog_pb::Shard& shard : state->shards()) {
       source.shards[decode_shard_id(shard)] = {decode_nodes(shard.members()), shard.is_recovered(),
-                                               shard.is_settled(), shard.is_intact()};
+                                               shard.is_settled(), shard.is_intact(),
+                                               shard.is_unverified()};
     }
   }
   const bool had_records = std::exchange(source.has_records, source.has_records || state);
@@ -254,11 +257,14 @@ void ShardRecovery::update_shard(const ShardId& id, Shard& shard) {
   size_t answer_count = 0;
   size_t recovered_count = 0;
   size_t settled_count = 0;
+  bool has_verified_peer = false;
   for (const NodeId member : shard.members) {
     const Shard* peer = find_peer_shard(member, id);
     answer_count += peer != nullptr || get_source(member).is_older_release ? 1 : 0;
     recovered_count += peer != nullptr && peer->is_recovered ? 1 : 0;
     settled_count += peer != nullptr && peer->is_settled ? 1 : 0;
+    has_verified_peer |= peer != nullptr && peer->is_recovered && !peer->is_unverified;
+    shard.is_unverified |= !shard.is_recovered && peer != nullptr && peer->is_unverified;
   }
   const size_t quorum_size = get_read_quorum_size(shard.members.size());
   shard.is_recovered |= recovered_count >= quorum_size || answer_count + 1 == shard.members.size();
@@ -270,6 +276,14 @@ void ShardRecovery::update_shard(const ShardId& id, Shard& shard) {
       (settled_count >= quorum_size ||
        std::ranges::all_of(context_.view.get_topology().list_nodes(),
                            [&](NodeId node) { return get_source(node).has_inventory; }));
+  const auto has_answered = [&](NodeId node) {
+    return get_source(node).has_inventory || get_source(node).is_older_release;
+  };
+  // With one region, no segment is acknowledged.
+  shard.is_unverified =
+      shard.is_unverified && !has_verified_peer && !shard.is_loss_declared &&
+      context_.has_two_regions() &&
+      !std::ranges::all_of(context_.view.get_topology().list_nodes(), has_answered);
 }
 
 void ShardRecovery::save_marker(TimePoint now) {
@@ -408,6 +422,7 @@ void ShardRecovery::describe_state(NodeId caller, BootId caller_boot_id, catalog
       catalog_pb::Shard& encoded = *page.add_shards();
       encode_shard(id, shard.members, encoded);
       encoded.set_is_intact(shard.is_intact);
+      encoded.set_is_unverified(shard.is_unverified);
       encoded.set_is_recovered(shard.is_recovered);
       encoded.set_is_settled(shard.is_settled);
     }

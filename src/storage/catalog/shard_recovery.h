@@ -12,7 +12,9 @@ namespace zephyr::storage {
 /// A shard is *recovered*, and votes, once it has the records of a read quorum of recovered other
 /// members, or of all other members, or after `zephyr recover` of a majority. It is *settled* once
 /// it also has the catalog's history: from a read quorum of settled members, or else from the
-/// records and the store of every node.
+/// records and the store of every node. A disk can be a snapshot from before later commits, so its
+/// shards are *unverified* until they have the records of a verified member or the answer of every
+/// node, or the operator has run `zephyr recover`.
 class ShardRecovery {
  public:
   /// `has_index` is the result of `migrate_extent_index`.
@@ -31,6 +33,7 @@ class ShardRecovery {
   /// The shard is settled, or the nodes that have not answered cannot hide an acknowledged segment.
   /// `has_entries` is about the stream in question.
   [[nodiscard]] bool has_history(const ShardId& id, bool has_entries) const;
+  [[nodiscard]] bool is_unverified(const ShardId& id) const { return shards_.at(id).is_unverified; }
   /// The shard is likely to make progress without the return of any node.
   [[nodiscard]] bool is_starting(const ShardId& id) const;
   /// A shard has not recovered, although enough of its members are reachable or may still be found.
@@ -51,6 +54,7 @@ class ShardRecovery {
     /// At the boot, the disk had the history of this shard with these members, and was not known to
     /// be restored from a backup.
     bool is_intact = false;
+    bool is_unverified = false;
     /// Since the start of the recovery.
     bool is_loss_declared = false;
   };

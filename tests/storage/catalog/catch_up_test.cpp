@@ -255,8 +255,28 @@ TEST_F(RestoredQuorumTest, DeclaredBlockSnapshotsOmitNoSegment) {
   expect_failure_until_the_holders_return();
 }
 
-TEST_F(RestoredQuorumTest, KnownIssueUndeclaredBlockSnapshotsOmitNoSegment) {
+TEST_F(RestoredQuorumTest, UndeclaredBlockSnapshotsOmitNoSegment) {
   start_members();
+  expect_failure_until_the_holders_return();
+}
+
+TEST_F(ListingTest, KnownIssueBlockSnapshotsBesideAMemberThatMissedTheCommitOmitNoSegment) {
+  record_segment(1, 0);
+  const auto backup = cluster.get_node(member_sites[0]).metadata.get_snapshot();
+  const auto other_backup = cluster.get_node(member_sites[1]).metadata.get_snapshot();
+  cluster.set_full(cluster.find_holders(*cluster.acknowledged_ids.begin()).back(), true);
+  cluster.set_isolated(member_sites[2], true);
+  for (const size_t site : cluster.find_holders(record_segment(0, 1))) {
+    cluster.kill_node(site);
+  }
+  cluster.kill_node(member_sites[0]);
+  cluster.kill_node(member_sites[1]);
+  cluster.get_node(member_sites[0]).metadata.restore_snapshot(backup);
+  cluster.get_node(member_sites[1]).metadata.restore_snapshot(other_backup);
+  cluster.set_isolated(member_sites[2], false);
+  cluster.start_node(member_sites[0]);
+  cluster.start_node(member_sites[1]);
+  cluster.run_for(5s);
   const SegmentsListed listing = cluster.request_listing(1, {.name = name});
   expect_known_issue([&] {
     EXPECT_TRUE(!listing.segments ||
@@ -264,34 +284,125 @@ TEST_F(RestoredQuorumTest, KnownIssueUndeclaredBlockSnapshotsOmitNoSegment) {
   });
 }
 
-TEST(RestoredHolderTest, RestoredMembersAwaitTheOtherHolderOfTheirLostCopy) {
-  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/3);
-  const StreamName name = make_stream_name("r1.show");
-  cluster.upload_segment(0, name, 0, 100);
-  cluster.run_for(1s);
-  std::map<size_t, std::pair<MemoryKeyValueStore::Entries, MemorySegmentDisk::Entries>> backups;
-  for (const size_t site : {3, 4, 5}) {
-    backups[site] = {cluster.get_node(site).metadata.get_snapshot(),
-                     cluster.get_node(site).disk.get_snapshot()};
+TEST_F(RestoredQuorumTest, MemberWithAnEmptyDiskDoesNotVerifyTheSnapshots) {
+  start_members();
+  for (const size_t site : member_sites) {
+    cluster.wipe_node(site);
+    cluster.run_for(5s);
+    expect_failed_listing(1);
   }
-  const SegmentId id = cluster.upload_segment(0, name, 1, 100);
-  cluster.run_for(1s);
-  ASSERT_TRUE(cluster.acknowledged_ids.contains(id));
-  cluster.kill_node(0);
-  for (const auto& [site, backup] : backups) {
-    cluster.kill_node(site);
-    cluster.get_node(site).metadata.restore_snapshot(backup.first);
-    cluster.get_node(site).disk.restore_snapshot(backup.second);
-    cluster.get_node(site).config = {.is_disk_restored = true};
+}
+
+/// A store that is no member and no holder stays down.
+class AbsentStoreTest : public ListingTest {
+ protected:
+  AbsentStoreTest() {
+    record_segment(0, 0);
+    cluster.kill_node(absent_site);
   }
-  for (const auto& [site, backup] : backups) {
-    cluster.start_node(site);
+
+  void restart_members(std::span<const size_t> sites) {
+    for (const size_t site : sites) {
+      cluster.kill_node(site);
+    }
+    for (const size_t site : sites) {
+      cluster.start_node(site);
+    }
+    cluster.run_for(5s);
   }
-  cluster.run_for(5s);
-  EXPECT_FALSE(cluster.list_segments(1, name));
-  cluster.start_node(0);
-  cluster.run_for(5s);
+
+  void expect_replay_during_rolling_restart() {
+    for (const size_t site : member_sites) {
+      cluster.get_node(site).has_declared_loss = false;
+    }
+    for (const size_t site : member_sites) {
+      restart_members(std::array{site});
+      EXPECT_TRUE(cluster.check_replay(1, name));
+    }
+  }
+
+  static constexpr size_t absent_site = 2;
+};
+
+TEST_F(AbsentStoreTest, RollingRestartKeepsTheListings) {
+  expect_replay_during_rolling_restart();
+}
+
+TEST_F(AbsentStoreTest, RestartOfAQuorumBesideARunningMemberKeepsTheListings) {
+  restart_members(std::span(member_sites).first(2));
+  expect_replay_during_rolling_restart();
+}
+
+TEST_F(AbsentStoreTest, RestartOfAllMembersStopsListingsUntilADeclarationButNoRecording) {
+  restart_members(member_sites);
+  expect_failed_listing(1);
+  record_segment(0, 1);
+  cluster.get_node(member_sites[0]).has_declared_loss = true;
+  restart_members(std::span(member_sites).first(1));
   EXPECT_TRUE(cluster.check_replay(1, name));
+  expect_replay_during_rolling_restart();
+}
+
+/// The members are restored from before a segment whose holders are one of them and node 0.
+class RestoredHolderTest : public testing::Test {
+ protected:
+  RestoredHolderTest() {
+    cluster.upload_segment(0, name, 0, 100);
+    cluster.run_for(1s);
+    std::map<size_t, std::pair<MemoryKeyValueStore::Entries, MemorySegmentDisk::Entries>> backups;
+    for (const size_t site : restored_sites) {
+      backups[site] = {cluster.get_node(site).metadata.get_snapshot(),
+                       cluster.get_node(site).disk.get_snapshot()};
+    }
+    const SegmentId id = cluster.upload_segment(0, name, 1, 100);
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
+    cluster.kill_node(0);
+    for (const auto& [site, backup] : backups) {
+      cluster.kill_node(site);
+      cluster.get_node(site).metadata.restore_snapshot(backup.first);
+      cluster.get_node(site).disk.restore_snapshot(backup.second);
+    }
+  }
+
+  void start_members(const StorageConfig& config = {}) {
+    for (const size_t site : restored_sites) {
+      cluster.get_node(site).config = config;
+      cluster.start_node(site);
+    }
+    cluster.run_for(5s);
+  }
+
+  void expect_failure_until_the_holder_returns() {
+    EXPECT_FALSE(cluster.list_segments(1, name));
+    cluster.start_node(0);
+    cluster.run_for(5s);
+    EXPECT_TRUE(cluster.check_replay(1, name));
+  }
+
+  static constexpr std::array<size_t, 3> restored_sites{3, 4, 5};
+  StorageCluster cluster{{}, /*region_count=*/2, /*sites_per_region=*/3};
+  const StreamName name = make_stream_name("r1.show");
+};
+
+TEST_F(RestoredHolderTest, RestoredMembersAwaitTheOtherHolderOfTheirLostCopy) {
+  start_members({.is_disk_restored = true});
+  expect_failure_until_the_holder_returns();
+}
+
+TEST_F(RestoredHolderTest, BlockSnapshotsAwaitTheOtherHolderOfTheirLostCopy) {
+  start_members();
+  expect_failure_until_the_holder_returns();
+}
+
+TEST_F(RestoredHolderTest, KnownIssueDeclaredBlockSnapshotsOmitNoSegmentOfOneAbsentRegion) {
+  cluster.get_node(restored_sites[0]).has_declared_loss = true;
+  start_members();
+  const SegmentsListed listing = cluster.request_listing(1, {.name = name});
+  expect_known_issue([&] {
+    EXPECT_TRUE(!listing.segments ||
+                listing.segments->size() + listing.missing_segments.size() == 2);
+  });
 }
 
 TEST(LoneCatalogMemberTest, RebuildsADamagedDatabaseFromItsStore) {
