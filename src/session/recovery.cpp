@@ -34,10 +34,8 @@ Recovery Recovery::create_merge(SessionContext& context, const CellSpec& cell,
 Recovery Recovery::create_ban_restore(SessionContext& context, const CellSpec& cell,
                                       std::span<const NodeId> silent_nodes, TimePoint now) {
   CellSpec sources{.members = context.view.get_topology().list_nodes()};
-  std::erase_if(sources.members, [&](NodeId node) {
-    return std::ranges::count(silent_nodes, node) > 0 || !context.view.find_node_status(node) ||
-           !context.view.supports_protocol_version(node, ProtocolVersion::release_0_5);
-  });
+  std::erase_if(sources.members,
+                [&](NodeId node) { return std::ranges::count(silent_nodes, node) > 0; });
   Recovery restore(context, std::move(sources), now);
   restore.cell_ = cell;
   restore.is_ban_restore_ = true;
@@ -89,6 +87,14 @@ bool Recovery::has_heard_reachable_peers() const {
   });
 }
 
+bool Recovery::has_restored_bans() const {
+  return std::ranges::all_of(peers_, [&](const Peer& peer) {
+    return peer.has_sent_state || context_.view.get_topology().find_node(peer.node) == nullptr ||
+           context_.view.find_protocol_version(peer.node).value_or(ProtocolVersion::current) <
+               ProtocolVersion::release_0_5;
+  });
+}
+
 std::optional<StreamRecord> Recovery::add_epoch_holder(NodeId source, const StreamName& name,
                                                        const StreamRecord& record,
                                                        bool has_local_epoch) {
@@ -116,6 +122,10 @@ void Recovery::advance_time(TimePoint now) {
     }
     const Duration delay = context_.view.find_path_delay(peer.node.site).value_or(0ms);
     peer.next_request = now + 2 * delay + context_.config.heartbeat_interval;
+    if (is_ban_restore_ &&
+        !context_.view.supports_protocol_version(peer.node, ProtocolVersion::release_0_5)) {
+      continue;
+    }
     session_proto::Message message;
     message.mutable_state_request()->set_nonce(nonce_);
     message.mutable_state_request()->set_first_stream(peer.next_stream);

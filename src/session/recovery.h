@@ -1,9 +1,11 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <bitset>
 
+#include "session/entry_key.h"
 #include "session/session_context.h"
 
 namespace zephyr {
@@ -34,7 +36,7 @@ class Recovery {
   static Recovery create_merge(SessionContext& context, const CellSpec& cell,
                                const CellSpec& previous_cell, TimePoint now);
 
-  /// For the sole member of `cell`: fetches from the reachable nodes but `silent_nodes`; see
+  /// For the sole member of `cell`: fetches from every node but `silent_nodes`; see
   /// `BanBackup`.
   static Recovery create_ban_restore(SessionContext& context, const CellSpec& cell,
                                      std::span<const NodeId> silent_nodes, TimePoint now);
@@ -53,6 +55,9 @@ class Recovery {
   /// Every page has arrived from each peer that is still reachable.
   [[nodiscard]] bool has_heard_reachable_peers() const;
 
+  /// Every page has arrived from each peer of the topology that can have copies of bans.
+  [[nodiscard]] bool has_restored_bans() const;
+
   /// The silence is over.
   [[nodiscard]] bool has_started() const { return has_started_; }
   [[nodiscard]] std::span<const Peer> get_peers() const { return peers_; }
@@ -61,6 +66,12 @@ class Recovery {
   /// records once they are a quorum, which includes this member if `has_local_epoch`.
   std::optional<StreamRecord> add_epoch_holder(NodeId source, const StreamName& name,
                                                const StreamRecord& record, bool has_local_epoch);
+  /// A recovered member has a ban, or its lifting, for `key`.
+  void confirm_ban(EntryKey key) { confirmed_bans_.insert(key); }
+  /// The recovered members have deleted the entry of `key`, which they do only after its ban.
+  [[nodiscard]] bool has_ban_ended(EntryKey key) const {
+    return has_recovered_quorum() && !confirmed_bans_.contains(key);
+  }
   /// Frees up to `max_count` of the epochs without a quorum. Returns true if none is left.
   bool discard_pending_epochs(size_t max_count);
 
@@ -85,6 +96,7 @@ class Recovery {
   std::vector<Peer> peers_;
   /// By name. Not a hash table, whose growth would move millions of names in one iteration.
   absl::btree_map<std::string, PendingEpoch> pending_epochs_;
+  absl::btree_set<EntryKey> confirmed_bans_;
 };
 
 }  // namespace zephyr

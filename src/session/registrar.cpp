@@ -161,7 +161,7 @@ void Registrar::advance_time(TimePoint now) {
   }
   if (ban_restore_) {
     ban_restore_->advance_time(now);
-    if (ban_restore_->has_heard_reachable_peers()) {
+    if (ban_restore_->has_restored_bans()) {
       ban_restore_.reset();
     }
   }
@@ -198,9 +198,8 @@ TimePoint Registrar::get_next_wakeup() const {
       std::min({table_.get_next_wakeup(), leases_.get_next_wakeup(), next_readiness_check_,
                 ban_receipt_ && table_.is_fully_synced() ? immediately : never});
   if (ban_restore_) {
-    wakeup = std::min(wakeup, ban_restore_->has_heard_reachable_peers()
-                                  ? immediately
-                                  : ban_restore_->get_next_wakeup());
+    wakeup = std::min(
+        wakeup, ban_restore_->has_restored_bans() ? immediately : ban_restore_->get_next_wakeup());
   }
   if (cleanup_position_) {
     wakeup = std::min(wakeup, table_.is_fully_synced() ? next_cleanup_ : never);

@@ -115,7 +115,11 @@ RegistrarEntry* Registrar::merge_undeleted_entry(session_proto::Entry input, Tim
                              (entry->reserved_generation == 0 ||
                               entry->reserved_generation > remote->get_generation()))) {
       if (remote->reserved_generation <= deleted_generation) {
-        return nullptr;
+        // No member deletes an entry during its ban.
+        if (!is_banned(*remote) && (entry == nullptr || remote->ban <= entry->ban)) {
+          return nullptr;
+        }
+        input.clear_reserved_generation();
       }
       input.clear_record();
     }

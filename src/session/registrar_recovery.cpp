@@ -117,6 +117,8 @@ void Registrar::merge_recovery_entry(NodeId source, bool is_source_recovered,
         input.reserved_generation() > 0 && entry->record.state == StreamState::unknown;
     if (quorum_record || (is_source_recovered && (has_epoch || confirms_reservation))) {
       entry->confirming_recovery = recovery_number_;
+    } else if (is_source_recovered && input.has_ban()) {
+      recovery_.value().confirm_ban(entry->key);
     }
   }
 }
@@ -256,6 +258,7 @@ void Registrar::finish_recovery(TimePoint now) {
 }
 
 // Forgetting an epoch is safe: `may_be_forgotten` then refuses every ticket up to its generation.
+// Forgetting a ban is not, so that needs proof.
 bool Registrar::delete_unconfirmed_epochs() {
   if (cell_.members.size() == 1 || context_.deleted_generation == 0) {
     return true;
@@ -279,11 +282,14 @@ bool Registrar::delete_unconfirmed_epochs() {
       absl::erase_if(reservations_,
                      [&](const auto& request) { return request.first.first == key; });
       absl::erase_if(stops_, [&](const auto& request) { return request.first == key; });
-      table_.delete_entry(key);
-    } else {
-      entry.record = {};
-      table_.mark_changed(entry);
+      if (entry.ban.generation == 0 || recovery_.value().has_ban_ended(key)) {
+        table_.delete_entry(key);
+        continue;
+      }
+      entry.reserved_generation = entry.ticket_generation = 0;
     }
+    entry.record = {};
+    table_.mark_changed(entry);
   }
   return is_last_batch;
 }

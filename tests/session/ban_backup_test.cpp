@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "session/generation_floor.h"
 #include "session/session_cluster.h"
 
 namespace zephyr {
@@ -90,6 +91,75 @@ TEST_F(BanBackupTest, RestoreContinuesAfterAChangeOfTheCell) {
   }
   cluster_.set_delay_function({});
   ASSERT_TRUE(cluster_.run_until_ready());
+  EXPECT_EQ(moderate_stream("show"), ban_end_s);
+}
+
+TEST_F(BanBackupTest, RestoreWaitsForANodeThatFailsAfterTheSurvey) {
+  moderate_stream("show", ban_end_s);
+  cluster_.stop_node(sole_member);
+  cluster_.get_disk(sole_member).restore_snapshot({});
+  cluster_.restart_node(sole_member);
+  cluster_.run_for(300ms);
+  cluster_.stop_node(other_node);
+  cluster_.run_for(10s);
+  cluster_.restart_node(other_node);
+  ASSERT_TRUE(cluster_.run_until_ready());
+  EXPECT_EQ(moderate_stream("show"), ban_end_s);
+}
+
+/// The restored bans have no epoch, in a cell that has deleted names.
+class RestoredBanTest : public BanBackupTest {
+ protected:
+  RestoredBanTest() : BanBackupTest(5) {}
+
+  void SetUp() override {
+    BanBackupTest::SetUp();
+    moderate_stream("show", ban_end_s);
+    replace_disk(sole_member);
+    cluster_.stop_node(sole_member);
+    MemoryKeyValueStore& disk = cluster_.get_disk(sole_member);
+    const std::string key(generation_floor_key);
+    auto floor = parse_message<session_proto::FloorState>(disk.get_snapshot().at(key)).value();
+    floor.set_deleted_generation(floor.floor());
+    disk.apply_write({key, serialize_message(floor)});
+    cluster_.restart_node(sole_member);
+    ASSERT_TRUE(cluster_.run_until_ready());
+    set_members({0, 2});
+    set_members({0, 2, 3});
+  }
+
+  void set_members(const std::vector<size_t>& members) {
+    ++cell_version_;
+    for (size_t node = 0; node < 5; ++node) {
+      cluster_.reload_members(node, cell_version_, members);
+    }
+    ASSERT_TRUE(cluster_.run_until_ready());
+    cluster_.run_for(3s);
+  }
+
+  uint32_t cell_version_ = 1;
+};
+
+TEST_F(RestoredBanTest, OutlastsARollingRestart) {
+  for (const size_t node : {0, 2, 3}) {
+    cluster_.restart_node(node);
+    ASSERT_TRUE(cluster_.run_until_ready());
+  }
+  EXPECT_EQ(moderate_stream("show"), ban_end_s);
+}
+
+TEST_F(RestoredBanTest, OutlastsARestartOfTheCell) {
+  for (const size_t node : {0, 2, 3}) {
+    cluster_.restart_node(node);
+  }
+  ASSERT_TRUE(cluster_.run_until_ready());
+  EXPECT_EQ(moderate_stream("show"), ban_end_s);
+}
+
+TEST_F(RestoredBanTest, OutlastsAMoveOfTheCell) {
+  set_members({2, 3, 4});
+  set_members({3, 4});
+  set_members({4});
   EXPECT_EQ(moderate_stream("show"), ban_end_s);
 }
 

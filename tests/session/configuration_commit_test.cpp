@@ -57,6 +57,8 @@ TEST_F(ConfigurationCommitTest, AVoterWithAnOldDiskDoesNotCompleteASecondQuorum)
   ASSERT_EQ(apply_topology(registrar_a, build_capacity_change(registrar_a, 1)), "");
   cluster_.stop_node(registrar_c);
   cluster_.get_disk(registrar_c).restore_snapshot(backup);
+  // Its pushes of version 2 that are in flight must not reach the edges.
+  cluster_.run_for(20ms);
   cluster_.restore_links();
   for (const size_t node : {registrar_a, registrar_b}) {
     cluster_.disconnect_node(node, {registrar_c, first_edge, second_edge, third_edge});
