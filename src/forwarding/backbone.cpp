@@ -78,7 +78,7 @@ class Backbone::Implementation {
   StoragePort storage_port;
   EgressClient egress{context};
   MediaIngest ingest{config.forwarding, router, forwarder, egress};
-  OverloadController overload{config.router, router.get_priority_histogram()};
+  OverloadController overload{config.router, router.get_node_histogram()};
   std::vector<std::unique_ptr<Shard>> shards;
 
  private:
@@ -130,7 +130,10 @@ class Backbone::Implementation {
   void handle_message(const LaneReport& report, TimePoint now) {
     coordinator.handle_report(report, now);
   }
-  void handle_message(TrafficNotice /*notice*/, TimePoint now) { coordinator.record_traffic(now); }
+  void handle_message(const TrafficNotice& notice, TimePoint now) {
+    coordinator.record_traffic(now);
+    router.record_traffic(notice.sample, now);
+  }
   void handle_message(const StreamSourceChange& change, TimePoint /*now*/) {
     egress.handle_source_change(change);
   }

@@ -7,8 +7,6 @@
 namespace zephyr {
 namespace {
 
-/// Well below the time after which a node without traffic is dormant.
-constexpr Duration traffic_notice_interval = 500ms;
 /// The reports and small datagrams of a thinner channel cost more than a hop inside a site.
 constexpr double min_opened_channel_bps = 1e6;
 
@@ -64,6 +62,9 @@ void PacketForwarder::handle_packet(NodeId previous_hop, const ReceivedPacket& r
   }
   send_to_site_nodes(header.nodes, *packet);
   const bool is_for_site = header.mode == ForwardingMode::site_owner;
+  if (is_for_site) {
+    record_traffic(*packet, now);
+  }
   deliver_locally(
       *packet,
       {.is_for_site = is_for_site, .previous_hop = previous_hop, .replaces_owner = is_for_site});
@@ -96,6 +97,7 @@ void PacketForwarder::send_along_route(RouteSpan route, const Packet& packet, Ti
       routes_->get_live_nodes(local_node_.site).size() > config_.max_direct_ingest_site_size) {
     const NodeId owner = find_preferred_node(local_node_.site, packet).value_or(local_node_);
     if (neighbors_.is_working(owner)) {
+      record_traffic(packet, now);
       send_subtree(*select_hop(owner, packet), route, {}, packet, now);
       return;
     }
@@ -162,12 +164,19 @@ void PacketForwarder::collect_metrics(MetricsSink& sink) const {
                    refused_replay_count_);
 }
 
+void PacketForwarder::record_traffic(const Packet& packet, TimePoint now) {
+  if (packet.audience_rank) {
+    traffic_sample_.node_bits.add_load(compute_shed_priority(packet), 8.0 * packet.body.size());
+  }
+  if (now >= next_traffic_notice_time_) {
+    next_traffic_notice_time_ = now + traffic_sample_interval;
+    context_.outbox.post_to_control(TrafficNotice{std::exchange(traffic_sample_, {})});
+  }
+}
+
 void PacketForwarder::forward_route(RouteSpan route, const ExcludedLinks& excluded_links,
                                     const Packet& packet, NodeId previous_hop, TimePoint now) {
-  if (now >= next_traffic_notice_time_) {
-    next_traffic_notice_time_ = now + traffic_notice_interval;
-    context_.outbox.post_to_control(TrafficNotice{});
-  }
+  record_traffic(packet, now);
   visit_children(route, [&](RouteSpan subtree) {
     if (excluded_links.empty()) {
       code_or_forward_subtree(subtree, packet, previous_hop.site, now);
@@ -293,8 +302,13 @@ void PacketForwarder::send_with_header(const std::optional<Hop>& hop, const Pack
     return;
   }
   ++sent_count_;
+  const float shed_priority = compute_shed_priority(packet);
   if (!options.is_replay && !packet.is_duplicate) {
     original_bytes_ += packet.body.size();
+    if (const SiteId site = hop->lane.neighbor.site;
+        packet.audience_rank && site != local_node_.site) {
+      traffic_sample_.link_bits[site].add_load(shed_priority, 8.0 * packet.body.size());
+    }
   }
   if (packet.audience_rank && hop->status.accepts_audience_rank) {
     insert_audience_rank(header_, *packet.audience_rank);
@@ -314,7 +328,7 @@ void PacketForwarder::send_with_header(const std::optional<Hop>& hop, const Pack
                              .is_control_message = packet.is_message() &&
                                                    packet.traffic_class == TrafficClass::control,
                              .is_expedited = !packet.is_message() || packet.prefix.prefers_parity,
-                             .shed_priority = compute_shed_priority(packet),
+                             .shed_priority = shed_priority,
                              .header = {header_.begin(), header_.end()},
                              .payload = packet.body}});
 }

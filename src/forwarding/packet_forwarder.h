@@ -78,6 +78,8 @@ class PacketForwarder {
     PathCoding path_coding = PathCoding::none;
   };
 
+  /// Counts `packet` as traffic of the node, and posts a `TrafficNotice` when one is due.
+  void record_traffic(const Packet& packet, TimePoint now);
   /// Passes the packet to a `PathEncoder`.
   void request_coding(RouteSpan subtree, const CodedSegment& segment, const Packet& packet,
                       TimePoint now);
@@ -151,6 +153,7 @@ class PacketForwarder {
   NodeId local_node_;
   /// Not yet recorded in the `CopyBudget`.
   size_t original_bytes_ = 0;
+  TrafficSample traffic_sample_;
   TimePoint next_traffic_notice_time_ = TimePoint::min();
   /// See `is_repeated_control_packet`.
   RecentIdSet control_packet_hashes_;

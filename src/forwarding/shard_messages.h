@@ -10,6 +10,7 @@
 #include "forwarding/packet.h"
 #include "forwarding/path_code_messages.h"
 #include "link/packet.h"
+#include "routing/traffic_meter.h"
 #include "site/capacity_share.h"
 
 // What the shards of a node and its control part send to each other.
@@ -115,7 +116,9 @@ struct LaneReport {
 };
 
 /// A shard has forwarded a packet along a route.
-struct TrafficNotice {};
+struct TrafficNotice {
+  TrafficSample sample;
+};
 
 /// How a stream's packets reach this node.
 struct StreamSource {

@@ -27,9 +27,9 @@ void update_beyond_threshold(T& advertised, T measured, T threshold) {
 
 }  // namespace
 
-LinkMonitor::LinkMonitor(const RouterConfig& config, const PriorityHistogram& histogram)
+LinkMonitor::LinkMonitor(const RouterConfig& config, const PriorityHistogram& network_histogram)
     : config_(config),
-      histogram_(histogram),
+      network_histogram_(network_histogram),
       damper_(config.flap_damper),
       shed_controller_(config),
       capacity_(config) {}
@@ -59,10 +59,12 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   if (config_.placement_policy == PlacementPolicy::full) {
     damper_.record_health(link_.is_up && !link_.is_lossy, now);
     link_.is_withheld = damper_.is_withheld(now);
-    shed_controller_.record_demand({.demand_ratio = load_bps_.get_mean() / link_.capacity_bps,
-                                    .target_ratio = config_.target_utilization,
-                                    .sheds_in_queue = true},
-                                   histogram_, now);
+    shed_controller_.record_demand(
+        {.demand_ratio = load_bps_.get_mean() / link_.capacity_bps,
+         .target_ratio = config_.target_utilization,
+         .sheds_in_queue = true,
+         .capacity = link_.capacity_bps},
+        link_histogram_.is_empty() ? network_histogram_ : link_histogram_, now);
     link_.shed_level = static_cast<float>(shed_controller_.get_level());
     update_storage_backlog(sample.demand_ratio * configured_capacity_bps, now);
   }

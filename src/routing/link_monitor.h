@@ -15,8 +15,14 @@ namespace zephyr {
 /// changes only when the measurement has moved far enough to matter for a routing decision.
 class LinkMonitor {
  public:
-  /// `config` and `histogram`, which is the network's, outlive the monitor.
-  LinkMonitor(const RouterConfig& config, const PriorityHistogram& histogram);
+  /// `config` and `network_histogram` outlive the monitor.
+  LinkMonitor(const RouterConfig& config, const PriorityHistogram& network_histogram);
+
+  /// The streams that the link carries. If `histogram` is empty, because the nodes that send them
+  /// run release 0.4.0, they are assumed to be like those of the network.
+  void set_link_histogram(PriorityHistogram histogram) { link_histogram_ = std::move(histogram); }
+  /// As of the last `update_link`.
+  [[nodiscard]] double get_load_bps() const { return load_bps_.get_mean(); }
 
   const AdvertisedLink& update_link(const LinkSample& sample, double configured_capacity_bps,
                                     TimePoint now);
@@ -35,7 +41,8 @@ class LinkMonitor {
   void update_measurements(const LinkSample& sample, TimePoint now);
 
   const RouterConfig& config_;
-  const PriorityHistogram& histogram_;
+  const PriorityHistogram& network_histogram_;
+  PriorityHistogram link_histogram_;
   AdvertisedLink link_;
   double min_network_capacity_bps_ = std::numeric_limits<double>::infinity();
   FlapDamper damper_;

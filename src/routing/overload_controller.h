@@ -22,7 +22,7 @@ struct NodeLoad {
 /// by which the node leaves ownership, refuses clients, and finds the advertised shed level.
 class OverloadController {
  public:
-  /// `config` and `histogram`, which is the network's, outlive the controller.
+  /// `config` and `histogram`, which is that of the node's streams, outlive the controller.
   OverloadController(const RouterConfig& config, const PriorityHistogram& histogram)
       : histogram_(histogram), shed_controller_(config) {}
 

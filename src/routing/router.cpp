@@ -103,8 +103,12 @@ void Router::set_local_health(NodeHealth health) {
   components_->link_state.set_shortage(health.shortage);
 }
 
-const PriorityHistogram& Router::get_priority_histogram() const {
-  return components_->database.get_priority_histogram();
+void Router::record_traffic(const TrafficSample& sample, TimePoint now) {
+  components_->advertiser.get_traffic_meter().add_sample(sample, now);
+}
+
+const PriorityHistogram& Router::get_node_histogram() const {
+  return components_->advertiser.get_traffic_meter().get_node_histogram();
 }
 
 const RouteSnapshot& Router::get_routes() const {

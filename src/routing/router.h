@@ -11,6 +11,7 @@
 #include "routing/placement.h"
 #include "routing/route_snapshot.h"
 #include "routing/router_config.h"
+#include "routing/traffic_meter.h"
 #include "site/capacity_share.h"
 #include "site/channel_report.h"
 #include "site/node_health.h"
@@ -64,8 +65,9 @@ class Router final : public NetworkView {
   void set_local_status(const NodeStatus& status, TimePoint now);
   void set_local_health(NodeHealth health);
 
-  /// The load of all streams of the network. Changes in place.
-  [[nodiscard]] const PriorityHistogram& get_priority_histogram() const;
+  void record_traffic(const TrafficSample& sample, TimePoint now);
+  /// The load of the streams that this node ingests or owns. Changes in place.
+  [[nodiscard]] const PriorityHistogram& get_node_histogram() const;
 
   /// Changes in place; copy it for another thread.
   [[nodiscard]] const RouteSnapshot& get_routes() const;

@@ -11,6 +11,10 @@ namespace {
 
 /// A shorter backlog leaves frames on time.
 constexpr double max_backlog_s = 0.15;
+/// While a link sheds, the peaks of the kept streams may leave this backlog.
+constexpr double max_kept_backlog_s = 0.04;
+/// Smooths the peaks of streams whose keyframes coincide.
+constexpr Duration mean_demand_time_constant = 1s;
 /// A level needs this long to reach the ingest nodes, and its effect to return and be measured.
 constexpr Duration feedback_delay = 700ms;
 /// A link's smoothed load still has a tenth of its earlier excess after that delay.
@@ -32,12 +36,15 @@ constexpr double max_unused_capacity_s = 2;
 
 }  // namespace
 
-void ShedController::record_demand(const ResourceDemand& demand, const PriorityHistogram& histogram,
+void ShedController::record_demand(const ResourceDemand& sample, const PriorityHistogram& flowing,
                                    TimePoint now) {
   const Duration elapsed =
       std::min(now - std::exchange(sample_time_, now), config_.rebalance_interval);
   resumed_ratio_ += (1 - resumed_ratio_) * Ewma::compute_weight(elapsed, resume_time_constant);
-  const bool is_overloaded = detect_overload(demand, elapsed, now);
+  ResourceDemand demand = sample;
+  const bool is_overloaded = level_ > 0 && sample.sheds_in_queue
+                                 ? smooth_demand(demand, elapsed, now)
+                                 : detect_overload(demand, elapsed, now);
   unused_capacity_s_ = std::max(
       unused_capacity_s_ + (demand.target_ratio - demand.demand_ratio) * to_seconds(elapsed), 0.0);
   if (now < next_step_time_) {
@@ -48,15 +55,37 @@ void ShedController::record_demand(const ResourceDemand& demand, const PriorityH
   // whatever its load.
   if (is_overloaded && (raise_count_ == 0 || demand.demand_ratio > 1)) {
     ++raise_count_;
-    raise_level(demand, histogram);
+    histogram_.replace_kept_loads(level_, flowing);
+    raise_level(demand);
+    mean_demand_ = Ewma(demand.target_ratio * demand.capacity);
+    backlog_s_ = 0;
+    feedback_time_ = now + feedback_delay;
     // The queue drains, and then that of the repairs which it caused.
     next_step_time_ = now + (demand.sheds_in_queue ? link_feedback_delay : feedback_delay) +
                       2 * demand.queue_delay;
   } else if (level_ > 0) {
-    lower_level(demand, histogram);
+    lower_level(demand);
     next_step_time_ = now + config_.advertisement_interval;
     relapse_end_ = now + config_.return_period;
   }
+}
+
+bool ShedController::smooth_demand(ResourceDemand& demand, Duration elapsed, TimePoint now) {
+  if (now >= feedback_time_) {
+    mean_demand_.add_sample(demand.demand_ratio * demand.capacity,
+                            Ewma::compute_weight(elapsed, mean_demand_time_constant));
+    backlog_s_ = std::max(backlog_s_ + (demand.demand_ratio - 1) * to_seconds(elapsed), 0.0);
+  }
+  overload_start_ = never;
+  const double mean_ratio = mean_demand_.get_mean() / demand.capacity;
+  const bool has_backlog = backlog_s_ > max_kept_backlog_s && demand.demand_ratio > 1;
+  if (!has_backlog && mean_ratio > (1 + demand.target_ratio) / 2) {
+    demand.demand_ratio = mean_ratio;
+    return true;
+  }
+  // The interval between two peaks is no headroom.
+  demand.demand_ratio = std::max(demand.demand_ratio, mean_ratio);
+  return has_backlog;
 }
 
 bool ShedController::detect_overload(const ResourceDemand& demand, Duration elapsed,
@@ -78,24 +107,23 @@ bool ShedController::detect_overload(const ResourceDemand& demand, Duration elap
   return demand.demand_ratio > 1 && (is_lasting || is_deadline_near);
 }
 
-void ShedController::raise_level(const ResourceDemand& demand, const PriorityHistogram& histogram) {
+void ShedController::raise_level(const ResourceDemand& demand) {
   const double flowing_share =
-      histogram.compute_kept_share(level_) * std::exchange(resumed_ratio_, 1);
+      histogram_.compute_kept_share(level_) * std::exchange(resumed_ratio_, 1);
   unused_capacity_s_ = 0;
   if (raise_count_ == 1) {
     // The repairs that an overload causes are an unknown part of its excess.
     unshed_demand_ratio_ = std::sqrt(demand.demand_ratio) / flowing_share;
   }
-  // If the last step was too small, part of the demand does not depend on the level, or the
-  // resource has larger audiences than the network.
+  // If the last step was too small, part of the demand does not depend on the level.
   const int exponent = demand.sheds_in_queue ? std::max(raise_count_ - 1, 1) : raise_count_;
   const double step_factor = std::pow(demand.target_ratio / demand.demand_ratio, exponent);
-  level_ = histogram.find_shed_level(
+  level_ = histogram_.find_shed_level(
       std::max(flowing_share * std::max(step_factor, min_step_factor), min_kept_share));
 }
 
-void ShedController::lower_level(const ResourceDemand& demand, const PriorityHistogram& histogram) {
-  const double kept_share = histogram.compute_kept_share(level_);
+void ShedController::lower_level(const ResourceDemand& demand) {
+  const double kept_share = histogram_.compute_kept_share(level_);
   const double flowing_share = kept_share * resumed_ratio_;
   const double headroom = std::max(demand.target_ratio - demand.demand_ratio, min_headroom);
   if (unused_capacity_s_ > max_unused_capacity_s) {
@@ -109,7 +137,7 @@ void ShedController::lower_level(const ResourceDemand& demand, const PriorityHis
   // Threads that share a CPU overstate their headroom, unless it is large.
   const double gain = std::max(headroom / demand.target_ratio, min_restore_gain);
   if (const double share = flowing_share + gain * headroom / demand_per_share; share > kept_share) {
-    level_ = histogram.find_shed_level(share);
+    level_ = histogram_.find_shed_level(share);
     resumed_ratio_ = flowing_share / std::min(share, 1.0);
   }
 }

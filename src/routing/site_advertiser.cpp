@@ -23,6 +23,8 @@ constexpr Duration link_failure_confirmation_window = 2s;
 
 /// Smaller changes of a node's edge load and `PriorityHistogram` are not advertised.
 constexpr double node_load_threshold = 0.15;
+/// Above this utilization of a link, the nodes report its `PriorityHistogram`.
+constexpr double histogram_report_utilization = 0.7;
 
 }  // namespace
 
@@ -135,6 +137,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     election_.reset_timers();
     capabilities_ = {};
   }
+  traffic_meter_.advance_time(now);
   // A node joins once it can carry traffic, since streams move to it as soon as it is live.
   NodeReport report = build_report();
   confirm_link_failures(report, now);
@@ -352,10 +355,22 @@ NodeReport SiteAdvertiser::build_report() const {
           channels_.observe_site_path(advertiser_.value_or(local_node_.index)).loss_percent};
   for (const auto& [neighbor, link] : links_) {
     report.links[neighbor] = channels_.sample_link(neighbor, link.configured_capacity_bps);
+    if (const PriorityHistogram* histogram = traffic_meter_.find_link_histogram(neighbor);
+        histogram != nullptr && !histogram->is_empty() && may_shed(neighbor, link)) {
+      report.link_histograms[neighbor] = *histogram;
+    }
   }
   report.has_gateway = !has_working_link(report) && has_remote_gateway();
   report.status.is_accepting_clients = is_accepting_clients();
   return report;
+}
+
+bool SiteAdvertiser::may_shed(SiteId neighbor, const Link& link) const {
+  const AdvertisedLink* const advertised =
+      find_advertised_link(database_.get_advertisements(), local_node_.site, neighbor);
+  return advertised != nullptr &&
+         (advertised->shed_level > 0 ||
+          link.monitor.get_load_bps() > histogram_report_utilization * advertised->capacity_bps);
 }
 
 void SiteAdvertiser::confirm_link_failures(NodeReport& report, TimePoint now) {
@@ -398,11 +413,17 @@ AdvertisedLinks SiteAdvertiser::update_links(TimePoint now) {
   std::vector<LinkSample> samples;
   for (auto& [neighbor, link] : links_) {
     samples.clear();
+    PriorityHistogram histogram;
     for (const auto& [node, report] : membership_.get_reports()) {
       if (const auto sample = report.links.find(neighbor); sample != report.links.end()) {
         samples.push_back(sample->second);
       }
+      if (const auto entry = report.link_histograms.find(neighbor);
+          entry != report.link_histograms.end()) {
+        histogram.add_histogram(entry->second);
+      }
     }
+    link.monitor.set_link_histogram(std::move(histogram));
     advertised_links[neighbor] =
         link.monitor.update_link(combine_samples(samples), link.configured_capacity_bps, now);
   }

@@ -7,6 +7,7 @@
 #include "routing/link_monitor.h"
 #include "routing/link_state_database.h"
 #include "routing/origination_schedule.h"
+#include "routing/traffic_meter.h"
 #include "site/capacity_share.h"
 #include "site/site_membership.h"
 #include "site/slow_node_selector.h"
@@ -26,6 +27,7 @@ class SiteAdvertiser {
   /// Call it when `get_next_wakeup` is due, with the histogram of the streams that the node
   /// ingests.
   void set_local_histogram(const PriorityHistogram& histogram);
+  TrafficMeter& get_traffic_meter() { return traffic_meter_; }
   void handle_channel_report(NodeId peer, ChannelReport report, TimePoint now);
   void handle_site_message(NodeIndex source, ByteSpan payload, TimePoint now);
 
@@ -64,6 +66,8 @@ class SiteAdvertiser {
   };
 
   [[nodiscard]] NodeReport build_report() const;
+  /// The link sheds, or can start to before the next reports, so its monitor needs a histogram.
+  [[nodiscard]] bool may_shed(SiteId neighbor, const Link& link) const;
   /// Marks a link of the local `report` as down if all its channels are suspect, and half of the
   /// site has just lost it. A busy node has long timeouts, and would keep the link up for all.
   void confirm_link_failures(NodeReport& report, TimePoint now);
@@ -99,6 +103,7 @@ class SiteAdvertiser {
   NodeStatus local_status_;
   NodeHealth local_health_;
   PriorityHistogram local_histogram_;
+  TrafficMeter traffic_meter_;
   uint32_t site_node_count_ = 1;
   std::map<SiteId, Link> links_;
   /// When a node last left during `ChannelTable::has_failing_link`.

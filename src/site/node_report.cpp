@@ -135,6 +135,10 @@ void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
     link->set_demand_ratio(static_cast<float>(sample.demand_ratio));
     link->set_is_queued(sample.is_queued);
     link->set_queue_delay_us(sample.queue_delay.count());
+    if (const auto entry = report.link_histograms.find(neighbor);
+        entry != report.link_histograms.end()) {
+      entry->second.encode(link->mutable_load_by_priority_kbps());
+    }
   }
 }
 
@@ -152,6 +156,10 @@ std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
         !is_valid_measurement(link.sent_bps()) || !is_valid_measurement(link.demand_ratio()) ||
         !is_valid_measurement(link.burst_loss_ratio())) {
       return std::nullopt;
+    }
+    if (!link.load_by_priority_kbps().empty()) {
+      result.link_histograms[static_cast<SiteId>(link.neighbor())] =
+          PriorityHistogram::decode(link.load_by_priority_kbps());
     }
     result.links[static_cast<SiteId>(link.neighbor())] = {
         .is_up = link.is_up(),

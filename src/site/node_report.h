@@ -43,6 +43,8 @@ struct NodeReport {
   NodeHealth health;
   /// Of the streams that the node ingests.
   PriorityHistogram priority_histogram;
+  /// Of the streams that it sends on each link that may have to shed.
+  std::map<SiteId, PriorityHistogram> link_histograms;
   /// See `AdvertiserElection::is_omitted`.
   bool is_omitted = false;
   /// The node has no working link, but has a channel to a node of its site that has one.

@@ -18,6 +18,11 @@ size_t get_bucket(double priority) {
   return static_cast<size_t>(std::min(priority, max_shed_level) / priority_spread);
 }
 
+/// The part of `bucket` from `shed_level` up.
+double get_kept_ratio(size_t bucket, double shed_level) {
+  return std::clamp(static_cast<double>(bucket + 1) - shed_level / priority_spread, 0.0, 1.0);
+}
+
 double sum_values(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end());
 }
@@ -65,6 +70,18 @@ void PriorityHistogram::scale_loads(double factor) {
   }
 }
 
+void PriorityHistogram::replace_kept_loads(double shed_level, const PriorityHistogram& flowing) {
+  loads_bps_.resize(std::max(loads_bps_.size(), flowing.loads_bps_.size()));
+  for (size_t bucket = get_bucket(shed_level); bucket < loads_bps_.size(); ++bucket) {
+    loads_bps_[bucket] = (1 - get_kept_ratio(bucket, shed_level)) * loads_bps_[bucket] +
+                         flowing.get_load_bps(bucket);
+  }
+}
+
+bool PriorityHistogram::is_empty() const {
+  return sum_values(loads_bps_) < 1e3;
+}
+
 std::vector<double> PriorityHistogram::compute_shares() const {
   const double unreported_bps = std::max(unreported_share * sum_values(loads_bps_), 1.0);
   std::vector<double> shares(get_bucket(max_shed_level));
@@ -85,9 +102,7 @@ double PriorityHistogram::compute_kept_share(double shed_level) const {
   const std::vector<double> shares = compute_shares();
   double kept_share = 0;
   for (size_t bucket = 0; bucket < shares.size(); ++bucket) {
-    kept_share +=
-        shares[bucket] *
-        std::clamp(static_cast<double>(bucket + 1) - shed_level / priority_spread, 0.0, 1.0);
+    kept_share += shares[bucket] * get_kept_ratio(bucket, shed_level);
   }
   return kept_share;
 }

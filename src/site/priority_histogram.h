@@ -32,6 +32,11 @@ class PriorityHistogram {
   /// Adds `factor` times the loads of `other`.
   void add_histogram(const PriorityHistogram& other, double factor = 1);
   void scale_loads(double factor);
+  /// Replaces the load from `shed_level` up by that of `flowing`, which lacks the shed streams.
+  void replace_kept_loads(double shed_level, const PriorityHistogram& flowing);
+
+  /// The total load is below the resolution of the encoding.
+  [[nodiscard]] bool is_empty() const;
 
   /// Falls strictly from 1 at level 0 to 0 at `max_shed_level`, also for an empty histogram.
   [[nodiscard]] double compute_kept_share(double shed_level) const;

@@ -42,6 +42,7 @@ bool is_similar_sample(const LinkSample& first, const LinkSample& second) {
 
 bool is_similar_report(const NodeReport& first, const NodeReport& second) {
   return first.status == second.status && first.priority_histogram == second.priority_histogram &&
+         first.link_histograms == second.link_histograms &&
          first.health.lag_percent == second.health.lag_percent &&
          first.advertiser_loss_percent == second.advertiser_loss_percent &&
          std::ranges::equal(first.links | std::views::values, second.links | std::views::values,

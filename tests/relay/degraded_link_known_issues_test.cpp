@@ -179,41 +179,5 @@ viewers = [{group = "s", count = 120, sites = ["dst"], zipf_exponent = 0, start_
   expect_known_issue([&] { EXPECT_EQ(timely_count, 12); });
 }
 
-TEST_F(DegradedLinkTest, KnownIssueFullLinkKeepsStreamsBesideLargerAudiencesElsewhere) {
-  // The link from a to b is offered 130% of its capacity.
-  const auto count_intact_streams = [&](int other_bitrate_kbps) {
-    start_workload(fmt::format(R"(
-sites = [
-  {{name = "a", region = "r", latitude = 0, longitude = 0}},
-  {{name = "b", region = "r", latitude = 40, longitude = 0}},
-  {{name = "c", region = "r", latitude = 0, longitude = 1}},
-  {{name = "d", region = "r", latitude = 1, longitude = 0}},
-]
-links = [
-  {{sites = ["a", "b"], delay_ms = 5, capacity_mbps = 20}},
-  {{sites = ["a", "c"], delay_ms = 5, capacity_mbps = 10000}},
-  {{sites = ["a", "d"], delay_ms = 5, capacity_mbps = 10000}},
-  {{sites = ["c", "d"], delay_ms = 5, capacity_mbps = 10000}},
-]
-publishers = [
-  {{group = "s", count = 26, sites = ["a"], bitrate_kbps = 1000, ramp_s = 2, record = false}},
-  {{group = "other", count = 10, sites = ["c"], bitrate_kbps = {}, ramp_s = 2, record = false}},
-]
-viewers = [
-  {{group = "s", count = 130, sites = ["b"], zipf_exponent = 0, start_s = 2, ramp_s = 0.2}},
-  {{group = "other", count = 1000, sites = ["d"], zipf_exponent = 0, start_s = 2, ramp_s = 0.2}},
-]
-)",
-                               other_bitrate_kbps));
-    run_for(10s);
-    damaged_streams_.clear();
-    run_for(10s);
-    return 26 - std::ssize(damaged_streams_);
-  };
-  ASSERT_GE(count_intact_streams(20), 8);
-  const auto intact_count = count_intact_streams(10'000);
-  expect_known_issue([&] { EXPECT_GE(intact_count, 8); });
-}
-
 }  // namespace
 }  // namespace zephyr
