@@ -36,6 +36,10 @@ constexpr Duration linger_timeout = 3s;
 /// See `enable_outage_reset`. This is the bound of the `stall` promise: a shorter timeout would end
 /// playback on ordinary mobile downlinks (journal/deadline-limits.md).
 constexpr Duration outage_timeout = 1s;
+/// A socket sends one reset, and a NAT forwards nothing after it. So the reset waits this long for
+/// the end of the outage, of which a player that only reads gives no sign.
+constexpr Duration max_mute_duration = 5s;
+constexpr Duration muted_check_interval = 100ms;
 /// Below the kernel's first SYN timeout of 1 s, so that each attempt sends one SYN.
 constexpr Duration reset_repetition_interval = 900ms;
 
@@ -534,7 +538,14 @@ void Connection::check_for_outage() {
   if (remaining_time <= Duration::zero()) {
     spdlog::debug("resetting the connection of {}: it has acknowledged nothing for {} ms",
                   get_peer_address(), outage_timeout / 1ms);
-    reset_socket();
+    state_ = State::muted;
+    start_timer(worker_.config_.unresponsive_peer_timeout, true);
+    boost::asio::post(worker_.io_context_, [self = shared_from_this()] { self->handler_.reset(); });
+    if (try_mute_tcp_connection(socket_.get_value())) {
+      await_outage_end(now - outage_timeout);
+    } else {
+      reset_socket();
+    }
     return;
   }
   outage_timer_->expires_after(remaining_time);
@@ -545,9 +556,25 @@ void Connection::check_for_outage() {
   });
 }
 
+void Connection::await_outage_end(TimePoint silence_start) {
+  const Duration silence = worker_.record_activity() - silence_start;
+  if (silence >= outage_timeout + max_mute_duration ||
+      read_tcp_sample(socket_.get_value()).acknowledgement_silence < silence - outage_timeout / 2) {
+    reset_socket();
+    return;
+  }
+  outage_timer_->expires_after(muted_check_interval);
+  outage_timer_->async_wait(
+      [weak_self = weak_from_this(), silence_start](boost::system::error_code) {
+        if (const auto self = weak_self.lock(); self && self->state_ == State::muted) {
+          self->await_outage_end(silence_start);
+        }
+      });
+}
+
 void Connection::reset_socket() {
   const int descriptor = socket_.get_value();
-  const bool is_repetition = state_ == State::resetting;
+  const bool is_repetition = std::exchange(state_, State::resetting) == State::resetting;
   if (!(is_repetition ? repeat_tcp_reset(descriptor) : reset_tcp_connection(descriptor))) {
     close_socket();
     return;
@@ -558,12 +585,6 @@ void Connection::reset_socket() {
       self->reset_socket();
     }
   });
-  if (is_repetition) {
-    return;
-  }
-  state_ = State::resetting;
-  start_timer(worker_.config_.unresponsive_peer_timeout, true);
-  boost::asio::post(worker_.io_context_, [self = shared_from_this()] { self->handler_.reset(); });
 }
 
 void Connection::close_socket() {

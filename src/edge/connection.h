@@ -127,8 +127,9 @@ class Connection final : public WriteTarget,
   [[nodiscard]] std::string get_peer_address();
 
  private:
-  /// While `resetting`, the socket only waits for the outcome of `reset_tcp_connection`.
-  enum class State : uint8_t { open, closing, resetting, closed };
+  /// While `muted`, the socket only waits for the end of an outage, and while `resetting` for the
+  /// outcome of `reset_tcp_connection`.
+  enum class State : uint8_t { open, closing, muted, resetting, closed };
 
   void handle_readable() override;
   void handle_writable() override;
@@ -149,8 +150,11 @@ class Connection final : public WriteTarget,
   void handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time);
   TimePoint compute_arrival_time(const msghdr& message, TimePoint now);
   void start_timer(Duration delay, bool closes_connection);
-  /// Resets the connection if its downlink has an outage, and otherwise schedules the next check.
+  /// Ends the connection if its downlink has an outage, and otherwise schedules the next check.
   void check_for_outage();
+  /// Resets the muted connection once its peer, silent since `silence_start`, has sent a segment,
+  /// or after `max_mute_duration`.
+  void await_outage_end(TimePoint silence_start);
   void reset_socket();
   [[nodiscard]] bool can_write() const { return state_ == State::open || state_ == State::closing; }
 

@@ -2,6 +2,11 @@
 
 namespace zephyr {
 
+/// Makes the first router discard every further segment of `descriptor`, an accepted socket, until
+/// `reset_tcp_connection`. The connection, and so a NAT's mapping, stays established. Returns false
+/// if the peer's handshake has passed no router, and so no NAT either.
+[[nodiscard]] bool try_mute_tcp_connection(int descriptor);
+
 /// Resets the connection of `descriptor`, an accepted non-blocking socket with `SO_REUSEPORT`, and
 /// discards its unacknowledged bytes.
 ///

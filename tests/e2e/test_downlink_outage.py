@@ -34,7 +34,7 @@ def start_viewer(network, start_lone_relay, noise_clip, wait_until):
             gateway = network.add_router()
             network.connect_hosts(edge, gateway)
             chain = "type nat hook postrouting priority 100; oifname link1 masquerade"
-            gateway.run_command(["nft", f"table ip nat {{ chain translate {{ {chain}; }}; }}"])
+            gateway.run_command(["nft", f"table inet nat {{ chain translate {{ {chain}; }}; }}"])
         network.connect_hosts(gateway, host)
         # A paused player then closes its receive window within a second.
         host.write_sysctl("net/ipv4/tcp_rmem", "4096 65536 131072")
@@ -59,17 +59,17 @@ def run_outage(host, duration_s):
     return byte_count
 
 
+def is_closed_after(host, byte_count):
+    current_count = read_tcp_bytes(host)
+    assert current_count in (byte_count, None), "the edge has retransmitted expired frames"
+    return current_count is None
+
+
 @pytest.mark.parametrize("protocol", URLS)
 def test_outage_closes_the_viewer_without_a_late_frame(start_viewer, wait_until, protocol):
     host, player = start_viewer(URLS[protocol])
     byte_count = run_outage(host, 2.5)
-
-    def is_closed():
-        current_count = read_tcp_bytes(host)
-        assert current_count in (byte_count, None), "the edge has retransmitted expired frames"
-        return current_count is None
-
-    wait_until(is_closed)
+    wait_until(lambda: is_closed_after(host, byte_count))
     wait_until(lambda: player.poll() is not None)
 
 
@@ -80,19 +80,27 @@ def test_outage_beyond_the_syn_backoff_closes_the_viewer(start_viewer, wait_unti
     wait_until(lambda: player.poll() is not None)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.TimeoutExpired, reason="a NAT forwards no inbound SYN"
-)
-def test_outage_closes_the_viewer_behind_a_nat(start_viewer):
-    host, player = start_viewer(URLS["rtmp"], has_nat=True)
-    run_outage(host, 2.5)
+@pytest.mark.parametrize("protocol", URLS)
+def test_outage_closes_the_viewer_behind_a_nat(start_viewer, wait_until, protocol):
+    host, player = start_viewer(URLS[protocol], has_nat=True)
+    byte_count = run_outage(host, 2.5)
+    wait_until(lambda: is_closed_after(host, byte_count), timeout_s=5)
     player.wait(timeout=5)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.TimeoutExpired, reason="the socket's only reset is lost"
+)
+def test_long_outage_closes_the_viewer_behind_a_nat(start_viewer):
+    host, player = start_viewer(URLS["rtmp"], has_nat=True)
+    run_outage(host, 7.5)
+    player.wait(timeout=3)
 
 
 @pytest.mark.parametrize("protocol", ["http-flv", "rtmp"])
 def test_read_timeout_ends_the_player_behind_a_nat(start_viewer, wait_until, protocol):
     host, player = start_viewer(URLS[protocol], has_nat=True, options=["-rw_timeout", "5000000"])
-    run_outage(host, 2.5)
+    run_outage(host, 7.5)
     wait_until(lambda: player.poll() is not None)
 
 
