@@ -38,7 +38,7 @@ bool DownlinkBudget::is_congested() const {
 
 Duration DownlinkBudget::compute_queue_delay() const {
   return has_capacity() ? std::max(compute_transmission_time(static_cast<double>(queued_bytes_)) -
-                                       estimate_.min_round_trip,
+                                       estimate_.min_round_trip - estimate_.foreign_queue_delay,
                                    Duration::zero())
                         : Duration::zero();
 }
@@ -58,7 +58,8 @@ Duration DownlinkBudget::compute_margin(Duration delay) const {
 Duration DownlinkBudget::compute_keyframe_slack(const StreamRate& rate) const {
   const Duration delay =
       estimate_.min_round_trip / 2 + compute_transmission_time(rate.keyframe_bytes);
-  return max_arrival_age - rate.keyframe_age - delay - compute_margin(delay);
+  return max_arrival_age - rate.keyframe_age - estimate_.foreign_queue_delay - delay -
+         compute_margin(delay);
 }
 
 bool DownlinkBudget::can_start_with(const Frame& keyframe) const {

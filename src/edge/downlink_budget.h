@@ -64,7 +64,8 @@ class DownlinkBudget {
   [[nodiscard]] Duration compute_queue_delay() const;
   /// From now until the viewer has `byte_count` further bytes.
   [[nodiscard]] Duration predict_delay(size_t byte_count) const {
-    const Duration delay = estimate_.stall_duration + estimate_.min_round_trip / 2;
+    const Duration delay =
+        estimate_.stall_duration + estimate_.min_round_trip / 2 + estimate_.foreign_queue_delay;
     return has_capacity() ? delay + compute_queue_delay() + compute_transmission_time(byte_count)
                           : delay;
   }

@@ -9,7 +9,8 @@ namespace zephyr {
 /// What a transport knows of the path to its viewer when it calls `WriteTarget::collect_output`.
 /// The default describes a path without limits. A frame is expected to arrive after
 ///
-///     stall_duration + max(unacknowledged_bytes / bytes_per_second, min_round_trip)
+///     stall_duration + max(unacknowledged_bytes / bytes_per_second,
+///                          min_round_trip + foreign_queue_delay)
 ///                    - min_round_trip / 2 + frame size / bytes_per_second.
 struct DownlinkEstimate {
   /// The rate at which the transport can deliver media, net of headers, parity and
@@ -22,6 +23,8 @@ struct DownlinkEstimate {
   bool is_rate_proven = false;
   /// Without queueing.
   Duration min_round_trip{};
+  /// The part of the round trip's excess that stays when the transport sends less.
+  Duration foreign_queue_delay{};
   /// What the repair of a loss adds to a frame's delay; 0 on a path without loss.
   Duration repair_delay{};
   /// How long an acknowledgement has been overdue; 0 while they arrive.

@@ -53,6 +53,16 @@ constexpr Duration min_rate_weight = 80ms;
 constexpr Duration capacity_lifetime = 10s;
 constexpr Duration loss_lifetime = 10s;
 
+/// A full path whose rate falls to `max_foreign_queue_rate_share` lengthens its delay by 100 ms in
+/// `min_steady_duration`, of which the smoothed round trip shows more than `steady_tolerance`.
+constexpr double max_foreign_queue_rate_share = 2.0 / 3;
+constexpr Duration min_steady_duration = 300ms;
+constexpr Duration steady_tolerance = 20ms;
+/// A shorter excess may be jitter and delayed acknowledgements.
+constexpr Duration min_foreign_queue_delay = 60ms;
+/// While such a queue grows, the path looks full. This much growth makes its rate a lower bound.
+constexpr Duration max_foreign_queue_growth = 100ms;
+
 /// BBR holds this window for 200 ms in every 10 s, to measure the round trip.
 constexpr uint32_t min_window_packets = 4;
 /// Up to here, a queue without a longer round trip is due to slow start.
@@ -87,7 +97,7 @@ void TcpDownlinkMeter::record_write(uint64_t total_bytes, TimePoint now) {
           estimate_.bytes_per_second * to_seconds(min_burst_duration)) {
     burst_end_bytes_ = total_bytes;
     next_sample_time_ =
-        std::min(next_sample_time_, now + estimate_.min_round_trip - min_rate_interval);
+        std::min(next_sample_time_, now + get_base_round_trip() - min_rate_interval);
   }
   if (std::exchange(written_bytes_, total_bytes) == total_bytes) {
     return;
@@ -103,7 +113,7 @@ void TcpDownlinkMeter::record_write(uint64_t total_bytes, TimePoint now) {
     marks_[next_mark_index_] = {now, total_bytes};
     next_mark_index_ = (next_mark_index_ + 1) % marks_.size();
     next_mark_time_ =
-        now + std::max(min_mark_interval, estimate_.min_round_trip / marks_per_round_trip);
+        now + std::max(min_mark_interval, get_base_round_trip() / marks_per_round_trip);
   }
 }
 
@@ -121,6 +131,7 @@ void TcpDownlinkMeter::record_sample(const TcpSample& sample, TimePoint now) {
     delivered_bytes_ = delivered_bytes;
     progress_time_ = now;
     update_rate(sample, now);
+    update_foreign_queue(sample, now);
   }
   estimate_.is_lower_bound = now >= capacity_expiry_;
 
@@ -134,7 +145,7 @@ void TcpDownlinkMeter::record_sample(const TcpSample& sample, TimePoint now) {
   bool has_queue = false;
   estimate_.stall_duration = {};
   if (delivered_bytes_ < written_bytes_) {
-    const TimePoint due_time = std::min(find_oldest_write_time(), now) + sample.min_round_trip;
+    const TimePoint due_time = std::min(find_oldest_write_time(), now) + get_base_round_trip();
     has_queue = now > due_time + jitter_allowance;
     // On a very slow path, a probe that is too short for a rate sample still confirms the limit.
     if (!estimate_.is_lower_bound && now > due_time + acknowledgement_allowance) {
@@ -159,7 +170,7 @@ void TcpDownlinkMeter::update_rate(const TcpSample& sample, TimePoint now) {
                              sample.smoothed_round_trip < sample.min_round_trip * 3 / 2;
   const bool was_full =
       delivered_bytes_ + min_queued_bytes <=
-          find_mark(interval_start_ - sample.min_round_trip - jitter_allowance).total_bytes &&
+          find_mark(interval_start_ - get_base_round_trip() - jitter_allowance).total_bytes &&
       !had_minimal_window_ && !is_slow_start;
   const uint64_t byte_count =
       delivered_bytes_ - std::exchange(interval_start_bytes_, delivered_bytes_);
@@ -187,6 +198,36 @@ void TcpDownlinkMeter::update_rate(const TcpSample& sample, TimePoint now) {
   if (!was_window_closed) {
     open_window_rate_ = {estimate_.bytes_per_second, capacity_expiry_};
   }
+}
+
+void TcpDownlinkMeter::update_foreign_queue(const TcpSample& sample, TimePoint now) {
+  const Duration round_trip = std::max(sample.smoothed_round_trip, sample.min_round_trip);
+  estimate_.foreign_queue_delay =
+      std::min(estimate_.foreign_queue_delay, round_trip - sample.min_round_trip);
+  capacity_foreign_delay_ = std::min(capacity_foreign_delay_, estimate_.foreign_queue_delay);
+  SteadyInterval& interval = steady_interval_;
+  interval.min_round_trip = std::min(interval.min_round_trip, round_trip);
+  interval.max_round_trip = std::max(interval.max_round_trip, round_trip);
+  const Duration delay = interval.min_round_trip - sample.min_round_trip;
+  if (delay >= min_foreign_queue_delay && !had_closed_receive_window_ &&
+      interval.max_round_trip - interval.min_round_trip <= std::max(steady_tolerance, delay / 8)) {
+    const Duration elapsed = now - interval.start_time;
+    if (elapsed < min_steady_duration) {
+      return;
+    }
+    if (static_cast<double>(delivered_bytes_ - interval.start_bytes) <
+        max_foreign_queue_rate_share * interval.start_bytes_per_second * to_seconds(elapsed)) {
+      estimate_.foreign_queue_delay = delay;
+      // The interval has measured the stream's rate, and not the path's.
+      estimate_.bytes_per_second =
+          std::max(estimate_.bytes_per_second, interval.start_bytes_per_second);
+      if (delay >= capacity_foreign_delay_ + max_foreign_queue_growth) {
+        capacity_foreign_delay_ = delay;
+        capacity_expiry_ = open_window_rate_.capacity_expiry = TimePoint::min();
+      }
+    }
+  }
+  interval = {now, delivered_bytes_, estimate_.bytes_per_second, round_trip, round_trip};
 }
 
 void TcpDownlinkMeter::record_lower_bound(uint64_t byte_count, Duration interval, TimePoint now) {

@@ -30,7 +30,9 @@ TcpSample read_tcp_sample(int descriptor);
 /// Estimates a TCP connection's downlink from its acknowledgements. An interval throughout which
 /// written bytes were queued measures the capacity; any other gives a lower bound. BBR's own rate
 /// is no substitute, since it never falls while the sender is limited by its media. A peer that
-/// reads slowly counts as a slow path, but one that pauses leaves the estimate as it was. Sans-I/O.
+/// reads slowly counts as a slow path, but one that pauses leaves the estimate as it was.
+/// A delay that is steady while the rate is far below the estimate belongs to other traffic, and
+/// fills the path no more than the minimum round trip does. Sans-I/O.
 class TcpDownlinkMeter {
  public:
   /// True if the next write needs a new sample. A path without a queue is sampled rarely.
@@ -63,6 +65,20 @@ class TcpDownlinkMeter {
     TimePoint capacity_expiry = TimePoint::min();
   };
 
+  /// An interval in which the smoothed round trip has stayed between two close values.
+  struct SteadyInterval {
+    TimePoint start_time;
+    uint64_t start_bytes = 0;
+    double start_bytes_per_second = 0;
+    Duration min_round_trip{};
+    Duration max_round_trip{};
+  };
+
+  /// The round trip without a queue of this connection.
+  [[nodiscard]] Duration get_base_round_trip() const {
+    return estimate_.min_round_trip + estimate_.foreign_queue_delay;
+  }
+  void update_foreign_queue(const TcpSample& sample, TimePoint now);
   /// Returns the newest mark that is not after `time`; its `total_bytes` is 0 if there is none.
   [[nodiscard]] WriteMark find_mark(TimePoint time) const;
   /// Returns when the oldest unacknowledged byte was written, or a later time.
@@ -103,6 +119,9 @@ class TcpDownlinkMeter {
   TimePoint capacity_expiry_ = TimePoint::min();
   /// As of the latest interval throughout which the receive window was open.
   SavedRate open_window_rate_;
+  SteadyInterval steady_interval_;
+  /// The least `foreign_queue_delay` since its growth last invalidated the capacity.
+  Duration capacity_foreign_delay_{};
   TimePoint loss_expiry_ = TimePoint::min();
   std::array<WriteMark, 12> marks_;
 };

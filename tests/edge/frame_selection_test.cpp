@@ -77,6 +77,49 @@ TEST_F(FrameSelectionTest, VideoReturnsAfterCapacityRises) {
   EXPECT_THAT(viewer.gaps, testing::IsEmpty());
 }
 
+/// The parameters are the round trip, the delay of other traffic and the time of its growth, in ms.
+class ForeignQueueTest : public FrameSelectionTest,
+                         public testing::WithParamInterface<std::tuple<int, int, int>> {};
+
+TEST_P(ForeignQueueTest, WithholdsOnlyTheVideoThatWouldBeLate) {
+  const auto [round_trip_ms, delay_ms, growth_ms] = GetParam();
+  ShapedViewer& viewer = broadcast_.add_viewer(50);
+  viewer.round_trip = round_trip_ms * 1ms;
+  broadcast_.run_for(4500ms);
+  for (int time_ms = 10; time_ms <= growth_ms; time_ms += 10) {
+    viewer.foreign_queue_delay = delay_ms * time_ms / growth_ms * 1ms;
+    broadcast_.run_for(10ms);
+  }
+  // Only a withheld group of pictures tells a growing queue from the viewer's own.
+  broadcast_.run_for(4s);
+  const TimePoint start_time = measure_for(12s);
+  EXPECT_EQ(viewer.count_late(start_time), 0);
+  if (delay_ms < 500) {
+    EXPECT_GE(viewer.count_on_time(Track::video, start_time), 12 * frames_per_second - 1);
+  }
+  viewer.foreign_queue_delay = {};
+  broadcast_.run_for(4s);
+  const TimePoint end_time = measure_for(4s);
+  EXPECT_GE(viewer.count_on_time(Track::video, end_time), 4 * frames_per_second - 1);
+}
+
+TEST_F(FrameSelectionTest, SlowPathBehindAForeignQueueGetsNoLateFrame) {
+  for (const double rate_mbps : {0.5, 2.0}) {
+    ShapedViewer& viewer = broadcast_.add_viewer(rate_mbps);
+    broadcast_.run_for(4s);
+    viewer.foreign_queue_delay = 160ms;
+    broadcast_.run_for(6s);
+    const TimePoint start_time = measure_for(20s);
+    EXPECT_EQ(viewer.count_late(start_time), 0);
+    EXPECT_GE(viewer.count_on_time(Track::audio, start_time), 20 * frames_per_second - 1);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Queues, ForeignQueueTest,
+                         testing::Combine(testing::Values(1, 60),
+                                          testing::Values(80, 160, 240, 360, 700),
+                                          testing::Values(10, 1500, 10000)));
+
 TEST_F(FrameSelectionTest, SlowViewerRequestsNoKeyframe) {
   ShapedViewer& viewer = broadcast_.add_viewer(2);
   broadcast_.run_for(1900ms);

@@ -33,7 +33,8 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
       meter.record_sample({.delivered_bytes = acknowledged_bytes_,
                            .window_packets = 100,
                            .min_round_trip = round_trip,
-                           .smoothed_round_trip = round_trip + std::max(idle_time_ - now, 0us)},
+                           .smoothed_round_trip =
+                               round_trip + foreign_queue_delay + std::max(idle_time_ - now, 0us)},
                           now);
     }
     OutputBatch output;
@@ -109,6 +110,8 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
 
   double rate_mbps = 100;
   Duration round_trip = 60ms;
+  /// Of other traffic in the downlink.
+  Duration foreign_queue_delay{};
   TcpDownlinkMeter meter;
   size_t sample_count = 0;
   std::vector<Arrival> arrivals;
@@ -124,9 +127,10 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
     for (size_t size = 0; byte_count > 0; byte_count -= size) {
       size = std::min(byte_count, packet_bytes);
       idle_time_ += from_seconds(static_cast<double>(size) * 8 / (rate_mbps * 1e6));
-      acknowledgements_.emplace_back(idle_time_ + round_trip, written_bytes_ += size);
+      acknowledgements_.emplace_back(idle_time_ + foreign_queue_delay + round_trip,
+                                     written_bytes_ += size);
     }
-    return idle_time_ + round_trip / 2;
+    return idle_time_ + foreign_queue_delay + round_trip / 2;
   }
 
   void cover_sequences(const Epoch& epoch, FrameSequence first, FrameSequence last) {

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
-
 namespace zephyr {
 namespace {
 
@@ -77,7 +75,7 @@ TEST(TcpDownlinkMeterTest, FirstCapacityReplacesSmallerLowerBound) {
   EXPECT_NEAR(meter.get_estimate().bytes_per_second, 450'000, 1);
 }
 
-TEST(TcpDownlinkMeterTest, KnownIssueForeignQueueLowersNoCapacity) {
+TEST(TcpDownlinkMeterTest, ForeignQueueLowersNoCapacity) {
   constexpr Duration interval = 20ms;
   constexpr Duration round_trip = 240ms;
   TcpDownlinkMeter meter;
@@ -94,10 +92,8 @@ TEST(TcpDownlinkMeterTest, KnownIssueForeignQueueLowersNoCapacity) {
     meter.record_write(total_bytes.back(), now);
   }
   const DownlinkEstimate estimate = meter.get_estimate();
-  expect_known_issue([&] {
-    EXPECT_TRUE(estimate.is_lower_bound || estimate.bytes_per_second > 500'000)
-        << estimate.bytes_per_second;
-  });
+  EXPECT_TRUE(estimate.is_lower_bound || estimate.bytes_per_second > 500'000)
+      << estimate.bytes_per_second;
 }
 
 /// A connection on which a keyframe has shown a lower bound of 1 MB/s.
