@@ -44,7 +44,6 @@ class PublishCommand final : private PublisherListener {
                    {.token = options.client.token,
                     .record = options.record,
                     .accepts_keyframe_requests = false,
-                    .changes_edge_at_keyframe = true,
                     .has_timeline = input_.is_regular_file()}) {}
 
   void run_broadcast() {

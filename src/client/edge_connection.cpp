@@ -13,6 +13,7 @@ constexpr Duration unused_connection_timeout = 3s;
 /// The first samples are taken quickly, since the very first one queues behind the join.
 constexpr uint32_t initial_sample_count = 4;
 constexpr Duration initial_ping_interval = 50ms;
+constexpr Duration refining_ping_interval = 100ms;
 /// A ping is overdue after the round trip plus this time.
 constexpr Duration ping_margin = 40ms;
 /// From the probe of the best alternate edge to those of the other ranks, and between repetitions.
@@ -225,6 +226,12 @@ void EdgeConnection::request_reply(TimePoint now) {
   }
 }
 
+void EdgeConnection::refine_clock(TimePoint now) {
+  if (now - last_ping_time_ >= refining_ping_interval) {
+    send_ping(now);
+  }
+}
+
 void EdgeConnection::widen_tcp_window(TimePoint now) {
   needs_wider_window_ = !handshake_duration_;
   if (handshake_duration_ < min_padded_round_trip || padded_window_count_ == 2 || uplink_ ||
@@ -353,7 +360,10 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
     if (pong.downlink_bytes_per_second() > 0) {
       access_monitor_.record_downlink(pong.downlink_bytes_per_second(), now);
     }
-    ++pong_count_;
+    // The first ping has waited for the handshake.
+    if (++pong_count_ > 1) {
+      health_.round_trip = clock_.get_round_trip_time();
+    }
     update_resumption_round_trip();
     is_media_flowing_ = false;
     health_.consecutive_failure_count = 0;

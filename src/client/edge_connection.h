@@ -64,6 +64,8 @@ class EdgeConnection final : private ByteStreamListener {
     TimePoint last_connect_time = TimePoint::min();
     /// The same for a step of a TLS connection's handshakes.
     TimePoint last_tcp_handshake_time = TimePoint::min();
+    /// Of the latest connection that has measured it; 0 before.
+    Duration round_trip{};
     /// If the last failure was silence: when the probes of other edges started.
     std::optional<TimePoint> probe_start_time;
     /// From the latest session that got a ticket.
@@ -84,6 +86,10 @@ class EdgeConnection final : private ByteStreamListener {
 
   /// Sends a ping unless one is unanswered.
   void request_reply(TimePoint now);
+
+  /// Takes a clock sample early, because the uncertainty of the clock has cost a frame. An earlier
+  /// sample may have waited in a queue that has drained since.
+  void refine_clock(TimePoint now);
 
   /// Sends one window of padding on a new TCP connection with a long round trip, at most twice. Its
   /// acknowledgement doubles the window, which saves the first keyframe a round trip of slow start.

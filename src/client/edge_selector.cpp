@@ -1,13 +1,24 @@
 #include "client/edge_selector.h"
 
 namespace zephyr {
+namespace {
+
+/// A smaller difference of the round trips is not worth a handover.
+constexpr Duration min_return_gain = 50ms;
+constexpr Duration return_probe_interval = 500ms;
+constexpr Duration min_return_hold_down = 2s;
+/// The hold-down also ends after twice this time without a return.
+constexpr Duration max_return_hold_down = 64s;
+
+}  // namespace
 
 EdgeSelector::EdgeSelector(Client& client, EdgeList edges, ConnectCallback connect)
     : client_(client),
       edges_(std::move(edges)),
       connect_(std::move(connect)),
       retry_timer_(client, std::bind_front(&EdgeSelector::retry_attempt, this)),
-      probe_timer_(client, std::bind_front(&EdgeSelector::check_replies, this)) {}
+      probe_timer_(client, std::bind_front(&EdgeSelector::check_replies, this)),
+      return_timer_(client, std::bind_front(&EdgeSelector::probe_nearer_edges, this)) {}
 
 void EdgeSelector::connect_best_edge(TimePoint now) {
   cancel_retry();
@@ -30,6 +41,11 @@ void EdgeSelector::connect_after_refusal(TimePoint now) {
 }
 
 bool EdgeSelector::select_next_edge(Duration retry_delay, TimePoint now) {
+  if (has_nearer_edge(now)) {
+    return_hold_down_ =
+        std::clamp(2 * return_hold_down_, min_return_hold_down, max_return_hold_down);
+    last_return_time_ = now;
+  }
   cancel_retry();
   const EdgeConnection::Health health = client_.get_edge_health((*edges_)[index_]);
   const bool has_just_failed = health.failure_time == now;
@@ -42,6 +58,7 @@ bool EdgeSelector::select_next_edge(Duration retry_delay, TimePoint now) {
   }
   index_ = healthy.value_or((index_ + 1) % edges_->size());
   requires_reply_ = has_connection_failed;
+  has_lost_connection_ |= has_connection_failed;
   if (++failure_count_ >= edges_->size() || !healthy) {
     retry_timer_.set_expiry(now + retry_delay);
     return true;
@@ -63,8 +80,51 @@ void EdgeSelector::return_to_edge(const std::string& address) {
 void EdgeSelector::cancel_retry() {
   retry_timer_.cancel_expiry();
   probe_timer_.cancel_expiry();
+  return_timer_.cancel_expiry();
+  return_probe_time_ = never;
   probed_indexes_.clear();
   requires_reply_ = false;
+}
+
+void EdgeSelector::start_return_probes(TimePoint now) {
+  if (std::exchange(has_lost_connection_, false) && index_ > 0) {
+    if (last_return_time_ < now - 2 * max_return_hold_down) {
+      return_hold_down_ = {};
+    }
+    return_probe_time_ = now + return_hold_down_;
+    return_timer_.set_expiry(return_probe_time_);
+  }
+}
+
+bool EdgeSelector::is_nearer(size_t index) const {
+  return client_.get_edge_health((*edges_)[index]).round_trip + min_return_gain <=
+         client_.get_edge_health((*edges_)[index_]).round_trip;
+}
+
+void EdgeSelector::probe_nearer_edges(TimePoint now) {
+  if (has_nearer_edge(now)) {
+    return;
+  }
+  if (now - return_probe_time_ > client_.get_config().failure_hold_down) {
+    return_probe_time_ = never;
+    return;
+  }
+  for (size_t rank = 1; rank <= index_; rank *= 2) {
+    if (is_nearer(rank - 1)) {
+      client_.probe_edge((*edges_)[rank - 1], now);
+    }
+  }
+  return_timer_.set_expiry(now + return_probe_interval);
+}
+
+bool EdgeSelector::has_nearer_edge(TimePoint now) const {
+  if (now < return_probe_time_) {
+    return false;
+  }
+  const size_t index = client_.find_healthy_edge(edges_, 0, now).value_or(index_);
+  const EdgeConnection::Health health = client_.get_edge_health((*edges_)[index]);
+  return index < index_ && health.last_receive_time >= return_probe_time_ &&
+         health.round_trip > 0us && is_nearer(index);
 }
 
 void EdgeSelector::start_attempt(TimePoint probe_time, TimePoint now) {

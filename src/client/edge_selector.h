@@ -11,6 +11,9 @@ namespace zephyr {
 /// do. If the next edge is silent, or any edge's handshake is slow, the selector probes others and
 /// moves to the first that replies. After every connection has failed, as without a network, each
 /// retry probes at once, so the nearest edge wins when the network returns.
+///
+/// A failed connection does not prove a failed edge: the device may have changed its network. So
+/// once the next attempt works, a live client returns to a nearer edge that answers again.
 class EdgeSelector {
  public:
   static constexpr size_t max_edge_count = 32;
@@ -34,6 +37,12 @@ class EdgeSelector {
 
   /// The current attempt works, so the next failure is retried without a delay.
   void record_success() { failure_count_ = refusal_count_ = 0; }
+  /// Starts the probes for `has_nearer_edge` if the current attempt, which works, has followed a
+  /// connection failure.
+  void start_return_probes(TimePoint now);
+  /// True if the edge that `connect_next_edge` would choose has a much shorter round trip, and has
+  /// answered since the connection failure that led to the current one.
+  [[nodiscard]] bool has_nearer_edge(TimePoint now) const;
 
   /// Ranks an edge that the current one suggested directly after it. Ignores an empty or known
   /// address, and a plain one from a TLS edge. A list of `max_edge_count` loses its last other
@@ -63,12 +72,23 @@ class EdgeSelector {
   /// Runs at each tick from `probe_delay` on, until the current edge or a probed one has replied.
   void check_replies(TimePoint now);
   void start_probes(TimePoint now);
+  /// Repeats until one has answered, for `failure_hold_down` at most.
+  void probe_nearer_edges(TimePoint now);
+  [[nodiscard]] bool is_nearer(size_t index) const;
 
   Client& client_;
   EdgeList edges_;
   ConnectCallback connect_;
   ClientTimer retry_timer_;
   ClientTimer probe_timer_;
+  ClientTimer return_timer_;
+  /// Of the first `probe_nearer_edges` for the current attempt, or `never`.
+  TimePoint return_probe_time_ = never;
+  /// Precedes that probe. It doubles with each return, so a flapping edge loses its clients.
+  Duration return_hold_down_{};
+  TimePoint last_return_time_ = TimePoint::min();
+  /// A connection has failed since the last success.
+  bool has_lost_connection_ = false;
   /// When the attempt started, and later when its probes did.
   TimePoint probe_time_;
   /// The attempt follows a failed connection, so a completed handshake does not end the probing.

@@ -188,11 +188,16 @@ void Publisher::handle_accepted(Session& session, const proto::native::Accepted&
   if (&session == current_) {
     accept_timer_.cancel_expiry();
     selector_.record_success();
+    selector_.start_return_probes(now);
   }
   if (&session == find_sending_session()) {
     backlog_.reset_upload_times();
     // On the next tick, so that the session's first keyframe does not wait behind backfill.
     backfill_timer_.set_expiry(now + Client::tick_interval);
+    // Held frames start with a keyframe. An edge of release 0.3.0 would record a repetition.
+    if (held_frames_.empty() && !is_ending_ && accepted.has_confirms_stored_segments()) {
+      repeat_group(session, now);
+    }
     release_held_frames(now);
   }
 }

@@ -3,6 +3,7 @@
 #include "base/publisher_timeline.h"
 #include "client/edge_selector.h"
 #include "client/publisher_status.h"
+#include "client/reference_group.h"
 #include "client/segment_backlog.h"
 #include "client/send_policy.h"
 #include "media/metadata_writer.h"
@@ -13,10 +14,11 @@ struct PublisherConfig {
   std::string token;
   bool record = true;
   bool accepts_keyframe_requests = true;
-  /// For a source that cannot produce a keyframe at `handle_accept`: the publisher leaves a
-  /// draining edge at the next keyframe if the drain lasts that long, and starts the new session
-  /// with it.
-  bool changes_edge_at_keyframe = false;
+  /// A new session starts with a keyframe. The publisher leaves a draining edge at the next one,
+  /// which it requests, and holds the frames during the claim. After a failure, one that takes no
+  /// requests repeats its group of pictures. Turn it off if `handle_frame_sent` must be called
+  /// within the frame's `send_frame`, and for every sequence number.
+  bool changes_edge_at_keyframe = true;
   /// A co-host feed: links prefer parity to retransmission.
   bool prefers_low_delay = false;
   /// The application runs a `PublisherTimeline` itself, as it must to pace a file by its times.
@@ -169,10 +171,17 @@ class Publisher {
   void handle_session_failure(Session& session, const Error& error, TimePoint now);
   void handle_edge_unavailable(Session& session, const std::string& alternate_address,
                                TimePoint now);
-  /// Leaves the current edge, make before break, if another one is healthy.
+  /// Leaves the current edge at the next keyframe, or after `keyframe_wait`.
+  void schedule_handover(Duration keyframe_wait, TimePoint now);
+  /// True if the current session has a scheduled handover, and an edge to move to.
+  [[nodiscard]] bool can_hand_over(TimePoint now) const;
+  /// Leaves the current edge, make before break, if `can_hand_over`.
   void start_handover(TimePoint now);
-  /// The next edge is still connecting, and the drain leaves time for another keyframe.
-  [[nodiscard]] bool awaits_next_edge(TimePoint now) const;
+  /// True if `frame` can start a session, unless the next edge is still connecting and the drain
+  /// leaves time for another such frame.
+  [[nodiscard]] bool is_handover_point(const MediaFrame& frame, TimePoint now) const;
+  /// Asks for the keyframe of a scheduled handover, once the next edge has answered.
+  void request_handover_keyframe(TimePoint now);
   void handle_hold_timeout(TimePoint now);
   void release_held_frames(TimePoint now);
   void retire_current_session(HandoverMode mode);
@@ -191,6 +200,9 @@ class Publisher {
   void process_frame(InputFrame input, TimePoint now);
   void send_live_frame(Session& session, const InputFrame& input,
                        std::optional<SegmentPosition> position, TimePoint now);
+  /// Sends `group_` as expired frames, from which viewers that accept decode-only frames get their
+  /// picture before the next keyframe. They must precede the session's first segment.
+  void repeat_group(Session& session, TimePoint now);
   void handle_frame_drop(Session& session, const MessageTraits& traits, TimePoint now);
   /// Derives the target bitrate, probes and keyframe requests from the uplink's estimate.
   void adapt_to_uplink(Session& session, TimePoint now);
@@ -226,6 +238,7 @@ class Publisher {
   /// Set while the frames of a handover wait for the new session's acceptance.
   std::optional<TimePoint> hold_start_time_;
   std::vector<InputFrame> held_frames_;
+  ReferenceGroup group_;
   SegmentBacklog backlog_;
   PublisherTimeline timeline_;
   MetadataWriter metadata_;

@@ -8,6 +8,8 @@ namespace zephyr {
 namespace {
 
 constexpr Duration min_keyframe_request_interval = 1s;
+/// The live frames wait behind a repeated group of pictures for this long at most.
+constexpr Duration max_repetition_duration = 350ms;
 
 /// Identifies a dropped frame; the `MessageTraits::tag`.
 struct FrameTag {
@@ -15,10 +17,11 @@ struct FrameTag {
   uint64_t has_segment : 1;
   uint64_t starts_segment : 1;
   uint64_t has_configuration : 1;
-  uint64_t keyframe_count : 29;
+  uint64_t is_repeated : 1;
+  uint64_t keyframe_count : 28;
 };
 
-constexpr uint32_t keyframe_count_modulus = 1 << 29;
+constexpr uint32_t keyframe_count_modulus = 1 << 28;
 
 MediaFrame remove_lower_renditions(MediaFrame frame) {
   frame.lower_renditions.reset();
@@ -107,6 +110,9 @@ void Publisher::process_frame(InputFrame input, TimePoint now) {
   if (get_message_kind(frame) == MessageKind::keyframe) {
     keyframe_count_ = (keyframe_count_ + 1) % keyframe_count_modulus;
   }
+  if (was_accepted_ && config_.changes_edge_at_keyframe && !config_.accepts_keyframe_requests) {
+    group_.add_frame(frame, input.time);
+  }
   if (was_accepted_) {
     TrackCounters& counters = frame.track == Track::audio ? status_.audio : status_.video;
     ++counters.frame_count;
@@ -151,7 +157,6 @@ void Publisher::attach_rendition_count(MediaFrame& frame) {
 void Publisher::send_live_frame(Session& session, const InputFrame& input,
                                 std::optional<SegmentPosition> position, TimePoint now) {
   const MediaFrame& frame = input.media;
-  session.has_sent_video |= frame.track == Track::video;
   if (position && position->is_first_frame) {
     complete_live_segment(session, now);
     session.live_segment = position->index;
@@ -182,6 +187,31 @@ void Publisher::send_live_frame(Session& session, const InputFrame& input,
   }
 }
 
+void Publisher::repeat_group(Session& session, TimePoint now) {
+  // `status_` still has the estimate of the previous session.
+  if (group_.get_entries().empty() ||
+      (status_.uplink.is_rate_limited &&
+       8.0 * group_.get_payload_bytes() >
+           status_.uplink.bits_per_second * to_seconds(max_repetition_duration))) {
+    return;
+  }
+  const EdgeClock& clock = session.channel.get_clock();
+  // The previous session may have delivered them, so they are expired by any offset of the clock.
+  const TimePoint latest_time = now - clock.get_round_trip_time() - frame_deadline;
+  Uplink& uplink = session.get_uplink(now);
+  for (const auto& [media, time] : group_.get_entries()) {
+    const MessageTraits traits{
+        .kind = get_message_kind(media),
+        .channel = std::to_underlying(session.channel.get_id()),
+        .deadline = now + clock.get_round_trip_time() / 2 + max_repetition_duration,
+        .tag = std::bit_cast<uint64_t>(
+            FrameTag{.is_repeated = true, .keyframe_count = keyframe_count_})};
+    uplink.send_frame(
+        {{clock.estimate_arrival_time(std::min(time, latest_time)), std::nullopt, media}, traits},
+        now);
+  }
+}
+
 void Publisher::handle_frame_drop(Session& session, const MessageTraits& traits, TimePoint now) {
   const auto tag = std::bit_cast<FrameTag>(traits.tag);
   const auto index = static_cast<uint32_t>(tag.segment_index);
@@ -201,7 +231,7 @@ void Publisher::handle_frame_drop(Session& session, const MessageTraits& traits,
       tag.keyframe_count == keyframe_count_) {
     session.is_video_suspended = true;
   }
-  if (&session == find_sending_session()) {
+  if (&session == find_sending_session() && !tag.is_repeated) {
     ++(traits.kind == MessageKind::audio ? status_.audio : status_.video).dropped_frame_count;
     last_drop_time_ = now;
     update_state(now);

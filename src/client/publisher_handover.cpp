@@ -1,4 +1,4 @@
-// A `Publisher`'s move from a draining edge, and the frames that wait for it.
+// A `Publisher`'s move from an edge that still works, and the frames that wait for it.
 
 #include "client/publisher_session.h"
 
@@ -52,13 +52,18 @@ void Publisher::handle_edge_unavailable(Session& session, const std::string& alt
     return;
   }
   selector_.add_alternate_edge(alternate_address);
-  const Duration keyframe_wait =
-      std::clamp(session.channel.get_connection().get_remaining_drain_time(), Duration::zero(),
-                 max_keyframe_wait) -
-      drain_end_margin;
-  session.drain_start_time = std::min(session.drain_start_time, now);
+  session.is_edge_unavailable = true;
+  schedule_handover(std::clamp(session.channel.get_connection().get_remaining_drain_time(),
+                               Duration::zero(), max_keyframe_wait) -
+                        drain_end_margin,
+                    now);
+}
+
+void Publisher::schedule_handover(Duration keyframe_wait, TimePoint now) {
+  Session& session = *current_;
+  session.handover_schedule_time = std::min(session.handover_schedule_time, now);
   session.handover_time = std::min(session.handover_time.value_or(never), now + keyframe_wait);
-  if (config_.changes_edge_at_keyframe && session.has_sent_video && now < session.handover_time) {
+  if (config_.changes_edge_at_keyframe && !is_ending_ && now < session.handover_time) {
     selector_.prepare_next_edge(now);
     handover_timer_.set_expiry(*session.handover_time);
   } else {
@@ -66,15 +71,31 @@ void Publisher::handle_edge_unavailable(Session& session, const std::string& alt
   }
 }
 
-bool Publisher::awaits_next_edge(TimePoint now) const {
+bool Publisher::is_handover_point(const MediaFrame& frame, TimePoint now) const {
+  const bool has_answered = selector_.has_next_edge_answered(current_->handover_schedule_time, now);
+  if (get_message_kind(frame) != MessageKind::keyframe) {
+    return has_answered && policy_.has_no_video();
+  }
   const Duration interval = policy_.get_keyframe_interval();
-  return !selector_.has_next_edge_answered(current_->drain_start_time, now) && interval > 0s &&
-         now + interval < current_->handover_time;
+  return has_answered || interval == 0s || now + interval >= current_->handover_time;
+}
+
+bool Publisher::can_hand_over(TimePoint now) const {
+  return current_ != nullptr && current_->handover_time && !current_->has_sent_end &&
+         (current_->is_edge_unavailable ? selector_.has_healthy_alternative(now)
+                                        : selector_.has_nearer_edge(now));
+}
+
+void Publisher::request_handover_keyframe(TimePoint now) {
+  if (config_.accepts_keyframe_requests &&
+      selector_.has_next_edge_answered(current_->handover_schedule_time, now) &&
+      !std::exchange(current_->has_requested_handover_keyframe, true)) {
+    listener_.handle_keyframe_request();
+  }
 }
 
 void Publisher::start_handover(TimePoint now) {
-  if (current_ != nullptr && current_->handover_time && !current_->has_sent_end &&
-      selector_.has_healthy_alternative(now)) {
+  if (can_hand_over(now)) {
     retire_current_session(HandoverMode::keep_sending);
     selector_.connect_next_edge(now);
   }
@@ -99,14 +120,17 @@ void Publisher::release_held_frames(TimePoint now) {
 }
 
 void Publisher::submit_frame(InputFrame input, TimePoint now) {
-  const bool starts_handover = config_.changes_edge_at_keyframe && current_ != nullptr &&
-                               current_->handover_time && !hold_start_time_ &&
-                               get_message_kind(input.media) == MessageKind::keyframe &&
-                               selector_.has_healthy_alternative(now) && !awaits_next_edge(now);
-  if (starts_handover) {
-    hold_start_time_ = now;
-    hold_timer_.set_expiry(now + max_hold_duration);
-    start_handover(now);
+  if (config_.changes_edge_at_keyframe && !hold_start_time_) {
+    if (current_ != nullptr && !current_->handover_time && selector_.has_nearer_edge(now)) {
+      schedule_handover(max_keyframe_wait, now);
+    }
+    if (can_hand_over(now) && is_handover_point(input.media, now)) {
+      hold_start_time_ = now;
+      hold_timer_.set_expiry(now + max_hold_duration);
+      start_handover(now);
+    } else if (can_hand_over(now)) {
+      request_handover_keyframe(now);
+    }
   }
   if (hold_start_time_) {
     held_frames_.push_back(std::move(input));

@@ -52,10 +52,12 @@ struct Publisher::Session final : ChannelListener {
   bool marks_every_frame = false;
   bool is_abandoned = false;
   bool has_sent_end = false;
-  bool has_sent_video = false;
-  /// Set while the edge is draining: when the handover starts even without a keyframe.
+  bool is_edge_unavailable = false;
+  bool has_requested_handover_keyframe = false;
+  /// Set while the edge is draining or a nearer one answers: when the handover starts even without
+  /// a keyframe.
   std::optional<TimePoint> handover_time;
-  TimePoint drain_start_time = never;
+  TimePoint handover_schedule_time = never;
 
   /// The open segment, if this session has carried every frame of it.
   std::optional<uint32_t> live_segment;

@@ -253,6 +253,10 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
 
   /// Probes a silent path, and opens and closes the tunnel. Returns when to call again.
   TimePoint supervise_path(TimePoint now) {
+    if (now >= tunnel_retry_time) {
+      tunnel_retry_time = never;
+      tunnel.reset();
+    }
     if (std::exchange(has_echo, false) && !limit_detector.is_limited()) {
       is_refused = false;
       alarm_time = never;
@@ -292,6 +296,7 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   }
 
   void open_tunnel() {
+    tunnel_retry_time = never;
     tunnel.emplace(
         tcp_transport, address, session_token,
         TunnelClient::Callbacks{
@@ -303,7 +308,11 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
                 },
             .handle_failure =
                 [this](const Error& error) {
-                  failure = error;
+                  if (error.is_temporary && !is_refused && !limit_detector.is_limited()) {
+                    tunnel_retry_time = clock.get_time() + tunnel_delay;
+                  } else {
+                    failure = error;
+                  }
                   schedule_iteration();
                 }});
   }
@@ -353,6 +362,9 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   /// The silence up to this time does not count, because the edge has announced it.
   TimePoint announced_silence_end;
   TimePoint probe_time;
+  /// Set while `tunnel` has failed without reaching the edge, as while the device has no address.
+  /// That says nothing about the session.
+  TimePoint tunnel_retry_time = never;
   /// An alarm counts as silence since this time.
   TimePoint alarm_time = never;
   /// When QUIC last proved to work in both directions.

@@ -33,6 +33,9 @@ class SendPolicy {
   [[nodiscard]] Duration get_keyframe_interval() const {
     return keyframe_schedule_.get_last_interval();
   }
+  [[nodiscard]] bool has_no_video() const {
+    return !keyframe_schedule_.has_keyframe_since(TimePoint::min());
+  }
   [[nodiscard]] bool is_backfill_paused(TimePoint now) const;
   /// True if a keyframe like the last one would arrive in time.
   [[nodiscard]] bool has_room_for_keyframe(const PathEstimate& path) const;

@@ -62,7 +62,8 @@ void TcpConnector::finish_attempt(std::list<Socket>::iterator attempt, const err
   Result<Socket> result = std::move(*attempt);
   attempts_.erase(attempt);
   if (error) {
-    result = make_error("{}", error.message());
+    result = std::unexpected(
+        Error{error.message(), /*is_temporary=*/error != boost::asio::error::connection_refused});
     start_next_attempt();
   }
   if (result || attempts_.empty()) {

@@ -64,6 +64,9 @@ struct Viewer::Source final : ChannelListener {
     } else if (message.type == NativeMessageType::catch_up_frame) {
       viewer.handle_catch_up_frame(*this, *frame, now);
     } else {
+      if (now > expiry_time && now <= expiry_time + clock.get_round_trip_time()) {
+        channel.get_connection().refine_clock(now);
+      }
       viewer.handle_frame(*this, {std::move(*frame), expiry_time}, now);
     }
     return {};
@@ -294,11 +297,15 @@ void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now)
   }
   if (!draining_source_) {
     selector_.record_success();
+    selector_.start_return_probes(now);
     sequencer_.add_frame(received, is_first_frame ? GapReason::failover : GapReason::expired, now);
     // The audio continues during a catch-up.
     if (!sequencer_.is_decodable() &&
         (!config_.uses_catch_up || received.frame.media.track == Track::video)) {
       request_keyframe(now);
+    }
+    if (selector_.has_nearer_edge(now)) {
+      start_handover({fmt::format("edge {}: a nearer edge answers again", source.address)}, now);
     }
     return;
   }

@@ -532,6 +532,83 @@ TEST_F(PublisherTest, LeavesDrainingEdgeAtKeyframeWithoutLosingFrames) {
   EXPECT_EQ(edges["b"].segments[0], encode_expected_segment(0));
 }
 
+TEST_F(PublisherTest, RequestsTheKeyframeAtWhichItLeavesADrainingEdge) {
+  start_live_publisher();
+  send_frames(5);
+  start_draining("a", "", 3s);
+  send_frames(2);
+  EXPECT_EQ(keyframe_request_count, 1);
+  EXPECT_THAT(edges["b"].requests, IsEmpty());
+  send_configured_keyframe();
+  send_audio_frames(2);
+  send_closed("a", CloseReason::superseded);
+  accept_claim("b");
+  advance_time();
+  EXPECT_EQ(edges["a"].frames.size(), 7);
+  ASSERT_EQ(edges["b"].frames.size(), 3);
+  EXPECT_TRUE(edges["b"].frames.front().media.is_keyframe);
+}
+
+TEST_F(PublisherTest, HoldsAudioWithoutVideoWhileItLeavesADrainingEdge) {
+  start_live_publisher();
+  send_audio_frames(5);
+  start_draining("a", "", 3s);
+  send_audio_frames(4);
+  send_closed("a", CloseReason::superseded);
+  accept_claim("b");
+  advance_time();
+  EXPECT_EQ(edges["a"].frames.size(), 5);
+  EXPECT_EQ(edges["b"].frames.size(), 4);
+}
+
+TEST_F(PublisherTest, RepeatsItsGroupOfPicturesAsExpiredFramesAfterAFailure) {
+  start_live_publisher({.accepts_keyframe_requests = false});
+  send_frames(frames_per_segment + 2);
+  send_audio_frames(1);
+  reset_connection("a");
+  send_frames(1);
+  accept_claim("b");
+  const TimePoint edge_time = now + ScriptedEdge::clock_offset;
+  send_frames(1);
+  const std::vector<PublishedFrame>& frames = edges["b"].frames;
+  ASSERT_EQ(frames.size(), 4);
+  for (size_t index = 0; index < frames.size(); ++index) {
+    EXPECT_EQ(frames[index].media.decode_time, sent_frames[frames_per_segment + index].decode_time);
+    EXPECT_EQ(frames[index].latest_ingest_time <= edge_time - frame_deadline, index < 3);
+    EXPECT_FALSE(frames[index].segment);
+  }
+}
+
+TEST_F(PublisherTest, DroppedRepetitionCountsAsNoDroppedFrame) {
+  start_live_publisher({.accepts_keyframe_requests = false});
+  send_frames(frames_per_segment - 1);
+  reset_connection("a");
+  edges["b"].max_read_bytes = 100;
+  accept_claim("b");
+  advance_time(5s);
+  EXPECT_LT(edges["b"].frames.size(), frames_per_segment - 1);
+  EXPECT_EQ(publisher->get_status().video.dropped_frame_count, 0);
+}
+
+TEST_F(PublisherTest, ReturnsAtAKeyframeToANearerEdgeThatAnswersAgain) {
+  edges["a"].round_trip_time = 30ms;
+  edges["b"].round_trip_time = 180ms;
+  start_live_publisher({.accepts_keyframe_requests = false});
+  send_frames(frames_per_segment);
+  reset_connection("a");
+  accept_claim("b");
+  edges["a"].requests.clear();
+  edges["a"].frames.clear();
+  send_frames(frames_per_segment);
+  EXPECT_THAT(edges["a"].requests, IsEmpty());
+  send_frames(2);
+  ASSERT_FALSE(edges["a"].requests.empty());
+  accept_claim("a");
+  advance_time();
+  ASSERT_EQ(edges["a"].frames.size(), 2);
+  EXPECT_TRUE(edges["a"].frames.front().media.is_keyframe);
+}
+
 TEST_F(PublisherTest, LeavesDrainingEdgeAtALaterKeyframeWhileTheNextEdgeIsConnecting) {
   start_live_publisher({.changes_edge_at_keyframe = true});
   edges["b"].handshake_duration = 350ms;

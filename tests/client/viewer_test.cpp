@@ -181,6 +181,96 @@ TEST_F(ViewerTest, ResumesAtNextEdgeAfterSilenceTimeout) {
   EXPECT_THAT(events, ElementsAre("1:7", "1:8"));
 }
 
+TEST_F(ViewerTest, SamplesTheClockAgainIfItsUncertaintyCostsAFrame) {
+  edges["a"].round_trip_time = 900ms;
+  start_viewer({"a"});
+  advance_time(300ms);
+  edges["a"].round_trip_time = 60ms;
+  for (uint64_t sequence = 0; sequence < 8; ++sequence) {
+    send_frame("a", {.sequence = sequence, .is_keyframe = true, .age = 100ms});
+    advance_time(30ms);
+  }
+  EXPECT_EQ(events.front(), "1:0-0");
+  EXPECT_EQ(events.back(), "1:7");
+}
+
+class NearerEdgeTest : public ViewerTest {
+ protected:
+  void start_at_first_edge(Duration second_round_trip = 180ms) {
+    edges["a"].round_trip_time = 30ms;
+    edges["b"].round_trip_time = second_round_trip;
+    start_viewer({"a", "b"});
+    deliver_for(200ms);
+  }
+
+  /// Each edge with a subscription delivers every frame.
+  void deliver_for(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; ++sequence_) {
+      for (const std::string address : {"a", "b"}) {
+        if (is_subscribed_at(address)) {
+          send_frame(address, {.sequence = sequence_ % 256,
+                               .is_keyframe = true,
+                               .generation = 1 + sequence_ / 256});
+        }
+      }
+      advance_time(40ms);
+    }
+  }
+
+  void lose_first_connection() {
+    edges["a"].requests.clear();
+    edges["a"].channel = {};
+    reset_connection("a");
+  }
+
+  bool is_subscribed_at(const std::string& address) {
+    const auto& requests = edges[address].requests;
+    return !requests.empty() && !requests.back().has_close();
+  }
+
+ private:
+  uint64_t sequence_ = 0;
+};
+
+TEST_F(NearerEdgeTest, ViewerReturnsWithoutAGapIfOnlyItsConnectionHasFailed) {
+  start_at_first_edge();
+  lose_first_connection();
+  ASSERT_TRUE(is_subscribed_at("b"));
+  deliver_for(1s);
+  EXPECT_TRUE(is_subscribed_at("a"));
+  EXPECT_FALSE(is_subscribed_at("b"));
+  EXPECT_THAT(events, testing::Not(testing::Contains(HasSubstr("-"))));
+}
+
+TEST_F(NearerEdgeTest, ViewerStaysAtAnEdgeThatIsAlmostAsNear) {
+  start_at_first_edge(60ms);
+  lose_first_connection();
+  deliver_for(5s);
+  EXPECT_EQ(edges["a"].connection_count, 1);
+}
+
+TEST_F(NearerEdgeTest, ProbesOfADeadEdgeEnd) {
+  start_at_first_edge();
+  edges["a"].is_unreachable = true;
+  lose_first_connection();
+  deliver_for(4s);
+  const size_t connection_count = edges["a"].connection_count;
+  deliver_for(4s);
+  EXPECT_EQ(edges["a"].connection_count, connection_count);
+  EXPECT_EQ(edges["b"].requests.size(), 1);
+}
+
+TEST_F(NearerEdgeTest, FlappingEdgeGetsItsViewerBackLaterEachTime) {
+  start_at_first_edge();
+  for (const Duration hold_down : {0s, 2s, 4s}) {
+    lose_first_connection();
+    deliver_for(hold_down);
+    EXPECT_FALSE(is_subscribed_at("a"));
+    deliver_for(1s);
+    ASSERT_TRUE(is_subscribed_at("a"));
+  }
+}
+
 class StandbyTest : public ViewerTest {
  protected:
   /// Edge `a` delivers frame 7, and then misses its keepalives.

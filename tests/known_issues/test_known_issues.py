@@ -20,23 +20,26 @@ TERMINATION_TIMEOUT_S = 10
 INTERMITTENT_SCRIPTS = {
     "early_reload_ends_relay",
     "flv_viewer_gets_late_frames_after_short_outage",
-    "network_change_selects_distant_edge",
     "replay_damages_live_on_degraded_link",
     "viewer_failover_overloads_best_path",
 }
 # Their bugs are fixed, so any exit code but 0 fails the test.
 FIXED_SCRIPTS = {
+    "catch_up_freezes_after_publisher_failover",
     "dead_tunnel_stalls_viewer",
     "distant_client_failover_stalls",
+    "drain_loses_publisher_frames",
     "drain_stalls_slow_quic_viewer",
     "edge_pause_misses_deadline",
     "flv_viewer_gets_late_frames",
     "lease_lapses_on_longer_path",
+    "network_change_selects_distant_edge",
     "parity_sustains_congestion",
     "partition_of_two_sites_ends_running_playlist",
     "rate_limited_udp_stalls_viewer",
     "restored_quorum_omits_segments",
     "survivor_of_two_sites_omits_durable_segments",
+    "uplink_queue_expires_timely_frames",
 }
 
 

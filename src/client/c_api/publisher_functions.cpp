@@ -32,7 +32,6 @@ class PublisherAdapter final : public CallbackAdapter<ZephyrPublisherConfig>,
                   {.token = copy_optional_text(config.token),
                    .record = !config.disables_recording,
                    .accepts_keyframe_requests = config.handle_keyframe_request != nullptr,
-                   .changes_edge_at_keyframe = config.handle_keyframe_request == nullptr,
                    .prefers_low_delay = config.prefers_low_delay,
                    .max_bitrate_bps = config.handle_target_bitrate ? config.max_bitrate_bps : 0}) {
     if (config.handle_target_bitrate != nullptr && config.max_bitrate_bps == 0) {

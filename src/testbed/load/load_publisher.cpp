@@ -72,6 +72,8 @@ void LoadPublisher::start_broadcast(TimePoint now) {
                      PublisherConfig{.token = context_.make_token(TokenScope::publish, name),
                                      .record = group_.record,
                                      .accepts_keyframe_requests = group_.honors_keyframe_requests,
+                                     // A payload contains its sequence numbers.
+                                     .changes_edge_at_keyframe = false,
                                      .prefers_low_delay = plan_.is_battle_host,
                                      .max_bitrate_bps = max_bitrate_bps,
                                      .uplink_allowance = -one_way_delay});
