@@ -1,5 +1,6 @@
 #include "base/loop_monitor.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/overload_thresholds.h"
@@ -77,6 +78,9 @@ bool LoopMonitor::has_standing_queue() const {
 
 void LoopMonitor::record_activity(TimePoint now) {
   if (last_activity_time_ <= now - min_pause_duration) {
+    if (last_activity_time_ >= pause_end_time_ + pause_recovery_duration) {
+      first_pause_start_time_ = last_activity_time_;
+    }
     pause_start_time_ = last_activity_time_;
     pause_end_time_ = now;
   }
@@ -85,7 +89,7 @@ void LoopMonitor::record_activity(TimePoint now) {
 
 TimePoint LoopMonitor::find_pause_start(TimePoint drained_time, TimePoint now) const {
   return drained_time < pause_end_time_ && now - pause_end_time_ < pause_recovery_duration
-             ? pause_start_time_
+             ? std::clamp(drained_time, first_pause_start_time_, pause_start_time_)
              : never;
 }
 

@@ -43,6 +43,7 @@ class LoopMonitor {
   /// A thread that uses `find_pause_start` calls it in every `sample_interval`, also while idle.
   void record_activity(TimePoint now);
   /// The start of a recent pause after `drained_time`, when a socket was last empty, or `never`.
+  /// For pauses in close succession it is that of the first, or `drained_time` if that is later.
   [[nodiscard]] TimePoint find_pause_start(TimePoint drained_time, TimePoint now) const;
 
  private:
@@ -65,6 +66,8 @@ class LoopMonitor {
   TimePoint saturation_start_ = never;
 
   TimePoint last_activity_time_ = never;
+  /// Of the first pause whose input may still be unread at `pause_start_time_`.
+  TimePoint first_pause_start_time_ = TimePoint::min();
   TimePoint pause_start_time_ = TimePoint::min();
   TimePoint pause_end_time_ = TimePoint::min();
 

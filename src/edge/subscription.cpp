@@ -44,6 +44,7 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
     }
     next_ = {options.resume_after->epoch, options.resume_after->sequence + 1};
     covered_generation_ = next_->epoch.generation;
+    is_resumed_session_ = true;
     is_all_video_lost_ = options.lacks_first_keyframe;
     awaited_frame_ =
         options.lacks_first_keyframe ? AwaitedFrame::video_keyframe : AwaitedFrame::none;

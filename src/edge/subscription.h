@@ -263,6 +263,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   bool is_video_withheld_ = false;
   /// A frame that carried the codec configuration may have been withheld.
   bool lacks_configuration_ = false;
+  /// The viewer has got the configuration of the current session from another edge.
+  bool is_resumed_session_ = false;
   /// Null until the stream has had several renditions.
   std::unique_ptr<RenditionSwitcher> switcher_;
   CatchUp catch_up_;

@@ -135,8 +135,9 @@ bool Subscription::try_resume_track(const StreamFrame& entry) {
                                     awaited_frame_ == AwaitedFrame::session_start)) {
     awaited_frame_ = AwaitedFrame::video_keyframe;
   }
+  // If the worker has seen no configuration, none of the withheld frames has changed it.
   return frame.track == Track::audio && awaited_frame_ == AwaitedFrame::video_keyframe &&
-         (entry.configuration || !lacks_configuration_);
+         (entry.configuration || !lacks_configuration_ || is_resumed_session_);
 }
 
 bool Subscription::is_admitted(const Frame& frame, const DownlinkBudget& budget) const {

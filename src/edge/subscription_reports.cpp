@@ -161,6 +161,7 @@ bool Subscription::try_enter_session(const FramePosition& position, OutputBatch&
     report_missed_broadcasts(position.epoch, output);
     next_ = {position.epoch, FrameSequence{}};
     awaited_frame_ = AwaitedFrame::session_start;
+    is_resumed_session_ = false;
     is_all_video_lost_ = true;
     is_video_withheld_ = false;
   }

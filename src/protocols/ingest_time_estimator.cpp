@@ -1,6 +1,7 @@
 #include "protocols/ingest_time_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace zephyr {
 namespace {
@@ -21,18 +22,22 @@ constexpr int min_idle_read_count = 4;
 
 }  // namespace
 
-TimePoint IngestTimeEstimator::estimate_ingest_time(TimePoint arrival_time, Duration decode_time,
-                                                    TimePoint now) {
+TimePoint IngestTimeEstimator::estimate_ingest_time(TimePoint arrival_time, Track track,
+                                                    Duration decode_time, TimePoint now) {
   TimePoint ingest_time = arrival_time;
+  std::optional<TimePoint>& origin_time = origin_times_[std::to_underlying(track)];
+  if (!origin_time) {
+    origin_time = origin_times_[1 - std::to_underlying(track)].value_or(arrival_time - decode_time);
+  }
   if (const Duration age = now - arrival_time; age >= min_blocking_read_delay) {
     // An encoder whose clock stops while it is blocked never catches up, so without progress
     // the backlog lasts only as long as the pause did.
     last_step_.reset();
     missing_idle_read_count_ = min_idle_read_count;
     backlog_end_time_ = std::max(backlog_end_time_, now + age);
-  } else if (origin_time_ && (now < backlog_end_time_ || missing_idle_read_count_ > 0) &&
-             arrival_time - (*origin_time_ + decode_time) > max_arrival_jitter) {
-    ingest_time = *origin_time_ + decode_time;
+  } else if ((now < backlog_end_time_ || missing_idle_read_count_ > 0) &&
+             arrival_time - (*origin_time + decode_time) > max_arrival_jitter) {
+    ingest_time = *origin_time + decode_time;
     const Duration delay = arrival_time - ingest_time;
     last_step_ = last_step_.value_or(CatchUpStep{now, delay});
     if (last_step_->delay - delay >=
@@ -41,7 +46,7 @@ TimePoint IngestTimeEstimator::estimate_ingest_time(TimePoint arrival_time, Dura
       backlog_end_time_ = std::max(backlog_end_time_, now + catch_up_timeout);
     }
   } else {
-    origin_time_ = arrival_time - decode_time;
+    origin_time = arrival_time - decode_time;
     backlog_end_time_ = TimePoint::min();
     missing_idle_read_count_ = 0;
   }

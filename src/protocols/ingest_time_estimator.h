@@ -1,8 +1,9 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
-#include "base/time.h"
+#include "base/frame.h"
 
 namespace zephyr {
 
@@ -15,7 +16,8 @@ namespace zephyr {
 class IngestTimeEstimator {
  public:
   /// Never later than `arrival_time`, which must not decrease, and never decreasing itself.
-  TimePoint estimate_ingest_time(TimePoint arrival_time, Duration decode_time, TimePoint now);
+  TimePoint estimate_ingest_time(TimePoint arrival_time, Track track, Duration decode_time,
+                                 TimePoint now);
 
   /// Follows each read that has completed a frame. A sender with a backlog fills every segment, so
   /// its reads end inside a later frame; one that waits for its encoder ends them with the frame.
@@ -28,8 +30,9 @@ class IngestTimeEstimator {
     Duration delay{};
   };
 
-  /// When a frame with decode time 0 would have arrived, by the last frame that did not wait.
-  std::optional<TimePoint> origin_time_;
+  /// When a frame with decode time 0 would have arrived, by the last frame that did not wait, or
+  /// else by the first one. It is kept for each track, since an encoder may send one of them later.
+  std::array<std::optional<TimePoint>, 2> origin_times_;
   TimePoint backlog_end_time_ = TimePoint::min();
   /// The first frame of the current backlog, or the latest that showed the sender catching up.
   std::optional<CatchUpStep> last_step_;

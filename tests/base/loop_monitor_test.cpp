@@ -70,6 +70,19 @@ TEST_F(LoopMonitorTest, DatesInputOfRecentPause) {
   EXPECT_EQ(monitor.find_pause_start(now, now + 2s), never);
 }
 
+TEST_F(LoopMonitorTest, SecondPauseMakesUnreadInputOfTheFirstNoYounger) {
+  for (const Duration time : {0ms, 1500ms, 1505ms, 1655ms}) {
+    monitor.record_activity(now + time);
+  }
+  EXPECT_EQ(monitor.find_pause_start(now - 10ms, now + 1655ms), now);
+  EXPECT_EQ(monitor.find_pause_start(now + 1502ms, now + 1655ms), now + 1502ms);
+  for (Duration time = 1700ms; time <= 2s; time += LoopMonitor::sample_interval) {
+    monitor.record_activity(now + time);
+  }
+  monitor.record_activity(now + 3s);
+  EXPECT_EQ(monitor.find_pause_start(now - 10ms, now + 3s), now + 2s);
+}
+
 TEST(SchedulerClockTest, MeasuresWaitBehindAnotherThread) {
   const auto run_on_cpu = [cpu = sched_getcpu()](const auto& should_continue) {
     cpu_set_t cpus{};

@@ -6,7 +6,7 @@
 namespace zephyr {
 namespace {
 
-TEST(ResumedViewerTest, KnownIssueGetsAudioAfterACongestedStart) {
+TEST(ResumedViewerTest, GetsAudioAfterACongestedStart) {
   const auto list_events = [](bool is_congested) {
     VirtualWorker worker;
     RecordingViewer& viewer = worker.add_viewer({.resume_after = {{{1}, {9}}}});
@@ -16,8 +16,7 @@ TEST(ResumedViewerTest, KnownIssueGetsAudioAfterACongestedStart) {
     return viewer.events;
   };
   ASSERT_THAT(list_events(false), testing::Contains("1:11"));
-  const std::vector<std::string> events = list_events(true);
-  expect_known_issue([&] { EXPECT_THAT(events, testing::Contains("1:11")); });
+  EXPECT_THAT(list_events(true), testing::Contains("1:11"));
 }
 
 // A request that waits for the first live frame costs a second round trip to the publisher's site.

@@ -12,10 +12,11 @@ namespace {
 class IngestTimeEstimatorTest : public testing::Test {
  protected:
   /// All times count from the publisher's first frame.
-  Duration estimate_time(Duration arrival_time, Duration decode_time, Duration now) {
+  Duration estimate_time(Duration arrival_time, Duration decode_time, Duration now,
+                         Track track = Track::video) {
     const TimePoint start_time{1h};
-    const TimePoint ingest_time =
-        estimator.estimate_ingest_time(start_time + arrival_time, decode_time, start_time + now);
+    const TimePoint ingest_time = estimator.estimate_ingest_time(start_time + arrival_time, track,
+                                                                 decode_time, start_time + now);
     estimator.record_read_end(has_partial_frame);
     return ingest_time - start_time;
   }
@@ -43,6 +44,22 @@ TEST_F(IngestTimeEstimatorTest, DatesSenderBacklogByDecodeTimeUntilSenderCatches
   EXPECT_EQ(estimate_time(7s, 6400ms, 7s), 6400ms);
   EXPECT_EQ(estimate_time(8s, 7950ms, 8s), 8s);
   EXPECT_EQ(estimate_time(9s, 8s, 9s), 9s);
+}
+
+TEST_F(IngestTimeEstimatorTest, DatesBacklogOfAPauseThatPrecedesTheFirstFrame) {
+  EXPECT_EQ(estimate_time(0s, 0s, 3s), 0s);
+  EXPECT_EQ(estimate_time(3010ms, 1s, 3010ms), 1s);
+  EXPECT_EQ(estimate_time(3010ms, 1100ms, 3010ms, Track::audio), 1100ms);
+  EXPECT_EQ(estimate_time(3050ms, 3s, 3050ms), 3050ms);
+}
+
+TEST_F(IngestTimeEstimatorTest, LeadingTrackDoesNotEndTheBacklog) {
+  constexpr Duration audio_lead = 800ms;
+  EXPECT_EQ(estimate_time(900ms, 900ms + audio_lead, 900ms, Track::audio), 900ms);
+  pause_edge();
+  EXPECT_EQ(estimate_time(6010ms, 5200ms + audio_lead, 6010ms, Track::audio), 5200ms);
+  EXPECT_EQ(estimate_time(6010ms, 5240ms, 6010ms), 5240ms);
+  EXPECT_EQ(estimate_time(6020ms, 6s + audio_lead, 6020ms, Track::audio), 6020ms);
 }
 
 TEST_F(IngestTimeEstimatorTest, ResumesEncoderWhoseClockStopped) {

@@ -176,7 +176,7 @@ class RtmpConnection final : public ConnectionHandler {
     }
     has_read_frame_ = true;
     const TimePoint ingest_time = ingest_times_.estimate_ingest_time(
-        arrival_time_, (*frame)->decode_time, connection_.get_worker().get_time());
+        arrival_time_, (*frame)->track, (*frame)->decode_time, connection_.get_worker().get_time());
     return ingest_->publish_frame({std::move(**frame)}, ingest_time);
   }
 
