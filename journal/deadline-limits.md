@@ -74,7 +74,7 @@ That is 10 of the 12 on a lossy, slow, distant or briefly interrupted downlink, 
 A player that pauses or reads slowly is not reset either: it has already acknowledged the frames that it will present late.
 `flv_viewer_gets_late_frames_after_short_outage` shows what remains.
 
-These viewers had no NAT. Behind one, [the reset does not reach the player](bugs/bug-outage-reset-does-not-reach-player.md), which hangs until its own read timeout.
+These viewers had no NAT. Behind one, [the reset must wait](bugs/bug-outage-reset-does-not-reach-player.md) for the end of the outage.
 
 ## Before the edge
 

@@ -13,19 +13,25 @@ and after one of 2 s behind a Linux NAT. With 0.4.0 they resumed in both cases, 
 
 **Test.** `test_outage_beyond_the_syn_backoff_closes_the_viewer`.
 
-## A NAT: open
+## A NAT: fixed for outages of up to 6 s
 
 **Cause.** The first RST closes the NAT's mapping, and is lost on the link behind it. The NAT forwards none of the following SYNs.
+
+**Fix.** The edge sets the socket's hop limit to 1, so the first router discards the retransmissions and the mapping stays. It sends the reset when the peer is heard again, or after 5 s.
+A peer whose handshake has passed no router has no NAT, and would get those retransmissions, so it is reset at once.
 
 | Option | Result |
 | --- | --- |
 | Suppress the first RST, so that the mapping survives | Measured, by dropping it at the router ahead of connection tracking. Linux classified all 14 SYNs as invalid on the established mapping, forwarded none, and both players hung. |
-| Repeat the RST | Not built. A socket sends one; more need a raw socket or `TCP_REPAIR`, and so a capability that the relay does not have. |
-| Keep the connection, drop its input with a socket filter, and reset when the peer answers | Not built. The answer comes only after a retransmitted segment has arrived, which can hold an expired frame. |
-| Retransmit with a TTL of 1, and reset after a fixed delay | Not built. It covers only outages below that delay, postpones every reconnect by it, and still delivers expired frames to a peer on the same link. |
+| Repeat the RST, or probe with an empty segment | Not built. A socket sends one RST, and no keepalive while bytes are in flight. More needs a raw socket or `TCP_REPAIR`, and so a capability with which a compromised relay could read and forge its host's traffic. |
+| Keep the connection, drop its input with a socket filter, and reset when the peer answers | Not built. It would end every hang, but the answer comes only after a retransmitted segment has arrived, which can complete an expired frame. |
+| Start each write with a segment of one byte, as a harmless retransmission | Not built. It doubles the system calls, and fails if the outage starts inside a write. |
+| **A hop limit of 1, and the reset after a delay** | Chosen: no frame is late. |
 | Remove the reset | Every outage plays expired frames again, which breaks the safety part of `deadline`. |
 
-**Cost.** We keep the reset, and so choose safety over availability. Most phones are behind a NAT, so the hang is the usual outcome for a player without a read timeout.
-The changelog makes that timeout an upgrade step. A player also needs it after an outage of over 30 s.
+**What remains.** An unprivileged socket has two segments that a NAT forwards and a player reacts to: the oldest retransmission, which can be a late frame, and one RST. Without the first, the edge cannot learn when a silent player's outage ends.
+So an outage that outlasts the delay still leaves that player hanging until its own read timeout. A longer delay would cover more outages, and lengthen the freeze after each.
 
-**Tests.** `test_outage_closes_the_viewer_behind_a_nat` is an expected failure. `test_read_timeout_ends_the_player_behind_a_nat` checks the documented option of ffmpeg.
+**Cost.** A routed player is closed up to 6 s after the start of its outage, instead of within 0.9 s of its end.
+
+**Tests.** `test_outage_closes_the_viewer_behind_a_nat`. `test_long_outage_closes_the_viewer_behind_a_nat` is an expected failure, and `test_read_timeout_ends_the_player_behind_a_nat` checks the documented option of ffmpeg.
