@@ -84,6 +84,7 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_is_counting_segments(status.is_counting_segments);
   output->set_is_catalog_catching_up(status.is_catalog_catching_up);
   output->set_has_declared_loss(status.has_declared_loss);
+  output->set_is_delayed(status.is_delayed);
 }
 
 NodeStatus from_proto(const proto::site::NodeStatus& status) {
@@ -108,7 +109,8 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .has_unreachable_segments = status.has_unreachable_segments(),
           .is_counting_segments = status.is_counting_segments(),
           .is_catalog_catching_up = status.is_catalog_catching_up(),
-          .has_declared_loss = status.has_declared_loss()};
+          .has_declared_loss = status.has_declared_loss(),
+          .is_delayed = status.is_delayed()};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
