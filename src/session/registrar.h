@@ -133,7 +133,8 @@ class Registrar {
   void handle_epoch_query(const Requester& requester, RegistrarEntry& entry,
                           const session_proto::Claim& query, TimePoint now);
   /// For `state`, see `SessionListener::handle_broadcast_fact`.
-  void report_acceptance(const RegistrarEntry& entry, const Epoch& epoch, StreamState state);
+  void report_acceptance(const RegistrarEntry& entry, const Epoch& epoch, NodeId ingest_node,
+                         StreamState state);
   /// Reports those of `revoked_votes_` whose revocations no longer delay a successor.
   void report_revoked_votes();
   /// Answers every request of `key` that has waited for a disk.

@@ -149,7 +149,7 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   // Release 0.3.1 sets only `end_sequence`.
   if (claim.phase() == session_proto::PHASE_LIVE || claim.was_accepted() ||
       claim.end_sequence() > 0) {
-    report_acceptance(entry, epoch, StreamState::live);
+    report_acceptance(entry, epoch, ingest_node, StreamState::live);
   }
   if (claim.phase() > session_proto::PHASE_CLAIMED) {
     revoked_votes_.erase({key, requester});
@@ -224,10 +224,10 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
 }
 
 void Registrar::report_acceptance(const RegistrarEntry& entry, const Epoch& epoch,
-                                  StreamState state) {
+                                  NodeId ingest_node, StreamState state) {
   if (epoch != entry.record.epoch || entry.record.state != StreamState::live) {
-    context_.listener.handle_broadcast_fact(entry.name,
-                                            {epoch, state, {}, {}, entry.record.stop_generation});
+    context_.listener.handle_broadcast_fact(
+        entry.name, {epoch, state, ingest_node, {}, entry.record.stop_generation});
   }
   if (epoch <= entry.record.epoch && entry.record.state == StreamState::ended) {
     context_.listener.handle_broadcast_fact(entry.name, entry.record);
@@ -242,7 +242,7 @@ void Registrar::report_revoked_votes() {
       continue;
     }
     if (const RegistrarEntry* entry = table_.find_entry(key)) {
-      report_acceptance(*entry, vote->second, StreamState::claimed);
+      report_acceptance(*entry, vote->second, vote->first.second.edge.node, StreamState::claimed);
     }
     vote = revoked_votes_.erase(vote);
   }
@@ -349,7 +349,7 @@ void Registrar::remove_edge(const EdgeId& edge, TimePoint now) {
   for (auto holder = holders_.begin(); holder != holders_.end();) {
     if (holder->second.requester.edge == edge) {
       if (holder->second.awaits_report()) {
-        report_acceptance(*table_.find_entry(holder->first), holder->second.epoch,
+        report_acceptance(*table_.find_entry(holder->first), holder->second.epoch, edge.node,
                           StreamState::claimed);
       }
       // The session has had no holder since the end of the edge's lease.

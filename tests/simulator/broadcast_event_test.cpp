@@ -349,6 +349,23 @@ TEST_F(BroadcastEventTest, FurtherCompletionCountsTheSegmentsOfACutOffEdge) {
   EXPECT_EQ(receiver_.segment_count, 4);
 }
 
+TEST_F(BroadcastEventTest, RecordingCompletesIfItsEdgeIsCutOffBeforeTheCatalogKnowsIt) {
+  const PublisherId publisher = start_unreported_broadcast("a");
+  simulation_.set_node_isolated(edge, true);
+  for (uint32_t index = 0; index < 2; ++index) {
+    send_keyframe(publisher, index);
+    simulation_.run_for(100ms);
+  }
+  simulation_.submit_command(edge, ClosePublisher{publisher, /*ends_stream=*/true});
+  simulation_.run_for(100s);
+  set_edge_output_failed(false);
+  simulation_.set_node_isolated(edge, false);
+  simulation_.run_for(100s);
+  expected_["a"].emplace_back("completed 1");
+  expect_all_events();
+  EXPECT_EQ(receiver_.segment_count, 2);
+}
+
 TEST_F(BroadcastEventTest, EdgeThatReturnsWithoutFurtherSegmentsRepeatsNoCompletion) {
   const PublisherId publisher = start_broadcast("a");
   for (uint32_t index = 0; index < 2; ++index) {

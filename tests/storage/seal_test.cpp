@@ -573,6 +573,26 @@ TEST_F(TwoSiteSealTest, PartitionRewritesNoPosition) {
   EXPECT_THAT(list_indexes(1), ElementsAre(0, 2, 1));
 }
 
+TEST_F(TwoSiteSealTest, SurvivorHasTheTimesOfABroadcastDuringAPartition) {
+  const StreamName later_name = make_stream_name("r0.later");
+  cluster.run_for(1s);
+  cluster.set_isolated(0, true);
+  cluster.run_for(2s);
+  cluster.upload_segment(0, later_name, 0, 100);
+  cluster.run_for(2s);
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(later_name.get_id()),
+                                              cluster.now, /*ends_stream=*/true);
+  cluster.run_for(10s);
+  cluster.set_isolated(0, false);
+  cluster.run_for(20s);
+  cluster.kill_node(0);
+  const std::vector<BroadcastInfo> broadcasts =
+      cluster.request_listing(1, {.name = later_name}).broadcasts;
+  ASSERT_EQ(broadcasts.size(), 1);
+  EXPECT_NE(broadcasts[0].start_time, 0s);
+  EXPECT_GT(broadcasts[0].end_time, broadcasts[0].start_time);
+}
+
 TEST_F(TwoSiteSealTest, SurvivorHasThePositionsOfAnUnwatchedBroadcast) {
   for (uint32_t index = 1; index < 300; ++index) {
     cluster.run_for(200ms);

@@ -103,8 +103,16 @@ void CatalogClient::read_range(const StreamName& name, CatalogRange range, ReadC
       }
     }
   }
+  // If the merge fails, the next read repeats it.
+  auto handle_read = [this, name, callback = std::move(callback)](CatalogRead read,
+                                                                  TimePoint time) {
+    if (!read.unconfirmed_broadcasts.broadcasts.empty()) {
+      merge_record(name, read.unconfirmed_broadcasts, [](const CatalogWrite&, TimePoint) {}, time);
+    }
+    callback(std::move(read), time);
+  };
   start_quorum_read(rpc_, create_request(name), name.get_id(), shards_.get_members(name),
-                    std::move(remaining_members), std::move(range), std::move(callback), now);
+                    std::move(remaining_members), std::move(range), std::move(handle_read), now);
 }
 
 void CatalogClient::merge_record(const StreamName& name, const CatalogRecord& delta,

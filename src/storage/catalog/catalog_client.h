@@ -48,6 +48,8 @@ struct CatalogRead {
   /// With `includes_order`: the entries with bytes that fewer voters than a write quorum have. A
   /// later read can omit them, unless members that have not answered have them too.
   absl::btree_set<SegmentId> unconfirmed_ids;
+  /// If both members of two have voted: the times, nodes, limits and seals that only one has.
+  CatalogRecord unconfirmed_broadcasts;
   bool is_order_committed = false;
   /// A node runs a release whose segments reach the catalog only through repair.
   bool has_older_release = false;

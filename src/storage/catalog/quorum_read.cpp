@@ -34,6 +34,16 @@ void add_segments_with_bytes(const CatalogEntries& entries, SegmentsByExtentId& 
   }
 }
 
+/// The part that its writer does not repeat once one member has it.
+Broadcast get_broadcast_description(const Broadcast& broadcast) {
+  return {.start_time = broadcast.start_time,
+          .end_time = broadcast.end_time,
+          .nodes = broadcast.nodes,
+          .regions = broadcast.regions,
+          .is_sealed = broadcast.is_sealed,
+          .sealed_id = broadcast.sealed_id};
+}
+
 class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
  public:
   QuorumRead(RpcEndpoint& rpc, pb::Request request, StreamId stream, CatalogRange range,
@@ -58,6 +68,8 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     uint64_t entry_digest = 0;
     /// With `includes_order`: its entries with bytes.
     SegmentsByExtentId segments;
+    /// In a shard of two members: by generation.
+    std::map<uint64_t, Broadcast> broadcasts;
     /// Pages from two boots are not one consistent read.
     std::optional<BootId> boot_id;
     bool has_answered = true;
@@ -135,6 +147,11 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
 
   void merge_page(Member& member, const CatalogRecord& page, bool includes_order) {
     member.entry_digest += compute_entry_digest(page.entries);
+    if (members_.size() == 2) {
+      for (const auto& [generation, broadcast] : page.broadcasts) {
+        member.broadcasts[generation] = get_broadcast_description(broadcast);
+      }
+    }
     if (range_.includes_order) {
       add_segments_with_bytes(page.entries, member.segments);
     }
@@ -202,6 +219,20 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     }
   }
 
+  void list_unconfirmed_broadcasts() {
+    auto& unconfirmed = result_.unconfirmed_broadcasts.broadcasts;
+    for (const auto& [generation, broadcast] : result_.record.broadcasts) {
+      const Broadcast description = get_broadcast_description(broadcast);
+      const auto lacks_description = [&](auto& member) {
+        return member.second.broadcasts[generation] != description;
+      };
+      if (unconfirmed.size() < max_page_value_count &&
+          std::ranges::any_of(members_, lacks_description)) {
+        unconfirmed[generation] = description;
+      }
+    }
+  }
+
   void try_finish(TimePoint now) {
     size_t finished_count = 0;
     size_t answer_count = 0;
@@ -246,6 +277,9 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     result_.are_entries_committed = entry_vote_count >= write_quorum_size;
     if (range_.includes_order && !result_.are_entries_committed) {
       list_unconfirmed_ids(write_quorum_size);
+    }
+    if (members_.size() == 2 && result_.voters.size() == 2) {
+      list_unconfirmed_broadcasts();
     }
     std::exchange(callback_, {})(std::move(result_), now);
   }

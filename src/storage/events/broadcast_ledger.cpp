@@ -38,6 +38,7 @@ Event derive_event(const Event& subject, event_pb::Type type, int64_t time_us,
   *event.mutable_epoch() = subject.epoch();
   event.set_resumption(subject.resumption());
   event.set_revision(revision);
+  *event.mutable_ingest_nodes() = subject.ingest_nodes();
   const Digest digest = compute_sha256(to_byte_span(
       fmt::format("{}/{}/{}/{}/{}{}", event.stream(), event.epoch().generation(),
                   event.epoch().start_nonce(), event.resumption(), event_type_names.at(type),
@@ -132,6 +133,11 @@ void apply_acceptance(EventLog& log, const Event& fact) {
     add_opening_event(log, derive_event(fact, event_pb::BROADCAST_STARTED, fact.time_us()), fact);
   } else if (zephyr::from_proto(fact.epoch()) > zephyr::from_proto(last->epoch())) {
     *last->mutable_epoch() = fact.epoch();
+    for (const uint32_t node : fact.ingest_nodes()) {
+      if (std::ranges::count(last->ingest_nodes(), node) == 0) {
+        last->add_ingest_nodes(node);
+      }
+    }
     if (is_opening_event(*last)) {
       // The end of an earlier session is then no end of the broadcast.
       log.write_value(Table::open_broadcasts, fact.stream(), *last);

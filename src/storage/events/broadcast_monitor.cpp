@@ -293,6 +293,9 @@ void BroadcastMonitor::check_recording(const std::string& key,
                (!is_sealed && recording.pending.check_count() < last_seal_check)) {
       --active_read_count_;
     } else {
+      // An edge that was cut off at the start is missing from the catalog.
+      read.record.broadcasts[recording.generation].nodes.insert_all(
+          decode_nodes(recording.pending.end().ingest_nodes()));
       query_ingest_nodes(context_, recording.name, recording.generation, std::move(read.record),
                          handle_ingest_state, time);
     }

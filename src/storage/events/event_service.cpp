@@ -49,6 +49,9 @@ event_pb::Event create_fact(const StreamName& name, const StreamRecord& record, 
   to_proto(record.epoch, fact.mutable_epoch());
   fact.set_stop_generation(record.stop_generation);
   fact.set_is_presumed(record.state == StreamState::claimed);
+  if (record.state != StreamState::ended) {
+    fact.add_ingest_nodes(pack_node_id(record.ingest_node));
+  }
   return fact;
 }
 
