@@ -22,6 +22,9 @@ function serveCarrier({ edgeUrl, offer }: CarrierRequest, port: MessagePort): vo
         postEvent({ type: "activity" });
       }
     },
+    handleSessionToken: (token) => {
+      postEvent({ type: "session", token });
+    },
     handleClose: (detail) => {
       postEvent({ type: "close", detail });
     },

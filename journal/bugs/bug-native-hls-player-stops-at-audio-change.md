@@ -1,6 +1,6 @@
-# Chromium's own HLS player stops at a new AAC sample rate
+# Chromium's own HLS player stopped at a new AAC sample rate
 
-Found by testing of 0.3.0. **Open.**
+Found by testing of 0.3.0.
 
 **Symptom.** With `video.src`, a replay stalls where the AAC sample rate changes inside a group of pictures. Its buffer has a hole
 from there to the next keyframe. A change at a keyframe or between sessions plays, and hls.js and ffmpeg play all of them.
@@ -10,4 +10,8 @@ from there to the next keyframe. A change at a keyframe or between sessions play
 **Tried.** Writing the rest of the group of pictures before the new audio left the hole. Silence until the next keyframe would avoid the
 change, but takes up to one group of pictures of audio from the players that work now.
 
-**Test.** `test_native_player_follows_new_sample_rate`, whose second case is expected to fail.
+**Fix.** That player gets MP4, whose segments [carry several formats](bug-short-audio-format-change-is-silent.md) for Chromium. Its `Range` header tells it from hls.js, and from programs that copy the `User-Agent`.
+
+**Cost.** None.
+
+**Test.** `test_native_player_follows_new_sample_rate`.

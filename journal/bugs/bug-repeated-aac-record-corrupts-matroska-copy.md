@@ -11,7 +11,7 @@ All 420 pictures decode after a drain, and 385 after a crash. **Cost:** one shar
 
 Independent testing of that fix found two more repetitions, both with SRT publishers: a session announces AAC before it has the record, and the
 record from an ADTS header lacks ffmpeg's extension that states the absence of SBR. The first is fixed. Ignoring the extension fixed the
-second, but was undone: HE-AAC over SRT then lost its SBR after a session with AAC-LC.
+second, but was undone: HE-AAC over SRT then lost its SBR after a session with AAC-LC. It is now ignored from 32 kHz on, as in a download, since the core of HE-AAC has a lower rate.
 
 **Test.** `WritesAudioRecordOnlyIfTheFormatChanges`. `KeepsViewerAcrossRepublishAndClosesOldPublisherWithReason` now requires the record's absence.
 

@@ -47,6 +47,9 @@ struct FetchReferenceFrames {
   StreamName name;
   /// The viewer is not joining: a fault has cost it the first keyframe of a session.
   bool is_urgent = false;
+  /// For a preview, which needs no later frame. Answered only once the node has the keyframe, so
+  /// the worker repeats it.
+  bool is_keyframe_only = false;
 };
 
 /// Starts a new generation. Answered by `TicketIssued` or `PublisherClosed`.
@@ -190,6 +193,8 @@ struct WatermarkReached {
 struct ReferenceFramesFetched {
   /// From the latest keyframe through the stream's last `FrameDelivered`.
   std::vector<FramePtr> frames;
+  /// See `FetchReferenceFrames`. `frames` then has only the keyframe.
+  bool is_keyframe_only = false;
 };
 
 struct StreamStateChanged {
@@ -244,6 +249,12 @@ struct PublisherClosed {
 
 struct KeyframeRequested {
   PublisherId publisher{};
+};
+
+struct LeaseChanged {
+  PublisherId publisher{};
+  /// The node holds the publisher's frames, since another session may have been accepted.
+  bool has_lapsed = false;
 };
 
 /// The publisher adds `item` to its frames.
@@ -365,6 +376,6 @@ using CoreEvent =
     std::variant<FrameDelivered, GapReported, WatermarkReached, ReferenceFramesFetched,
                  StreamStateChanged, TicketIssued, ClaimAccepted, PublisherClosed,
                  KeyframeRequested, SegmentAcknowledged, SegmentsListed, SegmentFetched,
-                 ConnectivityChanged, TokensRevoked, MetadataSubmitted>;
+                 ConnectivityChanged, TokensRevoked, MetadataSubmitted, LeaseChanged>;
 
 }  // namespace zephyr

@@ -55,8 +55,11 @@ void LiveStream::append_frame(FramePtr frame, TimePoint now) {
   if (newest_position_ >= FramePosition{frame->epoch, frame->sequence}) {
     return;
   }
-  if (frame->media.is_keyframe && !keeps_groups_) {
-    group_of_pictures_.reset();
+  if (frame->media.is_keyframe) {
+    fetched_keyframe_.reset();
+    if (!keeps_groups_) {
+      group_of_pictures_.reset();
+    }
   }
   if (group_of_pictures_) {
     group_of_pictures_->append_frame(frame);
@@ -78,6 +81,7 @@ void LiveStream::append_frame(FramePtr frame, TimePoint now) {
 }
 
 void LiveStream::append_gap(const Gap& gap, TimePoint now) {
+  fetched_keyframe_.reset();
   append_entry(gap, now, now);
 }
 
@@ -306,6 +310,26 @@ void LiveStream::set_group_of_pictures(std::span<const FramePtr> frames, TimePoi
   }
   rate_meter_.record_group(frames, now);
   wake_idle_subscriptions(now - relay_frame_deadline, now);
+}
+
+FramePtr LiveStream::request_latest_keyframe(TimePoint now) {
+  const FramePtr& keyframe = get_group().empty() ? fetched_keyframe_ : get_group().front();
+  if (keyframe && keyframe->epoch >= state_.epoch) {
+    return keyframe;
+  }
+  if (now >= next_keyframe_fetch_time_) {
+    next_keyframe_fetch_time_ = now + fetch_command_interval;
+    table_.requests_.emplace_back(name_,
+                                  FetchReferenceFrames{.name = name_, .is_keyframe_only = true});
+  }
+  return nullptr;
+}
+
+void LiveStream::set_latest_keyframe(FramePtr keyframe) {
+  // A group is newer than the core's reply, and can exceed its limits later.
+  if (get_group().empty()) {
+    fetched_keyframe_ = std::move(keyframe);
+  }
 }
 
 void LiveStream::add_viewer(bool is_resuming, TimePoint now) {

@@ -68,6 +68,9 @@ class LiveStream {
   }
   /// See `ReferenceFramesFetched`.
   void set_group_of_pictures(std::span<const FramePtr> frames, TimePoint now);
+  /// Returns the latest keyframe, however old. Returns null and asks the core if it is unknown.
+  FramePtr request_latest_keyframe(TimePoint now);
+  void set_latest_keyframe(FramePtr keyframe);
 
   /// See `WriteGroup`.
   TimePoint align_write_time(TimePoint time, Duration interval, TimePoint now) {
@@ -147,6 +150,7 @@ class LiveStream {
   TimePoint next_keyframe_request_time_ = TimePoint::min();
   TimePoint next_fetch_time_ = TimePoint::min();
   TimePoint next_recovery_fetch_time_ = TimePoint::min();
+  TimePoint next_keyframe_fetch_time_ = TimePoint::min();
 
   StreamStateChanged state_;
   uint64_t state_version_ = 0;
@@ -159,6 +163,8 @@ class LiveStream {
   /// Refers to the frames of the node's `ReferenceFrameCache`, so that a join needs no reply of the
   /// core. Kept from `keep_groups` on, or else from a fetch until the next keyframe.
   std::optional<GroupOfPictures> group_of_pictures_;
+  /// From `set_latest_keyframe` until a keyframe or a gap.
+  FramePtr fetched_keyframe_;
 };
 
 FramePosition get_last_position(const LiveStream::Entry& entry);

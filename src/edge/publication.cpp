@@ -18,12 +18,16 @@ Publication::Publication(Worker& worker, PublisherId id, StreamName name, std::s
           token, [this] { handle_revocation(); })) {
   budget_.inherit_debt(worker_.get_time());
   worker_.publications_.emplace(id_, this);
+  ++worker_.publication_counts_[name_.get_id()];
   worker_.statistics_.publishers.add();
 }
 
 Publication::~Publication() {
   close_publisher(false);
   worker_.publications_.erase(id_);
+  if (--worker_.publication_counts_.at(name_.get_id()) == 0) {
+    worker_.publication_counts_.erase(name_.get_id());
+  }
   worker_.statistics_.publishers.add(-1);
 }
 
@@ -135,6 +139,8 @@ void Publication::handle_event(const CoreEvent& event) {
     listener_.handle_keyframe_request(*request);
   } else if (const auto* metadata = std::get_if<MetadataSubmitted>(&event)) {
     listener_.handle_metadata(*metadata);
+  } else if (const auto* lease = std::get_if<LeaseChanged>(&event)) {
+    has_lease_lapsed_ = lease->has_lapsed;
   } else {
     listener_.handle_segment_acknowledged(std::get<SegmentAcknowledged>(event));
   }

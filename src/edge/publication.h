@@ -9,6 +9,10 @@ namespace zephyr {
 
 class Worker;
 
+/// For each worker. Only one can be accepted; without a limit, the unaccepted connections of one
+/// token could fill the edge's limits on publishers and on SRT connections.
+inline constexpr size_t max_stream_publication_count = 16;
+
 /// Receives the core's answers, on the worker thread. Each function may destroy the publication.
 class PublicationListener {
  public:
@@ -66,6 +70,8 @@ class Publication {
   [[nodiscard]] bool is_accepted() const { return state_ == State::accepted; }
   /// Also with a void ticket, when only `upload_segment` has an effect.
   [[nodiscard]] bool accepts_media() const { return is_accepted() || state_ == State::void_ticket; }
+  /// See `LeaseChanged`.
+  [[nodiscard]] bool has_lease_lapsed() const { return has_lease_lapsed_; }
   [[nodiscard]] const StreamName& get_name() const { return name_; }
 
  private:
@@ -84,6 +90,7 @@ class Publication {
   std::string token_;
   IngestBudget budget_;
   State state_ = State::idle;
+  bool has_lease_lapsed_ = false;
   RevocationWatch revocation_watch_;
 };
 

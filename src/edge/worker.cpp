@@ -327,7 +327,8 @@ void Worker::handle_event(CoreEvent& event, TimePoint now) {
         } else if constexpr (std::is_same_v<Event, ReferenceFramesFetched>) {
           const Frame& keyframe = *content.frames.front();
           if (LiveStream* stream = streams_.find_stream(keyframe.stream, keyframe.epoch)) {
-            stream->set_group_of_pictures(content.frames, now);
+            content.is_keyframe_only ? stream->set_latest_keyframe(content.frames.front())
+                                     : stream->set_group_of_pictures(content.frames, now);
           }
         } else if constexpr (std::is_same_v<Event, StreamStateChanged>) {
           if (LiveStream* stream = streams_.find_stream(content.stream, content.epoch)) {
@@ -484,6 +485,12 @@ std::expected<std::unique_ptr<Publication>, PublisherClosed> Worker::open_public
     if (!admission) {
       return refuse(CloseReason::unavailable, admission.error().message);
     }
+  }
+  if (const auto entry = publication_counts_.find(name.get_id());
+      entry != publication_counts_.end() && entry->second >= max_stream_publication_count) {
+    return refuse(CloseReason::unavailable,
+                  fmt::format("{} other connections to this edge are trying to publish stream {}",
+                              entry->second, name.get_text()));
   }
   return std::make_unique<Publication>(*this, PublisherId{allocate_id()}, name, token, listener,
                                        is_resume_only);

@@ -185,6 +185,8 @@ class Worker {
   WatchPacer watch_pacer_;
   StreamTable streams_;
   absl::flat_hash_map<PublisherId, Publication*> publications_;
+  /// Of `publications_`, by stream.
+  absl::flat_hash_map<StreamId, size_t> publication_counts_;
   absl::flat_hash_map<RequestId, std::function<void(CoreEvent&)>> requests_;
   absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;
   /// The connections without a viewer, a publisher or a replay request.

@@ -316,7 +316,7 @@ void MediaEgress::update_stream_state(StreamId id, Stream& stream) {
   if (!stream.site_receivers.empty() || stream.is_draining) {
     return;
   }
-  if (stream.source) {
+  if (stream.source || stream.idle_ingest_node) {
     context_.outbox.post_to_control(StreamSourceChange{id}, Urgency::deferred);
   }
   if (!stream.is_site_owner) {
@@ -343,6 +343,14 @@ void MediaEgress::order_packet(Stream& stream, const Packet& packet, const Arriv
     if (const std::optional<Watermark> watermark = parse_watermark(packet.body)) {
       if (!stream.accepts_session(watermark->epoch)) {
         return;
+      }
+      // A preview of a still picture needs the ingest node. The age of this source admits no graft.
+      if (const NodeId node = packet.prefix.source;
+          watermark->state == SessionState::idle && !stream.source &&
+          std::exchange(stream.idle_ingest_node, node) != node) {
+        context_.outbox.post_to_control(
+            StreamSourceChange{packet.get_stream(), StreamSource{node, now, relay_frame_deadline}},
+            Urgency::deferred);
       }
       stream.orderer->add_watermark(*watermark, ingest_time, now);
     } else {

@@ -74,6 +74,8 @@ class MediaEgress {
     bool is_draining = false;
     /// Of the latest fragment; empty before the first.
     std::optional<StreamSource> source;
+    /// Of the latest idle watermark before the first fragment.
+    std::optional<NodeId> idle_ingest_node;
     TimePoint next_source_report_time = TimePoint::min();
     /// The earliest entry for this stream in `timers_`.
     TimePoint wakeup = never;

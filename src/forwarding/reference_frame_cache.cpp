@@ -49,9 +49,16 @@ void ReferenceFrameCache::prefetch_received_groups(std::span<const StreamId> str
 
 void ReferenceFrameCache::handle_ingested_frame(const FramePtr& frame) {
   append_frame(ingested_groups_[frame->stream], frame);
+  if (frame->media.is_keyframe) {
+    ingested_keyframes_[frame->stream] = frame;
+  }
 }
 
 void ReferenceFrameCache::finish_session(StreamId stream, const Epoch& epoch) {
+  if (const auto keyframe = ingested_keyframes_.find(stream);
+      keyframe != ingested_keyframes_.end() && keyframe->second->epoch == epoch) {
+    ingested_keyframes_.erase(keyframe);
+  }
   const auto entry = ingested_groups_.find(stream);
   if (entry == ingested_groups_.end()) {
     return;
@@ -105,6 +112,31 @@ std::span<const FramePtr> ReferenceFrameCache::request_frames(const StreamName& 
   return stream->group.get_frames();
 }
 
+FramePtr ReferenceFrameCache::request_latest_keyframe(const StreamName& name, TimePoint now) {
+  ReceivedStream* const stream = received_streams_.find_by_name(name);
+  if (stream == nullptr) {
+    return nullptr;
+  }
+  if (const std::vector<FramePtr>& frames = stream->group.get_frames(); !frames.empty()) {
+    return frames.front();
+  }
+  if (const auto entry = ingested_keyframes_.find(name.get_id());
+      entry != ingested_keyframes_.end()) {
+    return entry->second;
+  }
+  Fetch& fetch = start_fetch(*stream, /*is_urgent=*/false, now);
+  FramePtr keyframe = fetch.content.find_fetched_keyframe();
+  if (const std::optional<NodeId> ingest_node = host_.find_ingest_node(name.get_id());
+      !keyframe && ingest_node && now >= fetch.next_keyframe_request_time) {
+    fetch.next_keyframe_request_time = now + request_interval;
+    Message request;
+    request.set_stream(std::to_underlying(name.get_id()));
+    request.set_is_keyframe_only(true);
+    send_request(*ingest_node, request, now);
+  }
+  return keyframe;
+}
+
 ReferenceFrameCache::Fetch& ReferenceFrameCache::start_fetch(ReceivedStream& stream, bool is_urgent,
                                                              TimePoint now) {
   if (!stream.fetch || now >= stream.fetch->expiry_time) {
@@ -128,7 +160,7 @@ void ReferenceFrameCache::advance_fetch(ReceivedStream& stream, TimePoint now) {
       append_frame(stream.group, frame);
     }
     for (const NodeId node : fetch.waiting_nodes) {
-      try_send_reply(stream.group, {}, node, now);
+      try_send_reply(stream.group.get_frames(), {}, node, now);
     }
     stream.fetch.reset();
     host_.handle_reference_frames(std::move(frames));
@@ -161,7 +193,8 @@ void ReferenceFrameCache::delegate_request(StreamId stream, NodeId holder, NodeI
 bool ReferenceFrameCache::try_send_ingested_frames(StreamId stream, NodeId requester,
                                                    TimePoint now) {
   const auto group = ingested_groups_.find(stream);
-  return group != ingested_groups_.end() && try_send_reply(group->second, {}, requester, now);
+  return group != ingested_groups_.end() &&
+         try_send_reply(group->second.get_frames(), {}, requester, now);
 }
 
 void ReferenceFrameCache::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
@@ -184,8 +217,14 @@ void ReferenceFrameCache::handle_message(NodeId source, ByteSpan payload, TimePo
 
 void ReferenceFrameCache::handle_request(NodeId requester, const Message& request, TimePoint now) {
   const StreamId id{request.stream()};
+  if (request.is_keyframe_only()) {
+    if (const auto keyframe = ingested_keyframes_.find(id); keyframe != ingested_keyframes_.end()) {
+      try_send_reply({&keyframe->second, 1}, request, requester, now);
+    }
+    return;
+  }
   if (const auto group = ingested_groups_.find(id); group != ingested_groups_.end()) {
-    try_send_reply(group->second, request, requester, now);
+    try_send_reply(group->second.get_frames(), request, requester, now);
     return;
   }
   ReceivedStream* const stream = received_streams_.find_first(id);
@@ -199,7 +238,7 @@ void ReferenceFrameCache::handle_request(NodeId requester, const Message& reques
       stream->deferred_requests.emplace_back(requester, request);
     }
   } else if (!stream->group.get_frames().empty()) {
-    try_send_reply(stream->group, request, requester, now);
+    try_send_reply(stream->group.get_frames(), request, requester, now);
   } else if (request.has_requester()) {
     std::vector<NodeId>& nodes = start_fetch(*stream, /*is_urgent=*/false, now).waiting_nodes;
     if (nodes.size() == max_waiting_node_count) {
@@ -215,18 +254,18 @@ void ReferenceFrameCache::answer_deferred_requests(ReceivedStream& stream, TimeP
     if (is_ahead_of_group(request, stream.group)) {
       stream.deferred_requests.emplace_back(requester, std::move(request));
     } else {
-      try_send_reply(stream.group, request, requester, now);
+      try_send_reply(stream.group.get_frames(), request, requester, now);
     }
   }
 }
 
-bool ReferenceFrameCache::try_send_reply(const GroupOfPictures& group, const Message& request,
+bool ReferenceFrameCache::try_send_reply(std::span<const FramePtr> group, const Message& request,
                                          NodeId requester, TimePoint now) {
   if (reply_budget_.get_debt(now) > budget_burst_duration) {
     ++refused_request_count_;
     return false;
   }
-  std::vector<Bytes> messages = create_reference_frame_reply(group.get_frames(), request);
+  std::vector<Bytes> messages = create_reference_frame_reply(group, request);
   for (Bytes& message : messages) {
     sent_bytes_ += message.size();
     reply_budget_.consume_tokens(

@@ -63,6 +63,9 @@ class ReferenceFrameCache {
   /// Returns the frames from the latest keyframe through the last delivered one. If one is missing,
   /// returns none and fetches them: along the watch tree or, if `is_urgent`, from the ingest node.
   std::span<const FramePtr> request_frames(const StreamName& name, bool is_urgent, TimePoint now);
+  /// Returns the latest keyframe, even if no frame follows it or its group exceeds the limits. If
+  /// the node lacks it, returns null and fetches it for a later call.
+  FramePtr request_latest_keyframe(const StreamName& name, TimePoint now);
   /// Makes `holder`, which ingests or receives `stream`, send its group to `requester`.
   void delegate_request(StreamId stream, NodeId holder, NodeId requester, TimePoint now);
   /// Returns false if this node has no group of a session of `stream` that it ingests.
@@ -79,6 +82,7 @@ class ReferenceFrameCache {
     TimePoint expiry_time;
     /// `never` until the first live frame.
     TimePoint next_request_time = never;
+    TimePoint next_keyframe_request_time = TimePoint::min();
     ReferenceFrameFetch content;
     /// The nodes that get the group when it is complete.
     std::vector<NodeId> waiting_nodes;
@@ -102,7 +106,7 @@ class ReferenceFrameCache {
   void handle_request(NodeId requester, const Message& request, TimePoint now);
   void answer_deferred_requests(ReceivedStream& stream, TimePoint now);
   /// Sends the part of `group` that `request` names. Returns false if that is empty or refused.
-  bool try_send_reply(const GroupOfPictures& group, const Message& request, NodeId requester,
+  bool try_send_reply(std::span<const FramePtr> group, const Message& request, NodeId requester,
                       TimePoint now);
 
   NodeId local_node_;
@@ -110,6 +114,7 @@ class ReferenceFrameCache {
   ReferenceFrameHost& host_;
   size_t max_payload_bytes_;
   absl::flat_hash_map<StreamId, GroupOfPictures> ingested_groups_;
+  absl::flat_hash_map<StreamId, FramePtr> ingested_keyframes_;
   StreamMap<ReceivedStream, &ReceivedStream::name> received_streams_;
   size_t payload_bytes_ = 0;
   TokenBucket reply_budget_;

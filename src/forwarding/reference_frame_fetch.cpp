@@ -156,6 +156,15 @@ bool ReferenceFrameFetch::precedes_live_frames() const {
          fetched_frames_.front().sequence < live_frames_.front()->sequence;
 }
 
+FramePtr ReferenceFrameFetch::find_fetched_keyframe() const {
+  if (fetched_frames_.empty()) {
+    return nullptr;
+  }
+  auto keyframe = std::make_shared<Frame>(fetched_frames_.front());
+  keyframe->may_be_older = true;
+  return keyframe;
+}
+
 std::vector<FramePtr> ReferenceFrameFetch::take_group() {
   if (!precedes_live_frames()) {
     return {};

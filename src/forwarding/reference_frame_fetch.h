@@ -25,6 +25,8 @@ class ReferenceFrameFetch {
   void add_reply_fragment(NodeId source, const proto::reference_frames::Message& message);
 
   [[nodiscard]] bool has_live_frame() const { return !live_frames_.empty(); }
+  /// Returns the keyframe of the replies so far, whose ingest time is unknown, or null.
+  [[nodiscard]] FramePtr find_fetched_keyframe() const;
   /// Returns the frames from a keyframe through the last live frame, or none if one is missing.
   std::vector<FramePtr> take_group();
   /// Returns the source of the last reply, once, if frames are missing between that reply and the

@@ -108,7 +108,8 @@ PictureSize parse_picture_size(const MediaFrame& keyframe) {
   if (parser->width <= 0 || parser->height <= 0) {
     return {16, 16};
   }
-  return {static_cast<uint16_t>(parser->width), static_cast<uint16_t>(parser->height)};
+  return {static_cast<uint16_t>(parser->width), static_cast<uint16_t>(parser->height),
+          context->color_range == AVCOL_RANGE_JPEG};
 }
 
 }  // namespace zephyr

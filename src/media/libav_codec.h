@@ -29,6 +29,8 @@ uint8_t* copy_to_libav_buffer(ByteSpan bytes);
 struct PictureSize {
   uint16_t width = 0;
   uint16_t height = 0;
+  /// The parser states it only for AV1; see `VideoUsability`.
+  bool is_full_range = false;
 };
 
 /// `keyframe` has its configuration. Returns 16x16 if the bitstream does not tell the size.

@@ -6,8 +6,6 @@
 namespace zephyr {
 namespace {
 
-/// Has the 16 bytes of an SEI message's UUID.
-constexpr std::string_view metadata_identifier = "zephyr.metadata1";
 constexpr uint8_t unregistered_user_data_message = 5;
 constexpr uint8_t metadata_trailing_bits = 0x80;
 constexpr uint8_t av1_frame_header_type = 3;
@@ -89,7 +87,7 @@ VideoUnitFormat VideoUnitFormat::from_configuration(const CodecConfiguration& co
 }
 
 Bytes insert_metadata_lines(VideoUnitFormat format, ByteSpan payload,
-                            std::span<const std::string> lines) {
+                            std::span<const std::string> lines, std::string_view identifier) {
   ByteSpan picture = payload;
   for (ByteReader reader(payload); read_prefix_unit(reader, format);) {
     picture = reader.get_remaining();
@@ -97,8 +95,8 @@ Bytes insert_metadata_lines(VideoUnitFormat format, ByteSpan payload,
   Bytes output = to_bytes(payload.first(payload.size() - picture.size()));
   ByteWriter writer(output);
   for (const std::string& line : lines) {
-    writer.write_bytes(serialize_metadata_header(format, metadata_identifier.size() + line.size()));
-    writer.write_bytes(to_byte_span(metadata_identifier));
+    writer.write_bytes(serialize_metadata_header(format, identifier.size() + line.size()));
+    writer.write_bytes(to_byte_span(identifier));
     writer.write_bytes(to_byte_span(line));
     writer.write_uint<1>(metadata_trailing_bits);
   }
@@ -106,16 +104,22 @@ Bytes insert_metadata_lines(VideoUnitFormat format, ByteSpan payload,
   return output;
 }
 
-std::vector<std::string_view> find_metadata_lines(VideoUnitFormat format, ByteSpan payload) {
+std::vector<std::string_view> find_metadata_lines(VideoUnitFormat format, ByteSpan payload,
+                                                  std::string_view identifier) {
   std::vector<std::string_view> lines;
   ByteReader reader(format.carries_metadata() ? payload : ByteSpan());
   while (const std::optional<ByteSpan> content = read_prefix_unit(reader, format)) {
-    if (const std::string_view text = to_string_view(*content);
-        text.starts_with(metadata_identifier)) {
-      lines.push_back(text.substr(metadata_identifier.size()));
+    if (const std::string_view text = to_string_view(*content); text.starts_with(identifier)) {
+      lines.push_back(text.substr(identifier.size()));
     }
   }
   return lines;
+}
+
+std::string_view find_color_info_line(const CodecConfiguration& configuration, ByteSpan payload) {
+  const std::vector<std::string_view> lines = find_metadata_lines(
+      VideoUnitFormat::from_configuration(configuration), payload, color_info_identifier);
+  return lines.empty() ? std::string_view() : lines.back();
 }
 
 }  // namespace zephyr

@@ -136,6 +136,23 @@ Bytes encode_missing_parameter_sets(const MediaFrame& frame) {
   return output;
 }
 
+ByteSpan find_sequence_parameter_set(const MediaFrame& keyframe) {
+  const Codec codec = keyframe.configuration->video_codec;
+  if (codec != Codec::h264 && codec != Codec::hevc) {
+    return {};
+  }
+  const ByteSpan record = keyframe.configuration->video_record;
+  const uint8_t type = codec == Codec::hevc ? hevc_sps : h264_sps;
+  std::vector<ByteSpan> units = find_parameter_sets(codec, read_length_size(codec, record),
+                                                    keyframe.payload.get_span())[type];
+  if (units.empty()) {
+    ByteReader reader(record);
+    reader.read_bytes(codec == Codec::hevc ? hevc_header_size : avc_header_size);
+    units = read_parameter_sets(codec, reader)[type];
+  }
+  return units.empty() ? ByteSpan() : units.front();
+}
+
 std::vector<ByteSpan> list_h264_units(ByteSpan record, const MediaFrame& frame) {
   ByteReader reader(record);
   const ByteSpan header = reader.read_bytes(avc_header_size);

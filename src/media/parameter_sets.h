@@ -19,6 +19,10 @@ Bytes remove_truncated_hevc_arrays(Codec codec, ByteSpan record);
 /// configuration in the sample format. Otherwise returns no bytes.
 Bytes encode_missing_parameter_sets(const MediaFrame& frame);
 
+/// Returns the first sequence parameter set of `keyframe`, or else of its configuration. Returns no
+/// bytes if there is none, as for AV1.
+ByteSpan find_sequence_parameter_set(const MediaFrame& keyframe);
+
 /// Returns the NAL units of an H.264 `frame`, none of them empty. A keyframe without parameter sets
 /// gets those of `record` (avcC) first.
 std::vector<ByteSpan> list_h264_units(ByteSpan record, const MediaFrame& frame);

@@ -5,19 +5,6 @@
 namespace zephyr {
 namespace {
 
-Bytes remove_emulation_prevention(ByteSpan bytes) {
-  Bytes output;
-  output.reserve(bytes.size());
-  size_t zero_count = 0;
-  for (const uint8_t byte : bytes) {
-    if (zero_count < 2 || byte != 3) {
-      output.push_back(byte);
-    }
-    zero_count = byte == 0 ? zero_count + 1 : 0;
-  }
-  return output;
-}
-
 std::optional<Bytes> find_message_in_unit(ByteSpan unit_body, uint64_t message_type) {
   const Bytes messages = remove_emulation_prevention(unit_body);
   for (ByteReader reader(messages); !reader.get_remaining().empty();) {
@@ -31,6 +18,19 @@ std::optional<Bytes> find_message_in_unit(ByteSpan unit_body, uint64_t message_t
 }
 
 }  // namespace
+
+Bytes remove_emulation_prevention(ByteSpan bytes) {
+  Bytes output;
+  output.reserve(bytes.size());
+  size_t zero_count = 0;
+  for (const uint8_t byte : bytes) {
+    if (zero_count < 2 || byte != 3) {
+      output.push_back(byte);
+    }
+    zero_count = byte == 0 ? zero_count + 1 : 0;
+  }
+  return output;
+}
 
 uint64_t read_sei_number(ByteReader& reader) {
   uint64_t sum = 0;

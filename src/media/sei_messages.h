@@ -12,6 +12,9 @@ inline constexpr uint8_t h264_last_slice_type = 5;
 inline constexpr uint8_t hevc_last_slice_type = 31;
 inline constexpr uint8_t hevc_prefix_sei_unit_type = 39;
 
+/// Returns the content of a NAL unit's `bytes`.
+Bytes remove_emulation_prevention(ByteSpan bytes);
+
 /// Reads an SEI message's type or size: a sum of bytes, of which all but the last are 255.
 uint64_t read_sei_number(ByteReader& reader);
 

@@ -64,6 +64,7 @@ class IngestSession final : private PublicationListener,
   void close_session(bool ends_stream, uint64_t lost_frame_count = 0, bool has_unknown_end = false);
 
   [[nodiscard]] const StreamName& get_name() const { return publication_->get_name(); }
+  [[nodiscard]] bool has_lease_lapsed() const { return publication_->has_lease_lapsed(); }
   /// See `IngestBudget::get_resume_time`.
   [[nodiscard]] TimePoint get_resume_time() const { return publication_->get_resume_time(); }
 

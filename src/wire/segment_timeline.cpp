@@ -5,6 +5,7 @@
 #include "base/timeline_normalizer.h"
 #include "media/audio_record.h"
 #include "media/display_orientation.h"
+#include "media/metadata_units.h"
 #include "wire/segment_format.h"
 
 namespace zephyr {
@@ -94,10 +95,19 @@ void delay_early_decode_times(std::vector<MediaFrame>& frames) {
   }
 }
 
+/// Of what an initialization segment takes from `keyframe` beside its record; 0 for nothing.
+uint32_t compute_display_checksum(const MediaFrame& keyframe) {
+  const DisplayOrientation orientation = read_display_orientation(keyframe);
+  const std::string_view color_info =
+      find_color_info_line(*keyframe.configuration, keyframe.payload.get_span());
+  return (color_info.empty() ? 0 : compute_crc32c(to_byte_span(color_info))) ^
+         (orientation.quarter_turns << 1 | int{orientation.is_mirrored});
+}
+
 TrackInfo compute_track_info(std::span<const MediaFrame> frames, Track track) {
   TrackInfo info;
   std::optional<Duration> last_time;
-  DisplayOrientation orientation;
+  uint32_t display_checksum = 0;
   for (const MediaFrame& frame : frames) {
     if (frame.track != track) {
       continue;
@@ -105,7 +115,7 @@ TrackInfo compute_track_info(std::span<const MediaFrame> frames, Track track) {
     if (frame.is_keyframe && frame.configuration &&
         info.keyframe_position == KeyframePosition::none) {
       info.keyframe_position = last_time ? KeyframePosition::later : KeyframePosition::first;
-      orientation = track == Track::video ? read_display_orientation(frame) : orientation;
+      display_checksum = track == Track::video ? compute_display_checksum(frame) : 0;
     }
     if (!last_time) {
       info.start_time = frame.decode_time;
@@ -126,7 +136,7 @@ TrackInfo compute_track_info(std::span<const MediaFrame> frames, Track track) {
     info.codec = is_video ? configuration.video_codec : configuration.audio_codec;
     info.record_checksum = static_cast<uint16_t>(
         compute_crc32c(is_video ? configuration.video_record : configuration.audio_record) ^
-        (orientation.quarter_turns << 1 | int{orientation.is_mirrored}));
+        display_checksum);
   }
   return info;
 }

@@ -6,7 +6,7 @@ import time
 
 import pytest
 from control_client import ControlClient
-from http_tools import fetch_status
+from http_tools import fetch_status, read_metrics
 from scenario_tools import SOURCE_DIRECTORY
 from selenium.webdriver.support.select import Select
 from test_token_validity import sign_token
@@ -430,3 +430,69 @@ def test_enter_in_the_token_field_goes_live(start_relay, browser, wait_for_state
     browser.get(f"{relay.get_http_url()}/live/{STREAM}/publish")
     browser.select_element("#token").send_keys(relay.create_token(STREAM) + "\n")
     wait_for_states("LIVE")
+
+
+def test_publish_page_is_not_live_while_its_edge_is_cut_off(
+    start_cluster, browser, publish_stream, wait_until, wait_for_states
+):
+    cluster = start_cluster("small")
+    token = cluster.create_token(STREAM)
+    browser.get(f"{cluster.get_node('lon')['http_url']}/live/{STREAM}/publish?token={token}")
+    browser.select_element("#toggle").click()
+    wait_for_states("LIVE")
+    sides = [["lon"], ["cgk", "sin", "fra"]]
+    cluster.apply_fault(type="partition", sides=sides)
+    wait_for_states("Not live: the edge does not reach the stream's registrars")
+    cluster.apply_fault(type="heal", sides=sides)
+    wait_for_states("LIVE")
+
+    cluster.apply_fault(type="partition", sides=sides)
+    publish_stream(cluster.create_publish_url("sin", STREAM))
+    admin_url = cluster.get_node("sin")["admin_url"]
+    wait_until(lambda: read_metrics(admin_url)["session_accepted_claims_total"] > 0)
+    time.sleep(1.5)
+    assert browser.execute_script(READ_STATES_SCRIPT) != ["LIVE"]
+
+
+def test_pages_accept_a_trailing_slash(
+    start_relay, browser, publish_stream, wait_until, wait_for_states
+):
+    relay = start_relay()
+    url = relay.get_http_url()
+    publish_stream(relay.create_publish_url(STREAM))
+    for path in ("/", "/watch/"):
+        browser.get(f"{url}/live/{STREAM}{path}")
+        wait_for_states("LIVE")
+    browser.get(f"{url}/feed/?streams={STREAM}")
+    wait_until(lambda: browser.read_texts(".current [role=status]") == ["LIVE"])
+    browser.get(f"{url}/live/{STREAM}/publish/?token={relay.create_token(STREAM)}")
+    browser.select_element("#toggle").click()
+    wait_for_states("LIVE")
+
+
+def test_feed_hints_at_a_misspelled_name_until_its_broadcast_starts(
+    start_relay, browser, publish_stream, wait_until
+):
+    relay = start_relay()
+    browser.get(f"{relay.get_http_url()}/feed?streams={STREAM}")
+    wait_until(lambda: "Check its spelling" in browser.read_texts(".current .hint")[0])
+    publish_stream(relay.create_publish_url(STREAM))
+    wait_until(lambda: browser.read_texts(".current p") == ["LIVE", ""])
+
+
+@pytest.mark.parametrize("path", [f"live/{STREAM}", f"feed?streams={STREAM}"])
+def test_reloaded_page_is_one_viewer(start_relay, browser, publish_stream, wait_until, path):
+    def read_counts():
+        metrics = read_metrics(relay.get_http_url("admin"))
+        return metrics["edge_viewers"], metrics["quic_sessions"], metrics["quic_sent_packets_total"]
+
+    relay = start_relay()
+    publish_stream(relay.create_publish_url(STREAM))
+    for _ in range(2):
+        packet_count = read_counts()[2]
+        browser.get(f"{relay.get_http_url()}/{path}")
+        wait_until(lambda: read_counts()[2] > packet_count + 50, description="WebTransport plays")
+        assert read_counts()[:2] == (1, 1)
+        browser.get("about:blank")
+        # The edge's timeout is 10 s.
+        wait_until(lambda: read_counts()[:2] == (0, 0), timeout_s=5)

@@ -1,81 +1,17 @@
-"""Open bugs of previews, picture descriptions and SRT tokens, as expected failures."""
+"""Open bugs of players and SRT tokens, as expected failures."""
 
 import subprocess
 import time
-import urllib.request
 
-from http_tools import fetch_status
+from control_client import ControlClient
+from http_tools import fetch_url
 from known_issue import check_promise, expect_known_issue
-from media_tools import encode_file
-from paced_publishers import (
-    FLV_HEADER_BYTES,
-    VIDEO,
-    RtmpPublisher,
-    Tag,
-    encode_amf_string,
-    load_tags,
-    read_tags,
-)
-from replay_tools import fetch_playlist
+from replay_tools import HLS_SCRIPT, fetch_playlist, list_segment_urls
+from restartable_deployment import deployment  # noqa: F401
+from test_replay_gaps import encode_gap_clip, record_with_lost_segment
 
 STREAM = "europe.show"
 MAX_SRT_STREAM_ID_BYTES = 512
-# An Enhanced RTMP metadata packet for H.264, which states the transfer function of HDR10.
-COLOR_INFO_BODY = (
-    b"\xd4avc1" + encode_amf_string("colorInfo") + b"\x03\0\x0bcolorConfig\x03"
-    b"\0\x17transferCharacteristics\0\x40\x30\0\0\0\0\0\0\0\0\x09\0\0\x09"
-)
-
-
-def encode_tags(path, filters=""):
-    source = f"-f lavfi -i testsrc2=s=160x96:r=15{filters} -t 3 -pix_fmt yuv420p"
-    return load_tags(encode_file(path, f"{source} -c:v libx264 -tune zerolatency -g 15"))
-
-
-@expect_known_issue("a preview is a fast start, which needs a recent frame")
-def test_preview_of_a_still_picture_is_its_last_keyframe(start_relay, tmp_path):
-    tags = encode_tags(tmp_path / "clip.flv")
-    relay = start_relay()
-    with RtmpPublisher(relay.create_publish_url(STREAM)) as publisher:
-        publisher.send_tags(tags)
-        time.sleep(2)
-        status = fetch_status(f"{relay.get_http_url()}/live/{STREAM}/keyframe.mp4")
-    assert status in (200, 503)
-    check_promise(status == 200, "keyframe.mp4 answers 503")
-
-
-@expect_known_issue("the initialization segment has no pasp box")
-def test_replay_states_the_sample_aspect_ratio(start_relay, browser, wait_until, tmp_path):
-    tags = encode_tags(tmp_path / "clip.flv", ",setsar=2")
-    relay = start_relay("auth.anonymous_replay=true")
-    with RtmpPublisher(relay.create_publish_url(STREAM)) as publisher:
-        publisher.send_tags(tags)
-    url = f"{relay.get_http_url()}/replay/{STREAM}/index.m3u8"
-    wait_until(lambda: "#EXT-X-ENDLIST" in fetch_playlist(url))
-    browser.get(relay.get_http_url())
-    script = """
-        const video = Object.assign(document.createElement("video"), { src: arguments[0] });
-        video.onloadeddata = video.onerror = () => arguments[1](video.videoWidth);
-    """
-    width = browser.execute_async_script(script, url)
-    assert width in (160, 320)
-    check_promise(width == 320, "the picture has its coded width")
-
-
-@expect_known_issue("the edge discards Enhanced RTMP metadata packets")
-def test_flv_viewer_gets_color_info(start_relay, tmp_path):
-    tags = encode_tags(tmp_path / "clip.flv")
-    first_index = next(index for index, tag in enumerate(tags) if tag.is_frame())
-    tags.insert(first_index, Tag(VIDEO, 0, COLOR_INFO_BODY))
-    relay = start_relay()
-    url = f"{relay.get_http_url()}/live/{STREAM}.flv"
-    with urllib.request.urlopen(url, timeout=20) as viewer:
-        with RtmpPublisher(relay.create_publish_url(STREAM)) as publisher:
-            publisher.send_tags(tags)
-        viewer.read(FLV_HEADER_BYTES)
-        received_tags = list(read_tags(viewer))
-    assert any(tag.is_keyframe() for tag in received_tags)
-    check_promise(any(b"colorInfo" in tag.body for tag in received_tags), "no tag has colorInfo")
 
 
 @expect_known_issue("SRT limits the stream id")
@@ -87,3 +23,49 @@ def test_revocable_rs256_token_fits_into_an_srt_stream_id(zephyr_binary, tmp_pat
     token = subprocess.check_output([*command, "--user-id", "4711"], text=True).strip()
     size_bytes = len(f"#!::r=live/{STREAM},m=publish,token={token}")
     check_promise(size_bytes <= MAX_SRT_STREAM_ID_BYTES, f"the stream id has {size_bytes} bytes")
+
+
+@expect_known_issue("ffprobe 5.1 crashes at a stream that opens after the start")
+def test_ffprobe_survives_timed_metadata_over_rtmp(
+    start_relay, publish_stream, start_process, wait_until, tmp_path
+):
+    relay = start_relay()
+    publisher = publish_stream(relay.create_publish_url(STREAM))
+    command = "ffprobe -v quiet -analyzeduration 200000 -count_frames -show_frames -show_streams"
+    output_path = tmp_path / "ffprobe.txt"
+    with output_path.open("w") as output:
+        url = f"rtmp://{relay.get_address('RTMP')}/live/{STREAM}"
+        ffprobe = start_process([*command.split(), url], stdout=output)
+    wait_until(lambda: "[FRAME]" in output_path.read_text(), description="ffprobe has probed")
+    client = ControlClient(relay.get_http_url("admin"))
+    client.call_operation("POST", f"/v1/streams/{STREAM}/metadata", name="gift", data="rose")
+    time.sleep(1)
+    publisher.terminate()
+    check_promise(ffprobe.wait(timeout=60) == 0, f"ffprobe exited with {ffprobe.returncode}")
+
+
+@expect_known_issue("hls.js loads nothing for 1 s after a gap", is_intermittent=True)
+def test_hls_js_plays_past_a_gap_that_it_reaches_at_once(
+    deployment, browser, wait_until, tmp_path  # noqa: F811
+):
+    url = record_with_lost_segment(deployment, wait_until, encode_gap_clip(tmp_path), 1)
+    # The store notices the damage when the segment is read.
+    fetch_url(list_segment_urls(url, wait_until(lambda: fetch_playlist(url)))[1])
+    wait_until(lambda: "#EXT-X-GAP" in fetch_playlist(url))
+    browser.get(url.partition("/replay")[0] + "/no-page")
+    browser.execute_script(HLS_SCRIPT.read_text())
+    script = """
+        const [url, finish] = arguments;
+        const video = document.body.appendChild(document.createElement("video"));
+        const hls = new Hls({ enableWorker: false });
+        video.onloadeddata = () => Object.assign(video, { muted: true, playbackRate: 8 }).play();
+        video.onended = () => finish(video.currentTime);
+        setTimeout(video.onended, 10000);
+        hls.loadSource(url);
+        hls.attachMedia(video);
+    """
+    # About one playback in eight hangs.
+    for _ in range(8):
+        time_s = browser.execute_async_script(script, url)
+        assert time_s > 1
+        check_promise(time_s > 9, f"hls.js hangs at {time_s} s")

@@ -1,9 +1,12 @@
 """`GET /live/STREAM/keyframe.mp4`."""
 
+import time
+
 import pytest
 from control_client import ControlClient
 from http_tools import fetch_status, fetch_url, read_metrics
 from media_tools import FFMPEG, decode_track, encode_file
+from scripted_broadcast import FRAME_RATE, ScriptedPublisher, encode_packets
 
 STREAM = "europe.show"
 KEYFRAME_INTERVAL = 60
@@ -43,6 +46,21 @@ def test_preview_at_another_site_is_the_latest_keyframe(
     ControlClient(edge["admin_url"]).call_operation("POST", f"/v1/streams/{STREAM}/stop")
     wait_until(lambda: fetch_status(url) == 404, timeout_s=2)
     wait_until(lambda: read_metrics(edge["admin_url"])["edge_viewers"] == 0)
+
+
+@pytest.mark.parametrize("audio_duration_s", [0, 25])
+def test_preview_of_a_still_picture_is_its_last_keyframe(start_cluster, tmp_path, audio_duration_s):
+    """25 s of audio exceed the frame limit of a group of pictures."""
+    clip = tmp_path / "clip.mp4"
+    packets = encode_packets(clip, 25, options="-bf 0")
+    end_times_s = {"video": 3, "audio": audio_duration_s}
+    cluster = start_cluster("small")
+    with ScriptedPublisher(cluster, "lon", STREAM) as publisher:
+        publisher.send_packets([p for p in packets if p.decode_time_s < end_times_s[p.track]])
+        time.sleep(1)
+        for site in ("lon", "cgk"):
+            url = f"{cluster.get_node(site)['http_url']}/live/{STREAM}/keyframe.mp4"
+            assert decode_track(url, "v") == [decode_track(clip, "v")[2 * FRAME_RATE]], site
 
 
 @pytest.mark.parametrize(

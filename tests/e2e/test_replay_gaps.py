@@ -27,6 +27,25 @@ def lose_segment(relays, index):
     relays.start_relays(settings=SETTINGS)
 
 
+def encode_gap_clip(directory):
+    return encode_file(
+        directory / "clip.flv",
+        "-f lavfi -i testsrc2=size=160x90:rate=25 -f lavfi -i sine -t 9.9 -pix_fmt yuv420p"
+        f" -c:v libx264 -preset veryfast -g {SEGMENT_FRAME_COUNT} -sc_threshold 0 -c:a aac",
+    )
+
+
+def record_with_lost_segment(relays, wait_until, clip, lost_index):
+    """Return the URL of the playlist."""
+    relays.write_topology({"east": ["a"]})
+    relays.start_relays(settings=SETTINGS)
+    relays.publish_clip("a", ["show"], clip)
+    url = f"http://{relays.get_address('a', ports.HTTP_PORT)}/replay/show/index.m3u8"
+    wait_until(lambda: "#EXT-X-ENDLIST" in fetch_playlist(url))
+    lose_segment(relays, lost_index)
+    return url
+
+
 def decode_available_video(url, program):
     command = [program, *FFMPEG[1:], "-i", url, "-an", "-fps_mode", "passthrough"]
     output = subprocess.check_output([*command, "-f", "framecrc", "-"], text=True, timeout=60)
@@ -35,17 +54,8 @@ def decode_available_video(url, program):
 
 @pytest.mark.parametrize("lost_index", [0, 2, 4])
 def test_players_skip_loss(deployment, browser, wait_until, tmp_path, lost_index):  # noqa: F811
-    clip = encode_file(
-        tmp_path / "clip.flv",
-        "-f lavfi -i testsrc2=size=160x90:rate=25 -f lavfi -i sine -t 9.9 -pix_fmt yuv420p"
-        f" -c:v libx264 -preset veryfast -g {SEGMENT_FRAME_COUNT} -sc_threshold 0 -c:a aac",
-    )
-    deployment.write_topology({"east": ["a"]})
-    deployment.start_relays(settings=SETTINGS)
-    deployment.publish_clip("a", ["show"], clip)
-    url = f"http://{deployment.get_address('a', ports.HTTP_PORT)}/replay/show/index.m3u8"
-    wait_until(lambda: "#EXT-X-ENDLIST" in fetch_playlist(url))
-    lose_segment(deployment, lost_index)
+    clip = encode_gap_clip(tmp_path)
+    url = record_with_lost_segment(deployment, wait_until, clip, lost_index)
 
     edge = deployment.get_address("a", ports.NATIVE_PORT)
     replay = subprocess.run(
@@ -62,7 +72,9 @@ def test_players_skip_loss(deployment, browser, wait_until, tmp_path, lost_index
     first_lost_frame = SEGMENT_FRAME_COUNT * lost_index
     del expected_checksums[first_lost_frame:first_lost_frame + SEGMENT_FRAME_COUNT]
     for program in filter(None, ["ffmpeg", RECENT_FFMPEG]):
-        assert decode_available_video(url, program) == expected_checksums, program
+        result = subprocess.run([program, *FFMPEG[1:], "-i", url, "-f", "null", "-"], timeout=60)
+        assert result.returncode != 0, program
+        assert decode_available_video(f"{url}?partial=1", program) == expected_checksums, program
     report = play_with_hls_js(browser, url)
     assert [error for error in report["errors"] if not error.startswith(GAP_ERRORS)] == [], playlist
     assert report["end_time_s"] == pytest.approx(sum_durations(playlist), abs=0.5)

@@ -282,10 +282,7 @@ def test_silence_fills_absent_aac_with_program_config(start_cluster, wait_until,
     assert int(audio["nb_read_frames"]) * 1024 / int(audio["sample_rate"]) > 7.9
 
 
-@pytest.mark.parametrize(
-    "change_s",
-    [4, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="no keyframe at the change"))],
-)
+@pytest.mark.parametrize("change_s", [4, 5])
 def test_native_player_follows_new_sample_rate(
     start_cluster, browser, wait_until, tmp_path, change_s
 ):

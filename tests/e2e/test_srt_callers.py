@@ -1,6 +1,7 @@
 """The relay's SRT receiver works with each option of libsrt's callers, and keeps their deadline."""
 
 import concurrent.futures
+import contextlib
 import subprocess
 import time
 import urllib.request
@@ -191,3 +192,20 @@ def test_frame_does_not_wait_for_its_successor(dedicated_cores, start_cluster, t
     _, stream = encode_clip(tmp_path, 3, frame_rate=1)
     ages_s = measure_frame_ages(start_cluster("small"), stream, 1, {})
     assert set(ages_s) == {0, 1, 2} and max(ages_s.values()) <= 0.5
+
+
+def test_callers_of_one_stream_leave_room_for_others(start_relay, wait_until):
+    def try_connect(stack, stream):
+        stream_id = f"live/{stream}?token={tokens[stream]}"
+        with contextlib.suppress(ConnectionRefusedError):
+            return stack.enter_context(SrtPublisher(relay.get_address("SRT"), stream_id))
+        return None
+
+    relay = start_relay("edge.workers=1", "edge.max_publishers=20")
+    tokens = {stream: relay.create_token(stream) for stream in (STREAM, "other")}
+    with contextlib.ExitStack() as stack:
+        # No caller sends a frame, so none supersedes another.
+        assert sum(try_connect(stack, STREAM) is not None for _ in range(20)) == 16
+        assert try_connect(stack, "other")
+    with contextlib.ExitStack() as stack:
+        wait_until(lambda: try_connect(stack, STREAM))

@@ -125,6 +125,26 @@ TEST_F(ReferenceFrameCacheTest, JoinsReplyToWatchWithLaterLiveFrames) {
   EXPECT_EQ(egress.watch_request_count, 1);
 }
 
+TEST_F(ReferenceFrameCacheTest, FetchesTheLatestKeyframeWithoutALiveFrameOrItsGroup) {
+  publish_frame(0, {}, {.is_keyframe = true});
+  publish_frame(1, {}, {.size_bytes = 10'000, .is_keyframe = true});
+  for (uint64_t sequence = 2; sequence <= 2 + GroupOfPictures::max_frame_count; ++sequence) {
+    publish_frame(sequence, {});
+  }
+  EXPECT_EQ(egress.cache.request_latest_keyframe(name, now), nullptr);
+  EXPECT_EQ(egress.cache.request_latest_keyframe(name, now + 100ms), nullptr);
+  EXPECT_EQ(network.size(), 1);
+  EXPECT_THAT(transfer_messages(), IsEmpty());
+  const FramePtr keyframe = egress.cache.request_latest_keyframe(name, now + 200ms);
+  ASSERT_NE(keyframe, nullptr);
+  EXPECT_EQ(to_bytes(keyframe->media.payload.get_span()), make_test_bytes(1, 10'000));
+
+  ingest.cache.finish_session(name.get_id(), keyframe->epoch);
+  parent.cache.request_latest_keyframe(name, now);
+  transfer_messages();
+  EXPECT_EQ(parent.cache.request_latest_keyframe(name, now), nullptr);
+}
+
 TEST_F(ReferenceFrameCacheTest, RequestsFramesBetweenReplyAndLiveFramesFromTheSameHolder) {
   start_fetch(false, 10'000);
   parent.cache.delegate_request(name.get_id(), parent.id, egress.id, now);

@@ -4,6 +4,8 @@ export interface CarrierListener {
   handleMessage(message: Uint8Array): void;
   /** The edge has sent something that completes no message. */
   handleActivity?(): void;
+  /** `token` names the carrier's QUIC session at the edge. */
+  handleSessionToken?(token: Uint8Array<ArrayBuffer>): void;
   /** No other call follows. */
   handleClose(detail: string): void;
 }

@@ -2,7 +2,13 @@ import type { Client } from "../client/client";
 import { WebSocketPlayer } from "../player/websocket_player";
 import { ActivityTimer, MEDIA_TIMEOUT_MS } from "./activity_timer";
 import { cloneTemplate, getElement, setText } from "./dom";
-import { ENDED_STATUS, STOPPED_STATUS, WAITING_STATUS } from "./stream_panel";
+import {
+  ENDED_STATUS,
+  HINT_DELAY_MS,
+  STOPPED_STATUS,
+  WAITING_STATUS,
+  formatWaitingHint,
+} from "./stream_panel";
 
 const FLOW_TEXTS = {
   flowing: "Waiting for video",
@@ -14,9 +20,9 @@ const FLOW_TEXTS = {
 export class FeedSlide {
   readonly element = cloneTemplate("#slide");
   private readonly player: WebSocketPlayer;
-  private playTimeMs = 0;
-  /** From `play` to the first picture. */
-  private joinTimeMs?: number;
+  private isHintDue = false;
+  /** False until the edge names a broadcast of the stream. */
+  private isStreamKnown = false;
   private hasEnded = false;
   /** The latest reason for a lack of pictures. Buffered pictures can follow its report. */
   private interruption = WAITING_STATUS;
@@ -27,7 +33,7 @@ export class FeedSlide {
   constructor(
     client: Client,
     readonly index: number,
-    stream: string,
+    private readonly stream: string,
     token: string | undefined,
   ) {
     setText("h2", stream, this.element);
@@ -38,7 +44,7 @@ export class FeedSlide {
       token,
       prefetch: "frames",
       onPicture: () => {
-        this.joinTimeMs ??= performance.now() - this.playTimeMs;
+        this.isStreamKnown = true;
         if (!this.hasEnded) {
           this.presentation.recordActivity();
         }
@@ -48,10 +54,12 @@ export class FeedSlide {
       },
       onStreamState: (state, isStopped) => {
         this.hasEnded = false;
+        this.isStreamKnown ||= state !== "unknown";
         if (state === "ended") {
           this.reportFailure(isStopped ? STOPPED_STATUS : ENDED_STATUS);
           this.hasEnded = true;
         }
+        this.updateStatus();
       },
       onError: this.reportFailure.bind(this),
       onDecodeError: this.reportFailure.bind(this),
@@ -65,7 +73,10 @@ export class FeedSlide {
   }
 
   play(): void {
-    this.playTimeMs = performance.now();
+    setTimeout(() => {
+      this.isHintDue = true;
+      this.updateStatus();
+    }, HINT_DELAY_MS);
     this.player.play();
   }
 
@@ -91,8 +102,10 @@ export class FeedSlide {
   }
 
   private updateStatus(): void {
-    const liveText = `LIVE · first picture after ${this.joinTimeMs?.toFixed(0) ?? ""} ms`;
-    const text = this.presentation.isActive ? liveText : this.interruption;
+    const text = this.presentation.isActive ? "LIVE" : this.interruption;
+    const isWaiting = text === WAITING_STATUS || text === FLOW_TEXTS.idle;
+    const needsHint = isWaiting && this.isHintDue && !this.isStreamKnown;
     setText("[role=status]", text, this.element);
+    setText(".hint", needsHint ? formatWaitingHint(this.stream) : "", this.element);
   }
 }

@@ -53,7 +53,7 @@ async function startBroadcast(): Promise<void> {
   // The button now ends the broadcast.
   setStatus("Connecting");
   const { peerConnection, fetchNotice } = session;
-  monitor = new BroadcastMonitor(peerConnection, setStatus);
+  monitor = new BroadcastMonitor(session, setStatus);
   watchForFailure(session, () => {
     monitor?.close();
     setStatus("The connection to the edge has ended");

@@ -9,12 +9,19 @@ export interface PanelOptions {
 }
 
 /** A stream that has not started by then may be misspelled. */
-const HINT_DELAY_MS = 4000;
+export const HINT_DELAY_MS = 4000;
 
 export const WAITING_STATUS = "Waiting for the stream";
 export const ENDED_STATUS = "The broadcast has ended";
 export const STOPPED_STATUS = "A moderator has stopped the broadcast";
 export const AUDIO_ONLY_STATUS = "Audio only: no video is arriving";
+
+export function formatWaitingHint(stream: string): string {
+  return (
+    `No broadcast of “${stream}” has reached this edge. Either it has not started, or its ` +
+    "region is unreachable. Check its spelling, case and region prefix."
+  );
+}
 
 /** One stream on the watch page. It is marked as live only while new pictures are presented. */
 export abstract class StreamPanel {
@@ -49,11 +56,8 @@ export abstract class StreamPanel {
     const status = this.presentation.isActive ? "" : this.describeInterruption();
     const needsHint =
       status === WAITING_STATUS && performance.now() - this.startTimeMs > HINT_DELAY_MS;
-    const hint =
-      `No broadcast of “${this.stream}” has reached this edge. Either it has not started, or its ` +
-      "region is unreachable. Check its spelling, case and region prefix.";
     setText(".status", status, this.root);
-    setText(".hint", needsHint ? hint : "", this.root);
+    setText(".hint", needsHint ? formatWaitingHint(this.stream) : "", this.root);
     this.root.classList.toggle("playing", this.presentation.isActive);
   }
 

@@ -1,6 +1,7 @@
 #include "protocols/flv/flv_demuxer.h"
 
 #include "protocols/flv/amf0.h"
+#include "protocols/flv/flv_color_info.h"
 
 namespace zephyr {
 namespace {
@@ -43,6 +44,12 @@ Result<std::optional<MediaFrame>> FlvDemuxer::parse_tag(Track track, uint32_t ti
     return std::nullopt;
   }
   const FlvMediaPacket& packet = *parsed;
+  if (packet.header.is_metadata) {
+    const std::optional<std::string> line = encode_color_info_line(packet.payload);
+    skipped_count_ += line ? 0 : 1;
+    color_info_line_ = line.value_or(color_info_line_);
+    return std::nullopt;
+  }
   if (packet.header.codec == Codec::none) {
     ++skipped_count_;
     if (!std::exchange(has_reported_codec_[std::to_underlying(track)], true)) {
@@ -73,6 +80,9 @@ Result<std::optional<MediaFrame>> FlvDemuxer::parse_tag(Track track, uint32_t ti
        .composition_offset = packet.header.composition_offset,
        .payload = body.get_slice(packet.payload.data() - body.data(), packet.payload.size())});
   skipped_count_ += frame ? 0 : 1;
+  if (frame && track == Track::video && frame->media.is_keyframe && !color_info_line_.empty()) {
+    insert_color_info_line(color_info_line_, frame->media);
+  }
   return frame ? std::optional(std::move(frame->media)) : std::nullopt;
 }
 

@@ -31,6 +31,8 @@ class FlvDemuxer {
   FrameBuilder builder_;
   /// Encoders wrap at 2^31 or at 2^32; the signed 31-bit difference is right for both.
   TimestampUnwrapper<31> timestamps_{1000};
+  /// See `encode_color_info_line`.
+  std::string color_info_line_;
   size_t skipped_count_ = 0;
   std::array<bool, 2> has_reported_codec_{};
   std::optional<std::string> codec_problem_;

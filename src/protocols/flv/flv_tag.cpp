@@ -38,6 +38,7 @@ constexpr uint8_t command_frame_type = 5;
 constexpr uint8_t sequence_start_packet = 0;
 constexpr uint8_t coded_frames_packet = 1;
 constexpr uint8_t coded_frames_without_offset_packet = 3;
+constexpr uint8_t video_metadata_packet = 4;
 constexpr uint8_t audio_multitrack_packet = 5;
 constexpr uint8_t video_multitrack_packet = 6;
 constexpr uint8_t modifier_packet = 7;
@@ -115,7 +116,7 @@ uint8_t read_enhanced_header(Track track, uint8_t first_byte, ByteReader& reader
     const auto layout_and_type = static_cast<uint8_t>(reader.read_uint<1>());
     packet_type = layout_and_type & 0xf;
     fourcc = select_first_track(layout_and_type >> 4, reader);
-  } else if (packet_type <= coded_frames_without_offset_packet) {
+  } else if (packet_type <= video_metadata_packet) {
     fourcc = reader.read_uint<4>();
   }
   if (fourcc > max_legacy_id) {
@@ -138,16 +139,17 @@ std::optional<FlvMediaPacket> parse_flv_media(Track track, ByteSpan body) {
   }
   const uint8_t first_byte = body.front();
   const uint8_t frame_type = first_byte >> 4 & 7;
-  if (track == Track::video && frame_type == command_frame_type) {
-    return std::nullopt;
-  }
   ByteReader reader(body.subspan(1));
   FlvMediaHeader header{.is_keyframe = track == Track::video && frame_type == keyframe_type};
   const bool is_enhanced = track == Track::video ? (first_byte & enhanced_video_flag) != 0
                                                  : first_byte >> 4 == enhanced_audio_format;
   const uint8_t packet_type = is_enhanced ? read_enhanced_header(track, first_byte, reader, header)
                                           : read_legacy_header(track, first_byte, reader, header);
-  if (!reader.is_valid() || !header.codec_id || packet_type > coded_frames_packet) {
+  // A metadata packet can have any frame type.
+  header.is_metadata = track == Track::video && is_enhanced && packet_type == video_metadata_packet;
+  const bool is_command = track == Track::video && frame_type == command_frame_type;
+  if (!reader.is_valid() || !header.codec_id ||
+      (!header.is_metadata && (is_command || packet_type > coded_frames_packet))) {
     return std::nullopt;
   }
   header.is_configuration = packet_type == sequence_start_packet;
@@ -213,6 +215,17 @@ void write_flv_media_header(ByteWriter& writer, const FlvMediaHeader& header) {
     writer.write_uint<3>(
         std::chrono::round<std::chrono::milliseconds>(header.composition_offset).count());
   }
+}
+
+Bytes serialize_flv_video_metadata(Codec codec, ByteSpan packet) {
+  Bytes body;
+  if (const CodecDescription& description = get_description(codec); description.legacy_id == 0) {
+    ByteWriter writer(body);
+    writer.write_uint<1>(enhanced_video_flag | command_frame_type << 4 | video_metadata_packet);
+    writer.write_uint<4>(description.fourcc);
+    writer.write_bytes(packet);
+  }
+  return body;
 }
 
 uint32_t get_flv_codec_id(Codec codec) {

@@ -25,6 +25,8 @@ struct FlvMediaHeader {
   Duration composition_offset{};
   /// When parsed: the legacy codec id or the FourCC. Empty if the tag has no packet of track 0.
   std::optional<uint32_t> codec_id;
+  /// The payload is the AMF of an enhanced video metadata packet.
+  bool is_metadata = false;
 };
 
 struct FlvMediaPacket {
@@ -33,7 +35,7 @@ struct FlvMediaPacket {
 };
 
 /// Returns the packet of track 0; its codec is `none` if unsupported. Returns nothing for a
-/// truncated header, other tracks, and packet types other than frames and configuration records.
+/// truncated header, other tracks, and packet types other than frames, records and video metadata.
 std::optional<FlvMediaPacket> parse_flv_media(Track track, ByteSpan body);
 
 /// `codec_id` is a legacy id or a FourCC. Returns `none` for an unsupported codec.
@@ -53,6 +55,10 @@ constexpr uint32_t make_fourcc(std::string_view text) {
 
 /// Uses the legacy form for H.264, AAC and MP3, and the enhanced form for the other codecs.
 void write_flv_media_header(ByteWriter& writer, const FlvMediaHeader& header);
+
+/// Returns the body of a video tag with the metadata `packet`. Returns no bytes for a codec that is
+/// written in the legacy form, whose players may not know the enhanced one.
+Bytes serialize_flv_video_metadata(Codec codec, ByteSpan packet);
 
 /// The value of `videocodecid` or `audiocodecid` in `onMetaData`.
 uint32_t get_flv_codec_id(Codec codec);

@@ -2,6 +2,8 @@
 
 #include "base/stop_epoch.h"
 #include "edge/connection.h"
+#include "media/audio_record.h"
+#include "protocols/flv/flv_color_info.h"
 #include "protocols/flv/flv_metadata.h"
 
 namespace zephyr {
@@ -36,6 +38,9 @@ void FlvViewerEncoder::write_frame(const StreamFrame& frame, OutputBatch& output
   }
   if (media.is_keyframe) {
     interruption_reason_.reset();
+    if (media.track == Track::video && tracks_.has_video && player_.reads_color_info) {
+      write_color_info(frame, output);
+    }
   }
   if (media.track == Track::video && interruption_reason_) {
     write_gap({.epoch = epoch_,
@@ -61,11 +66,26 @@ void FlvViewerEncoder::write_metadata(const StreamFrame& frame, OutputBatch& out
     if (!metadata_selector_.select_record(tag.record)) {
       continue;
     }
-    if (player_.reads_custom_script_tags) {
+    if (player_.reads_metadata_tags) {
       write_tag(FlvTagType::script, timestamp_ms_, tag.body, output);
     } else {
-      write_event(tag.name, {}, output);
+      write_cue_point({{"name", tag.name}}, 0, output);
     }
+  }
+}
+
+void FlvViewerEncoder::write_color_info(const StreamFrame& keyframe, OutputBatch& output) {
+  const CodecConfiguration& configuration = *keyframe.configuration;
+  const std::string_view line =
+      find_color_info_line(configuration, keyframe.frame->media.payload.get_span());
+  if (line == color_info_line_) {
+    return;
+  }
+  const Bytes packet = decode_color_info_line(line);
+  color_info_line_ = packet.empty() ? std::string_view() : line;
+  if (const Bytes body = serialize_flv_video_metadata(configuration.video_codec, packet);
+      !packet.empty() && !body.empty()) {
+    write_tag(FlvTagType::video, timestamp_ms_, body, output);
   }
 }
 
@@ -97,12 +117,12 @@ void FlvViewerEncoder::write_configuration(const StreamFrame& frame, OutputBatch
   if (tracks_.has_video && current.video_record != previous.video_record) {
     write_tag(FlvTagType::video, timestamp_ms_,
               serialize_record(current.video_codec, current.video_record), output);
+    color_info_line_.clear();
   }
   if (tracks_.has_audio && (current.audio_codec == Codec::mp3 || !current.audio_record.empty())) {
     // A repeated AAC record makes ffmpeg's Matroska muxer corrupt the header of its output.
-    const bool is_repeated = audio_configuration_ &&
-                             audio_configuration_->audio_codec == current.audio_codec &&
-                             audio_configuration_->audio_record == current.audio_record;
+    const bool is_repeated =
+        audio_configuration_ && has_same_audio_format(*audio_configuration_, current);
     if (!is_repeated && current.audio_codec != Codec::mp3) {
       prepare_audio_record(frame, output);
       write_tag(FlvTagType::audio, timestamp_ms_,
@@ -184,7 +204,7 @@ void FlvViewerEncoder::write_stream_state(const Epoch& epoch, StreamState state,
 
 void FlvViewerEncoder::write_event(const std::string& name, const AmfObject& properties,
                                    OutputBatch& output) {
-  if (player_.reads_custom_script_tags) {
+  if (player_.reads_report_tags) {
     write_tag(FlvTagType::script, timestamp_ms_, serialize_amf_values({name, properties}), output);
   } else {
     write_cue_point({{"name", name}}, 0, output);

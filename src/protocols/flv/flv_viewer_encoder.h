@@ -13,8 +13,12 @@ class Connection;
 struct FlvPlayerCapabilities {
   /// Otherwise Opus audio is omitted.
   bool plays_opus = true;
-  /// Otherwise `onGap`, `onFlowState` and timed metadata are only the names of `onCuePoint` tags.
-  bool reads_custom_script_tags = true;
+  /// Otherwise `onGap` and `onFlowState` are only the names of `onCuePoint` tags.
+  bool reads_report_tags = true;
+  /// The same for timed metadata.
+  bool reads_metadata_tags = true;
+  /// Otherwise Enhanced RTMP's `colorInfo` packet is omitted.
+  bool reads_color_info = true;
 };
 
 /// Decides which tags an RTMP or HTTP-FLV viewer gets; subclasses frame them. Codec configuration
@@ -60,6 +64,7 @@ class FlvViewerEncoder : public ViewerEncoder {
  private:
   void write_configuration(const StreamFrame& frame, OutputBatch& output);
   void write_metadata(const StreamFrame& frame, OutputBatch& output);
+  void write_color_info(const StreamFrame& keyframe, OutputBatch& output);
   void write_event(const std::string& name, const AmfObject& properties, OutputBatch& output);
   void write_cue_point(AmfObject properties, size_t padding_bytes, OutputBatch& output);
 
@@ -68,6 +73,8 @@ class FlvViewerEncoder : public ViewerEncoder {
   std::shared_ptr<const CodecConfiguration> configuration_;
   /// The latest configuration with audio that FLV can carry.
   std::shared_ptr<const CodecConfiguration> audio_configuration_;
+  /// Of the last `colorInfo` packet since the video record.
+  std::string color_info_line_;
   Epoch epoch_;
   Epoch ended_epoch_;
   uint32_t timestamp_ms_ = 0;

@@ -212,7 +212,8 @@ class HttpFlvViewer final : public FlvFileEncoder,
 };
 
 /// Older versions of ffmpeg and GStreamer fail on the video of a stream with Opus. Those of ffmpeg
-/// also open a further stream for a custom script tag, at which ffprobe can crash.
+/// also open a further stream for a custom script tag, at which ffprobe can crash. mpegts.js fails
+/// at a `colorInfo` packet.
 FlvPlayerCapabilities parse_player_capabilities(std::string_view user_agent) {
   // That of ffmpeg 7.1.
   constexpr ProductVersion last_libavformat_version{61, 7};
@@ -222,7 +223,9 @@ FlvPlayerCapabilities parse_player_capabilities(std::string_view user_agent) {
   const bool is_old_ffmpeg = libavformat && *libavformat <= last_libavformat_version;
   const bool is_old_gstreamer = gstreamer && *gstreamer <= last_gstreamer_version;
   return {.plays_opus = !is_old_ffmpeg && !is_old_gstreamer,
-          .reads_custom_script_tags = !is_old_ffmpeg};
+          .reads_report_tags = !is_old_ffmpeg,
+          .reads_metadata_tags = !is_old_ffmpeg,
+          .reads_color_info = !is_browser_user_agent(user_agent)};
 }
 
 void start_playback(HttpExchange& exchange, const std::vector<std::string>& captures) {

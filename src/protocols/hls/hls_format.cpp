@@ -67,7 +67,7 @@ bool needs_transport_stream(const RecordingSummary& summary, const HlsPlayer& pl
   if (summary.has_codec(Track::audio, Codec::mp3)) {
     return !summary.has_codec(Track::audio, Codec::aac);
   }
-  return summary.has_audio_change;
+  return summary.has_audio_change && !player.needs_mp4_for_audio_changes;
 }
 
 std::optional<TrackSource> parse_source(StreamId stream, Track track, const std::string& text) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "media/audio_format.h"
+#include "media/audio_record.h"
 #include "protocols/hls/hls_mp4.h"
 #include "protocols/hls/hls_player.h"
 #include "protocols/hls/hls_recording.h"
@@ -32,9 +33,29 @@ struct Conversion {
   Duration cache_lifetime{};
 };
 
+/// True if audio of `segments` has several formats, so that an MP4 segment can need several
+/// initialization segments.
+bool has_several_audio_formats(const StoredFrames& segments) {
+  const CodecConfiguration* previous = nullptr;
+  for (const auto& [id, frames] : segments) {
+    for (const MediaFrame& frame : frames) {
+      const CodecConfiguration* current = frame.configuration.get();
+      if (frame.track != Track::audio || current == nullptr || current == previous) {
+        continue;
+      }
+      if (previous != nullptr && !has_same_audio_format(*current, *previous)) {
+        return true;
+      }
+      previous = current;
+    }
+  }
+  return false;
+}
+
 /// A shared cache must not store a response that depends on the `User-Agent`.
 std::string format_cache_control(const Conversion& conversion, const StoredFrames& segments) {
   const bool is_public = conversion.is_public && conversion.type != HlsMediaType::initialization &&
+                         !has_several_audio_formats(segments) &&
                          std::ranges::none_of(segments, [](const auto& segment) {
                            return has_multichannel_aac(segment.second);
                          });
@@ -51,8 +72,27 @@ Result<Bytes> mux_initialization(const Conversion& conversion, const StoredFrame
   return mux_mp4_initialization(*frames, conversion.is_chromium);
 }
 
+Result<Bytes> mux_segment_with_audio_runs(const HlsSegmentPlan& plan,
+                                          const StoredFrames& segments) {
+  auto tracks = build_hls_tracks(plan, segments, /*has_fixed_audio_configuration=*/false);
+  auto sources = find_source_frames(plan, segments);
+  if (!tracks || !sources) {
+    return std::unexpected(tracks ? sources.error() : tracks.error());
+  }
+  return mux_mp4_audio_runs(std::move(*tracks), std::move(*sources));
+}
+
 Result<Bytes> mux_segment(const Conversion& conversion, const StoredFrames& segments) {
   const bool is_mp4 = conversion.type == HlsMediaType::mp4_segment;
+  const HlsSegmentPlan& plan = conversion.plan;
+  // The video of a later slice starts without a keyframe.
+  const bool precedes_keyframe = !plan.slice || !plan.slice->end_offset;
+  if (is_mp4 && conversion.is_chromium && plan.tracks.audio && precedes_keyframe &&
+      has_several_audio_formats(segments)) {
+    if (Result<Bytes> output = mux_segment_with_audio_runs(plan, segments)) {
+      return output;
+    }
+  }
   auto tracks =
       build_hls_tracks(conversion.plan, segments, /*has_fixed_audio_configuration=*/is_mp4,
                        conversion.has_fixed_channel_layout);

@@ -18,4 +18,9 @@ Bytes mux_mp4_initialization(std::span<const MediaFrame> source_frames, bool is_
 /// read only the first initialization segment. Fails above `max_hls_segment_bytes`.
 Result<Bytes> mux_mp4_fragments(const TrackMap<HlsTrack>& tracks);
 
+/// Returns a media segment for Chromium, whose media source takes an initialization segment inside
+/// it. One precedes each run of audio in another format than that of `source_frames`, and that of
+/// `source_frames` follows the last. Chromium then needs a keyframe, so all video comes first.
+Result<Bytes> mux_mp4_audio_runs(TrackMap<HlsTrack> tracks, std::vector<MediaFrame> source_frames);
+
 }  // namespace zephyr

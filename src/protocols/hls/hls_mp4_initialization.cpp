@@ -1,7 +1,12 @@
+#include <cmath>
+
 #include "media/audio_format.h"
 #include "media/display_orientation.h"
 #include "media/libav_codec.h"
 #include "media/opus_format.h"
+#include "media/parameter_sets.h"
+#include "media/video_usability.h"
+#include "protocols/flv/flv_color_info.h"
 #include "protocols/hls/hls_mp4.h"
 #include "protocols/hls/mp4_box_writer.h"
 
@@ -19,8 +24,35 @@ void write_display_matrix(Mp4BoxWriter& writer, DisplayOrientation orientation) 
   }
 }
 
-void write_video_sample_entry(Mp4BoxWriter& writer, const CodecConfiguration& configuration,
-                              PictureSize size) {
+/// ISO/IEC 14496-12, 12.1.5 to 12.1.7.
+void write_color_boxes(Mp4BoxWriter& writer, const ColorInfo& info, bool is_full_range) {
+  writer.write_box("colr", [&] {
+    writer.write_text("nclx");
+    for (const uint16_t code_point : {info.primaries, info.transfer, info.matrix}) {
+      writer.write_uint<2>(code_point);
+    }
+    writer.write_uint<1>(is_full_range ? 0x80 : 0);
+  });
+  if (const auto& levels = info.light_levels) {
+    writer.write_box("clli", [&] {
+      writer.write_uint<2>(levels->max_content_level);
+      writer.write_uint<2>(levels->max_frame_average_level);
+    });
+  }
+  if (const auto& display = info.mastering_display) {
+    writer.write_box("mdcv", [&] {
+      for (const uint16_t coordinate : display->chromaticities) {
+        writer.write_uint<2>(coordinate);
+      }
+      writer.write_uint<4>(display->max_luminance);
+      writer.write_uint<4>(display->min_luminance);
+    });
+  }
+}
+
+void write_video_sample_entry(Mp4BoxWriter& writer, const MediaFrame& keyframe, PictureSize size,
+                              const VideoUsability& usability) {
+  const CodecConfiguration& configuration = *keyframe.configuration;
   const Codec codec = configuration.video_codec;
   const auto [entry_type, record_type] = codec == Codec::h264   ? std::pair("avc1", "avcC")
                                          : codec == Codec::hevc ? std::pair("hvc1", "hvcC")
@@ -35,6 +67,15 @@ void write_video_sample_entry(Mp4BoxWriter& writer, const CodecConfiguration& co
     writer.write_zeros(32);                       // Compressor name.
     writer.write_uint<4>(0x0018'ffff);            // Color without alpha.
     writer.write_box(record_type, [&] { writer.write_bytes(configuration.video_record); });
+    if (const std::optional<ColorInfo> info = read_color_info(keyframe)) {
+      write_color_boxes(writer, *info, size.is_full_range || usability.is_full_range);
+    }
+    if (usability.sample_width != usability.sample_height) {
+      writer.write_box("pasp", [&] {
+        writer.write_uint<4>(usability.sample_width);
+        writer.write_uint<4>(usability.sample_height);
+      });
+    }
   });
 }
 
@@ -99,7 +140,8 @@ void write_audio_sample_entry(Mp4BoxWriter& writer, const MediaFrame& frame) {
   });
 }
 
-void write_media_information(Mp4BoxWriter& writer, const MediaFrame& frame, PictureSize size) {
+void write_media_information(Mp4BoxWriter& writer, const MediaFrame& frame, PictureSize size,
+                             const VideoUsability& usability) {
   const bool is_video = frame.track == Track::video;
   writer.write_full_box(is_video ? "vmhd" : "smhd", 0, is_video ? 1 : 0,
                         [&] { writer.write_zeros(is_video ? 8 : 4); });
@@ -113,7 +155,7 @@ void write_media_information(Mp4BoxWriter& writer, const MediaFrame& frame, Pict
     writer.write_full_box("stsd", 0, 0, [&] {
       writer.write_uint<4>(1);
       if (is_video) {
-        write_video_sample_entry(writer, *frame.configuration, size);
+        write_video_sample_entry(writer, frame, size, usability);
       } else {
         write_audio_sample_entry(writer, frame);
       }
@@ -124,23 +166,37 @@ void write_media_information(Mp4BoxWriter& writer, const MediaFrame& frame, Pict
   });
 }
 
-void write_track(Mp4BoxWriter& writer, const MediaFrame& frame, bool is_chromium) {
+void write_track(Mp4BoxWriter& writer, const MediaFrame& frame, bool is_chromium,
+                 bool is_download) {
   constexpr uint32_t enabled_in_movie = 3;
   constexpr uint16_t undetermined_language = 0x55c4;
   const bool is_video = frame.track == Track::video;
   const PictureSize size = is_video ? parse_picture_size(frame) : PictureSize{};
   const DisplayOrientation orientation =
       is_video ? read_display_orientation(frame) : DisplayOrientation{};
+  VideoUsability usability = is_video ? parse_video_usability(frame.configuration->video_codec,
+                                                              find_sequence_parameter_set(frame))
+                                      : VideoUsability{};
+  if (is_download) {
+    // The ratio can change within a file, whose players read it from the parameter sets.
+    usability.sample_width = usability.sample_height;
+  }
   // Chromium resizes its video element only if the size before the rotation changes. Without this
   // pixel, it stretches the pictures after a quarter turn; see journal/video-orientation.md.
-  const uint32_t display_width = size.width + (is_chromium ? orientation.quarter_turns % 2 : 0);
+  const double display_width =
+      static_cast<double>(size.width) * usability.sample_width / usability.sample_height +
+      (is_chromium ? orientation.quarter_turns % 2 : 0);
+  if (is_chromium) {
+    // It takes the ratio from `display_width` only in the absence of a `pasp` box.
+    usability.sample_width = usability.sample_height;
+  }
   writer.write_full_box("tkhd", 0, enabled_in_movie, [&] {
     writer.write_zeros(8);
     writer.write_uint<4>(get_mp4_track_id(frame.track));
     writer.write_zeros(20);
     writer.write_uint<4>(is_video ? 0 : 1 << 24);  // Volume.
     write_display_matrix(writer, orientation);
-    writer.write_uint<4>(display_width << 16);
+    writer.write_uint<4>(std::min<int64_t>(std::lround(display_width), UINT16_MAX) << 16);
     writer.write_uint<4>(uint32_t{size.height} << 16);
   });
   writer.write_box("mdia", [&] {
@@ -155,7 +211,7 @@ void write_track(Mp4BoxWriter& writer, const MediaFrame& frame, bool is_chromium
       writer.write_text(is_video ? "vide" : "soun");
       writer.write_zeros(13);
     });
-    writer.write_box("minf", [&] { write_media_information(writer, frame, size); });
+    writer.write_box("minf", [&] { write_media_information(writer, frame, size, usability); });
   });
 }
 
@@ -182,7 +238,7 @@ Bytes mux_mp4_initialization(std::span<const MediaFrame> source_frames, bool is_
       writer.write_uint<4>(all_tracks.size() + 1);  // The next track id.
     });
     for (const MediaFrame& frame : source_frames) {
-      writer.write_box("trak", [&] { write_track(writer, frame, is_chromium); });
+      writer.write_box("trak", [&] { write_track(writer, frame, is_chromium, duration != 0s); });
     }
     writer.write_box("mvex", [&] {
       if (duration != 0s) {

@@ -13,7 +13,8 @@ HlsPlayer parse_hls_player(std::string_view user_agent) {
   }
   return {.seeks_in_mp4 = version->first >= first_seeking_version,
           .plays_mp3_from_mp4 = true,
-          .ends_in_gap = true};
+          .ends_in_gap = true,
+          .ignores_gaps = true};
 }
 
 }  // namespace zephyr

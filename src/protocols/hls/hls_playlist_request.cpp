@@ -11,6 +11,7 @@
 #include "protocols/hls/hls_transport_stream.h"
 #include "protocols/hls/playlist_order.h"
 #include "protocols/hls/replay_selection.h"
+#include "protocols/http/user_agent.h"
 
 namespace zephyr {
 namespace {
@@ -39,6 +40,7 @@ struct PlaylistInput {
   std::optional<uint64_t> resumption_position;
   bool allows_partial = false;
   bool has_older_pin = false;
+  bool has_lost_segment = false;
 };
 
 /// Players reload the URL that they were redirected to, also after their token has expired.
@@ -74,6 +76,15 @@ HttpResponse create_playlist_response(const PlaylistInput& input) {
                          : fmt::format(" from {} s on", to_seconds(recording.clip.start)),
                      recording.is_running ? " yet; retry later" : "")});
   }
+  // Refusing a reload would cost such a player the rest of the playlist, also without an error.
+  if (input.player.ignores_gaps && input.has_lost_segment && !input.allows_partial &&
+      !input.format && text->contains("#EXT-X-GAP")) {
+    return make_error_response(
+        HttpStatus::gone,
+        {fmt::format("segments of stream {} are lost, which this player would skip without an "
+                     "error; add partial=1 to get the rest",
+                     input.name.get_text())});
+  }
   if (recording.is_running && (!input.format || input.is_grant_new)) {
     return make_redirect(input, options);
   }
@@ -105,6 +116,10 @@ class PlaylistRequest final : public HlsRequest {
 
   void start_request() {
     player_ = parse_hls_player(get_user_agent());
+    // Chromium's own player; hls.js and the programs that copy its `User-Agent` ask for no range.
+    player_.needs_mp4_for_audio_changes =
+        is_chromium_user_agent(get_user_agent()) &&
+        exchange_.get_request().count(boost::beast::http::field::range) > 0;
     if (const Result<void> result = parse_parameters(); !result) {
       send_response(make_error_response(HttpStatus::bad_request, result.error()));
     } else if (check_authorization(std::nullopt)) {
@@ -285,7 +300,8 @@ class PlaylistRequest final : public HlsRequest {
                       .sorted_end = order.sorted_end,
                       .resumption_position = order.resumption_position,
                       .allows_partial = allows_partial_,
-                      .has_older_pin = find_parameter("pin").has_value()});
+                      .has_older_pin = find_parameter("pin").has_value(),
+                      .has_lost_segment = lost_segment_count_ > 0});
     if (segment_count <= max_inline_segment_count) {
       send_playlist_response(create_playlist_response(*input));
     } else {

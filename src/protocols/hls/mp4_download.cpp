@@ -1,6 +1,7 @@
 #include "protocols/hls/mp4_download.h"
 
 #include "media/audio_record.h"
+#include "media/metadata_units.h"
 #include "protocols/hls/hls_mp4.h"
 #include "protocols/hls/hls_playlist.h"
 #include "wire/segment_format.h"
@@ -183,6 +184,10 @@ Result<void> Mp4Download::check_format(const TimedSegment& segment,
       if (frame.is_keyframe && read_display_orientation(frame) != orientation_) {
         return std::unexpected(describe_format_change("rotation of the video", offset));
       }
+      if (frame.is_keyframe &&
+          find_color_info_line(*configuration, frame.payload.get_span()) != color_info_line_) {
+        return std::unexpected(describe_format_change("color description of the video", offset));
+      }
     } else if (offset >= clip_.start && std::exchange(compared, configuration) != configuration &&
                audio_configuration_ && is_hls_codec(Track::audio, configuration->audio_codec) &&
                !has_same_audio_format(*configuration, *audio_configuration_)) {
@@ -207,6 +212,7 @@ Result<Bytes> Mp4Download::mux_part(const Part& part, const StoredSegments& segm
     for (const MediaFrame& source : *sources) {
       if (source.track == Track::video) {
         orientation_ = read_display_orientation(source);
+        color_info_line_ = find_color_info_line(*source.configuration, source.payload.get_span());
       } else {
         audio_configuration_ = source.configuration;
       }

@@ -35,7 +35,8 @@ class Mp4Download {
   /// `first_index` is 0, or the `end_index` of a part that is not the last.
   [[nodiscard]] Part select_part(size_t first_index) const;
   /// The first part starts with the file's header. `segments` has all of `part.segment_ids`.
-  /// Fails if frames of the clip have another audio format or rotation than that header.
+  /// Fails if frames of the clip have another audio format, rotation or `ColorInfo` than that
+  /// header.
   [[nodiscard]] Result<Bytes> mux_part(const Part& part, const StoredSegments& segments);
   /// True if `part` accepts the incomplete version of the segment `id`.
   [[nodiscard]] bool accepts_incomplete(const Part& part, const SegmentId& id) const;
@@ -74,6 +75,7 @@ class Mp4Download {
   std::vector<TimedSegment> probed_segments_;
   /// Of the header; the first part sets them.
   DisplayOrientation orientation_;
+  std::string color_info_line_;
   std::shared_ptr<const CodecConfiguration> audio_configuration_;
   /// On the playlist's timeline.
   Duration start_time_{};

@@ -11,13 +11,14 @@ namespace {
 /// A stream that has never been published has no state, so only a timeout tells. It covers a watch
 /// across the whole network.
 constexpr Duration preview_state_timeout = 1500ms;
-/// For a live stream whose last keyframe the ingest node no longer has.
 constexpr Duration preview_keyframe_timeout = 5s;
+constexpr Duration preview_poll_interval = 200ms;
 /// Also the time for which a cache may keep the response.
 constexpr Duration preview_duration = 2s;
 
 /// A viewer that leaves with its first keyframe. Its fast start takes the current group of
-/// pictures, so the publisher is not asked for a keyframe.
+/// pictures, so the publisher is not asked for a keyframe. A still picture allows no fast start, so
+/// it also polls the stream's latest keyframe.
 class PreviewRequest final : public WriteTarget,
                              public ViewerEncoder,
                              public std::enable_shared_from_this<PreviewRequest> {
@@ -67,7 +68,8 @@ class PreviewRequest final : public WriteTarget,
     if (state == StreamState::ended) {
       set_refusal(HttpStatus::not_found, "the stream is not live");
     } else if (has_publisher(state) && !std::exchange(is_live_, true) && !keyframe_ && !refusal_) {
-      start_timer(preview_keyframe_timeout);
+      keyframe_deadline_ = connection_.get_worker().get_time() + preview_keyframe_timeout;
+      start_timer(preview_poll_interval);
     }
   }
 
@@ -81,9 +83,21 @@ class PreviewRequest final : public WriteTarget,
     timer_.expires_after(delay);
     timer_.async_wait([weak_self = weak_from_this()](boost::system::error_code error) {
       if (const auto self = weak_self.lock(); self && !error && self->subscription_) {
-        self->finish_request();
+        self->handle_timer();
       }
     });
+  }
+
+  void handle_timer() {
+    const TimePoint now = connection_.get_worker().get_time();
+    if (is_live_ && !keyframe_ && !refusal_) {
+      keyframe_ = subscription_->get_stream().request_latest_keyframe(now);
+      if (!keyframe_ && now < keyframe_deadline_) {
+        start_timer(preview_poll_interval);
+        return;
+      }
+    }
+    finish_request();
   }
 
   void finish_request() {
@@ -130,6 +144,7 @@ class PreviewRequest final : public WriteTarget,
   HttpResponder respond_;
   bool has_token_;
   bool is_live_ = false;
+  TimePoint keyframe_deadline_;
   StreamId stream_{};
   boost::asio::steady_timer timer_;
   FramePtr keyframe_;

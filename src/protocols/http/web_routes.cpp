@@ -57,14 +57,23 @@ void add_web_routes(HttpRouter& router) {
   router.add_route(HttpMethod::get, "/feed", [](HttpExchange& exchange, const auto& /*captures*/) {
     send_asset(exchange, "feed.html");
   });
+  router.add_route(HttpMethod::get, "/feed/", [](HttpExchange& exchange, const auto& /*captures*/) {
+    const std::string target = exchange.get_request().target();
+    const std::string query = target.substr(std::min(target.find('?'), target.size()));
+    exchange.send_response(
+        {.status = HttpStatus::found, .headers = {{"Location", "../feed" + query}}});
+  });
   router.add_route(HttpMethod::get, "/web/*", [](HttpExchange& exchange, const auto& captures) {
     send_asset(exchange, captures[0]);
   });
   router.add_route(HttpMethod::get, "/live/*", make_stream_page_handler("watch.html", "../"));
-  router.add_route(HttpMethod::get, "/live/*/watch",
-                   make_stream_page_handler("watch.html", "../../"));
-  router.add_route(HttpMethod::get, "/live/*/publish",
-                   make_stream_page_handler("publish.html", "../../"));
+  router.add_route(HttpMethod::get, "/live/*/", make_stream_page_handler("watch.html", "../../"));
+  for (const std::string page : {"watch", "publish"}) {
+    router.add_route(HttpMethod::get, "/live/*/" + page,
+                     make_stream_page_handler(page + ".html", "../../"));
+    router.add_route(HttpMethod::get, "/live/*/" + page + "/",
+                     make_stream_page_handler(page + ".html", "../../../"));
+  }
 }
 
 }  // namespace zephyr

@@ -6,6 +6,7 @@
 #include "protocols/http/websocket_codec.h"
 #include "protocols/native/native_connection.h"
 #include "protocols/native/native_session.h"
+#include "protocols/quic/quic_service.h"
 
 namespace zephyr {
 namespace {
@@ -113,6 +114,13 @@ void accept_websocket(QuicService* quic, HttpExchange& exchange,
 
 void add_websocket_route(HttpRouter& router, QuicService* quic) {
   router.add_route(HttpMethod::get, "/v1/native", std::bind_front(accept_websocket, quic));
+  if (quic != nullptr) {
+    router.add_route(HttpMethod::post, "/v1/native/close",
+                     [quic](HttpExchange& exchange, const auto& /*captures*/) {
+                       quic->close_session(exchange.get_request().body());
+                       exchange.send_response({.status = HttpStatus::no_content});
+                     });
+  }
 }
 
 }  // namespace zephyr

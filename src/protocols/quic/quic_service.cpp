@@ -2,7 +2,10 @@
 
 #include <linux/filter.h>
 
+#include <boost/asio/post.hpp>
+
 #include "protocols/quic/quic_endpoint.h"
+#include "protocols/quic/quic_session.h"
 
 namespace zephyr {
 namespace {
@@ -115,6 +118,17 @@ std::optional<proto::native::QuicOffer> QuicService::create_offer(bool is_tls, W
 QuicEndpoint* QuicService::find_endpoint(std::string_view session_token) const {
   const size_t index = ByteReader(to_byte_span(session_token)).read_uint<2>();
   return index < endpoints_.size() ? endpoints_[index].get() : nullptr;
+}
+
+void QuicService::close_session(std::string session_token) const {
+  if (QuicEndpoint* const endpoint = find_endpoint(session_token)) {
+    boost::asio::post(endpoint->get_worker().get_io_context(),
+                      [endpoint, token = std::move(session_token)] {
+                        if (QuicSession* const session = endpoint->find_session(token)) {
+                          session->close_target("the client's page has closed");
+                        }
+                      });
+  }
 }
 
 void QuicService::collect_metrics(MetricsSink& sink) const {

@@ -24,6 +24,8 @@ class QuicService final : public EdgeService {
   [[nodiscard]] std::optional<proto::native::QuicOffer> create_offer(bool is_tls, WallTime now);
   /// Returns the endpoint of the worker that has issued `session_token`, or null.
   [[nodiscard]] QuicEndpoint* find_endpoint(std::string_view session_token) const;
+  /// Closes the session of `session_token`, if it exists, on the thread of its worker.
+  void close_session(std::string session_token) const;
 
   void collect_metrics(MetricsSink& sink) const override;
 

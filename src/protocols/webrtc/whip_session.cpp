@@ -74,6 +74,12 @@ class WhipSession final : public WebrtcSession {
     ingest_.reset();
   }
 
+  [[nodiscard]] std::string describe_media_problems() const override {
+    return ingest_ && ingest_->has_lease_lapsed()
+               ? "the edge does not reach the stream's registrars, so viewers get no media\n"
+               : "";
+  }
+
   void close_ingest(bool ends_stream) {
     if (ingest_) {
       // WHIP names no last packet, and a silence before the end may have been an outage.

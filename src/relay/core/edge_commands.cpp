@@ -74,6 +74,12 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const RequestKeyframe& co
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, const FetchReferenceFrames& command,
                                TimePoint now) {
+  if (command.is_keyframe_only) {
+    if (FramePtr keyframe = reference_frames_.request_latest_keyframe(command.name, now)) {
+      fan_out_.deliver_reference_frames({std::move(keyframe)}, /*is_keyframe_only=*/true);
+    }
+    return;
+  }
   const std::span<const FramePtr> frames =
       reference_frames_.request_frames(command.name, command.is_urgent, now);
   if (!frames.empty()) {
@@ -149,6 +155,7 @@ void NodeCore::admit_held_frames(PublisherId id, TimePoint now) {
   if (publisher.spools_held_frames()) {
     storage_.resolve_held_frames(id, never);
   }
+  post_publisher_event(id, LeaseChanged{id, /*has_lapsed=*/false});
   for (PublishFrame& frame : publishers_.take_held_frames(id)) {
     if (!publisher.spools_held_frames()) {
       record_frame(publisher, frame, /*is_held=*/false, now);
@@ -177,6 +184,9 @@ void NodeCore::hold_frame(PublishFrame&& frame, TimePoint now) {
   }
   record_unsent_frame(*publisher, frame.sequence);
   publisher->last_frame_time = now;
+  if (!publisher->awaits_lease()) {
+    post_publisher_event(frame.publisher, LeaseChanged{frame.publisher, /*has_lapsed=*/true});
+  }
   if (publisher->spools_held_frames()) {
     record_frame(*publisher, frame, /*is_held=*/true, now);
   }

@@ -82,9 +82,9 @@ void WorkerFanOut::deliver_watermark(const ReceivedWatermark& received) {
   }
 }
 
-void WorkerFanOut::deliver_reference_frames(std::vector<FramePtr> frames) {
+void WorkerFanOut::deliver_reference_frames(std::vector<FramePtr> frames, bool is_keyframe_only) {
   if (const Stream* stream = find_session_stream(frames.front()->stream, frames.front()->epoch)) {
-    post_to_workers(*stream, ReferenceFramesFetched{std::move(frames)});
+    post_to_workers(*stream, ReferenceFramesFetched{std::move(frames), is_keyframe_only});
   }
 }
 

@@ -40,7 +40,7 @@ class WorkerFanOut {
   void deliver_gap(const Gap& gap);
   void deliver_watermark(const ReceivedWatermark& received);
   /// See `ReferenceFramesFetched`.
-  void deliver_reference_frames(std::vector<FramePtr> frames);
+  void deliver_reference_frames(std::vector<FramePtr> frames, bool is_keyframe_only = false);
   /// Keeps the stream's `is_current`, which `set_state_current` changes.
   void deliver_state(const StreamName& name, const StreamRecord& record);
   void set_state_current(const StreamName& name, bool is_current);

@@ -102,8 +102,10 @@ TEST_F(FlvViewerEncoderTest, WritesAudioRecordOnlyIfTheFormatChanges) {
   // An SRT session announces AAC before its first audio frame provides the record.
   EXPECT_EQ(count_session_records(Codec::aac, {}), 0);
   EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 0);
-  // This extension excludes SBR, which the record without it allows.
-  EXPECT_EQ(count_session_records(Codec::aac, {0x11, 0x90, 0x56, 0xe5, 0x00}), 1);
+  // This extension excludes SBR, which the record without it allows only below 32 kHz.
+  EXPECT_EQ(count_session_records(Codec::aac, {0x11, 0x90, 0x56, 0xe5, 0x00}), 0);
+  EXPECT_EQ(count_session_records(Codec::aac, {0x13, 0x10, 0x56, 0xe5, 0x00}), 1);
+  EXPECT_EQ(count_session_records(Codec::aac, {0x13, 0x10}), 1);
   EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 1);
   EXPECT_EQ(count_session_records(Codec::mp3, {}), 0);
   EXPECT_EQ(count_session_records(Codec::aac, stereo_record), 1);

@@ -25,7 +25,7 @@ export class WebTransportCarrier implements Carrier {
   private readonly datagrams: DatagramChannel;
   private tunnel?: Carrier;
   private isTunneled = false;
-  private sessionToken?: Uint8Array;
+  private sessionToken?: Uint8Array<ArrayBuffer>;
   private outputTimer?: number;
   private outputTimeMs = Infinity;
   private readonly pathTimer = setInterval(() => {
@@ -88,6 +88,7 @@ export class WebTransportCarrier implements Carrier {
 
   private handlePacket(packet: Uint8Array): void {
     const nowMs = performance.now();
+    const hadSessionToken = this.sessionToken !== undefined;
     let messages: Uint8Array[];
     try {
       messages = this.session.handlePacket(packet, nowMs);
@@ -98,6 +99,9 @@ export class WebTransportCarrier implements Carrier {
     } catch (error) {
       this.listener?.handleClose(`malformed packet: ${String(error)}`);
       return;
+    }
+    if (!hadSessionToken && this.sessionToken) {
+      this.listener?.handleSessionToken?.(this.sessionToken);
     }
     this.sendDuePackets();
     this.listener?.handleActivity?.();

@@ -14,10 +14,14 @@ export interface CarrierRequest {
 export type CarrierEvent =
   | { type: "open" | "activity" }
   | { type: "message"; message: Uint8Array }
+  | { type: "session"; token: Uint8Array<ArrayBuffer> }
   | { type: "close"; detail: string };
 
 /** Only the npm package defines it. */
 declare const INLINE_WORKER_SOURCE: string | undefined;
+
+/** Covers the other `pagehide` listeners of a page that closes its carrier in one. */
+const CLOSE_DELAY_MS = 1000;
 
 let worker: Worker | undefined;
 
@@ -36,8 +40,18 @@ export function acquireWorker(): Worker {
 
 export function openWebTransport(request: CarrierRequest, listener: CarrierListener): Carrier {
   const { port1: port, port2: workerPort } = new MessageChannel();
+  let sessionToken: Uint8Array<ArrayBuffer> | undefined;
+  // The worker ends with its page, and the browser then sends the edge no packet of the session.
+  const sendCloseBeacon = () => {
+    if (sessionToken) {
+      navigator.sendBeacon(`${request.edgeUrl}/v1/native/close`, sessionToken);
+    }
+  };
+  addEventListener("pagehide", sendCloseBeacon);
   port.onmessage = ({ data: event }: MessageEvent<CarrierEvent>) => {
-    if (event.type === "message") {
+    if (event.type === "session") {
+      sessionToken = event.token;
+    } else if (event.type === "message") {
       listener.handleMessage(event.message);
     } else if (event.type === "close") {
       listener.handleClose(event.detail);
@@ -55,6 +69,9 @@ export function openWebTransport(request: CarrierRequest, listener: CarrierListe
     close: () => {
       port.onmessage = () => undefined;
       port.postMessage(null);
+      setTimeout(() => {
+        removeEventListener("pagehide", sendCloseBeacon);
+      }, CLOSE_DELAY_MS);
     },
   };
 }

@@ -1,0 +1,13 @@
+# `keyframe.mp4` answered 503 for a still picture
+
+**Found by** independent testing of situations that users of other servers report.
+
+**Symptom.** A screen capture that sent no frame had no preview after 0.5 s, and after about 20 s with audio.
+
+**Cause.** A preview was only a fast start. That needs a recent frame and a whole group of pictures, which 1,024 audio frames exceed. A fetch completed only with a live frame, and only a frame named the ingest node.
+
+**Fix.** The ingest node keeps each stream's latest keyframe apart from its group. A preview without a keyframe after 200 ms polls for that one, and an idle watermark names the node to ask.
+
+**Cost.** One keyframe per publisher can outlast its group. An ingest node of 0.4.0 has none beyond the group's limits.
+
+**Tests.** `test_preview_of_a_still_picture_is_its_last_keyframe`, `ReferenceFrameCacheTest.FetchesTheLatestKeyframeWithoutALiveFrameOrItsGroup`.
