@@ -28,11 +28,8 @@ void NodeSurvey::start_survey() {
   witness_.write_records(context_.view.get_local_node(), local_reply);
   merge_reply(local_reply);
   pending_requests_.clear();
-  for (const NodeId node : context_.view.get_topology().list_nodes()) {
-    if (node != context_.view.get_local_node()) {
-      pending_requests_.try_emplace(node);
-    }
-  }
+  surveyed_nodes_ = {context_.view.get_local_node()};
+  handle_topology_change();
 }
 
 void NodeSurvey::finish_survey() {
@@ -85,9 +82,20 @@ uint64_t NodeSurvey::get_witnessed_counter(const std::string& region, NodeId mem
 }
 
 void NodeSurvey::handle_topology_change() {
-  std::erase_if(pending_requests_, [&](const auto& request) {
-    return context_.view.get_topology().find_node(request.first) == nullptr;
-  });
+  const auto is_removed = [&](NodeId node) {
+    return context_.view.get_topology().find_node(node) == nullptr;
+  };
+  std::erase_if(pending_requests_, [&](const auto& request) { return is_removed(request.first); });
+  std::erase_if(surveyed_nodes_, is_removed);
+  if (!is_running_) {
+    return;
+  }
+  // The boot's topology can be an old file, or a backup, none of whose other nodes is left.
+  for (const NodeId node : context_.view.get_topology().list_nodes()) {
+    if (surveyed_nodes_.insert(node).second) {
+      pending_requests_.try_emplace(node);
+    }
+  }
 }
 
 void NodeSurvey::handle_message(NodeId source, const CellSpec& cell,

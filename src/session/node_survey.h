@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "session/disk_witness.h"
 #include "session/generation_floor.h"
@@ -62,6 +63,8 @@ class NodeSurvey {
   uint64_t highest_generation_ = 0;
   /// By region and member: the highest counter of each boot. Each answer adds one boot at most.
   std::map<std::pair<std::string, NodeId>, std::map<BootId, uint64_t>> witnessed_counters_;
+  /// Have answered, or are pending.
+  std::set<NodeId> surveyed_nodes_;
   /// By node that has not answered.
   std::map<NodeId, PendingRequest> pending_requests_;
   TimePoint next_poll_ = immediately;

@@ -218,6 +218,29 @@ TEST_F(BanBackupTest, NewBanIsCopiedBeforeTheEarlierOnes) {
   EXPECT_LT(cluster_.get_time() - start_time, 4s);
 }
 
+TEST_F(ThreeNodeBanBackupTest, EmptyDiskWithAnOldFileAsksTheNodeThatHasReplacedItsPeer) {
+  const Topology topology = cluster_.get_topology(sole_member);
+  const auto omit_site = [&](size_t node) {
+    const auto site = static_cast<SiteId>(node);
+    Topology& file = cluster_.get_topology(sole_member) = topology;
+    std::erase_if(file.sites, [&](const SiteSpec& spec) { return spec.id == site; });
+    std::erase_if(file.links,
+                  [&](const LinkSpec& link) { return link.first == site || link.second == site; });
+  };
+  cluster_.stop_node(other_node);
+  moderate_stream("show", ban_end_s);
+  cluster_.run_for(3s);
+  cluster_.stop_node(sole_member);
+  cluster_.get_disk(sole_member).restore_snapshot({});
+  omit_site(2);
+  cluster_.restart_node(sole_member);
+  cluster_.run_for(500ms);
+  omit_site(other_node);
+  cluster_.reload_members(sole_member, 1, {sole_member});
+  cluster_.run_for(5s);
+  EXPECT_EQ(moderate_stream("show"), ban_end_s);
+}
+
 TEST_F(ThreeNodeBanBackupTest, AnotherNodeReplacesOneWithAFullDisk) {
   moderate_stream("earlier", ban_end_s);
   cluster_.get_disk(other_node).set_full(true);

@@ -12,7 +12,12 @@ WebrtcEndpoint::WebrtcEndpoint(Worker& worker, WebrtcContext& context,
                                const UdpSocket& shared_socket)
     : worker_(worker),
       context_(context),
-      socket_(FileDescriptor(fcntl(shared_socket.get_descriptor(), F_DUPFD_CLOEXEC, 0))) {}
+      socket_(FileDescriptor(fcntl(shared_socket.get_descriptor(), F_DUPFD_CLOEXEC, 0))) {
+  worker_.get_write_scheduler().add_send_batch([this] {
+    socket_.flush_datagrams();
+    statistics_.unsent_datagrams.set(static_cast<int64_t>(socket_.get_counters().unsent_datagrams));
+  });
+}
 
 WebrtcEndpoint::~WebrtcEndpoint() {
   for (const auto& [id, session] : sessions_) {
@@ -89,14 +94,6 @@ WebrtcSession* WebrtcEndpoint::find_session(WebrtcSessionId id) const {
 }
 
 MutableByteSpan WebrtcEndpoint::allocate_datagram(const AddressPair& addresses, size_t size) {
-  if (!std::exchange(is_flush_posted_, true)) {
-    boost::asio::post(worker_.get_io_context(), [this] {
-      is_flush_posted_ = false;
-      socket_.flush_datagrams();
-      statistics_.unsent_datagrams.set(
-          static_cast<int64_t>(socket_.get_counters().unsent_datagrams));
-    });
-  }
   worker_.get_statistics().sent_bytes.add(static_cast<int64_t>(size));
   return socket_.allocate_datagram(addresses.remote, size, addresses.local);
 }

@@ -87,7 +87,6 @@ class WebrtcEndpoint {
   WebrtcContext& context_;
   WebrtcStatistics statistics_;
   UdpSocket socket_;
-  bool is_flush_posted_ = false;
   BatchQueue<ReceivedDatagram> queue_;
   absl::flat_hash_map<WebrtcSessionId, std::shared_ptr<WebrtcSession>> sessions_;
   absl::node_hash_map<WebrtcSessionId, PendingViewer> pending_viewers_;
