@@ -1,7 +1,8 @@
 """Writes seeded variants of herd.toml in which the trunk fails shortly after heavy loss:
-trunk_failure_variants.py DIRECTORY SEED_COUNT.
+trunk_failure_variants.py DIRECTORY SEED_COUNT [LOAD_DIVISOR].
 
-The alternates have unequal capacities, and the nearest one holds under half of the load."""
+The alternates have unequal capacities, and the nearest one holds under half of the load.
+LOAD_DIVISOR divides the clients and the capacities."""
 import random
 import sys
 import tomllib
@@ -55,8 +56,17 @@ def create_variant(seed: int) -> Table:
     }
 
 
+def divide_load(scenario: Table, load_divisor: int) -> Table:
+    for group in scenario["publishers"] + scenario["viewers"]:
+        group["count"] //= load_divisor
+    for link in scenario["links"]:
+        link["capacity_mbps"] /= load_divisor
+    return scenario
+
+
 if __name__ == "__main__":
+    divisor = int(sys.argv[3]) if len(sys.argv) > 3 else 1
     for variant_seed in range(1, int(sys.argv[2]) + 1):
-        items = create_variant(variant_seed).items()
+        items = divide_load(create_variant(variant_seed), divisor).items()
         text = "".join(f"{key} = {format_toml(value)}\n" for key, value in items)
         Path(sys.argv[1], f"trunk-failure-{variant_seed}.toml").write_text(text)
