@@ -99,6 +99,7 @@ void ShardPool::supervise_threads(TimePoint now) {
   const double elapsed_s = to_seconds(now - std::exchange(sample_time_, now));
   std::vector<double> utilizations;
   bool has_stalled_thread = false;
+  LoopLoad shard_load;
   for (size_t index = 0; index <= thread_count_; ++index) {
     Thread& thread = threads_[index];
     const Duration cpu_time =
@@ -107,10 +108,12 @@ void ShardPool::supervise_threads(TimePoint now) {
     utilizations.push_back(to_seconds(used_time) / elapsed_s);
     check_thread(index, thread.watchdog, used_time, sample_interval);
     has_stalled_thread |= index > 0 && thread.watchdog.is_stalled();
+    shard_load.merge_worst(index > 0 ? thread.loop.get_monitor().get_load() : LoopLoad{});
   }
   // A thread that took over the shards of a stalled one would wait for it.
   if (!has_stalled_thread) {
-    controller_.record_utilizations(utilizations, now);
+    controller_.record_utilizations(utilizations, now, get_control_loop().get_monitor().get_load(),
+                                    shard_load);
     set_thread_count(has_dedicated_threads_ ? runners_.size() : controller_.get_thread_count());
   }
 }

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/hold_timer.h"
+#include "base/loop_load.h"
 
 namespace zephyr {
 
@@ -14,7 +15,9 @@ class ThreadCountController {
 
   /// `utilizations` are the shares of a core that the control thread and then each shard thread has
   /// used since the previous call.
-  void record_utilizations(std::span<const double> utilizations, TimePoint now);
+  /// `control_load` is that of the control thread, and `shard_load` the worst of the others.
+  void record_utilizations(std::span<const double> utilizations, TimePoint now,
+                           const LoopLoad& control_load = {}, const LoopLoad& shard_load = {});
 
   /// Shard `i` runs on shard thread `i % count`; with a count of 0, on the control thread.
   [[nodiscard]] size_t get_thread_count() const { return thread_count_; }
@@ -23,6 +26,8 @@ class ThreadCountController {
   size_t shard_count_;
   size_t thread_count_ = 0;
   HoldTimer merge_timer_;
+  /// Until then, shard threads are assumed to find no free core.
+  TimePoint contention_end_ = TimePoint::min();
 };
 
 }  // namespace zephyr

@@ -81,6 +81,40 @@ TEST(ThreadCountControllerTest, DoublesWithEachSaturatedSample) {
   }
 }
 
+class StarvedControlThreadTest : public testing::Test {
+ protected:
+  static constexpr LoopLoad starved_load{
+      .utilization = 1, .cpu_wait_ratio = 0.8, .running_ratio = 0.2, .is_saturated = true};
+  static constexpr LoopLoad normal_load{.utilization = 0.2, .running_ratio = 0.2};
+
+  /// Returns the share of `duration` in which the shards had their own threads.
+  double measure_split_ratio(Duration duration, const LoopLoad& control_load,
+                             const LoopLoad& shard_load) {
+    Duration split_duration{};
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 40ms) {
+      const size_t count = controller_.get_thread_count();
+      controller_.record_utilizations(std::vector(count + 1, 0.2), now_, control_load,
+                                      count > 0 ? shard_load : LoopLoad{});
+      split_duration += controller_.get_thread_count() > 0 ? 40ms : 0ms;
+    }
+    return to_seconds(split_duration) / to_seconds(duration);
+  }
+
+  ThreadCountController controller_{8};
+  TimePoint now_;
+};
+
+TEST_F(StarvedControlThreadTest, MovesItsShardsToFreeCoresUntilItHasItsCoreAgain) {
+  EXPECT_EQ(measure_split_ratio(20s, starved_load, normal_load), 1);
+  EXPECT_EQ(controller_.get_thread_count(), 2);
+  measure_split_ratio(3s, normal_load, normal_load);
+  EXPECT_EQ(controller_.get_thread_count(), 0);
+}
+
+TEST_F(StarvedControlThreadTest, RarelyStartsThreadsIfNoCoreIsFree) {
+  EXPECT_LT(measure_split_ratio(120s, starved_load, starved_load), 0.2);
+}
+
 TEST(ThreadCountControllerTest, KeepsOneShardOnTheControlThread) {
   ThreadCountController controller(1);
   TimePoint now;
