@@ -25,6 +25,10 @@ constexpr Duration min_return_gain = 7ms;
 /// is safe while that traffic is below four times the link's capacity.
 constexpr double shed_move_ratio = 0.25;
 
+/// Until advertisements show its load, a stream sends a new destination this multiple of its rate,
+/// since it starts with its history and a requested keyframe.
+constexpr double new_destination_load_factor = 2;
+
 /// Path change counts from this value up share one histogram bucket.
 constexpr uint32_t max_counted_path_changes = 4096;
 
@@ -319,7 +323,9 @@ void StreamPlacer::commit_tree(const Review& review, RouteTree tree) {
   const bool has_new_destination = !(review.destinations - state.destinations).empty();
   const double added_load_bps =
       get_rate_bps(state) *
-      static_cast<double>(has_new_destination ? view_.get_live_nodes(root).size() : 1);
+      (has_new_destination
+           ? new_destination_load_factor * static_cast<double>(view_.get_live_nodes(root).size())
+           : 1);
   visit_tree_edges(tree, [&](SiteId parent, size_t index) {
     const SiteId site = tree[index].site;
     if (!old_tree.contains(site) || old_tree.get_parent(site) != parent) {

@@ -80,7 +80,10 @@ TEST(PlacementTest, SplitsStreamsThatGainADestinationAtAllNodesOfASite) {
   for (RouterNetwork::Stream& stream : network.streams) {
     stream.demand.destinations.insert(to_site(1));
   }
-  network.run_for(3s);
+  // Their history and requested keyframes, which this network omits, need the rest of the link.
+  network.run_for(400ms);
+  EXPECT_LT(network.take_peak_utilization(), 0.8);
+  network.run_for(2600ms);
   EXPECT_LT(network.take_peak_utilization(), 1);
 }
 
