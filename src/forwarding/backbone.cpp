@@ -266,7 +266,8 @@ void Backbone::set_destinations(StreamId stream, const SiteSet& sites, uint32_t 
 }
 
 bool Backbone::try_admit_keyframe(StreamId stream, TimePoint now) {
-  return implementation_->ingest.try_admit_keyframe(stream, now);
+  Implementation& self = *implementation_;
+  return self.ingest.try_admit_keyframe(stream, self.overload.get_health().has_host_queue, now);
 }
 
 void Backbone::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) {

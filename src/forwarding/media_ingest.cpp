@@ -2,10 +2,16 @@
 
 #include "base/prefetch_group.h"
 #include "forwarding/link_shedding.h"
+#include "routing/keyframe_pacer.h"
+#include "routing/stream_placer.h"
 #include "wire/common_codec.h"
 
 namespace zephyr {
 namespace {
+
+/// Requested keyframes add at most this share to the node's load while its host's network has a
+/// queue. The frames that such a queue makes late cause requests, whose keyframes would sustain it.
+constexpr double host_queue_keyframe_share = 0.05;
 
 /// Between the watermarks of a silent session. Several fit into the deadline after which an edge
 /// takes the silence for a loss, so one of them may be lost.
@@ -277,9 +283,25 @@ void MediaIngest::handle_repair_request(NodeId requester,
   }
 }
 
-bool MediaIngest::try_admit_keyframe(StreamId stream, TimePoint now) {
+bool MediaIngest::try_admit_keyframe(StreamId stream, bool has_host_queue, TimePoint now) {
   const auto entry = streams_.find(stream);
-  return entry == streams_.end() || router_.try_admit_keyframe(entry->second.placement, now);
+  if (entry == streams_.end()) {
+    return true;
+  }
+  const Placement& placement = entry->second.placement;
+  if ((has_host_queue && host_keyframe_budget_.get_debt(now) > 0us) ||
+      !router_.try_admit_keyframe(placement, now)) {
+    return false;
+  }
+  if (has_host_queue) {
+    const double rate_bps = StreamPlacer::get_rate_bps(placement.state);
+    const double node_bps = std::max({router_.get_node_histogram().get_total_bps(), rate_bps, 1.0});
+    host_keyframe_budget_.consume_tokens(
+        from_seconds(to_seconds(keyframe_media_duration) * rate_bps /
+                     (host_queue_keyframe_share * node_bps)),
+        now);
+  }
+  return true;
 }
 
 RouteTree MediaIngest::get_stream_tree(StreamId stream) const {

@@ -7,6 +7,7 @@
 
 #include "base/deadline_table.h"
 #include "base/recent_frames.h"
+#include "base/token_bucket.h"
 #include "forwarding/egress_client.h"
 #include "forwarding/packet_forwarder.h"
 #include "forwarding/session_end.h"
@@ -32,7 +33,8 @@ class MediaIngest {
   void finish_sending(StreamId stream, const SessionEnd& end, TimePoint now);
   void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience, TimePoint now,
                         const SiteSet& fetching_sites = {});
-  bool try_admit_keyframe(StreamId stream, TimePoint now);
+  /// See `KeyframePacer` and `NodeHealth::has_host_queue`.
+  bool try_admit_keyframe(StreamId stream, bool has_host_queue, TimePoint now);
 
   /// Passes the stream's recent frames, if it is ingested here, to the local egress.
   void send_history_locally(StreamId stream, TimePoint now);
@@ -120,6 +122,8 @@ class MediaIngest {
   DeadlineTable<Stream> watermark_deadlines_;
   absl::node_hash_map<StreamId, Stream> streams_;
   bool is_input_delayed_ = false;
+  /// Of the keyframes that were requested while the host's network had a queue.
+  TokenBucket host_keyframe_budget_;
 
   uint64_t frame_count_ = 0;
   uint64_t byte_count_ = 0;

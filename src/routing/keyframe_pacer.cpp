@@ -7,8 +7,6 @@
 namespace zephyr {
 namespace {
 
-/// A typical keyframe has the bytes of this duration of its stream.
-constexpr Duration keyframe_media_duration = 250ms;
 /// Keyframes get this share of a link that has less spare capacity.
 constexpr double min_capacity_share = 0.1;
 /// The spare capacity of this duration is available at once.

@@ -6,6 +6,9 @@
 
 namespace zephyr {
 
+/// A typical keyframe has the bytes of this duration of its stream.
+inline constexpr Duration keyframe_media_duration = 250ms;
+
 /// Spreads the keyframes that this node requests from its publishers over the spare capacity of
 /// their links. One burst interrupts every stream on a link; their keyframes together would
 /// leave no capacity to repair the next burst. See journal/long-bursts.md.

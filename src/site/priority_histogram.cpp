@@ -78,8 +78,12 @@ void PriorityHistogram::replace_kept_loads(double shed_level, const PriorityHist
   }
 }
 
+double PriorityHistogram::get_total_bps() const {
+  return sum_values(loads_bps_);
+}
+
 bool PriorityHistogram::is_empty() const {
-  return sum_values(loads_bps_) < 1e3;
+  return get_total_bps() < 1e3;
 }
 
 std::vector<double> PriorityHistogram::compute_shares() const {

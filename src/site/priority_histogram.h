@@ -35,6 +35,7 @@ class PriorityHistogram {
   /// Replaces the load from `shed_level` up by that of `flowing`, which lacks the shed streams.
   void replace_kept_loads(double shed_level, const PriorityHistogram& flowing);
 
+  [[nodiscard]] double get_total_bps() const;
   /// The total load is below the resolution of the encoding.
   [[nodiscard]] bool is_empty() const;
 

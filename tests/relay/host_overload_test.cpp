@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -140,14 +139,14 @@ TEST_F(SaturatedHostTest, RecoversWithoutLoweringTheCapacitiesOfLinks) {
   EXPECT_EQ(workload_.sum_metric("routing_capacity_reductions_total"), 0);
 }
 
-TEST_F(SaturatedHostTest, KnownIssueRecoversWithinTwoSeconds) {
+TEST_F(SaturatedHostTest, RecoversWithinTwoSeconds) {
   saturate_hosts(load_bps_);
   measure_frame_rate(2s);
   const double early_rate = measure_frame_rate(2s);
   measure_frame_rate(10s);
   EXPECT_GT(measure_frame_rate(4s), 0.97 * normal_rate_);
   EXPECT_EQ(workload_.sum_metric("routing_capacity_reductions_total"), 0);
-  expect_known_issue([&] { EXPECT_GT(early_rate, 0.97 * normal_rate_); });
+  EXPECT_GT(early_rate, 0.97 * normal_rate_);
 }
 
 }  // namespace
