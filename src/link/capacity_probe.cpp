@@ -9,6 +9,9 @@ constexpr Duration growth_time_constant = 1s;
 /// From the end of a queue to padding without a fast train, which jitter or a slow interface can
 /// prevent. On a link that is still slow, the growth of the estimate causes a queue before that.
 constexpr Duration probe_pause = 10s;
+/// The same for a link that withholds no traffic. Its padding can only cost its streams frames, but
+/// its estimate does not grow without a load.
+constexpr Duration idle_probe_pause = 60s;
 /// The padding starts at this share of the base rate, which fits below the shed target's headroom.
 constexpr double initial_padding_ratio = 0.05;
 /// Enough to disprove the pacing rate without any other traffic.
@@ -17,7 +20,7 @@ constexpr double max_padding_ratio = 2;
 }  // namespace
 
 CapacityProbe::CapacityProbe(double train_phase, TimePoint now)
-    : train_(train_phase, now), pacer_(now), next_start_time_(now + probe_pause) {}
+    : train_(train_phase, now), pacer_(now), queue_time_(now), degradation_time_(now) {}
 
 void CapacityProbe::add_sample(const DeliverySample& sample, uint64_t end_sequence,
                                Duration queue_delay) {
@@ -28,7 +31,7 @@ void CapacityProbe::add_sample(const DeliverySample& sample, uint64_t end_sequen
 
 void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint now) {
   if (conditions.has_standing_queue) {
-    next_start_time_ = now + probe_pause;
+    queue_time_ = now;
     has_measured_queue_ = true;
     are_trains_unreliable_ |= has_fast_train_;
     has_fast_train_ = false;
@@ -36,14 +39,18 @@ void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint no
   min_link_bps_ = std::min(min_link_bps_, conditions.link_bps);
   if (conditions.link_bps == 0) {
     min_link_bps_ = HUGE_VAL;
+    degradation_time_ = now;
     has_fast_train_ = false;
     are_trains_unreliable_ = false;
   }
+  const bool has_paused =
+      now >= (conditions.is_withholding_traffic
+                  ? queue_time_ + probe_pause
+                  : std::max(queue_time_, degradation_time_) + idle_probe_pause);
   const bool is_enabled =
-      conditions.is_needed &&
-      (conditions.is_withholding_traffic || (has_measured_queue_ && !are_trains_unreliable_));
-  const bool has_evidence =
-      has_fast_train_ || (conditions.is_withholding_traffic && now >= next_start_time_);
+      conditions.is_needed && (conditions.is_withholding_traffic || has_paused ||
+                               (has_measured_queue_ && !are_trains_unreliable_));
+  const bool has_evidence = has_fast_train_ || has_paused;
   const bool sends_trains = is_enabled && !conditions.has_standing_queue && !has_evidence;
   train_.update_rates(sends_trains ? conditions.capacity_bps : 0, conditions.link_bps,
                       conditions.is_withholding_traffic ? conditions.link_bps : min_link_bps_, now);

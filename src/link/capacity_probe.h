@@ -12,7 +12,7 @@ namespace zephyr {
 /// keep the traffic below. Padding rises until a queue appears on the link. All channels of a link
 /// see that queue, so their padding ends together. On a long link it has overflowed by then, so
 /// padding starts only with evidence against the estimate: a `PacketTrain`, or a long time without
-/// a queue while the estimate withholds traffic.
+/// a queue.
 class CapacityProbe {
  public:
   struct Conditions {
@@ -47,7 +47,10 @@ class CapacityProbe {
   PacketTrain train_;
   Pacer pacer_;
   std::optional<TimePoint> start_time_;
-  TimePoint next_start_time_;
+  /// Of the last standing queue.
+  TimePoint queue_time_;
+  /// When the link last had its configured capacity.
+  TimePoint degradation_time_;
   /// A train has been fast since the last standing queue.
   bool has_fast_train_ = false;
   /// The lowest `link_bps` since the link became degraded. Unlike that estimate, it does not grow

@@ -31,7 +31,8 @@ constexpr double growth_reversal_factor = 5;
 /// Above the measured capacity the growth slows to this share, so that the queue which it causes is
 /// reported before it overflows, also on a long link.
 constexpr double excess_growth_share = 0.3;
-/// That applies while the link carries this share of the measured capacity.
+/// It needs a load of this share of the estimate. Without a load, nothing would contradict it until
+/// a stream that does not fit has returned.
 constexpr double min_busy_share = 0.5;
 /// Delivering this multiple of the measured capacity without a queue disproves the measurement.
 constexpr double disproof_factor = 1.2;
@@ -161,9 +162,10 @@ void CapacityEstimator::review_experiment(const LinkSample& sample, bool is_cong
 void CapacityEstimator::probe_capacity(const LinkSample& sample, Duration elapsed) {
   const double growth = config_.capacity_growth_per_second * to_seconds(elapsed);
   double& capacity_bps = estimate_->capacity_bps;
-  const bool may_overflow = capacity_bps > estimate_->measured_bps &&
-                            sample.sent_bps > min_busy_share * estimate_->measured_bps;
-  const double growth_share = may_overflow ? excess_growth_share : 1;
+  double growth_share = 1;
+  if (capacity_bps > estimate_->measured_bps) {
+    growth_share = sample.sent_bps > min_busy_share * capacity_bps ? excess_growth_share : 0;
+  }
   capacity_bps = sample.is_queued ? std::clamp(drain_factor * estimate_->measured_bps,
                                                capacity_bps / (1 + growth_reversal_factor * growth),
                                                capacity_bps)

@@ -48,6 +48,9 @@ TEST_F(SoleChannelTest, DetectsSilentCapacityDropAndRaisesTheEstimateAgain) {
     run_site(100, 1s);
   }
   run_site(0, 30s);
+  EXPECT_NEAR(find_estimate_bps().value_or(0), 60e6, 8e6);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 200; });
+  run_site(0, 30s);
   EXPECT_FALSE(find_estimate_bps());
 }
 
@@ -122,6 +125,13 @@ TEST_F(SheddingChannelTest, DisprovesTheEstimateAlthoughJitterHidesTheRateOfPack
   EXPECT_FALSE(find_estimate_bps());
 }
 
+TEST_F(SheddingChannelTest, DisprovesTheEstimateOfAnIdleLinkAlthoughJitterHidesPacketTrains) {
+  confirm_bottleneck(13);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 200; });
+  run_site(0, 65s);
+  EXPECT_FALSE(find_estimate_bps());
+}
+
 class LightlyLoadedChannelTest : public SheddingChannelTest {
  protected:
   /// Offers 30% of the reduced capacity, and sheds nothing.
@@ -137,7 +147,6 @@ TEST_F(LightlyLoadedChannelTest, OverflowsNoQueueUntilTheRecoveryDisprovesTheEst
   confirm_bottleneck(0);
   const LinkCounters& counters = link->ends[0].outgoing_model.get_counters();
   const uint64_t initial_drop_count = counters.queue_drop_count;
-  // The estimate grows until 10 ms at its rate exceed the link's queue.
   run_light_traffic(42s);
   EXPECT_EQ(counters.queue_drop_count, initial_drop_count);
   ASSERT_TRUE(find_estimate_bps());

@@ -101,7 +101,7 @@ TEST_F(DegradedLinkTest, KnownIssueStreamsLeaveADelayedLinkWithinOneSecond) {
   expect_known_issue([&] { EXPECT_EQ(delayed_count, 0); });
 }
 
-TEST_F(DegradedLinkTest, KnownIssueStreamsDoNotReturnToALinkThatIsTooSlow) {
+TEST_F(DegradedLinkTest, StreamsDoNotReturnToALinkThatIsTooSlow) {
   uint64_t missed_count = 0;
   for (const int bitrate_kbps : {2500, 3300, 4000, 6000}) {
     start_workload(format_triangle_scenario(1, bitrate_kbps));
@@ -112,7 +112,7 @@ TEST_F(DegradedLinkTest, KnownIssueStreamsDoNotReturnToALinkThatIsTooSlow) {
     run_for(100s);
     missed_count += workload_->get_counts().missed_count - initial_count;
   }
-  expect_known_issue([&] { EXPECT_EQ(missed_count, 0); });
+  EXPECT_EQ(missed_count, 0);
 }
 
 TEST_F(DegradedLinkTest, SiteWithHeavyLossDeliversOrMovesItsClients) {
