@@ -53,3 +53,8 @@ they now have any length up to 64 KiB from the start.
 `flv`, `rtmp`, `rtp`, `srt`, `transport_stream` and `whep_feedback` ran for up to 5 minutes that way, and `sdp` and `websocket` for 2 with the default growth.
 `flv` stopped at 3,940 bytes that took 0.14 s: the target made a metadata item of each of 1,229 empty reads, and keyframes repeated them. The first was the target's fault, and the second
 [a bug](bugs/bug-repeated-metadata-amplifies-keyframes.md). We first blamed a sum over all pending items for each new one; a running total gained little. The other targets have not run with the limit.
+
+## Corpora in CI
+
+All 24 targets ran for 200 s each with the time limit, without a finding. Their corpora, minimized by edge coverage, take 350 KB. Building the fuzz preset in CI would add a
+fourth whole compilation, so the other presets link each target with a `main` that replays its corpus. That checks the properties and the sanitizers, but not the time limit.

@@ -9,6 +9,7 @@ name=$1
 directory=build/fuzz/runs/$name
 corpus=$directory/corpus
 mkdir -p "$corpus"
+tar -xf "tests/fuzz/corpora/$name.tar.xz" -C "$corpus"
 [[ ! -d tests/fuzz/seeds/$name ]] || cp "tests/fuzz/seeds/$name"/* "$corpus"
 case $name in
   scenario) cp scenarios/{small,long-haul,herd}.toml "$corpus" ;;
