@@ -19,6 +19,10 @@ Both passing variants would hide gaps from programs that read the documented scr
 
 **Fix.** Only an HTTP-FLV viewer whose `User-Agent` is ffmpeg up to 7.1 gets the `onCuePoint` form, as the same versions already get no Opus.
 
-**Still open.** An RTMP player does not state its library, so it gets the documented tags.
+**Over RTMP,** ffmpeg 5.1 and 9.0 send the same handshake and `connect`, so every version gets the reports in that form, by its `flashVer`.
 
-**Tests.** `test_ffprobe_survives_the_reports_of_http_flv`. Expected failure, over RTMP: `gap_tag_crashes_ffprobe`.
+**Cost.** Over RTMP, ffmpeg 8 and later get only the names of the reports.
+
+**Still open** for timed metadata over RTMP, whose content those versions would lose.
+
+**Tests.** `test_ffprobe_survives_the_reports_of_http_flv`, `gap_tag_crashes_ffprobe`. Expected failure: `test_ffprobe_survives_timed_metadata_over_rtmp`.

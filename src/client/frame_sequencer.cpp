@@ -64,7 +64,10 @@ void FrameSequencer::add_gap(const Epoch& epoch, FrameSequence first, FrameSeque
 
 void FrameSequencer::add_unknown_gap(const Epoch& epoch, GapReason reason, TimePoint now) {
   const Position position = position_.value_or(Position{});
-  if (epoch >= position.epoch && std::exchange(unknown_gap_position_, position) != position) {
+  const bool is_repeated = last_unknown_gap_ && last_unknown_gap_->second == position &&
+                           last_unknown_gap_->first.generation >= epoch.generation;
+  if (epoch >= position.epoch && !is_repeated) {
+    last_unknown_gap_ = {epoch, position};
     listener_.handle_unknown_gap({stream_, epoch, reason}, now);
   }
 }
@@ -78,7 +81,7 @@ void FrameSequencer::record_broadcast_end(const Epoch& epoch, TimePoint now) {
     add_unknown_gap(epoch, GapReason::failover, now);
   }
   // The loss of the next broadcast is another gap.
-  unknown_gap_position_.reset();
+  last_unknown_gap_.reset();
 }
 
 void FrameSequencer::add_decode_only_frame(const Frame& frame, TimePoint now) {

@@ -85,8 +85,8 @@ class FrameSequencer {
   bool uses_catch_up_;
   std::optional<Position> position_;
   DecoderPosition decoder_;
-  /// `position_` at the latest `UnknownGap`, which another edge may repeat.
-  std::optional<Position> unknown_gap_position_;
+  /// The epoch of the latest `UnknownGap`, which another edge may repeat, and `position_` then.
+  std::optional<std::pair<Epoch, Position>> last_unknown_gap_;
   /// The frame that the decode-only frames so far make decodable.
   std::optional<Position> decode_only_end_;
   /// The highest one of `record_broadcast_end` before the first frame or gap.

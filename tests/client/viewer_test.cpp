@@ -809,6 +809,17 @@ TEST_F(ViewerTest, ReportsOneUnknownGapOfTheCurrentSessionFromTwoEdges) {
   EXPECT_THAT(events, ElementsAre("1:0", "1:unknown", "2:0"));
 }
 
+TEST_F(ViewerTest, ReportsAMissedBroadcastAfterTheUnknownEndOfAnEarlierOne) {
+  start_viewer({"a"});
+  send_frame("a", {0, true});
+  for (const uint64_t generation : {1, 3, 3}) {
+    send_control("a", [&](auto& message) {
+      to_proto(Epoch{generation}, message.mutable_unknown_gap()->mutable_epoch());
+    });
+  }
+  EXPECT_THAT(events, ElementsAre("1:0", "1:unknown", "3:unknown"));
+}
+
 TEST_F(ViewerTest, ReportsOverdueFramesWithoutItsEdge) {
   start_viewer({"a"});
   send_frame("a", {.is_keyframe = true, .age = 100ms});

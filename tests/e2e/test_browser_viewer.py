@@ -293,6 +293,17 @@ def test_viewer_reports_frames_missed_before_its_first_edge_failed(start_relay, 
     assert events == ["error", "unknown gap failover", "frame 5000"]
 
 
+def test_viewer_reports_one_unknown_gap_for_each_session(start_relay, browser):
+    def encode_unknown_gap(generation):
+        return encode_message(1, bytes([0x5A, 4, 0x0A, 2, 0x08, generation]))
+
+    browser.get(start_relay().get_http_url())
+    messages = [encode_pong(), encode_frame(1, 0, is_keyframe=True)]
+    messages += [encode_unknown_gap(generation) for generation in (1, 1, 3, 3)]
+    events = browser.execute_async_script(RUN_FAILOVER_SCRIPT, messages, 0, 0)
+    assert events == ["error", "frame 0", "unknown gap expired", "unknown gap expired"]
+
+
 def test_viewer_passes_silent_edges_without_waiting_for_their_timeouts(start_relay, browser):
     browser.get(start_relay().get_http_url())
     assert run_failover(browser, wait_ms=300, silent_count=5) == ["error", "frame 5000"]

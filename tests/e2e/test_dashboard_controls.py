@@ -6,7 +6,8 @@ import signal
 import pytest
 from http_tools import fetch_status
 from scenario_tools import resolve_scenario
-from selenium.webdriver import ActionChains
+from selenium.webdriver import ActionChains, Keys
+from selenium.webdriver.support.select import Select
 
 STREAMS = [f"stream{index}" for index in range(3)]
 READ_TOKEN, MODERATE_TOKEN = "r" * 32, "m" * 32
@@ -77,6 +78,23 @@ def test_stop_button_stays_under_the_pointer(start_relay, browser, open_live_lis
     assert not select_stop_button(browser, STREAMS[0]).is_enabled()
     browser.select_element("#stream").click()
     wait_until(lambda: browser.read_texts("#live .name") == STREAMS[1:])
+
+
+def test_row_keeps_the_keyboard_focus_and_its_notice_expires(
+    start_relay, browser, open_live_list, wait_until
+):
+    open_live_list(start_relay(), STREAMS)
+    button = select_stop_button(browser, STREAMS[0])
+    button.send_keys(Keys.SHIFT)
+    browser.execute_script("names = [...names.slice(1), 'other', names[0]]")
+    wait_until(lambda: browser.read_texts("#live-status") == ["4 live"])
+    assert browser.switch_to.active_element == button
+    Select(browser.select_element("#ban")).select_by_value("2592000")
+    button.send_keys(Keys.ENTER)
+    assert browser.switch_to.alert.text == f"Stop {STREAMS[0]} and ban it for 30 days?"
+    browser.switch_to.alert.accept()
+    wait_until(lambda: read_notice(browser).endswith("is stopped and banned."))
+    wait_until(lambda: read_notice(browser) == "")
 
 
 def test_refused_stop_is_visible_and_the_token_can_be_replaced(

@@ -1,5 +1,6 @@
-"""What a viewer is told of the frames around the end of a session."""
+"""What a viewer is told of the frames around the start and the end of a session."""
 
+import dataclasses
 import itertools
 import pathlib
 import time
@@ -25,6 +26,10 @@ def read_events(viewer: BinaryIO) -> Iterator[str]:
             yield "unknown gap"
         elif b"onBroadcastEnd" in tag.body:
             yield "end"
+
+
+def delay_tags(tags: list[Tag], delay_ms: int) -> list[Tag]:
+    return [dataclasses.replace(tag, time_ms=tag.time_ms + delay_ms) for tag in tags]
 
 
 def publish_broadcast(url: str, tags: list[Tag]) -> None:
@@ -79,3 +84,43 @@ def test_broadcast_during_a_pause_of_the_edge_is_a_gap(
             publisher.send_tags(tags)
         expected_events = [*["unknown gap"] * missed_count, "keyframe", "end"]
         assert list(itertools.islice(events, len(expected_events))) == expected_events
+
+
+@pytest.mark.parametrize("misses_everything", [False, True])
+def test_loss_before_the_first_frame_is_a_gap(
+    start_cluster: Any, tmp_path: pathlib.Path, misses_everything: bool
+) -> None:
+    tags = encode_tags(tmp_path / "source.flv", "160x90")
+    cluster = start_cluster("small")
+    url, edge = cluster.create_publish_url("cgk", STREAM), cluster.get_node("lon")
+    with urllib.request.urlopen(f"{edge['http_url']}/live/{STREAM}.flv", timeout=20) as viewer:
+        with RtmpPublisher(url) as publisher:
+            time.sleep(1)
+            with pause_process(edge["pid"]):
+                publisher.send_tags(tags)
+                time.sleep(0.5)
+            time.sleep(1)
+            if not misses_everything:
+                publisher.send_tags(delay_tags(tags, 2500))
+        expected_events = ["unknown gap", "end" if misses_everything else "keyframe"]
+        assert list(itertools.islice(read_events(viewer), 2)) == expected_events
+
+
+def test_frames_that_wait_for_a_second_track_keep_their_deadline(
+    start_relay: Any, tmp_path: pathlib.Path
+) -> None:
+    tags = encode_tags(tmp_path / "source.flv", "160x90")
+    relay = start_relay()
+    with urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=20) as viewer:
+        with RtmpPublisher(relay.create_publish_url(STREAM)) as publisher:
+            publisher.send_tags(tags[:5])
+            time.sleep(0.05)
+            with pause_process(relay.process.pid):
+                time.sleep(1)
+            time.sleep(0.3)
+            publisher.send_tags(delay_tags(tags, 1500))
+        viewer.read(FLV_HEADER_BYTES)
+        first_tag = next(tag for tag in read_tags(viewer) if tag.is_frame() or b"onGap" in tag.body)
+        assert b"onGap" in first_tag.body
+        first_frame = next(tag for tag in read_tags(viewer) if tag.is_frame())
+    assert first_frame.is_keyframe() and first_frame.time_ms >= 1000

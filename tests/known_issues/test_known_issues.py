@@ -32,6 +32,7 @@ FIXED_SCRIPTS = {
     "drain_stalls_slow_quic_viewer",
     "edge_pause_misses_deadline",
     "flv_viewer_gets_late_frames",
+    "gap_tag_crashes_ffprobe",
     "lease_lapses_on_longer_path",
     "network_change_selects_distant_edge",
     "parity_sustains_congestion",

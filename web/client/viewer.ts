@@ -110,8 +110,8 @@ export class Viewer {
   private endedEpoch?: Epoch;
   /** The first frame that is neither delivered nor in a gap. */
   private next?: Position;
-  /** No frame has followed the last unknown gap, which another edge may repeat. */
-  private isInUnknownGap = false;
+  /** Of the last unknown gap, which another edge may repeat, until a frame follows it. */
+  private unknownGapEpoch?: Epoch;
   private isDecodable = false;
   /** No keyframe or video frame of the current session has been delivered. */
   private lacksFirstKeyframe = true;
@@ -275,7 +275,7 @@ export class Viewer {
     this.rendition = frame.isKeyframe ? frame.rendition : this.rendition;
     next.sequence = frame.sequence + 1;
     frame.ingestTimeMs = ingestTimeMs;
-    this.isInUnknownGap = false;
+    this.unknownGapEpoch = undefined;
     this.isDecodable ||= this.hasDecodeOnlyFrames || this.decoder.acceptsFrame(frame);
     this.isDecodable ||= frame.isKeyframe;
     this.lacksFirstKeyframe &&= !frame.isKeyframe && frame.track === "audio";
@@ -370,12 +370,13 @@ export class Viewer {
     if (this.isSubscriptionLate && nowMs - this.startTimeMs > MAX_JOIN_DELAY_MS) {
       this.reportUnknownGap({ epoch, reason: "failover" });
     }
-    this.isInUnknownGap = false;
+    this.unknownGapEpoch = undefined;
   }
 
   private reportUnknownGap(gap: UnknownGap): void {
-    if (!this.isInUnknownGap && compareEpochs(gap.epoch, this.next?.epoch ?? gap.epoch) >= 0) {
-      this.isInUnknownGap = true;
+    const isRepeated = this.unknownGapEpoch && this.unknownGapEpoch[0] >= gap.epoch[0];
+    if (!isRepeated && compareEpochs(gap.epoch, this.next?.epoch ?? gap.epoch) >= 0) {
+      this.unknownGapEpoch = gap.epoch;
       this.options.onUnknownGap?.(gap);
     }
   }

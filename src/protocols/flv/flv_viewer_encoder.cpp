@@ -135,6 +135,9 @@ void FlvViewerEncoder::write_configuration(const StreamFrame& frame, OutputBatch
   }
   configuration_ = frame.configuration;
   epoch_ = frame.frame->epoch;
+  if (const std::optional<UnknownGap> gap = std::exchange(initial_gap_, std::nullopt)) {
+    write_unknown_gap_tag(*gap, output);
+  }
 }
 
 void FlvViewerEncoder::write_gap(const Gap& gap, OutputBatch& output) {
@@ -142,6 +145,7 @@ void FlvViewerEncoder::write_gap(const Gap& gap, OutputBatch& output) {
     interruption_reason_ = gap.reason;
   }
   if (!configuration_) {
+    write_unknown_gap({gap.stream, gap.epoch, gap.reason}, output);
     return;
   }
   const AmfObject properties = {{"generation", static_cast<double>(gap.epoch.generation)},
@@ -153,9 +157,14 @@ void FlvViewerEncoder::write_gap(const Gap& gap, OutputBatch& output) {
 }
 
 void FlvViewerEncoder::write_unknown_gap(const UnknownGap& gap, OutputBatch& output) {
-  if (!configuration_) {
-    return;
+  if (configuration_) {
+    write_unknown_gap_tag(gap, output);
+  } else if (!initial_gap_) {
+    initial_gap_ = gap;
   }
+}
+
+void FlvViewerEncoder::write_unknown_gap_tag(const UnknownGap& gap, OutputBatch& output) {
   const AmfObject properties = {{"generation", static_cast<double>(gap.epoch.generation)},
                                 {"attempt", static_cast<double>(gap.epoch.attempt)},
                                 {"reason", get_reason_name(gap.reason)}};
@@ -191,6 +200,10 @@ void FlvViewerEncoder::write_stream_state(const Epoch& epoch, StreamState state,
     return;
   }
   ended_epoch_ = epoch;
+  // It stays pending, because HTTP-FLV discards these tags if a republish follows.
+  if (initial_gap_) {
+    write_unknown_gap_tag(*initial_gap_, output);
+  }
   AmfObject properties{{"name", "onBroadcastEnd"}};
   if (is_stop_epoch(epoch)) {
     properties.push_back({"reason", "stopped"});

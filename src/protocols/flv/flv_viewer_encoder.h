@@ -65,6 +65,7 @@ class FlvViewerEncoder : public ViewerEncoder {
   void write_configuration(const StreamFrame& frame, OutputBatch& output);
   void write_metadata(const StreamFrame& frame, OutputBatch& output);
   void write_color_info(const StreamFrame& keyframe, OutputBatch& output);
+  void write_unknown_gap_tag(const UnknownGap& gap, OutputBatch& output);
   void write_event(const std::string& name, const AmfObject& properties, OutputBatch& output);
   void write_cue_point(AmfObject properties, size_t padding_bytes, OutputBatch& output);
 
@@ -82,6 +83,8 @@ class FlvViewerEncoder : public ViewerEncoder {
   bool has_seen_broadcast_ = false;
   /// Set from a gap to the next keyframe. Players would decode the video between them with errors.
   std::optional<GapReason> interruption_reason_;
+  /// The first loss before the first frame, whose tag must follow the header.
+  std::optional<UnknownGap> initial_gap_;
   FlvTracks tracks_;
   MetadataSelector metadata_selector_;
 };

@@ -48,6 +48,12 @@ class HttpFlvViewer final : public FlvFileEncoder,
   struct HeldOutput {
     boost::asio::steady_timer timer;
     Bytes tags;
+    /// `tags` without the frames.
+    Bytes control_tags;
+    /// The frames of `tags`, by session.
+    std::vector<Gap> frames;
+    /// Of the first frame.
+    TimePoint deadline = never;
   };
 
   [[nodiscard]] bool has_both_tracks() const { return get_tracks() == FlvTracks{true, true}; }
@@ -61,13 +67,16 @@ class HttpFlvViewer final : public FlvFileEncoder,
       FlvFileEncoder::write_start(first_frame, output);
     } else {
       hold_output(timeout);
+      held_->deadline = first_frame.ingest_time + relay_frame_deadline;
     }
   }
 
   void hold_output(Duration timeout) {
     Worker& worker = get_connection().get_worker();
-    held_ =
-        std::make_unique<HeldOutput>(boost::asio::steady_timer(worker.get_io_context(), timeout));
+    if (!held_) {
+      held_ = std::make_unique<HeldOutput>(boost::asio::steady_timer(worker.get_io_context()));
+    }
+    held_->timer.expires_after(timeout);
     held_->timer.async_wait([weak_self = weak_from_this()](const auto& error) {
       const auto self = weak_self.lock();
       if (error || !self || !self->held_) {
@@ -82,11 +91,11 @@ class HttpFlvViewer final : public FlvFileEncoder,
 
   void write_tag(FlvTagType type, uint32_t timestamp_ms, ByteSpan body,
                  OutputBatch& output) override {
-    // Only a broadcast's end precedes the first frame. The header waits for a republish's tracks.
+    // Only a gap or an end precedes the first frame. The header waits for a republish's tracks.
     if (!has_started_) {
       hold_output(republish_timeout - close_margin);
     }
-    write_or_hold(output, [&](OutputBatch& batch) {
+    write_or_hold(output, /*frame=*/nullptr, [&](OutputBatch& batch) {
       FlvFileEncoder::write_tag(type, timestamp_ms, body, batch);
     });
   }
@@ -115,10 +124,12 @@ class HttpFlvViewer final : public FlvFileEncoder,
       Bytes body = serialize_media_header(frame);
       ByteWriter(body).write_bytes(create_payload_prefix(frame));
       ByteWriter(body).write_bytes(media.payload.get_span());
-      write_tag(FlvTagType::video, tag_time_ms, body, output);
+      write_or_hold(output, frame.frame.get(), [&](OutputBatch& batch) {
+        FlvFileEncoder::write_tag(FlvTagType::video, tag_time_ms, body, batch);
+      });
       return;
     }
-    write_or_hold(output, [&](OutputBatch& batch) {
+    write_or_hold(output, frame.frame.get(), [&](OutputBatch& batch) {
       FlvFileEncoder::write_media_tag(frame, timestamp_ms, batch);
     });
   }
@@ -174,7 +185,8 @@ class HttpFlvViewer final : public FlvFileEncoder,
     return encode_recovery_prefix(frame.frame->media, *frame.configuration);
   }
 
-  void write_or_hold(OutputBatch& output, const auto& write_bytes) {
+  /// `frame` is null for a tag without a frame.
+  void write_or_hold(OutputBatch& output, const Frame* frame, const auto& write_bytes) {
     if (held_ && has_both_tracks()) {
       output.append_copy(release_output());
     }
@@ -184,15 +196,38 @@ class HttpFlvViewer final : public FlvFileEncoder,
     }
     OutputBatch batch;
     write_bytes(batch);
-    for (const OutputBatch::Segment& segment : batch.get_segments()) {
-      ByteWriter(held_->tags).write_bytes(batch.get_span(segment));
+    append_batch(batch, held_->tags);
+    if (frame == nullptr) {
+      append_batch(batch, held_->control_tags);
+    } else if (held_->frames.empty() || held_->frames.back().epoch != frame->epoch) {
+      held_->frames.push_back({frame->stream, frame->epoch, frame->sequence, frame->sequence});
+    } else {
+      held_->frames.back().last = frame->sequence;
     }
   }
 
-  /// Returns the header and the held tags.
+  static void append_batch(const OutputBatch& batch, Bytes& bytes) {
+    for (const OutputBatch::Segment& segment : batch.get_segments()) {
+      ByteWriter(bytes).write_bytes(batch.get_span(segment));
+    }
+  }
+
+  /// Returns the header and the held tags. If a pause of the worker has expired the first frame, on
+  /// which the others depend, gaps replace all frames.
   Bytes release_output() {
+    const std::unique_ptr<HeldOutput> held = std::move(held_);
+    const TimePoint now = get_connection().get_worker().get_time();
+    const bool has_expired = now > held->deadline;
     Bytes bytes = serialize_flv_file_header(get_tracks());
-    ByteWriter(bytes).write_bytes(std::exchange(held_, nullptr)->tags);
+    ByteWriter(bytes).write_bytes(has_expired ? held->control_tags : held->tags);
+    if (has_expired) {
+      OutputBatch batch;
+      for (const Gap& gap : held->frames) {
+        write_gap(gap, batch);
+      }
+      append_batch(batch, bytes);
+      subscription_->request_keyframe(now);
+    }
     return bytes;
   }
 

@@ -263,6 +263,9 @@ class RtmpConnection final : public ConnectionHandler {
     app_ = app;
     // Bit 0 of Enhanced RTMP's `capsEx`.
     supports_reconnect_ = std::fmod(get_amf_number(get_amf_property(properties, "capsEx")), 2) == 1;
+    // Every version of ffmpeg states this one. ffprobe 5.1 crashes at the tag of a report.
+    player_.reads_report_tags =
+        get_amf_string(get_amf_property(properties, "flashVer")) != "LNX 9,0,124,2";
     is_connected_ = true;
 
     AmfObject status = make_rtmp_status("status", "NetConnection.Connect.Success", "connected");
@@ -284,7 +287,7 @@ class RtmpConnection final : public ConnectionHandler {
       close_with_error("NetStream.Play.Failed", result.error().message);
       return;
     }
-    auto viewer = RtmpViewer::start_playback(connection_, address.name, address.token);
+    auto viewer = RtmpViewer::start_playback(connection_, address.name, address.token, player_);
     if (!viewer) {
       refuse_with_redirect("NetStream.Play.Failed", viewer.error().message);
       return;
@@ -380,6 +383,7 @@ class RtmpConnection final : public ConnectionHandler {
   RevocationWatch revocation_watch_;
   std::shared_ptr<IngestSession> ingest_;
   std::unique_ptr<FlvDemuxer> demuxer_;
+  FlvPlayerCapabilities player_;
   TimePoint last_media_time_;
   /// Also the value of the latest ping.
   uint32_t ping_count_ = 0;

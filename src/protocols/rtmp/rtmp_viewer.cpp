@@ -14,8 +14,9 @@ RtmpMessageHeader make_header(FlvTagType type, uint32_t timestamp_ms) {
 
 Result<std::unique_ptr<RtmpViewer>> RtmpViewer::start_playback(Connection& connection,
                                                                const StreamName& name,
-                                                               std::string_view token) {
-  auto viewer = std::make_unique<RtmpViewer>(&connection);
+                                                               std::string_view token,
+                                                               FlvPlayerCapabilities player) {
+  auto viewer = std::make_unique<RtmpViewer>(&connection, player);
   auto subscription = connection.get_worker().open_subscription(connection, name, *viewer);
   if (!subscription) {
     return std::unexpected(subscription.error());

@@ -13,7 +13,8 @@ class RtmpViewer final : public FlvViewerEncoder {
   /// Subscribes and confirms the `play` command.
   static Result<std::unique_ptr<RtmpViewer>> start_playback(Connection& connection,
                                                             const StreamName& name,
-                                                            std::string_view token);
+                                                            std::string_view token,
+                                                            FlvPlayerCapabilities player);
   /// Tells the client that the broadcast is over, and closes the connection.
   void stop_playback();
 

@@ -110,10 +110,14 @@ Result<void> TransportStreamDemuxer::finish_stream(bool is_flushed) {
 void TransportStreamDemuxer::handle_loss() {
   partial_packet_.clear();
   discard_packet(Track::audio);
-  if (get_stream(Track::video).pid == null_pid && get_stream(Track::audio).pid != null_pid) {
-    builder_.record_lost_frame();
-  } else {
+  const bool has_audio = get_stream(Track::audio).pid != null_pid;
+  const uint64_t previous_count = builder_.get_lost_frame_count();
+  if (get_stream(Track::video).pid != null_pid || !has_audio) {
     discard_packet(Track::video);
+  }
+  // Video that is already interrupted counts no further loss.
+  if (has_audio && builder_.get_lost_frame_count() == previous_count) {
+    builder_.record_lost_frame();
   }
 }
 
@@ -160,32 +164,46 @@ Result<void> TransportStreamDemuxer::parse_packet(ByteSpan packet) {
 
 Result<void> TransportStreamDemuxer::append_section(Bytes& section, bool is_start,
                                                     ByteSpan payload) {
-  if (is_start) {
-    ByteReader pointer_reader(payload);
-    pointer_reader.read_bytes(pointer_reader.read_uint<1>());
-    payload = pointer_reader.get_remaining();
-    section.clear();
-  } else if (section.empty()) {
+  ByteReader reader(payload);
+  const ByteSpan continuation =
+      reader.read_bytes(is_start ? reader.read_uint<1>() : payload.size());
+  if (!section.empty()) {
+    ByteWriter(section).write_bytes(continuation);
+    if (Result<void> result = parse_sections(section); !result) {
+      return result;
+    }
+  }
+  if (!is_start) {
     return {};
   }
-  ByteWriter(section).write_bytes(payload);
-  ByteReader reader(section);
-  const uint64_t table_id = reader.read_uint<1>();
-  const ByteSpan body = reader.read_bytes(reader.read_uint<2>() & 0xfff);
-  if (!reader.is_valid()) {
-    return {};
+  section = to_bytes(reader.get_remaining());
+  return parse_sections(section);
+}
+
+Result<void> TransportStreamDemuxer::parse_sections(Bytes& sections) {
+  constexpr uint8_t stuffing_byte = 0xff;
+  while (!sections.empty() && sections.front() != stuffing_byte) {
+    ByteReader reader(sections);
+    const uint64_t table_id = reader.read_uint<1>();
+    const ByteSpan body = reader.read_bytes(reader.read_uint<2>() & 0xfff);
+    if (!reader.is_valid()) {
+      return {};
+    }
+    ByteReader body_reader(body.first(body.size() - std::min(body.size(), section_checksum_size)));
+    // A map's program number, the version and the section numbers.
+    const uint64_t header = body_reader.read_uint<5>();
+    const bool is_current = (header >> 16 & 1) != 0;
+    if (is_current && table_id == association_table_id) {
+      parse_association_table(body_reader);
+    } else if (is_current && table_id == program_map_table_id && header >> 24 == program_number_) {
+      if (Result<void> result = assign_tracks(body_reader); !result) {
+        return result;
+      }
+    }
+    sections = to_bytes(reader.get_remaining());
   }
-  ByteReader body_reader(body.first(body.size() - std::min(body.size(), section_checksum_size)));
-  // The table id extension, the version and the section numbers.
-  const bool is_current = (body_reader.read_uint<5>() >> 16 & 1) != 0;
-  Result<void> result;
-  if (is_current && table_id == association_table_id) {
-    parse_association_table(body_reader);
-  } else if (is_current && table_id == program_map_table_id) {
-    result = assign_tracks(body_reader);
-  }
-  section.clear();
-  return result;
+  sections.clear();
+  return {};
 }
 
 void TransportStreamDemuxer::parse_association_table(ByteReader& reader) {
@@ -194,6 +212,7 @@ void TransportStreamDemuxer::parse_association_table(ByteReader& reader) {
     // Program 0 is the network information table.
     if (entry >> 16 != 0) {
       map_pid_ = entry & 0x1fff;
+      program_number_ = static_cast<uint16_t>(entry >> 16);
       return;
     }
   }

@@ -98,6 +98,8 @@ class TransportStreamDemuxer {
 
   Result<void> parse_packet(ByteSpan packet);
   Result<void> append_section(Bytes& section, bool is_start, ByteSpan payload);
+  /// Parses and removes the complete sections at the start of `sections`.
+  Result<void> parse_sections(Bytes& sections);
   void parse_association_table(ByteReader& reader);
   Result<void> assign_tracks(ByteReader& program_map);
   Result<void> append_payload(Track track, const TransportPacket& packet);
@@ -119,7 +121,9 @@ class TransportStreamDemuxer {
   bool has_flushed_within_frame_ = false;
   Bytes association_section_;
   Bytes map_section_;
+  /// Of the first program.
   uint16_t map_pid_ = null_pid;
+  uint16_t program_number_ = 0;
   std::array<ElementaryStream, 2> streams_;
   /// The start of an audio unit that continues in the next PES packet, and the timestamps of the
   /// packets that start within it.

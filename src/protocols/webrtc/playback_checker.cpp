@@ -70,14 +70,14 @@ std::string PlaybackChecker::describe_problem(Track track) const {
                                       : configuration_->audio_codec;
   if (is_video && has_reordered_frames_ && (codec == Codec::none || codec == Codec::h264)) {
     return "the video has B-frames, which WebRTC cannot play; turn them off in the encoder, or "
-           "watch over WebSocket or HTTP-FLV";
+           "watch over the native transport or HTTP-FLV";
   }
   if (codec == Codec::none || can_play(track)) {
     return {};
   }
-  return fmt::format("the {} is {}, but WHEP carries only {}; watch over WebSocket or HTTP-FLV",
-                     get_track_name(track), get_codec_name(codec),
-                     is_video ? "H.264" : "mono or stereo Opus");
+  return fmt::format(
+      "the {} is {}, but WHEP carries only {}; watch over the native transport or HTTP-FLV",
+      get_track_name(track), get_codec_name(codec), is_video ? "H.264" : "mono or stereo Opus");
 }
 
 }  // namespace zephyr

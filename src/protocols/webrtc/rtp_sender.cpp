@@ -68,6 +68,10 @@ void RtpSender::write_gap(const Gap& gap, OutputBatch& /*output*/) {
   }
 }
 
+void RtpSender::write_unknown_gap(const UnknownGap& /*gap*/, OutputBatch& /*output*/) {
+  transmitter_.interrupt_video();
+}
+
 void RtpSender::write_padding(size_t byte_count, OutputBatch& /*output*/) {
   transmitter_.add_padding(byte_count);
 }

@@ -20,6 +20,7 @@ class RtpSender final : public ViewerEncoder {
 
   void write_frame(const StreamFrame& frame, OutputBatch& output) override;
   void write_gap(const Gap& gap, OutputBatch& output) override;
+  void write_unknown_gap(const UnknownGap& gap, OutputBatch& output) override;
   void write_padding(size_t byte_count, OutputBatch& output) override;
 
   /// Returns a compound RTCP packet that ties `track` to the timeline of both tracks, or nothing

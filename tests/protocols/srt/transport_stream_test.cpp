@@ -260,6 +260,51 @@ TEST(TransportStreamTest, CountsLossInStreamWithoutVideo) {
   EXPECT_EQ(demuxer.parse_data(stream, {})->at(0).built.lost_frame_count, 1);
 }
 
+TEST(TransportStreamTest, CountsEachLossOfAudioDuringAPauseOfTheVideo) {
+  MediaFrame frame = make_h264_frame(true, 100, 0);
+  CodecConfiguration configuration = *frame.configuration;
+  configuration.audio_codec = Codec::aac;
+  configuration.audio_record = {0x14, 0x08};
+  frame.configuration = std::make_shared<CodecConfiguration>(configuration);
+  BufferingDemuxer demuxer;
+  ASSERT_TRUE(demuxer.parse_data(*mux_transport_stream({&frame, 1}), {}));
+  for (int index = 0; index < 3; ++index) {
+    demuxer.handle_loss();
+    EXPECT_EQ(demuxer.take_lost_frame_count(), 1) << index;
+  }
+}
+
+TEST(TransportStreamTest, SelectsTheFirstProgramAmongMapsThatShareAPacketIdentifier) {
+  const auto create_packet = [](const std::string& hex) {
+    Bytes packet = parse_hex(hex);
+    packet.resize(packet_size, 0xff);
+    return packet;
+  };
+  // Program 1 has the muxer's video. The checksums are not verified.
+  const std::string first_map = "02b012 0001c10000 e100f000 1be100f000 00000000";
+  const std::string second_map = "02b012 0002c10000 e200f000 1be200f000 00000000";
+  // 156 bytes of descriptors leave room for only 6 bytes of the next section.
+  const std::string long_map =
+      "02b0ae 0002c10000 e200f09c 059a" + std::string(308, '0') + "1be200f000 00000000";
+  const std::vector<std::vector<std::string>> layouts = {
+      {"00" + first_map, "00" + second_map},
+      {"00" + second_map + first_map + second_map},
+      {"00" + long_map + "02b012 0001c1", "0f 0000 e100f000 1be100f000 00000000" + second_map}};
+  const Bytes source = mux_video_frames(3, 0s);
+  for (const std::vector<std::string>& payloads : layouts) {
+    Bytes stream = create_packet("47400010 00 00b011 0001c10000 0001f000 0002f000 00000000");
+    for (const std::string& payload : payloads) {
+      ByteWriter(stream).write_bytes(create_packet("47500010" + payload));
+    }
+    for (ByteSpan rest = source; !rest.empty();) {
+      if (const ByteSpan packet = take_front(rest, packet_size); (packet[1] & 0x1f) == 1) {
+        ByteWriter(stream).write_bytes(packet);
+      }
+    }
+    EXPECT_EQ(demux_frames(stream).size(), 3) << payloads.back();
+  }
+}
+
 TEST(TransportStreamTest, AcceptsLargeKeyframeAndNamesLimitAndWrongFormat) {
   EXPECT_GT(demux_frames(mux_video_frames(1, 0s, 4 << 20)).at(0).payload.size(), 4 << 20);
   EXPECT_THAT(BufferingDemuxer().parse_data(mux_video_frames(0, 0s, 9 << 20), {}).error().message,

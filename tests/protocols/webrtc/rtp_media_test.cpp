@@ -298,6 +298,13 @@ TEST_F(RtpMediaTest, ShowsGapAsLossAndResumesAtKeyframe) {
   EXPECT_THAT(request_packet(last_sequence + 1, now_), IsEmpty());
 }
 
+TEST_F(RtpMediaTest, ShowsUnknownGapAsLoss) {
+  const uint16_t last_sequence = parse_rtp_packet(send_video(true).back())->header.sequence;
+  OutputBatch output;
+  sender_.write_unknown_gap({}, output);
+  EXPECT_EQ(parse_rtp_packet(send_video(true).front())->header.sequence, last_sequence + 2);
+}
+
 TEST_F(RtpMediaTest, StopsVideoWithBFramesUntilNextSession) {
   const auto send_with_offset = [&](bool is_keyframe, int interval_count) {
     MediaFrame frame = make_h264_frame(is_keyframe, 10, 0);
