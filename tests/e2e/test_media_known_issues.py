@@ -6,6 +6,7 @@ import time
 from control_client import ControlClient
 from http_tools import fetch_url
 from known_issue import check_promise, expect_known_issue
+from media_tools import FFMPEG
 from replay_tools import HLS_SCRIPT, fetch_playlist, list_segment_urls
 from restartable_deployment import deployment  # noqa: F401
 from test_replay_gaps import encode_gap_clip, record_with_lost_segment
@@ -69,3 +70,13 @@ def test_hls_js_plays_past_a_gap_that_it_reaches_at_once(
         time_s = browser.execute_async_script(script, url)
         assert time_s > 1
         check_promise(time_s > 9, f"hls.js hangs at {time_s} s")
+
+
+@expect_known_issue("ffmpeg continues after a segment's error")
+def test_ffmpeg_fails_at_a_segment_whose_damage_it_discovers(
+    deployment, wait_until, tmp_path  # noqa: F811
+):
+    url = record_with_lost_segment(deployment, wait_until, encode_gap_clip(tmp_path), 2)
+    assert "#EXT-X-GAP" not in wait_until(lambda: fetch_playlist(url))
+    result = subprocess.run([*FFMPEG, "-i", url, "-f", "null", "-"], timeout=60)
+    check_promise(result.returncode != 0, "ffmpeg exits with 0")

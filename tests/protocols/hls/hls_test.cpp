@@ -284,6 +284,18 @@ TEST(HlsSegmentTest, KnownIssueBrowserGetsAllAudioOfSegmentWithTwoChannelLayouts
   expect_known_issue([&] { EXPECT_EQ(count_frames(6, true), recording.audio_frame_count); });
 }
 
+TEST(HlsSegmentTest, KnownIssueKeepsAllAudioOfMp4SegmentWithTwoFormats) {
+  Recording recording;
+  recording.add_frames(2s, true, true);
+  recording.close_segment();
+  const HlsSegmentPlan plan = list_plans(recording).at(0);
+  recording.frames.at(plan.first_id).back().configuration =
+      make_audio_frame(Codec::aac, {0x14, 0x10}).configuration;
+  const auto tracks = build_hls_tracks(plan, recording.frames, true).value();
+  expect_known_issue(
+      [&] { EXPECT_EQ(std::ssize(tracks.audio.frames), recording.audio_frame_count); });
+}
+
 TEST(HlsSegmentTest, DeclaresAacLayoutInBandOnlyWhereThePlayerNeedsIt) {
   const auto convert_frame = [](uint8_t layout_index, bool is_transport_stream, bool is_chromium) {
     MediaFrame frame =
