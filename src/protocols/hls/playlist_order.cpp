@@ -78,8 +78,9 @@ PlaylistOrder order_playlist(SegmentsListed& listing, const ReplayCursors& curso
     const uint64_t generation = timeline[entries.count - 1].info.id.generation;
     const auto broadcast =
         std::ranges::find(listing.broadcasts, generation, &BroadcastInfo::generation);
+    // The listing omits a deleted broadcast, which gains no position.
     order.is_last_part_closed =
-        broadcast != listing.broadcasts.end() && !can_add_entries(*broadcast);
+        broadcast == listing.broadcasts.end() || !can_add_entries(*broadcast);
   }
   return order;
 }

@@ -518,6 +518,29 @@ TEST_F(HlsListingTest, NextBroadcastRemovesNoEntryOfAnEndedPlaylist) {
   EXPECT_EQ(read_body(request_redirect()), read_body(query));
 }
 
+TEST_F(HlsListingTest, DeletionOfTheLastBroadcastKeepsItsLastEntryAsAGap) {
+  std::vector<TimelineEntry> timeline = make_timeline(4);
+  for (TimelineEntry& entry : std::span(timeline).subspan(2)) {
+    entry.info.id.generation = 2;
+  }
+  SegmentsListed listing = create_listing(timeline);
+  listing.broadcasts = {{.generation = 1, .is_finished = true},
+                        {.generation = 2, .is_finished = true},
+                        {.generation = 3}};
+  listing.is_finished = false;
+  core_.set_listing(listing);
+  const std::string query = request_redirect();
+  ASSERT_THAT(read_body(query), HasSubstr("-3.m4s"));
+  listing.broadcasts.erase(listing.broadcasts.begin() + 1);
+  listing.segments->resize(2);
+  for (TimelineEntry& entry : std::span(listing.timeline).subspan(2)) {
+    entry.state = SegmentState::deleted;
+  }
+  core_.set_listing(listing);
+  EXPECT_THAT(read_body(query),
+              AllOf(HasSubstr("-3.m4s"), HasSubstr("#EXT-X-GAP"), Not(HasSubstr("ENDLIST"))));
+}
+
 TEST_F(HlsListingTest, TrimMovesNoClipOfASelectedBroadcast) {
   std::vector<TimelineEntry> timeline = make_timeline(20);
   for (TimelineEntry& entry : std::span(timeline).subspan(3)) {
