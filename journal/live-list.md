@@ -56,3 +56,10 @@ rendition of a switch, because they need the stream. No threshold gives 5 s, sin
 Every node is queried for the list anyway, so its page now also has the number of viewers of each stream that it serves. The collector adds them up, and a count is exactly as old as the list.
 Workers send the core a change of +1 or -1 when a viewer starts or stops watching. The price is 13 bytes for each pair of a stream and an edge: by arithmetic 65 MB for one collection if the design point's
 30 million viewers form 5 million pairs, against 12 MB for the streams. A count has 32 further bits of the name's digest, since two names can have the same 64-bit id.
+
+## Nodes that have just left the view
+
+A node that loses its site's advertiser is absent from every view for about 100 ms, and keeps its leases. Marking the list as incomplete for that time would have failed `zephyr streams list` after every death of a node.
+The collection instead queries such a node until its leases must have ended: 250 ms until its exclusion, 150 ms of slack, and the longest lease of 900 ms.
+
+Stops wait for leases and deletions for every node of the topology, so neither trusts the view. A revocation reaches a node when it returns to the view; one on the losing side of a split site admits the token until then.

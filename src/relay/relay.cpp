@@ -271,6 +271,7 @@ void Relay::advance_control(TimePoint now) {
   shards_.get_control_socket().flush_datagrams();
   edge_.flush_events();
   update_edge_candidates(now);
+  live_list_api_.update_departures(now);
 }
 
 void Relay::update_status(TimePoint now) {

@@ -12,15 +12,33 @@ using nlohmann::json;
 /// A collection at a node of a running simulation, whose queries the test answers.
 class LiveListTest : public testing::Test, SimulationListener {
  protected:
-  LiveListTest() { simulation_.run_for(5s); }
+  LiveListTest() { run_for(5s); }
+
+  [[nodiscard]] const NetworkView& get_view() const {
+    return simulation_.find_core({})->get_backbone().get_network_view();
+  }
+
+  void run_for(Duration duration) {
+    for (; duration > 0s; duration -= 10ms) {
+      simulation_.run_for(10ms);
+      departures_.update_nodes(get_view(), simulation_.get_node_time({}));
+    }
+  }
+
+  void isolate_until_absent(NodeId node) {
+    simulation_.set_node_isolated(node, true);
+    for (int count = 0; get_view().find_node_status(node); ++count) {
+      ASSERT_LT(count, 300);
+      run_for(10ms);
+    }
+  }
 
   void handle_core_event(NodeId /*node*/, const CoreEvent& /*event*/) override {}
 
   /// `answer_query` returns false to lose the page. Returns the first page of the list.
   json collect_list(const auto& answer_query) {
-    TimePoint now;
-    LiveListCollection collection(simulation_.find_core({})->get_backbone().get_network_view(), 1,
-                                  now);
+    TimePoint now = simulation_.get_node_time({});
+    LiveListCollection collection(get_view(), departures_, 1, now);
     for (; !collection.is_finished(now); now += 5ms) {
       for (const auto& [node, payload] : collection.take_queries(now)) {
         const auto query = parse_message<proto::live_list::Query>(payload).value();
@@ -39,6 +57,7 @@ class LiveListTest : public testing::Test, SimulationListener {
 
   Simulation simulation_{
       {.step_interval = 2ms}, load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/small.toml"), 1, *this};
+  DepartureTracker departures_;
 };
 
 TEST_F(LiveListTest, RepeatsLostQueriesAndKeepsTheLatestSessionOfAName) {
@@ -87,10 +106,49 @@ TEST_F(LiveListTest, CoversEveryIdOnceEvenIfTheIdsAreUneven) {
 
 TEST_F(LiveListTest, DeadNodeIsNamedAndLeavesTheListComplete) {
   simulation_.kill_node({SiteId{3}, 0});
-  simulation_.run_for(2s);
+  run_for(2s);
   const json list = collect_list([](NodeId, const auto&, auto&) { return true; });
   EXPECT_EQ(list["is_complete"], true);
   EXPECT_EQ(list["unreachable_nodes"], json({"lon/0"}));
+}
+
+TEST_F(LiveListTest, ListsTheStreamsOfANodeThatReturnsWithinItsLease) {
+  constexpr NodeId edge{SiteId{3}, 0};
+  isolate_until_absent(edge);
+  int query_count = 0;
+  const json list = collect_list([&](NodeId node, const auto&, proto::live_list::Page& page) {
+    if (node == edge) {
+      page.add_streams()->set_name("show");
+    }
+    return node != edge || ++query_count > 8;
+  });
+  EXPECT_EQ(list["is_complete"], true);
+  EXPECT_EQ(list["stream_count"], 1);
+  EXPECT_EQ(list["unreachable_nodes"], json::array());
+}
+
+TEST_F(LiveListTest, WaitsForAnAbsentNodeOnlyUntilItsLeasesHaveEnded) {
+  constexpr NodeId edge{SiteId{3}, 0};
+  isolate_until_absent(edge);
+  for (const int expected_age_ms : {1300, 0}) {
+    const json list = collect_list([&](NodeId node, const auto&, auto&) { return node != edge; });
+    EXPECT_EQ(list["is_complete"], true);
+    EXPECT_EQ(list["unreachable_nodes"], json({"lon/0"}));
+    EXPECT_NEAR(list["age_ms"].get<int>(), expected_age_ms, 10);
+    run_for(1300ms);
+  }
+}
+
+TEST_F(LiveListTest, AbsentNodeThatHasAnsweredMustSendEveryPage) {
+  constexpr NodeId edge{SiteId{3}, 0};
+  isolate_until_absent(edge);
+  const json list = collect_list([&](NodeId node, const auto& query, proto::live_list::Page& page) {
+    if (node == edge) {
+      page.set_next_stream(UINT64_MAX / 2);
+    }
+    return query.first_stream() == 0;
+  });
+  EXPECT_EQ(list["is_complete"], false);
 }
 
 class HandoverReportTest : public testing::Test, public MessageSender {

@@ -57,8 +57,8 @@ void LiveListApi::handle_request(const AdminRequest& request, const AdminRespond
 
 void LiveListApi::start_collection() {
   tasks_.post_task([this](TimePoint now) {
-    auto collection = std::make_shared<LiveListCollection>(core_.get_backbone().get_network_view(),
-                                                           generate_random_uint64() >> 1, now);
+    auto collection = std::make_shared<LiveListCollection>(
+        core_.get_backbone().get_network_view(), departures_, generate_random_uint64() >> 1, now);
     boost::asio::post(thread_, [this, collection = std::move(collection)] {
       collection_ = collection;
       advance_collection();

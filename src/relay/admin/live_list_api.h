@@ -20,6 +20,10 @@ class LiveListApi {
   ~LiveListApi();
 
   void set_handlers(AdminRouter& router);
+  /// On the control thread, after each step of the core.
+  void update_departures(TimePoint now) {
+    departures_.update_nodes(core_.get_backbone().get_network_view(), now);
+  }
   /// For a `Service::live_page` message, on any thread.
   void post_page(ByteSpan payload);
 
@@ -31,6 +35,8 @@ class LiveListApi {
   NodeCore& core_;
   CoreTaskQueue& tasks_;
   const Clock& clock_;
+  /// Of the control thread.
+  DepartureTracker departures_;
   boost::asio::thread_pool thread_{1};
   boost::asio::steady_timer timer_{thread_};
   std::optional<LiveList> list_;

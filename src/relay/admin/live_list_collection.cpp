@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/name_checksum.h"
+#include "session/session_config.h"
 #include "topology/cell_map.h"
 #include "wire/common_codec.h"
 
@@ -17,13 +18,17 @@ constexpr size_t max_live_query_batch_size = 128;
 constexpr uint64_t max_range_split_count = 256;
 /// In addition to the round trip; a node paces its replies.
 constexpr Duration live_query_retry_delay = 800ms;
+/// Instead, for a node that is absent from the view: a query is lost until the node returns.
+constexpr Duration absent_node_retry_delay = 100ms;
+/// A node that its site omits renews its leases until it has confirmed that, after 250 ms.
+constexpr Duration max_exclusion_delay = 400ms;
 /// The nodes whose pages exceed it count as unreachable.
 constexpr size_t max_listed_stream_count = 2'000'000;
 
 }  // namespace
 
-LiveListCollection::LiveListCollection(const NetworkView& view, uint64_t first_query_id,
-                                       TimePoint now)
+LiveListCollection::LiveListCollection(const NetworkView& view, const DepartureTracker& departures,
+                                       uint64_t first_query_id, TimePoint now)
     : coverage_{.start_time = now}, next_query_id_(first_query_id) {
   const Topology& topology = view.get_topology();
   const CellMap cells(topology);
@@ -33,15 +38,22 @@ LiveListCollection::LiveListCollection(const NetworkView& view, uint64_t first_q
       coverage_.is_complete = false;
     }
   }
+  const Duration lease_duration = max_exclusion_delay + SessionConfig().max_lease;
   for (const NodeId node : topology.list_nodes()) {
-    const std::optional<ProtocolVersion> version = view.find_protocol_version(node);
-    if (version >= ProtocolVersion::release_0_4) {
+    std::optional<ProtocolVersion> version = view.find_protocol_version(node);
+    TimePoint lease_end_time = never;
+    if (!version) {
+      const DepartureTracker::Departure departure = departures.get_departure(node, now);
+      version = departure.version;
+      lease_end_time = departure.time + lease_duration;
+    }
+    if (now < lease_end_time && version >= ProtocolVersion::release_0_4) {
       unsent_queries_.push_back({static_cast<uint32_t>(nodes_.size())});
-      nodes_.push_back({node, 2 * view.find_path_delay(node.site).value_or(0ms)});
+      nodes_.push_back({node, 2 * view.find_path_delay(node.site).value_or(0ms), lease_end_time});
       coverage_.node_names.push_back(topology.format_node(node));
     } else {
       coverage_.unreachable_nodes.push_back(topology.format_node(node));
-      coverage_.is_complete &= !version;
+      coverage_.is_complete &= now >= lease_end_time;
     }
   }
   // The most distant nodes are asked first.
@@ -55,11 +67,14 @@ std::vector<LiveListCollection::OutgoingQuery> LiveListCollection::take_queries(
        unsent_queries_.pop_front()) {
     open_queries_.emplace(next_query_id_++, unsent_queries_.front());
   }
+  remove_expired_queries(now);
   std::vector<OutgoingQuery> messages;
   for (auto& [id, query] : open_queries_) {
     if (query.retry_time <= now && messages.size() < max_live_query_batch_size) {
       const Node& node = nodes_[query.node_index];
-      query.retry_time = now + node.round_trip + live_query_retry_delay;
+      query.retry_time =
+          now + (node.lease_end_time == never ? node.round_trip + live_query_retry_delay
+                                              : absent_node_retry_delay);
       proto::live_list::Query message;
       message.set_id(id);
       message.set_first_stream(query.first_stream);
@@ -71,6 +86,17 @@ std::vector<LiveListCollection::OutgoingQuery> LiveListCollection::take_queries(
   return messages;
 }
 
+void LiveListCollection::remove_expired_queries(TimePoint now) {
+  std::erase_if(open_queries_, [&](const auto& item) {
+    const Node& node = nodes_[item.second.node_index];
+    if (now - node.round_trip < node.lease_end_time) {
+      return false;
+    }
+    coverage_.unreachable_nodes.push_back(coverage_.node_names[item.second.node_index]);
+    return true;
+  });
+}
+
 void LiveListCollection::handle_page(ByteSpan payload) {
   auto page = parse_message<proto::live_list::Page>(payload);
   const auto found = page ? open_queries_.find(page->query_id()) : open_queries_.end();
@@ -79,6 +105,7 @@ void LiveListCollection::handle_page(ByteSpan payload) {
     return;
   }
   const Query query = open_queries_.extract(found).mapped();
+  nodes_[query.node_index].lease_end_time = never;
   for (proto::live_list::Stream& stream : *page->mutable_streams()) {
     if (const Result<StreamName> name = StreamName::parse(stream.name())) {
       name_keys_.emplace_back(name->get_id(), compute_name_checksum(*name));
@@ -129,6 +156,7 @@ LiveList LiveListCollection::take_list() {
     coverage_.unreachable_nodes.push_back(coverage_.node_names[index]);
     coverage_.is_complete = false;
   }
+  std::ranges::sort(coverage_.unreachable_nodes);
   for (size_t index = 0; index < streams_.size(); ++index) {
     streams_[index].viewer_count = viewer_counts_[name_keys_[index]];
   }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "relay/admin/departure_tracker.h"
 #include "relay/admin/live_list.h"
 #include "topology/network_view.h"
 #include "wire/live_list.pb.h"
@@ -22,15 +23,16 @@ class LiveListCollection {
     Bytes payload;
   };
 
-  /// Copies what it needs of `view`. Query ids count from `first_query_id`.
-  LiveListCollection(const NetworkView& view, uint64_t first_query_id, TimePoint now);
+  /// Copies what it needs of `view` and `departures`. Query ids count from `first_query_id`.
+  LiveListCollection(const NetworkView& view, const DepartureTracker& departures,
+                     uint64_t first_query_id, TimePoint now);
 
   /// Handles a `Service::live_page` message.
   void handle_page(ByteSpan payload);
   /// Returns the `Service::live_query` messages that are due.
   std::vector<OutgoingQuery> take_queries(TimePoint now);
 
-  /// Every node has answered, or `timeout` has passed.
+  /// Every node has answered or can hold no lease, or `timeout` has passed.
   [[nodiscard]] bool is_finished(TimePoint now) const;
   /// Call it once.
   LiveList take_list();
@@ -42,6 +44,8 @@ class LiveListCollection {
   struct Node {
     NodeId id;
     Duration round_trip{};
+    /// Set while the node is absent from the view and has not answered: its leases end by then.
+    TimePoint lease_end_time = never;
   };
 
   struct Query {
@@ -52,6 +56,8 @@ class LiveListCollection {
     TimePoint retry_time = TimePoint::min();
   };
 
+  /// Ends the queries of the absent nodes that can hold no lease.
+  void remove_expired_queries(TimePoint now);
   /// Splits the rest of `query`, from `next_stream` on, into ranges of less than a page each.
   void add_remaining_queries(const Query& query, uint64_t next_stream);
 
