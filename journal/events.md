@@ -114,3 +114,27 @@ Independent testing then showed that the copy was only in memory while it waited
 Logging it at once would need no new table, but it could then precede events of the stream that only a cut-off registrar has. A publisher that leaves during the copy is accepted first, since the copy cannot be recalled.
 
 A later attempt of a native publisher does not wait, because a failover must stay under 1 s. A registrar that is cut off must still accept publishers, so their events remain at risk until the partition ends.
+
+## When a recording's totals are final
+
+Three rules had grown here: a seal alone, a seal with gaps and the edge's answer, and 32 s with every node's answer. Independent testing broke the first twice, because the seal can precede the entry of a segment whose only copy is at the edge.
+
+| Option | Verdict |
+| --- | --- |
+| Keep such a segment pending until repair has committed it | Not built. It would also delay the end time and the playlist's end, and an edge of 0.4.0 would still seal early. |
+| Ask the nodes only if the entries have a hole | The second rule. A missing last segment leaves no hole. |
+| Ask, but after a seal wait for no silent edge | Not built. A second outage would give totals that a later event must correct. |
+| **Always ask; a seal only allows an early check** | Chosen. One more catalog read for each broadcast, and one request to each of its nodes. |
+
+The cost in time: if an edge of the broadcast has disappeared within the last 30 s, as at a failover or a restart just after the end, the event waits for its return or the rest of those 30 s.
+A mere store is no reason to wait, since an edge that answers has every segment that the catalog lacks, unless it has crashed; the recount at the store's return covers that.
+
+## Starts that a power loss erases
+
+A start is on the voters' disks before the acceptance, but in a synced log only after the edge's report, a round and a group commit. A power loss of all nodes took the events of 18 of 174 broadcasts that had started around it.
+
+| Option | Verdict |
+| --- | --- |
+| Sync the fact at once | Not built. It only shortens the interval. |
+| Presume every stored session at each boot | Not built. One restart would give events to each claim that was abandoned in the 12 s before it. |
+| **Presume it after a recovery without a running quorum, unless its edge speaks first** | Chosen. Those false events then need the restart of a quorum. |

@@ -19,9 +19,21 @@ void OrphanTracker::restart_timeouts(TimePoint now) {
   earliest_deadline_ = next_scan_ = now + timeout_;
 }
 
+void OrphanTracker::mark_reports_lost() {
+  for (auto& [key, orphan] : orphans_) {
+    orphan.has_lost_report = true;
+  }
+}
+
+bool OrphanTracker::take_lost_report(EntryKey key) {
+  const auto orphan = orphans_.find(key);
+  return orphan != orphans_.end() && std::exchange(orphan->second.has_lost_report, false);
+}
+
 bool OrphanTracker::has_expired(Orphan& orphan, TimePoint now) const {
   if (orphan.deadline < earliest_deadline_) {
-    orphan = {.deadline = earliest_deadline_};
+    orphan.deadline = earliest_deadline_;
+    orphan.reporters.clear();
   }
   return orphan.deadline <= now;
 }

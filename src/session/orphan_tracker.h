@@ -22,6 +22,11 @@ class OrphanTracker {
   bool remove_orphan(EntryKey key) { return orphans_.erase(key) > 0; }
   [[nodiscard]] bool is_empty() const { return orphans_.empty(); }
 
+  /// The current orphans may have been accepted, although no registrar remembers their reports.
+  void mark_reports_lost();
+  /// Returns whether `key` has that mark, and clears it.
+  bool take_lost_report(EntryKey key);
+
   /// Records that the timeout has passed at `reporter`. Returns the number of members that have
   /// reported the stream, or 0 unless the timeout has also passed locally.
   size_t record_report(EntryKey key, NodeId reporter, TimePoint now);
@@ -34,6 +39,7 @@ class OrphanTracker {
   struct Orphan {
     TimePoint deadline;
     absl::InlinedVector<NodeId, max_cell_size> reporters;
+    bool has_lost_report = false;
   };
 
   /// Applies the last `restart_timeouts` to `orphan`.

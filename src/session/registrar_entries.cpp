@@ -43,6 +43,13 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   }
   const EntryKey key = entry.key;
   const bool is_new_epoch = record.epoch != entry.record.epoch;
+  if ((is_new_epoch || record.state == StreamState::ended) && orphans_.take_lost_report(key)) {
+    context_.listener.handle_broadcast_fact(entry.name, {entry.record.epoch,
+                                                         StreamState::claimed,
+                                                         entry.record.ingest_node,
+                                                         {},
+                                                         entry.record.stop_generation});
+  }
   const bool stops_broadcast = is_stop_epoch(record.epoch) && !is_stop_epoch(entry.record.epoch) &&
                                entry.record.state != StreamState::unknown &&
                                entry.record.state != StreamState::ended;

@@ -239,6 +239,8 @@ void Registrar::advance_recovery(TimePoint now) {
 void Registrar::finish_recovery(TimePoint now) {
   if (!recovery_.value().has_recovered_quorum()) {
     cold_start_.value().open_incarnation(recovery_.value());
+    // A vote is on the disks before the acceptance, but its event only some time after.
+    orphans_.mark_reports_lost();
   }
   table_.start_counter(survey_.get_witnessed_counter(cell_.region, context_.view.get_local_node(),
                                                      context_.boot_id));

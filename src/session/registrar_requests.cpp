@@ -146,6 +146,10 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   const EntryKey key = entry.key;
   const Epoch epoch = from_proto(claim.epoch());
   const NodeId ingest_node = requester.edge.node;
+  if (epoch == entry.record.epoch) {
+    // The edge repeats its report, so no start needs to be presumed.
+    orphans_.take_lost_report(key);
+  }
   // Release 0.3.1 sets only `end_sequence`.
   if (claim.phase() == session_proto::PHASE_LIVE || claim.was_accepted() ||
       claim.end_sequence() > 0) {

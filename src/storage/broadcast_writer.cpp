@@ -6,12 +6,6 @@
 #include "wire/segment_timeline.h"
 
 namespace zephyr::storage {
-namespace {
-
-/// Of one stream. The lowest ones hold back the positions of all others.
-constexpr int max_listed_pending_count = 512;
-
-}  // namespace
 
 CatalogEntry create_entry(const OutgoingSegment& segment) {
   CatalogEntry entry{.size_bytes = static_cast<uint32_t>(segment.bytes.size()),

@@ -9,6 +9,9 @@ namespace zephyr::storage {
 
 class PositionAssigner;
 
+/// Of one stream, in a page. The lowest ones hold back the positions of all others.
+inline constexpr int max_listed_pending_count = 512;
+
 /// What one session may write to the catalog without asking it first.
 struct SessionFence {
   /// The session owns it for the indexes from `first_unused_index` on.

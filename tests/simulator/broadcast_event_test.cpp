@@ -281,6 +281,38 @@ TEST_F(BroadcastEventTest, ReleaseReportsAnAcceptanceWithoutFrames) {
   expect_all_events();
 }
 
+TEST_F(BroadcastEventTest, PowerLossOfAllNodesAfterAnAcceptanceLosesNoEvent) {
+  start_broadcast("ended");
+  start_broadcast("superseded");
+  for (int count = 0; expected_.size() < 2; ++count) {
+    ASSERT_LT(count, 1000);
+    simulation_.run_for(1ms);
+  }
+  simulation_.run_for(30ms);
+  for (const NodeId node : scenario_.list_nodes()) {
+    restart_node(node, DiskState::kept);
+  }
+  simulation_.run_for(6s);
+  run_broadcast("superseded");
+  simulation_.run_for(12s);
+  ASSERT_EQ(expected_.at("superseded").size(), 4);
+  expect_all_events();
+}
+
+TEST_F(BroadcastEventTest, RestartOfTheCellPresumesNoClaimThatItsEdgeReleases) {
+  const PublisherId publisher = send_claim("a");
+  for (const NodeId member : members) {
+    simulation_.kill_node(member);
+  }
+  simulation_.submit_command(edge, ClosePublisher{publisher});
+  for (const NodeId member : members) {
+    restart_node(member, DiskState::kept);
+  }
+  simulation_.run_for(20s);
+  ASSERT_THAT(expected_, IsEmpty());
+  expect_all_events();
+}
+
 // The members get the same messages as from an edge that dies just after the acceptance.
 TEST_F(BroadcastEventTest, KnownIssueClaimWhoseEdgeDiesBeforeTheVotesArriveHasNoEvents) {
   send_claim("a");
@@ -366,6 +398,42 @@ TEST_F(BroadcastEventTest, RecordingCompletesIfItsEdgeIsCutOffBeforeTheCatalogKn
   EXPECT_EQ(receiver_.segment_count, 2);
 }
 
+// The commits fail in the outage, and repair repeats them for only 16 extents at a time.
+TEST_F(BroadcastEventTest, SealDoesNotCompleteARecordingWhoseEntriesRepairHasYetToCommit) {
+  constexpr size_t stream_count = 300;
+  for (size_t index = 0; index < stream_count; ++index) {
+    start_broadcast(fmt::format("b{}", index));
+  }
+  for (uint32_t index = 0; index < 3; ++index) {
+    simulation_.run_for(1s);
+    for (const auto& [publisher, name] : publishers_) {
+      send_keyframe(publisher, index);
+    }
+  }
+  simulation_.set_node_isolated(edge, true);
+  simulation_.run_for(4s);
+  simulation_.set_node_isolated(edge, false);
+  simulation_.run_for(500ms);
+  for (const auto& [publisher, name] : publishers_) {
+    simulation_.submit_command(edge, ClosePublisher{publisher, /*ends_stream=*/true});
+    expected_[name.get_text()].emplace_back("completed 1");
+  }
+  simulation_.run_for(20s);
+  expect_all_events();
+  EXPECT_EQ(receiver_.segment_count, 3 * stream_count);
+}
+
+TEST_F(BroadcastEventTest, RecordingCompletesOnceItsEdgeHasBeenAbsentFor30Seconds) {
+  record_with_full_stores();
+  simulation_.run_for(10s);
+  simulation_.kill_node(edge);
+  simulation_.run_for(29s);
+  expect_all_events(members[0]);
+  simulation_.run_for(5s);
+  expected_["a"].emplace_back("completed 1");
+  expect_all_events(members[0]);
+}
+
 TEST_F(BroadcastEventTest, EdgeThatReturnsWithoutFurtherSegmentsRepeatsNoCompletion) {
   const PublisherId publisher = start_broadcast("a");
   for (uint32_t index = 0; index < 2; ++index) {
@@ -442,6 +510,27 @@ TEST_F(BroadcastEventTest, CellWithoutAQuorumIsNamed) {
   simulation_.run_for(3s);
   EXPECT_THAT(read_events(poller_, edge), ElementsAre("asia"));
   EXPECT_EQ(poller_.histories, expected_);
+}
+
+class TwoRegionEventTest : public BroadcastEventTest {
+ protected:
+  TwoRegionEventTest() : BroadcastEventTest(5) {}
+};
+
+TEST_F(TwoRegionEventTest, AbsentStoreDelaysNoCompletion) {
+  constexpr NodeId store{SiteId{4}, 0};
+  const PublisherId publisher = start_broadcast("asia.a");
+  for (uint32_t index = 0; index < 2; ++index) {
+    simulation_.run_for(2s);
+    send_keyframe(publisher, index);
+  }
+  simulation_.run_for(1s);
+  ASSERT_THAT(simulation_.get_segment_disk(store).get_snapshot(), testing::SizeIs(1));
+  simulation_.kill_node(edge);
+  simulation_.run_for(30s);
+  simulation_.kill_node(store);
+  simulation_.run_for(17s);
+  EXPECT_THAT(receiver_.histories["asia.a"], ElementsAre("started 1", "ended 1", "completed 1"));
 }
 
 class LoneRelayEventTest : public BroadcastEventTest {

@@ -23,7 +23,7 @@ constexpr Duration min_suspicion_duration = 20s;
 /// A suspicion of this age is of a broadcast that has ended.
 constexpr Duration max_suspicion_duration = 10min;
 /// The delay between two checks of a recording doubles up to this check, about 32 s after the end.
-/// From then on the recording is complete without a seal, unless an ingest node has segments.
+/// From then on the recording is complete without a seal, unless one of its nodes has segments.
 constexpr uint32_t last_seal_check = 6;
 /// Until this check, only the stream's root registrar reads the catalog.
 constexpr uint32_t first_shared_check = 4;
@@ -90,86 +90,6 @@ RecordingScan scan_due_recordings(EventLog& log, const std::string& first_key, s
     log.write_value(EventLog::Table::pending_recordings, key, pending);
   }
   return scan;
-}
-
-struct IngestState {
-  /// A node may still commit a segment of the broadcast.
-  bool is_recording = false;
-  HolderSet lost_nodes;
-};
-
-/// The first id of the broadcast of `first_id` for which `record` has no bytes.
-SegmentId find_first_hole(const CatalogRecord& record, SegmentId first_id) {
-  for (auto entry = record.entries.lower_bound(first_id);
-       entry != record.entries.end() && entry->second.has_bytes() &&
-       (entry->first == first_id || first_id.index == 0) && entry->first.index == first_id.index;
-       ++entry) {
-    first_id = entry->first;
-    ++first_id.index;
-  }
-  return first_id;
-}
-
-bool has_gap_entry(const CatalogRecord& record, uint64_t generation) {
-  return std::ranges::any_of(list_current_versions(record), [&](const auto* version) {
-    return version->first.generation == generation && !version->second.has_bytes();
-  });
-}
-
-/// Asks the nodes of the broadcast `generation`, whose entries `record` has. `callback` may run
-/// before the function returns.
-void query_ingest_nodes(StorageContext& context, const StreamName& name, uint64_t generation,
-                        CatalogRecord record,
-                        const std::function<void(const IngestState&, TimePoint)>& callback,
-                        TimePoint now) {
-  struct Query {
-    CatalogRecord record;
-    size_t pending_count = 0;
-    IngestState state;
-  };
-  const HolderSet nodes = record.broadcasts[generation].nodes;
-  // Only a stream's first page has the pending ids. The other has the copies that repair will
-  // commit.
-  const std::array first_ids{SegmentId{name.get_id()},
-                             find_first_hole(record, get_first_id(name.get_id(), generation))};
-  const auto query = std::make_shared<Query>(std::move(record), first_ids.size() * nodes.size());
-  const auto is_uncommitted = [query, generation](const pb::ListedSegment& segment) {
-    const SegmentId id = from_proto(segment.id());
-    return id.generation == generation && segment.has_checksum() && !segment.is_salvaged() &&
-           !query->record.has_bytes(id) && !query->record.is_trimmed(id);
-  };
-  for (const NodeId node : nodes) {
-    const auto handle_reply = [&context, node, generation, query, is_uncommitted, callback](
-                                  const Reply& reply, TimePoint time) {
-      // The page has only the lowest pending ids, and those of earlier broadcasts come first.
-      if (const auto& pending_ids = reply.response.pending_ids(); reply.is_ok()) {
-        query->state.is_recording |=
-            reply.response.recording_generation() == generation ||
-            (!pending_ids.empty() && pending_ids[0].generation() <= generation) ||
-            std::ranges::any_of(reply.response.segments(), is_uncommitted);
-      } else if (!is_node_lost(context, node, time)) {
-        query->state.is_recording = true;
-      } else if (context.find_region(node)) {
-        query->state.lost_nodes.insert(node);
-      }
-      if (--query->pending_count == 0) {
-        callback(query->state, time);
-      }
-    };
-    for (const SegmentId& first_id : first_ids) {
-      if (is_node_lost(context, node, now)) {
-        handle_reply({}, now);
-        continue;
-      }
-      pb::Request request;
-      to_proto(first_id, request.mutable_list_segments()->mutable_first());
-      request.mutable_list_segments()->set_stream_name(name.get_text());
-      context.rpc.start_call(node, std::move(request), {}, {}, handle_reply, now);
-    }
-  }
-  if (nodes.empty()) {
-    callback({}, now);
-  }
 }
 
 }  // namespace
@@ -274,34 +194,59 @@ void BroadcastMonitor::check_recording(const std::string& key,
       context_.cells.find_root(recording.name, context_.view) != context_.view.get_local_node()) {
     return;
   }
-  const auto handle_ingest_state = [this, recording](const IngestState& state, TimePoint time) {
-    if (state.is_recording) {
+  const auto handle_read = [this, recording](CatalogRead read, TimePoint time) {
+    Broadcast& broadcast = read.record.broadcasts[recording.generation];
+    if (!read.has_quorum ||
+        (!broadcast.has_final_seal() && recording.pending.check_count() < last_seal_check)) {
       --active_read_count_;
-    } else {
-      CheckedRecording next = recording;
-      next.lost_nodes = state.lost_nodes;
-      seal_recording(next, time);
+      return;
     }
-  };
-  const auto handle_read = [this, recording, handle_ingest_state](CatalogRead read,
-                                                                  TimePoint time) {
-    const bool is_sealed = read.record.broadcasts[recording.generation].has_final_seal();
-    // The seal can precede the entry of a segment whose only copy is at the ingest node.
-    if (read.has_quorum && is_sealed && !has_gap_entry(read.record, recording.generation)) {
-      complete_recording(recording, read.record, time);
-    } else if (!read.has_quorum ||
-               (!is_sealed && recording.pending.check_count() < last_seal_check)) {
-      --active_read_count_;
-    } else {
-      // An edge that was cut off at the start is missing from the catalog.
-      read.record.broadcasts[recording.generation].nodes.insert_all(
-          decode_nodes(recording.pending.end().ingest_nodes()));
-      query_ingest_nodes(context_, recording.name, recording.generation, std::move(read.record),
-                         handle_ingest_state, time);
-    }
+    // An edge that was cut off at the start is missing from the catalog.
+    broadcast.nodes.insert_all(decode_nodes(recording.pending.end().ingest_nodes()));
+    query_recording_state(
+        context_, recording.name, recording.generation, std::move(read.record),
+        std::bind_front(&BroadcastMonitor::handle_recording_state, this, recording), time);
   };
   ++active_read_count_;
   context_.catalog.read_range(recording.name, recording.get_range(), handle_read, now);
+}
+
+void BroadcastMonitor::handle_recording_state(CheckedRecording recording,
+                                              const RecordingState& state, TimePoint now) {
+  const HolderSet ingest_nodes = decode_nodes(recording.pending.end().ingest_nodes());
+  bool is_waiting = state.is_recording;
+  for (const NodeId node : state.silent_nodes) {
+    // An event of release 0.4.0 does not tell the ingest nodes from the other stores.
+    if ((ingest_nodes.empty() || ingest_nodes.contains(node)) &&
+        !is_node_lost(context_, node, now)) {
+      is_waiting = true;
+      if (const std::optional<Duration> absence = context_.peers.find_absence(node, now)) {
+        limit_check_delay(recording.key, context_.config.replacement_delay - *absence, now);
+      }
+    } else if (context_.find_region(node)) {
+      recording.absent_nodes.insert(node);
+    }
+  }
+  if (is_waiting) {
+    --active_read_count_;
+  } else {
+    seal_recording(recording, now);
+  }
+}
+
+void BroadcastMonitor::limit_check_delay(const std::string& key, Duration delay, TimePoint now) {
+  replica_.get_table().start_transaction(
+      [key, delay](EventLog& log) {
+        auto pending =
+            log.find_value<event_pb::PendingRecording>(EventLog::Table::pending_recordings, key);
+        if (const Duration uptime = log.get_uptime() + delay;
+            pending && uptime < Duration(pending->check_uptime_us())) {
+          pending->set_check_uptime_us(uptime.count());
+          log.write_value(EventLog::Table::pending_recordings, key, *pending);
+        }
+        return true;
+      },
+      [](std::optional<bool>, TimePoint) {}, now);
 }
 
 void BroadcastMonitor::seal_recording(const CheckedRecording& recording, TimePoint now) {
@@ -336,7 +281,7 @@ void BroadcastMonitor::complete_recording(const CheckedRecording& recording,
   --active_read_count_;
   event_pb::PendingRecording pending = recording.pending;
   pending.mutable_end()->clear_absent_nodes();
-  for (const NodeId node : recording.lost_nodes) {
+  for (const NodeId node : recording.absent_nodes) {
     pending.mutable_end()->add_absent_nodes(pack_node_id(node));
   }
   uint32_t segment_count = 0;

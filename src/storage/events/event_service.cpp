@@ -107,8 +107,8 @@ void EventService::copy_start(const StreamName& name, const Epoch& epoch,
   event_pb::Request& copy = *request.mutable_events();
   copy.set_region(cell.region);
   copy.set_is_from_member(true);
-  *copy.add_facts() =
-      create_fact(name, {epoch, StreamState::live}, storage::get_wall_time_us(context_, now));
+  *copy.add_facts() = create_fact(name, {epoch, StreamState::live, context_.view.get_local_node()},
+                                  storage::get_wall_time_us(context_, now));
   context_.rpc.start_call(
       *member, std::move(request), {}, {},
       [callback = std::move(callback)](const storage::Reply&, TimePoint) { callback(); }, now);
