@@ -1,5 +1,6 @@
 """Open bugs of players and SRT tokens, as expected failures."""
 
+import re
 import subprocess
 import time
 
@@ -73,10 +74,16 @@ def test_hls_js_plays_past_a_gap_that_it_reaches_at_once(
 
 
 @expect_known_issue("ffmpeg continues after a segment's error")
-def test_ffmpeg_fails_at_a_segment_whose_damage_it_discovers(
+def test_ffmpeg_fails_at_a_segment_that_is_lost_after_it_has_the_playlist(
     deployment, wait_until, tmp_path  # noqa: F811
 ):
     url = record_with_lost_segment(deployment, wait_until, encode_gap_clip(tmp_path), 2)
-    assert "#EXT-X-GAP" not in wait_until(lambda: fetch_playlist(url))
-    result = subprocess.run([*FFMPEG, "-i", url, "-f", "null", "-"], timeout=60)
+    # The playlist from before the loss lacks only the tag.
+    playlist = wait_until(lambda: fetch_playlist(url)).replace("#EXT-X-GAP\n", "")
+    path = tmp_path / "index.m3u8"
+    base_url = url.removesuffix(path.name)
+    path.write_text(re.sub(r"[\w-]+\.(m4s|mp4)", lambda match: base_url + match[0], playlist))
+    command = [*FFMPEG, "-protocol_whitelist", "file,http,tcp", "-i", path, "-f", "framecrc", "-"]
+    result = subprocess.run(command, timeout=60, stdout=subprocess.PIPE)
+    assert result.stdout.count(b"\n0,") >= 100
     check_promise(result.returncode != 0, "ffmpeg exits with 0")
