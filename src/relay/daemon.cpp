@@ -17,6 +17,7 @@
 #include "relay/config_reloader.h"
 #include "relay/relay.h"
 #include "relay/service_manager.h"
+#include "relay/stored_configuration.h"
 
 namespace zephyr {
 namespace {
@@ -137,6 +138,7 @@ void run_daemon(RelayArguments arguments) {
     throw_error("cannot lock data directory {}: another relay uses it",
                 arguments.data_directory.string());
   }
+  remove_superseded_configuration(arguments.data_directory);
   raise_descriptor_limit();
   const FileDescriptor signal_descriptor = open_signal_descriptor();
   const int nice_value = getpriority(PRIO_PROCESS, 0);

@@ -10,6 +10,7 @@
 #include "session/entry_table.h"
 #include "session/older_release_cells.h"
 #include "storage/file_identity.h"
+#include "storage/file_system.h"
 #include "topology/site_id_file.h"
 
 namespace zephyr {
@@ -116,6 +117,27 @@ void reject_lone_relay_history(const std::filesystem::path& data_directory,
         "the recordings that you need from that relay, and empty the directory, or use another "
         "--data-dir",
         data_directory.string());
+  }
+}
+
+void remove_superseded_configuration(const std::filesystem::path& data_directory) {
+  // Later releases write the second file right after the first, and release 0.3.1 only the first.
+  constexpr Duration max_write_interval = 1s;
+  std::error_code commit_error;
+  std::error_code mirror_error;
+  const auto commit_time = last_write_time(data_directory / "metadata/commit-count", commit_error);
+  const auto mirror_time = last_write_time(data_directory / "metadata-commits", mirror_error);
+  if (commit_error || mirror_error || commit_time <= mirror_time + max_write_interval ||
+      !exists(data_directory / site_id_file_name)) {
+    return;
+  }
+  // The times of a copy prove nothing, and no rollback may follow a change.
+  const std::filesystem::path file = data_directory / configuration_file_name;
+  if (const auto local = read_configuration_file(file, /*is_declared=*/false);
+      local && !local->is_restored() && local->find_configuration() != nullptr &&
+      local->find_configuration()->topology.version == 1) {
+    std::filesystem::remove(file);
+    get_value_or_throw(sync_directory(data_directory));
   }
 }
 

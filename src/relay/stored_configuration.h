@@ -31,6 +31,10 @@ void reject_other_deployment(const std::filesystem::path& data_directory,
 void reject_lone_relay_history(const std::filesystem::path& data_directory,
                                const KeyValueStore& metadata, const Topology& topology);
 
+/// Removes a migrated document if release 0.3.1 has run since, as after a rollback. That release
+/// can have changed the topology, which the next boot then migrates again.
+void remove_superseded_configuration(const std::filesystem::path& data_directory);
+
 /// Gives `local`, which has a file and no document, version 1 from the site ids and the cells that
 /// release 0.3.1 has stored. No effect without stored cells. Throws if the file contradicts them.
 void migrate_configuration(const SiteIds& site_ids, const KeyValueStore& metadata,

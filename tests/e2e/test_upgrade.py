@@ -7,7 +7,6 @@ import time
 import pytest
 from control_client import ControlClient
 from http_tools import fetch_json, fetch_status
-from known_issue import check_promise, expect_known_issue
 from media_tools import decode_video, encode_clip
 from releases import find_release
 from restartable_deployment import deployment, encode_short_clip, ports  # noqa: F401
@@ -189,7 +188,6 @@ def test_relay_of_an_unsupported_release_is_refused(deployment, wait_until, vers
     assert {site["name"]: site["nodes"][0]["alive"] for site in sites} == {"a": True, "b": False}
 
 
-@expect_known_issue("release 0.3.1 leaves configuration.bin unchanged")
 def test_second_upgrade_uses_the_topology_of_the_rollback(deployment, wait_until):  # noqa: F811
     regions = {"asia": ["a", "b"], "europe": ["c"]}
     deployment.write_topology(regions)
@@ -205,4 +203,5 @@ def test_second_upgrade_uses_the_topology_of_the_rollback(deployment, wait_until
     deployment.launch_relays(["a"])
     wait_until(lambda: "listens on" in deployment.read_log("a"))
     sites = fetch_json(deployment.get_admin_url("a") + "/v1/network")["sites"]
-    check_promise(len(sites) == 4, f"the node has {len(sites)} of the 4 sites of its file")
+    assert len(sites) == 4
+    wait_until(lambda: deployment.is_healthy("a"))
