@@ -12,9 +12,8 @@ namespace zephyr {
 /// room. The threads that log also carry frames. The next message is preceded by the dropped count.
 class NonBlockingLogSink final : public spdlog::sinks::base_sink<std::mutex> {
  public:
-  /// `file` outlives the sink.
-  explicit NonBlockingLogSink(FILE* file)
-      : descriptor_(fileno(file)), output_(file, spdlog::color_mode::automatic) {}
+  /// `file` outlives the sink. A pipe or a terminal gets a non-blocking descriptor of its own.
+  explicit NonBlockingLogSink(FILE* file);
 
  private:
   void sink_it_(const spdlog::details::log_msg& message) override;
@@ -22,7 +21,7 @@ class NonBlockingLogSink final : public spdlog::sinks::base_sink<std::mutex> {
   /// Writes `text` with the time and the level of `message`. Returns false if any of it is dropped.
   bool try_write_text(spdlog::details::log_msg message, std::string_view text);
 
-  int descriptor_;
+  FILE* file_;
   spdlog::sinks::ansicolor_sink<spdlog::details::console_mutex> output_;
   uint64_t dropped_count_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <spdlog/logger.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <array>
@@ -36,6 +37,21 @@ TEST(NonBlockingLogSinkTest, DropsAndCountsMessagesWhilePipeIsFull) {
                              testing::EndsWith("next\n")));
   logger.info(std::string(size_t{4} << 20, 'a'));
   EXPECT_THAT(read_pipe(), testing::EndsWith("a\n"));
+}
+
+TEST(NonBlockingLogSinkTest, ReturnsIfAWritableDescriptorTakesOnlyAPartOfAMessage) {
+  // A terminal is writable while it has room for one byte.
+  const FileDescriptor terminal(posix_openpt(O_RDWR | O_NOCTTY));
+  ASSERT_EQ(unlockpt(terminal.get_value()), 0);
+  const std::unique_ptr<FILE, int (*)(FILE*)> output(
+      fdopen(ioctl(terminal.get_value(), TIOCGPTPEER, O_WRONLY | O_NOCTTY), "w"), fclose);
+  ASSERT_NE(output, nullptr);
+  const FileDescriptor shared_descriptor(dup(fileno(output.get())));
+  spdlog::logger logger("test", std::make_shared<NonBlockingLogSink>(output.get()));
+  for (int index = 0; index < 1000; ++index) {
+    logger.info(std::string(3000, 'a'));
+  }
+  EXPECT_EQ(fcntl(shared_descriptor.get_value(), F_GETFL) & O_NONBLOCK, 0);
 }
 
 }  // namespace
