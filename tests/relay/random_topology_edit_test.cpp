@@ -32,16 +32,24 @@ publishers = [{group = "s", count = 4, sites = ["s0"], bitrate_kbps = 20, ramp_s
 
 class TopologyEditor {
  public:
-  explicit TopologyEditor(uint64_t seed) : random_(seed) {
+  /// With `has_limited_data`, two streams are recorded only in region r1, and the event logs have
+  /// many pages.
+  TopologyEditor(uint64_t seed, bool has_limited_data)
+      : random_(seed), has_limited_data_(has_limited_data) {
+    for (StreamIndex stream = 0; has_limited_data && stream < 2; ++stream) {
+      workload_.set_recording_regions(stream, {"r1"});
+    }
     workload_.set_event_observer([this](const CoreEvent& event) {
-      if (const auto* segment = std::get_if<SegmentAcknowledged>(&event);
-          segment != nullptr && segment->is_durable) {
+      if (const auto* segment = std::get_if<SegmentAcknowledged>(&event); segment != nullptr) {
         acknowledged_ids_.insert(segment->id);
       } else if (const auto* listing = std::get_if<SegmentsListed>(&event)) {
         listing_ = *listing;
       }
     });
     workload_.run_until(8s);
+    if (has_limited_data) {
+      fill_event_logs();
+    }
   }
 
   void run_edit() {
@@ -79,7 +87,7 @@ class TopologyEditor {
     if (starts_nodes) {
       ASSERT_NO_FATAL_FAILURE(complete_change());
     }
-    if (!starts_nodes || random_.draw_chance(50)) {
+    if (!starts_nodes || !can_keep_two_copies() || random_.draw_chance(50)) {
       std::string message;
       ASSERT_TRUE(wait_until([&] { return (message = apply_topology(previous)).empty(); }))
           << message;
@@ -101,6 +109,33 @@ class TopologyEditor {
     return topology;
   }
 
+  [[nodiscard]] size_t count_limited_sites() const {
+    return std::ranges::count_if(sites_,
+                                 [](SiteId site) { return std::to_underlying(site) / 3 == 1; });
+  }
+  [[nodiscard]] bool can_keep_two_copies() const {
+    return !has_limited_data_ || count_limited_sites() >= 2;
+  }
+
+  void fill_event_logs() {
+    constexpr size_t broadcast_count = 4000;
+    for (const NodeId node : started_nodes_) {
+      simulation_.run_core_task(node, [](NodeCore& core, TimePoint now) {
+        for (size_t index = 0; index < broadcast_count; ++index) {
+          const StreamName name =
+              StreamName::parse(fmt::format("r{}.past{}", index % 2, index)).value();
+          for (const StreamState state : {StreamState::live, StreamState::ended}) {
+            core.get_storage().get_actor().get_events().add_broadcast_fact(
+                name, {.epoch = {1}, .state = state}, now);
+          }
+        }
+      });
+    }
+    simulation_.run_for(10s);
+    check_events();
+    EXPECT_GE(event_ids_.size(), 2 * broadcast_count);
+  }
+
   /// Adds and removes sites of one region, and updates `sites_`. Two regions and three sites stay.
   Topology draw_edit() {
     const std::set<SiteId> previous_sites = sites_;
@@ -114,7 +149,8 @@ class TopologyEditor {
         }
       }
       topology = build_topology();
-    } while (sites_.size() < 3 || topology.sites.back().region == "r0");
+    } while (sites_.size() < 3 || topology.sites.back().region == "r0" ||
+             (has_limited_data_ && count_limited_sites() == 0));
     const size_t variant = random_.draw_index(8);
     if (variant == 0) {
       const SiteId site = *std::ranges::find_if(previous_sites.rbegin(), previous_sites.rend(),
@@ -190,7 +226,8 @@ class TopologyEditor {
              std::ranges::all_of(started_nodes_, [&](NodeId node) {
                const NodeCore& core = *simulation_.find_core(node);
                return core.is_healthy() &&
-                      core.get_storage().get_status().single_region_segment_count == 0;
+                      (!can_keep_two_copies() ||
+                       core.get_storage().get_status().single_region_segment_count == 0);
              });
     })) << "the nodes do not become healthy, acknowledge and repair";
     check_segments();
@@ -221,21 +258,24 @@ class TopologyEditor {
   }
 
   void check_events() {
-    std::optional<EventList> list;
-    simulation_.run_core_task(operator_node, [&](NodeCore& core, TimePoint now) {
-      core.get_storage().get_actor().get_events().read_events(
-          {}, 1000, [&](EventList result) { list = std::move(result); }, now);
-    });
-    ASSERT_TRUE(wait_until([&] { return list.has_value(); }));
     std::set<std::string> ids;
-    for (const event_pb::Event& event : list.value().events) {
-      ids.insert(event.id());
+    for (std::optional<EventList> list = EventList{.has_more = true}; list.value().has_more;) {
+      const event_pb::Cursor cursor = std::exchange(list, std::nullopt).value().next_cursor;
+      simulation_.run_core_task(operator_node, [&](NodeCore& core, TimePoint now) {
+        core.get_storage().get_actor().get_events().read_events(
+            cursor, 1000, [&](EventList result) { list = std::move(result); }, now);
+      });
+      ASSERT_TRUE(wait_until([&] { return list.has_value(); }));
+      for (const event_pb::Event& event : list.value().events) {
+        ids.insert(event.id());
+      }
     }
     EXPECT_GE(ids.size(), 4);
     EXPECT_TRUE(std::ranges::includes(ids, std::exchange(event_ids_, ids)));
   }
 
   RandomSource random_;
+  const bool has_limited_data_;
   const Scenario scenario_ = create_mesh_scenario();
   std::set<SiteId> sites_{SiteId{0}, SiteId{1}, SiteId{2}, SiteId{3}, SiteId{4}};
   std::set<NodeId> started_nodes_ = [this] {
@@ -253,17 +293,24 @@ class TopologyEditor {
 };
 
 /// `--gtest_shuffle --gtest_repeat=N` runs further seeds.
-TEST(RandomTopologyEditTest, LosesNothingAndCanBeReverted) {
-  constexpr uint64_t seed_count = 4;
+void run_edit_seeds(uint64_t seed_count, bool has_limited_data) {
   const uint64_t batch =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
   for (uint64_t seed = batch * seed_count; seed < (batch + 1) * seed_count; ++seed) {
-    TopologyEditor editor(seed);
+    TopologyEditor editor(seed, has_limited_data);
     for (int edit = 0; edit < 3; ++edit) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", edit " << edit);
       ASSERT_NO_FATAL_FAILURE(editor.run_edit());
     }
   }
+}
+
+TEST(RandomTopologyEditTest, LosesNothingAndCanBeReverted) {
+  run_edit_seeds(4, /*has_limited_data=*/false);
+}
+
+TEST(RandomTopologyEditTest, LosesNoRegionLimitedSegmentAndNoEventOfLongLogs) {
+  run_edit_seeds(2, /*has_limited_data=*/true);
 }
 
 }  // namespace

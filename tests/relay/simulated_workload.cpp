@@ -185,7 +185,9 @@ void SimulatedWorkload::handle_core_event(NodeId node, const CoreEvent& event) {
     const Stream& stream = streams_[std::to_underlying(issued->publisher)];
     const PublishOptions options{
         .record = stream.group->record,
-        .accepts_keyframe_requests = stream.group->honors_keyframe_requests};
+        .accepts_keyframe_requests = stream.group->honors_keyframe_requests,
+        .accepts_stored_segments = !stream.recording_regions.empty(),
+        .regions = stream.recording_regions};
     simulation_.submit_command(
         node, ClaimStream{issued->publisher, stream.name, issued->ticket, 0, options});
   } else if (const auto* accepted = std::get_if<ClaimAccepted>(&event)) {

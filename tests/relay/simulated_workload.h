@@ -45,6 +45,11 @@ class SimulatedWorkload final : SimulationListener {
   /// Takes the clients of `node` out of the statistics, as a kill does.
   void exclude_node(NodeId node) { failed_nodes_.insert(node); }
 
+  /// Limits the recording of a stream that has not started yet.
+  void set_recording_regions(StreamIndex stream, std::vector<std::string> regions) {
+    streams_[stream].recording_regions = std::move(regions);
+  }
+
   /// `observer` gets every event of every node, before the workload handles it.
   void set_event_observer(std::function<void(const CoreEvent&)> observer) {
     event_observer_ = std::move(observer);
@@ -87,6 +92,7 @@ class SimulatedWorkload final : SimulationListener {
     uint64_t published_bytes = 0;
     /// By the send time of a recent frame: the sites that `required_bytes_` has charged for it.
     std::map<Duration, SiteSet> reached_sites;
+    std::vector<std::string> recording_regions;
   };
 
   /// The viewers of one stream at one node.
