@@ -86,6 +86,7 @@ Each entry records a design decision: the problem, the options with their number
 - [The catalog on disk](catalog-on-disk.md)
 - [Shards of the catalog](catalog-shards.md)
 - [Committing every served position](committed-positions.md)
+- [The health check and the catalog](health-check.md)
 - [A recording that no reader decides](reader-independent-recordings.md)
 - [A journal for open segments](frame-journal.md)
 - [Damaged data files](damaged-files.md)

@@ -82,3 +82,4 @@ The lists that came with the changes named most changes, but seldom the lost ass
 | Test | Replacement | Why |
 | --- | --- | --- |
 | `RegistersCopiesMadeWithoutQuorumWhenQuorumReturns` | The same faults. The listing must fail until the two lost sites are removed, and is then complete. | No node can tell its history from that of [block snapshots](bugs/bug-block-snapshots-omitted-segments.md). Not checked independently yet. |
+| `test_status_names_what_waits_for_an_absent_member` | The same faults and status lines. The node that has a registrar quorum must answer 503 until the absent member returns. | It waited for 200 while [nothing could be acknowledged](health-check.md). Not checked independently yet. |

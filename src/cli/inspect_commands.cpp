@@ -110,6 +110,12 @@ void print_configuration_status(const json& configuration) {
         "cell {} has NO QUORUM that this node reaches, so its names accept no publisher here\n",
         region.dump());
   }
+  for (const json& region : configuration.value("catalogs_without_quorum", json::array())) {
+    fmt::print(
+        "the catalog of cell {} has NO QUORUM that this node reaches, so some or all of its "
+        "streams get no acknowledgement\n",
+        region.dump());
+  }
   for (const json& region : configuration.value("small_cells", json::array())) {
     fmt::print(
         "cell {} has fewer than three members, so the loss of one stops its streams; list three in "
@@ -125,8 +131,11 @@ void print_configuration_status(const json& configuration) {
 }
 
 void print_status(const json& network) {
+  const bool has_catalog_quorums =
+      network.value("/configuration/catalogs_without_quorum"_json_pointer, json()).empty();
+  const std::string_view health = has_catalog_quorums ? "healthy" : "serving live video only";
   fmt::print("node {} is {}\n", get_text(network.at("node")),
-             network.at("healthy") ? "healthy" : "not healthy");
+             network.at("healthy") ? health : "not healthy");
   if (network.contains("storage")) {
     print_storage_status(network.at("storage"));
   }

@@ -67,11 +67,15 @@ Result<void> validate_stopped_store(const Topology& topology, NodeId node,
       return view.find_node_status(other).value_or(NodeStatus{}).*flag;
     });
   };
+  const auto has_records = [&](NodeId member) {
+    const std::optional<NodeStatus> status = view.find_node_status(member);
+    return status && !status->lacks_catalog_records;
+  };
+  // Each member counts its own entries, and only half of them together have every entry. Further
+  // nodes hold the shards of a smaller cell.
   const auto is_unreachable = [&](const std::vector<NodeId>& shard) {
-    // Further nodes hold the shards of a smaller cell.
-    return shard.size() >= 3 && std::ranges::none_of(shard, [&](NodeId member) {
-             return view.find_node_status(member).has_value();
-           });
+    return shard.size() >= 3 &&
+           std::cmp_less(2 * std::ranges::count_if(shard, has_records), shard.size());
   };
   const std::string label = topology.format_node(node);
   constexpr std::string_view remedy =
@@ -83,8 +87,8 @@ Result<void> validate_stopped_store(const Topology& topology, NodeId node,
   for (const CellSpec& cell : topology.cells) {
     if (std::ranges::any_of(place_catalog_shards(topology, cell), is_unreachable)) {
       return make_error(
-          R"({} is not running, and a catalog shard of the cell "{}" has no running member to )"
-          "count its segments; {}",
+          R"({} is not running, and a catalog shard of the cell "{}" has too few running )"
+          "members with their data to count its segments; {}",
           label, cell.region, remedy);
     }
   }

@@ -84,6 +84,8 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_is_counting_segments(status.is_counting_segments);
   output->set_is_catalog_catching_up(status.is_catalog_catching_up);
   output->set_has_declared_loss(status.has_declared_loss);
+  output->set_unrecovered_catalog_mask(status.unrecovered_catalog_mask);
+  output->set_lacks_catalog_records(status.lacks_catalog_records);
   output->set_is_delayed(status.is_delayed);
 }
 
@@ -110,6 +112,8 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .is_counting_segments = status.is_counting_segments(),
           .is_catalog_catching_up = status.is_catalog_catching_up(),
           .has_declared_loss = status.has_declared_loss(),
+          .unrecovered_catalog_mask = status.unrecovered_catalog_mask(),
+          .lacks_catalog_records = status.lacks_catalog_records(),
           .is_delayed = status.is_delayed()};
 }
 

@@ -17,6 +17,7 @@ PeerTracker::Changes PeerTracker::update_peers(TimePoint now) {
       }
       changes.has_returned_store |= std::exchange(peer.departure_time, std::nullopt).has_value();
       changes.has_returned_store |= status->is_store_writable && !peer.is_store_writable;
+      changes.has_unwritable_store |= !status->is_store_writable && peer.is_store_writable;
       peer.is_store_writable = status->is_store_writable;
       if (std::exchange(peer.boot_id, status->boot_id) != status->boot_id) {
         peer.restart_time = now;

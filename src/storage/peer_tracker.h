@@ -19,6 +19,8 @@ class PeerTracker {
     HolderSet departed_nodes;
     /// A node became reachable, or its store became writable.
     bool has_returned_store = false;
+    /// A store is no longer writable, so its disk may be failing.
+    bool has_unwritable_store = false;
   };
 
   PeerTracker(const NetworkView& view, TimePoint now);

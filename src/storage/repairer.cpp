@@ -106,6 +106,9 @@ void Repairer::handle_peer_changes(const PeerTracker::Changes& changes, TimePoin
                       changes.has_returned_store || !changes.restarted_nodes.empty()},
                  now);
   }
+  if (changes.has_unwritable_store && context_.is_leaving(context_.view.get_local_node())) {
+    recount_copies(now);
+  }
   if (changes.departed_nodes.empty()) {
     return;
   }
@@ -129,12 +132,16 @@ void Repairer::schedule_all_verifications(TimePoint now) {
 }
 
 void Repairer::recount_copies(TimePoint now) {
-  start_review({.counts_new_segments = true, .verifies_counted_extents = true}, now);
+  start_review({.counts_new_segments = true,
+                .forgets_unwritable_holders = true,
+                .verifies_counted_extents = true},
+               now);
 }
 
 void Repairer::Review::merge_review(const Review& other) {
   failed_holders.insert_all(other.failed_holders);
   counts_new_segments |= other.counts_new_segments;
+  forgets_unwritable_holders |= other.forgets_unwritable_holders;
   verifies_blocked_extents |= other.verifies_blocked_extents;
   verifies_refused_extents |= other.verifies_refused_extents;
   verifies_counted_extents |= other.verifies_counted_extents;
@@ -167,6 +174,12 @@ void Repairer::review_extent(const Review& review, const ExtentId& id, ExtentSta
   const bool is_unverified = state.has_new_segments || is_active;
   if (review.counts_new_segments && is_unverified) {
     state.counted_segments = store_.get_segments(id);
+  }
+  for (HolderCopies& copies : state.copies) {
+    if (review.forgets_unwritable_holders &&
+        !context_.view.find_node_status(copies.holder).value_or(NodeStatus{}).is_store_writable) {
+      copies.segments.reset();
+    }
   }
   update_single_region_count(state);
   const auto has_failed = [&](NodeId node) { return review.failed_holders.contains(node); };
@@ -231,8 +244,10 @@ void Repairer::record_status(Pass pass, const ExtentStatus& status, TimePoint no
                            store_.get_segments(pass.id);
   update_single_region_count(state);
   // A holder that was only paused returns with the same boot id, and has the remaining copy.
-  state.has_lost_segments |=
-      pass.has_lost_segments && (status.has_unanswered_holder || status.has_absent_holder);
+  if (pass.has_lost_segments && (status.has_unanswered_holder || status.has_absent_holder)) {
+    state.has_lost_segments = true;
+    report_loss_to_catalog(pass.id, now);
+  }
   pass.is_blocked = !status.has_quorum;
   pass.needs_retry = pass.has_lost_segments && status.has_unanswered_holder;
   pass.is_unfinished = !try_acknowledge_segments(pass, status, now);
@@ -343,6 +358,21 @@ void Repairer::finish_pass(const Pass& pass, TimePoint now) {
     ++deferred_verification_count_;
   }
   scheduler_.schedule_task(pass.id, now + delay);
+}
+
+void Repairer::report_loss_to_catalog(const ExtentId& id, TimePoint now) {
+  const StoredExtent* extent = store_.find_extent(id);
+  if (extent == nullptr) {
+    return;
+  }
+  pb::Request request;
+  to_proto(id.first_segment, request.mutable_recount_extent()->mutable_extent());
+  request.mutable_recount_extent()->set_stream_name(extent->name.get_text());
+  for (const NodeId member : context_.catalog.get_shard_map().get_members(extent->name)) {
+    if (context_.view.supports_protocol_version(member, ProtocolVersion::release_0_5)) {
+      context_.rpc.start_call(member, request, {}, {}, [](const Reply&, TimePoint) {}, now);
+    }
+  }
 }
 
 void Repairer::update_single_region_count(ExtentState& state) {

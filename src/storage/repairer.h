@@ -34,6 +34,7 @@ class Repairer {
   /// Verifies every local extent, as a change of the cells or of a site's region requires.
   void schedule_all_verifications(TimePoint now);
   /// Counts every segment without a known independent copy, new ones included, and verifies those.
+  /// A store that is not writable must confirm its copies again.
   /// A node that a change removes leaves once there is none.
   void recount_copies(TimePoint now);
 
@@ -92,6 +93,7 @@ class Repairer {
     HolderSet failed_holders;
     /// Unverified segments are counted, since their other holders are unknown.
     bool counts_new_segments = false;
+    bool forgets_unwritable_holders = false;
     bool verifies_blocked_extents = false;
     bool verifies_refused_extents = false;
     bool verifies_counted_extents = false;
@@ -117,6 +119,8 @@ class Repairer {
                      TimePoint now);
   void finish_pass(const Pass& pass, TimePoint now);
 
+  /// No store counts the segments whose other holder is absent, so the catalog must.
+  void report_loss_to_catalog(const ExtentId& id, TimePoint now);
   void update_single_region_count(ExtentState& state);
 
   StorageContext& context_;

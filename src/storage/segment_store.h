@@ -104,6 +104,7 @@ class SegmentStore {
   /// False while reads have been hung for `replacement_delay`. Its copies then stay in the
   /// table, but do not count as copies.
   [[nodiscard]] bool is_readable() const { return is_readable_; }
+  [[nodiscard]] bool is_hung() const { return disk_.is_hung(); }
   [[nodiscard]] bool is_writable() const {
     return disk_.is_writable() && is_readable_ && !is_quota_exceeded_;
   }

@@ -167,6 +167,8 @@ struct Storage::Components {
         return service.handle_inventory(caller, request.get_inventory(), now);
       case pb::Request::kListCopies:
         return service.handle_inventory(caller, request.list_copies(), now);
+      case pb::Request::kRecountExtent:
+        return unreachable_segments.handle_recount(caller, request.recount_extent(), now);
       case pb::Request::kRebuildIndex:
         // The caller takes any answer for the whole store. Without one, its listings ask each
         // store.
@@ -368,6 +370,8 @@ StorageStatus Storage::get_status() const {
           .unrepairable_segment_count = components_->repairer.get_refused_count(),
           .missing_segment_count = components_->unreachable_segments.get_missing_count(),
           .unrecovered_shard_count = components_->catalog.count_unrecovered_shards(),
+          .unrecovered_catalog_mask = components_->catalog.get_unrecovered_cell_mask(),
+          .lacks_catalog_records = components_->catalog.lacks_records(),
           .is_counting_copies = components_->repairer.is_counting()};
 }
 

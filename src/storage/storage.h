@@ -66,6 +66,9 @@ struct StorageStatus {
   uint64_t missing_segment_count = 0;
   /// Local catalog shards that do not vote.
   uint64_t unrecovered_shard_count = 0;
+  /// See `NodeStatus`.
+  uint64_t unrecovered_catalog_mask = 0;
+  bool lacks_catalog_records = false;
   /// The counts of the local segments do not reflect the last change of the network yet.
   bool is_counting_copies = false;
 

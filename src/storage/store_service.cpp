@@ -307,6 +307,7 @@ void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory
   }
   if (extent != nullptr) {
     response.set_estimated_age_us(store_.get_age(*extent, now).estimate.count());
+    response.set_is_disk_hung(store_.is_hung());
     response.set_has_unreadable_copies(!store_.is_readable() ||
                                        store_.get_suspect_segments(id).any());
   }

@@ -46,6 +46,8 @@ void UnreachableSegmentCounter::handle_network_change(TimePoint now) {
   }
   std::vector<NodeId> nodes = context_.view.get_topology().list_nodes();
   std::ranges::sort(nodes);
+  HolderSet unwritable_nodes;
+  bool has_absent_node = false;
   auto entry = boot_ids_.begin();
   const auto erase_removed_node = [&] {
     changed_nodes_.insert(entry->first);
@@ -57,6 +59,10 @@ void UnreachableSegmentCounter::handle_network_change(TimePoint now) {
     }
     const auto status = context_.view.find_node_status(node);
     const std::optional<BootId> boot_id = status ? std::optional(status->boot_id) : std::nullopt;
+    has_absent_node |= !status;
+    if (status && !status->is_store_writable) {
+      unwritable_nodes.insert(node);
+    }
     const bool is_known = entry != boot_ids_.end() && entry->first == node;
     if (is_known ? entry->second != boot_id : !boot_id) {
       changed_nodes_.insert(node);
@@ -66,6 +72,12 @@ void UnreachableSegmentCounter::handle_network_change(TimePoint now) {
   while (entry != boot_ids_.end()) {
     erase_removed_node();
   }
+  for (const NodeId node : unwritable_nodes) {
+    if (has_absent_node && !unwritable_nodes_.contains(node)) {
+      changed_nodes_.insert(node);
+    }
+  }
+  unwritable_nodes_ = std::move(unwritable_nodes);
   selects_unknown_holders_ = !is_awaiting_recovery_ && std::exchange(needs_full_scan_, false);
   if (selects_unknown_holders_) {
     changed_nodes_.insert(context_.view.get_local_node());
@@ -73,6 +85,18 @@ void UnreachableSegmentCounter::handle_network_change(TimePoint now) {
   if (!changed_nodes_.empty()) {
     scan_batch({}, now);
   }
+}
+
+void UnreachableSegmentCounter::handle_recount(const Caller& caller,
+                                               const pb::GetInventory& request, TimePoint now) {
+  const auto name = StreamName::parse(request.stream_name());
+  const ExtentId id = get_extent_id(from_proto(request.extent()));
+  const bool is_valid = name && name->get_id() == id.first_segment.stream;
+  // An extent with a count is checked regularly.
+  if (is_valid && extents_.try_emplace(id, Extent{*name}).first->second.count == 0) {
+    scheduler_.schedule_task(id, now);
+  }
+  context_.rpc.send_status(caller, is_valid ? pb::STATUS_OK : pb::STATUS_INVALID, now);
 }
 
 void UnreachableSegmentCounter::scan_batch(const ScanCursor& first, TimePoint now) {
@@ -122,6 +146,9 @@ void UnreachableSegmentCounter::count_extent(const ScannedExtent& scanned, TimeP
     // The previous count stands for the unconfirmed segments until the check.
     set_count(extent,
               std::clamp(extent.count, candidates.unreachable_segments.count(), segments.count()));
+    if (extent.count < segments.count()) {
+      unchecked_ids_.insert(scanned.id);
+    }
     scheduler_.schedule_task(scanned.id, now);
   }
 }
@@ -179,7 +206,9 @@ void UnreachableSegmentCounter::query_holders(const ExtentId& id, const CatalogR
   check->pending_count = check->candidates.reachable_holders.size();
   const auto handle_reply = [this, check](const Reply& reply, TimePoint time) {
     for (const uint32_t index : reply.response.segment_indexes()) {
-      check->candidates.unconfirmed_segments.reset(get_segment_offset(index));
+      if (!reply.response.is_disk_hung()) {
+        check->candidates.unconfirmed_segments.reset(get_segment_offset(index));
+      }
       check->candidates.doubtful_segments.reset(get_segment_offset(index));
     }
     check->is_complete &= reply.is_ok() || reply.response.status() == pb::STATUS_EXPIRED;
@@ -203,6 +232,7 @@ void UnreachableSegmentCounter::finish_check(const Check& check, TimePoint now) 
   if (scheduler_.is_scheduled(check.id)) {
     return;
   }
+  unchecked_ids_.erase(check.id);
   const size_t count =
       (check.candidates.unreachable_segments | check.candidates.unconfirmed_segments).count();
   Extent& extent = extents_.at(check.id);

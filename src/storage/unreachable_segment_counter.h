@@ -14,13 +14,16 @@ class UnreachableSegmentCounter {
   UnreachableSegmentCounter(StorageContext& context, CatalogReplica& replica, TimePoint now);
 
   /// Counts the extents of the nodes that have left, restarted or returned since the last call.
+  /// While a node is absent, also those of the stores that are no longer writable.
   void handle_network_change(TimePoint now);
+  void handle_recount(const Caller& caller, const pb::GetInventory& request, TimePoint now);
 
   [[nodiscard]] uint64_t get_count() const { return total_count_; }
   [[nodiscard]] uint64_t get_missing_count() const { return missing_count_; }
-  /// The count may lack extents that the running scan has not reached.
+  /// The count may lack extents that the running scan has not reached, or whose holders have not
+  /// answered.
   [[nodiscard]] bool is_counting() const {
-    return !changed_nodes_.empty() && replica_.get_entry_count() > 0;
+    return (!changed_nodes_.empty() && replica_.get_entry_count() > 0) || !unchecked_ids_.empty();
   }
 
  private:
@@ -67,6 +70,9 @@ class UnreachableSegmentCounter {
   std::map<NodeId, std::optional<BootId>> boot_ids_;
   /// The nodes whose extents the running scan updates.
   HolderSet changed_nodes_;
+  HolderSet unwritable_nodes_;
+  /// The extents whose check can raise the count.
+  absl::btree_set<ExtentId> unchecked_ids_;
   /// Those with a nonzero count or a pending check.
   absl::btree_map<ExtentId, Extent> extents_;
   uint64_t total_count_ = 0;

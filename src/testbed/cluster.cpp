@@ -46,6 +46,18 @@ std::string get_topology_file_name(const ScenarioSite& site) {
   return fmt::format("topology-{}.toml", site.name);
 }
 
+/// Status 200 needs a quorum in only one cell. Release 0.4.0 reports no more than that.
+Result<void> check_relay_readiness(const std::string& health_url) {
+  const Result<std::string> reply = send_http_request(health_url, {.timeout = 1s});
+  if (!reply) {
+    return std::unexpected(reply.error());
+  }
+  if (!nlohmann::json::parse(*reply).value("has_every_quorum", true)) {
+    return make_error("it reaches no quorum of some cell or catalog shard");
+  }
+  return {};
+}
+
 }  // namespace
 
 Cluster::Cluster(const Scenario& scenario, ClusterOptions options)
@@ -186,7 +198,7 @@ void Cluster::wait_until_ready(TimePoint deadline, bool accepts_unhealthy) {
                       other.process->describe_exit());
         }
       }
-      const Result<std::string> reply = send_http_request(url, {.timeout = 1s});
+      const Result<void> reply = check_relay_readiness(url);
       if (reply) {
         break;
       }

@@ -45,9 +45,9 @@ class Cluster {
   Cluster(const Scenario& scenario, ClusterOptions options);
   ~Cluster();
 
-  /// Waits until every local relay's `/healthz` answers 200. Throws if a relay exits, at
-  /// `deadline`, and on a shutdown signal. With `accepts_unhealthy`, any answer suffices at
-  /// `deadline`.
+  /// Waits until every local relay's `/healthz` answers 200, and it reaches every quorum. Throws if
+  /// a relay exits, at `deadline`, and on a shutdown signal. With `accepts_unhealthy`, any answer
+  /// suffices at `deadline`.
   void wait_until_ready(TimePoint deadline, bool accepts_unhealthy = false);
 
   /// Writes `cluster.json`, now and after each restart.

@@ -57,6 +57,10 @@ struct NodeStatus {
   /// The node has just applied `zephyr recover`, so the catalog shards and event logs of its cells
   /// recover from a majority of their members.
   bool has_declared_loss = false;
+  /// The `CellMap::get_cell_mask` of each cell in which a catalog shard of the node does not vote.
+  uint64_t unrecovered_catalog_mask = 0;
+  /// Such a shard has not kept its disk, so its counts of segments prove nothing.
+  bool lacks_catalog_records = false;
   /// The node has been `NetworkView::is_delayed` within the last seconds.
   bool is_delayed = false;
 

@@ -111,6 +111,17 @@ TEST_F(ChangeSafetyTest, RefusesAnotherSiteUnderAKnownIdButAcceptsARename) {
   EXPECT_EQ(commit_file(), "");
 }
 
+TEST_F(ChangeSafetyTest, RemovesAStoppedNodeOnlyIfAReadQuorumOfEachShardHasCounted) {
+  remove_site(file_, 3);
+  stopped_nodes_ = {get_first_node(3), get_first_node(4), get_first_node(5)};
+  EXPECT_THAT(commit_file(), HasSubstr(R"(cell "west" has too few running members)"));
+  stopped_nodes_.erase(get_first_node(5));
+  statuses_[get_first_node(5)].lacks_catalog_records = true;
+  EXPECT_THAT(commit_file(), HasSubstr(R"(cell "west" has too few running members)"));
+  statuses_.clear();
+  EXPECT_EQ(commit_file(), "");
+}
+
 TEST_F(ChangeSafetyTest, RefusesTheIdOfASiteThatIsStillLeaving) {
   remove_site(file_, 3);
   ASSERT_EQ(commit_file(), "");

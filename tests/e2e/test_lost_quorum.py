@@ -243,20 +243,25 @@ def test_declaration_restarts_the_catalog_without_an_absent_member(deployment, c
     deployment.publish_clip("a", [STREAM], clip)
 
 
-def test_status_names_what_waits_for_an_absent_member(deployment):  # noqa: F811
+def test_status_names_what_waits_for_an_absent_member(deployment, clip):  # noqa: F811
     deployment.write_topology({"europe": ["a", "b"], "asia": ["c", "d"]}, cells={"asia": ["c"]})
     deployment.start_relays()
     deployment.kill_relays()
     deployment.launch_relays(["a", "c", "d"])
-    deployment.wait_until(lambda: deployment.is_healthy("d"), 60, "d is healthy")
     command = [deployment.binary, "status", "--admin-url", deployment.get_admin_url("a")]
     lines = ['"europe" has NO QUORUM', "DO NOT VOTE", '"asia" has fewer than three members']
+    lines.append('the catalog of cell "asia" has NO QUORUM')
 
     def has_every_line():
         output = subprocess.run(command, capture_output=True, text=True).stdout
         return all(line in output for line in lines)
 
     deployment.wait_until(has_every_line, 30, "the status names the cells and the shards")
+    # The registrar of "asia" votes, but every catalog shard has the absent member.
+    deployment.publish_clip("d", ["asia.show"], clip, "--no-record")
+    assert not deployment.is_healthy("d")
+    deployment.start_relays(["b"])
+    deployment.wait_until(lambda: deployment.is_healthy("d"), 60, "d is healthy")
 
 
 def test_declaration_is_readable_despite_a_strict_umask(deployment):  # noqa: F811

@@ -102,6 +102,44 @@ class CatalogResizeTest : public testing::Test {
   size_t listing_count_ = 0;
 };
 
+TEST_F(CatalogResizeTest, ShardWithoutAQuorumFailsTheHealthCheckOfItsRestartedMemberOnly) {
+  start_workload(8);
+  const NodeId absent_member{SiteId{0}, 3};
+  const NodeId restarted_member{SiteId{1}, 3};
+  get_simulation().kill_node(absent_member);
+  get_simulation().run_for(2s);
+  EXPECT_TRUE(get_simulation().find_core(ingest_node)->has_every_quorum());
+  get_simulation().restart_node(restarted_member);
+  get_simulation().run_for(6s);
+  for (const NodeId node : scenario_.list_nodes()) {
+    if (const NodeCore* core = get_simulation().find_core(node)) {
+      EXPECT_EQ(core->is_healthy(), node != restarted_member);
+      EXPECT_FALSE(core->has_every_quorum());
+    }
+  }
+  get_simulation().restart_node(absent_member);
+  get_simulation().run_for(6s);
+  EXPECT_TRUE(get_simulation().find_core(restarted_member)->is_healthy());
+  EXPECT_TRUE(get_simulation().find_core(ingest_node)->has_every_quorum());
+}
+
+TEST_F(CatalogResizeTest, NoNodeIsHealthyWhileNoShardHasAQuorum) {
+  // The catalog of such a cell is at `b`, and at the two nearest sites.
+  Topology topology = create_topology(1);
+  for (CellSpec& cell : topology.cells) {
+    cell.members = {{SiteId{1}, 0}};
+  }
+  workload_.emplace(SimulationConfig{.step_interval = 5ms, .initial_topology = topology},
+                    scenario_);
+  workload_->run_until(7s);
+  ASSERT_TRUE(get_simulation().find_core(ingest_node)->is_healthy());
+  get_simulation().kill_node({SiteId{0}, 0});
+  get_simulation().kill_node({SiteId{2}, 0});
+  get_simulation().run_for(2s);
+  EXPECT_TRUE(get_simulation().find_core(ingest_node)->get_sessions().can_reach_quorum());
+  EXPECT_FALSE(get_simulation().find_core(ingest_node)->is_healthy());
+}
+
 TEST_F(CatalogResizeTest, ShardsSurviveTheLossOfASite) {
   start_workload(8);
   list_streams_for(2s);

@@ -59,6 +59,46 @@ TEST_F(LeavingStoreTest, CopiesASegmentOfAFailedHolderBeforeTheReplacementDelay)
   EXPECT_TRUE(cluster_.check_replay(8, name_));
 }
 
+class HungHolderTest : public LeavingStoreTest {
+ protected:
+  HungHolderTest() {
+    cluster_.run_for(20s);
+    for (size_t site = 0; site < cluster_.get_site_count(); ++site) {
+      cluster_.set_full(site, site != holders_.at(1));
+    }
+  }
+
+  void expect_count_until_the_hang_ends() {
+    EXPECT_EQ(get_single_count(holders_[0]), 1);
+    cluster_.run_for(10s);
+    EXPECT_EQ(get_single_count(holders_[0]), 1);
+    cluster_.set_hung(holders_[1], false);
+    cluster_.run_for(3s);
+    EXPECT_EQ(get_single_count(holders_[0]), 0);
+  }
+
+  const std::vector<size_t> holders_ = record_segment();
+};
+
+TEST_F(HungHolderTest, CopyOnADiskThatHangsBeforeTheChangeDoesNotCount) {
+  cluster_.set_hung(holders_[1], true);
+  set_leaving_sites({holders_[0]});
+  expect_count_until_the_hang_ends();
+}
+
+TEST_F(HungHolderTest, CopyOnADiskThatHangsDuringTheChangeDoesNotCount) {
+  set_leaving_sites({holders_[0]});
+  cluster_.set_hung(holders_[1], true);
+  expect_count_until_the_hang_ends();
+}
+
+TEST_F(HungHolderTest, CopyOnAFullDiskCounts) {
+  cluster_.set_full(holders_[1], true);
+  set_leaving_sites({holders_[0]});
+  cluster_.run_for(1s);
+  EXPECT_EQ(get_single_count(holders_[0]), 0);
+}
+
 TEST_F(LeavingStoreTest, GetsNewSegmentsOnlyIfNoOtherStoreCan) {
   set_leaving_sites({0, 3, 4, 5});
   for (const size_t site : record_segment()) {

@@ -66,6 +66,39 @@ TEST_F(UnreachableSegmentTest, CountsBesideAHolderWithAnEmptyDisk) {
   EXPECT_EQ(get_member_count(), 3);
 }
 
+TEST_F(UnreachableSegmentTest, CountsOnceTheDiskOfTheRemainingHolderFails) {
+  const size_t remote_site = record_segments(0, 3);
+  cluster.kill_node(0);
+  cluster.run_for(5s);
+  ASSERT_EQ(get_member_count(), 0);
+  cluster.get_node(remote_site).disk.simulate_media_failure();
+  cluster.run_for(2s);
+  EXPECT_EQ(get_member_count(), 3);
+  cluster.start_node(0);
+  cluster.run_for(1s);
+  EXPECT_EQ(get_member_count(), 0);
+}
+
+TEST_F(UnreachableSegmentTest, CountsWhileTheDiskOfTheRemainingHolderHangs) {
+  const size_t remote_site = record_segments(0, 3);
+  cluster.kill_node(0);
+  cluster.run_for(1s);
+  cluster.set_hung(remote_site, true);
+  cluster.run_for(1s);
+  EXPECT_EQ(get_member_count(), 3);
+  cluster.set_hung(remote_site, false);
+  cluster.run_for(11s);
+  EXPECT_EQ(get_member_count(), 0);
+}
+
+TEST_F(UnreachableSegmentTest, IsCountingUntilTheRemainingHolderHasAnswered) {
+  record_segments(0, 3);
+  cluster.kill_node(0);
+  EXPECT_TRUE(get_status(member_site).is_counting_segments);
+  cluster.run_for(1s);
+  EXPECT_FALSE(get_status(member_site).is_counting_segments);
+}
+
 TEST_F(UnreachableSegmentTest, CountsMoreExtentsThanOneBatch) {
   constexpr uint32_t extent_count = 4200;
   const size_t remote_site = record_segments(0, 1);

@@ -30,7 +30,10 @@ void AdminApi::set_handlers(AdminRouter& router) {
     router.set_handler(operation_id, create_core_handler(std::move(handler)));
   };
   set_handler("getHealth", [this](const auto&, const auto& respond, TimePoint) {
-    respond(make_json_response({{"healthy", core_.is_healthy()}}, core_.is_healthy() ? 200 : 503));
+    const bool is_healthy = core_.is_healthy();
+    respond(make_json_response(
+        {{"healthy", is_healthy}, {"has_every_quorum", core_.has_every_quorum()}},
+        is_healthy ? 200 : 503));
   });
   set_handler("getNetwork", [this](const auto&, const auto& respond, TimePoint) {
     respond(make_json_response(describe_node()));

@@ -2,6 +2,7 @@
 
 #include "configuration/change_description.h"
 #include "configuration/change_planner.h"
+#include "relay/core/catalog_health.h"
 #include "relay/relay.h"
 #include "topology/cell_map.h"
 
@@ -60,6 +61,7 @@ json describe_configuration(const NodeCore& core) {
   return {{"version", topology.version},
           {"small_cells", small_cells},
           {"cells_without_quorum", stopped_cells},
+          {"catalogs_without_quorum", assess_catalog_health(view).regions_without_quorum},
           {"deployment", fmt::format("{:016x}", configuration->deployment_id)},
           {"voters", voters},
           {"pending_steps", describe_pending_steps(*configuration, view)},

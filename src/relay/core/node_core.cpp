@@ -1,5 +1,7 @@
 #include "relay/core/node_core.h"
 
+#include "relay/core/catalog_health.h"
+
 // Connects the modules to each other; edge_commands.cpp connects them to the edge workers.
 namespace zephyr {
 namespace {
@@ -87,6 +89,8 @@ void NodeCore::advance_time(TimePoint now) {
                                                storage.unstored_segment_count > 0);
   status_.has_unreachable_segments = storage.unreachable_segment_count > 0;
   status_.is_counting_segments = storage.is_counting_segments;
+  status_.unrecovered_catalog_mask = storage.unrecovered_catalog_mask;
+  status_.lacks_catalog_records = storage.lacks_catalog_records;
   status_.is_catalog_catching_up = !storage_.is_recovered();
   status_.configuration_version = version;
   status_.founding_digest = configuration_.get_founding_digest();
@@ -107,6 +111,20 @@ TimePoint NodeCore::get_next_wakeup() const {
                    directory_.get_next_wakeup(), storage_.get_next_wakeup(),
                    configuration_.get_next_wakeup(), revocations_.get_next_wakeup(),
                    ingest_reporter_.get_next_wakeup()});
+}
+
+bool NodeCore::is_healthy() const {
+  return sessions_.is_ready() && sessions_.can_reach_quorum() && storage_.is_recovered() &&
+         !revocations_.is_catching_up() &&
+         !assess_catalog_health(backbone_.get_network_view()).fails_health_check;
+}
+
+bool NodeCore::has_every_quorum() const {
+  const NetworkView& view = backbone_.get_network_view();
+  const CellMap cells(view.get_topology());
+  return std::ranges::all_of(cells.get_cells(),
+                             [&](const CellSpec& cell) { return cells.has_quorum(cell, view); }) &&
+         assess_catalog_health(view).regions_without_quorum.empty();
 }
 
 void NodeCore::set_topology(Topology topology, TimePoint now) {

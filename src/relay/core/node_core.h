@@ -117,11 +117,10 @@ class NodeCore final : BackboneListener,
   }
   void abandon_pending_segments() { storage_.abandon_pending_segments(); }
 
-  /// The registrars have recovered and the node reaches a quorum.
-  [[nodiscard]] bool is_healthy() const {
-    return sessions_.is_ready() && sessions_.can_reach_quorum() && storage_.is_recovered() &&
-           !revocations_.is_catching_up();
-  }
+  /// The node has caught up, and reaches a quorum of registrars; see also `CatalogHealth`.
+  [[nodiscard]] bool is_healthy() const;
+  /// The node reaches a quorum of each cell and of each catalog shard.
+  [[nodiscard]] bool has_every_quorum() const;
 
   [[nodiscard]] const Backbone& get_backbone() const { return backbone_; }
   [[nodiscard]] const Directory& get_directory() const { return directory_; }

@@ -33,6 +33,10 @@ class CatalogReplica {
   [[nodiscard]] size_t count_unrecovered_shards() const {
     return recovery_.count_unrecovered_shards();
   }
+  [[nodiscard]] uint64_t get_unrecovered_cell_mask() const {
+    return recovery_.get_unrecovered_cell_mask();
+  }
+  [[nodiscard]] bool lacks_records() const { return recovery_.lacks_records(); }
   /// A shard does not vote yet, and needs no absent member to get there.
   [[nodiscard]] bool is_catching_up() const { return recovery_.is_catching_up(); }
   [[nodiscard]] uint64_t get_entry_count() const { return table_.get_entry_count(); }

@@ -52,6 +52,11 @@ class ShardMap {
     return find_shard(name)->second;
   }
   [[nodiscard]] const CellMap& get_cells() const { return cells_; }
+  /// The `CellMap::get_cell_mask` of the cell of the shard `id`, which must exist.
+  [[nodiscard]] uint64_t get_cell_mask(const ShardId& id) const {
+    return cells_.get_cell_mask(
+        *std::ranges::find(cells_.get_cells(), id.region, &CellSpec::region));
+  }
   [[nodiscard]] const std::map<ShardId, HolderSet>& get_shards() const { return shards_; }
   /// By region: the holders of its event log, which are its cell's members, widened likewise.
   [[nodiscard]] const std::map<std::string, HolderSet>& get_event_members() const {

@@ -435,6 +435,20 @@ size_t ShardRecovery::count_unrecovered_shards() const {
                                [](const auto& shard) { return !shard.second.is_recovered; });
 }
 
+uint64_t ShardRecovery::get_unrecovered_cell_mask() const {
+  uint64_t mask = 0;
+  for (const auto& [id, shard] : shards_) {
+    mask |= shard.is_recovered ? 0 : context_.catalog.get_shard_map().get_cell_mask(id);
+  }
+  return mask;
+}
+
+bool ShardRecovery::lacks_records() const {
+  return std::ranges::any_of(shards_, [](const auto& shard) {
+    return !shard.second.is_recovered && !shard.second.is_intact;
+  });
+}
+
 size_t ShardRecovery::count_unsettled_shards() const {
   return std::ranges::count_if(shards_, [](const auto& shard) { return !shard.second.is_settled; });
 }

@@ -44,6 +44,9 @@ class ShardRecovery {
                       TimePoint now);
   void describe_vote(const ShardId& id, catalog_pb::Response& response, TimePoint now);
   [[nodiscard]] size_t count_unrecovered_shards() const;
+  [[nodiscard]] uint64_t get_unrecovered_cell_mask() const;
+  /// A shard has neither recovered nor kept its disk.
+  [[nodiscard]] bool lacks_records() const;
   [[nodiscard]] size_t count_unsettled_shards() const;
 
  private:
