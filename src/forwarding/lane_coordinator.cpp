@@ -140,7 +140,9 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
       report.min_round_trip = 2 * measurements.base_delay;
       report.round_trip = measurements.round_trip_time;
       report.queue_delay = lane.report.queue_sample.delay;
+      report.base_round_trip = 2 * lane.report.known_base_delay.value_or(0us);
       report.jitter = measurements.jitter;
+      report.incoming_loss_ratio = measurements.incoming_loss_ratio;
       report.loss_ratio = measurements.loss_ratio;
     }
     if (index == 0) {

@@ -286,6 +286,7 @@ ChannelMeasurements Channel::get_measurements() const {
     measurements.queue_peak = delay.get_queue_peak();
     const LossModel loss = self.session_->get_routing_loss();
     measurements.loss_ratio = loss.loss_ratio;
+    measurements.incoming_loss_ratio = self.session_->get_incoming_loss_ratio();
     measurements.burst_length = loss.burst_length;
     measurements.burst_duration = loss.likely_bursts.duration;
     measurements.burst_loss_ratio = loss.likely_bursts.loss_ratio;

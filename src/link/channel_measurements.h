@@ -39,6 +39,8 @@ struct ChannelMeasurements {
   DelayPeak queue_peak;
   /// Share of datagrams lost, before repair. A single outage does not count.
   double loss_ratio = 0;
+  /// See `ReportWriter::get_loss_ratio`.
+  double incoming_loss_ratio = 0;
   /// Mean number of consecutive datagrams lost.
   double burst_length = 1;
   /// Mean duration of a burst if the bursts are long, and otherwise 0; see `LossModel`.

@@ -50,6 +50,7 @@ class LinkSession {
   [[nodiscard]] LossModel get_loss() const {
     return sender_.get_history().get_loss_estimator().get_estimate();
   }
+  [[nodiscard]] double get_incoming_loss_ratio() const { return report_writer_.get_loss_ratio(); }
   [[nodiscard]] LossModel get_routing_loss() const {
     LossModel loss = sender_.get_history().get_loss_estimator().get_routing_estimate();
     // A full link or host loses in long bursts too, but more redundancy would add to them.

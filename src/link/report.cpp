@@ -5,6 +5,10 @@
 namespace zephyr {
 namespace {
 
+/// With these, one outage counts as a loss of under a quarter.
+constexpr uint64_t max_gap_length = 9;
+constexpr double gap_sample_weight = 1.0 / 32;
+
 constexpr size_t max_field_bytes = 31;
 /// With the other fields, a report fits `base_datagram_bytes`.
 constexpr uint64_t max_bitmap_bytes = 1176;
@@ -67,12 +71,16 @@ std::optional<Report> parse_report(ByteSpan plaintext) {
 
 bool ReportWriter::record_datagram(uint64_t sequence, FeedbackRequest request,
                                    TimePoint arrival_time) {
-  const bool is_out_of_order = sequence != window_.get_end();
+  const uint64_t expected_sequence = window_.get_end();
+  const bool is_out_of_order = sequence != expected_sequence;
   if (!window_.insert_sequence(sequence)) {
     return false;
   }
   if (sequence + 1 == window_.get_end()) {
     largest_arrival_time_ = arrival_time;
+    gap_length_.add_sample(
+        static_cast<double>(std::min(sequence - expected_sequence, max_gap_length)),
+        gap_sample_weight);
   }
   if (++unreported_count_ >= max_unreported_count) {
     due_time_ = std::min(due_time_, arrival_time);

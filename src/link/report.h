@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/ewma.h"
 #include "base/sequence_window.h"
 #include "link/channel_config.h"
 
@@ -71,6 +72,10 @@ class ReportWriter {
   /// When the neighbor is due a report; `never` if it has requested none.
   [[nodiscard]] TimePoint get_due_time() const { return due_time_; }
   [[nodiscard]] uint64_t get_end_sequence() const { return window_.get_end(); }
+  /// A rough share of the neighbor's datagrams that are lost, from the last few dozen that arrived.
+  [[nodiscard]] double get_loss_ratio() const {
+    return gap_length_.get_mean() / (1 + gap_length_.get_mean());
+  }
 
  private:
   /// Each sequence number appears in this many reports, so that losing reports loses nothing.
@@ -81,6 +86,8 @@ class ReportWriter {
   Duration feedback_interval_;
   Duration delayed_feedback_interval_;
   SequenceWindow window_{16};
+  /// The missing sequence numbers before each new largest one.
+  Ewma gap_length_;
   TimePoint largest_arrival_time_;
   TimePoint due_time_ = never;
   /// A ring with the `end_sequence` of the last reports.

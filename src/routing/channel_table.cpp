@@ -2,49 +2,12 @@
 
 #include <algorithm>
 
-#include "base/overload_thresholds.h"
-#include "base/site_set.h"
-
 namespace zephyr {
 namespace {
 
-/// With a one-way queue, one direction takes over this multiple of the other.
-constexpr int one_way_delay_factor = 3;
-/// A link's advertised base delay absorbs a queue after 5 s, and not that of all links at once.
-constexpr Duration max_comparable_queue_age = 3s;
-/// Repair cannot deliver frames in time over a link that loses more.
-constexpr float max_repairable_loss_ratio = 0.6F;
-
-/// Both directions of a link of `site` are up, take at most `max_delay` and have a repairable loss.
-bool has_timely_link(const AdvertisementMap& advertisements, SiteId site, Duration max_delay) {
-  const auto is_timely = [&](SiteId from, SiteId to) {
-    const AdvertisedLink* link = find_advertised_link(advertisements, from, to);
-    return link != nullptr && link->delay <= max_delay &&
-           link->loss_ratio <= max_repairable_loss_ratio;
-  };
-  return advertisements.get_sites().contains(site) &&
-         std::ranges::any_of(advertisements.find_advertisement(site)->links, [&](const auto& link) {
-           return is_timely(site, link.first) && is_timely(link.first, site);
-         });
-}
-
-/// The queue of `channel` is not that of every link: it is in one direction only, or the neighbor
-/// measures it toward `site` and at the same time not toward another site.
-bool is_local_queue(const ChannelReport& channel, Duration age, const Advertisement& neighbor,
-                    SiteId site) {
-  const Duration reverse_delay = channel.round_trip - channel.delay;
-  if (const auto [shorter, longer] = std::minmax(channel.delay, reverse_delay);
-      longer > one_way_delay_factor * shorter) {
-    return true;
-  }
-  const auto get_queue = [](const AdvertisedLink& link) { return link.delay - link.base_delay; };
-  const auto reverse = neighbor.links.find(site);
-  return age < max_comparable_queue_age && reverse != neighbor.links.end() &&
-         get_queue(reverse->second) > max_responsive_queue_delay &&
-         std::ranges::any_of(neighbor.links | std::views::values, [&](const AdvertisedLink& link) {
-           return link.is_up && get_queue(link) <= overload::lag_delay;
-         });
-}
+/// A link's advertised loss is a mean over its channels. Below this share of one node's loss, it
+/// can be that node's alone.
+constexpr double min_site_loss_share = 0.65;
 
 LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
   return {.is_up = report.is_up,
@@ -66,12 +29,6 @@ LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
 
 bool ChannelTable::store_report(NodeId peer, const ChannelReport& report, TimePoint now) {
   const ChannelReport previous = std::exchange(channels_[peer], report);
-  report_time_ = now;
-  if (report.queue_delay > max_responsive_queue_delay) {
-    queue_start_times_.try_emplace(peer, now);
-  } else if (previous.queue_delay > max_responsive_queue_delay) {
-    queue_start_times_.erase(peer);
-  }
   if (previous.is_up != report.is_up && previous.is_suspect && peer.site != local_site_) {
     link_failure_time_ = now;
   }
@@ -113,9 +70,8 @@ bool ChannelTable::has_failing_link(TimePoint now) const {
              });
 }
 
-LinkObservations ChannelTable::observe_links(Duration max_path_delay) const {
+LinkObservations ChannelTable::observe_links() const {
   LinkObservations links;
-  bool are_all_channels_queued = true;
   for (const auto& [peer, channel] : channels_) {
     if (peer.site == local_site_ || !channel.is_up) {
       continue;
@@ -126,60 +82,45 @@ LinkObservations ChannelTable::observe_links(Duration max_path_delay) const {
       links.responsive_round_trip =
           std::min(links.responsive_round_trip.value_or(Duration::max()), channel.min_round_trip);
     }
-    are_all_channels_queued &= channel.queue_delay > max_gateway_excess_delay;
-  }
-  if (!has_timely_link(database_.get_advertisements(), local_site_, max_path_delay)) {
-    links.fault = find_link_fault(max_path_delay);
-  } else if (are_all_channels_queued && is_only_node()) {
-    // Each frame passes the host's queue twice, and no other node of the site shows whose it is.
-    links.fault = find_link_fault(max_path_delay);
-    if (links.fault) {
-      links.fault->is_distinct = links.fault->is_local;
-    }
   }
   return links;
 }
 
-std::optional<LinkFault> ChannelTable::find_link_fault(Duration max_path_delay) const {
-  const AdvertisementMap& advertisements = database_.get_advertisements();
-  std::optional<LinkFault> fault;
-  SiteSet local_fault_sites;
+PathAssessor::Observations ChannelTable::observe_paths(bool is_slow) const {
+  PathAssessor::Observations observations;
   for (const auto& [peer, channel] : channels_) {
-    if (peer.site == local_site_ || !channel.is_up ||
-        !has_timely_link(advertisements, peer.site, max_path_delay)) {
+    if (peer.site == local_site_ || !channel.is_up) {
       continue;
     }
-    const AdvertisedLink* const incoming =
-        find_advertised_link(advertisements, peer.site, local_site_);
-    const auto [min_loss_ratio, max_loss_ratio] =
-        std::minmax<double>({channel.loss_ratio, incoming != nullptr ? incoming->loss_ratio : 0});
-    bool is_local = false;
-    if (max_loss_ratio > max_repairable_loss_ratio) {
-      fault = {.cause = NodeFault::link_loss, .is_distinct = true};
-      // In a larger site the advertised loss may be that of another node.
-      is_local = is_only_node() && has_excess_loss(max_loss_ratio, min_loss_ratio);
-    } else if (channel.queue_delay > max_responsive_queue_delay) {
-      fault = {.cause = NodeFault::link_queue, .is_distinct = true};
-      is_local = is_local_queue(channel, report_time_ - queue_start_times_.at(peer),
-                                *advertisements.find_advertisement(peer.site), local_site_);
-    } else if (!fault) {
-      // A queue becomes part of a channel's base delay after some minutes.
-      fault = {.cause = NodeFault::link_queue};
+    if (observations.links.empty() || observations.links.back().neighbor != peer.site) {
+      observations.links.push_back({peer.site, channel});
     }
-    if (is_local) {
-      local_fault_sites.insert(peer.site);
-    }
+    // Forwarding bypasses a neighbor with a queue, or with several times another one's loss.
+    ChannelReport& best = observations.links.back().channel;
+    const ChannelReport previous = best;
+    best = channel.queue_delay < best.queue_delay ? channel : best;
+    best.loss_ratio = std::min(previous.loss_ratio, channel.loss_ratio);
+    best.incoming_loss_ratio = std::min(previous.incoming_loss_ratio, channel.incoming_loss_ratio);
   }
-  // The fault of a single link may be the neighbor's.
-  if (local_fault_sites.size() > 1) {
-    fault->is_local = true;
-  }
-  return fault;
-}
-
-bool ChannelTable::is_only_node() const {
   const Advertisement* const advertisement = database_.find_advertisement(local_site_);
-  return advertisement != nullptr && advertisement->nodes.size() == 1;
+  if (advertisement == nullptr || advertisement->nodes.size() == 1) {
+    return observations;
+  }
+  // A loss that the site's other nodes lack only matters if it is inside the site too.
+  const auto get_site_loss = [&](SiteId from, SiteId to, double loss_ratio) {
+    const AdvertisedLink* link = find_advertised_link(database_.get_advertisements(), from, to);
+    return link != nullptr && link->loss_ratio >= min_site_loss_share * loss_ratio
+               ? std::min<double>(loss_ratio, link->loss_ratio)
+               : 0;
+  };
+  observations.host_loss_ratio = is_slow && !observations.links.empty() ? 1 : 0;
+  for (auto& [neighbor, channel] : observations.links) {
+    observations.host_loss_ratio = std::min(
+        observations.host_loss_ratio, std::max(channel.loss_ratio, channel.incoming_loss_ratio));
+    channel.loss_ratio = get_site_loss(local_site_, neighbor, channel.loss_ratio);
+    channel.incoming_loss_ratio = get_site_loss(neighbor, local_site_, channel.incoming_loss_ratio);
+  }
+  return observations;
 }
 
 InSitePath ChannelTable::observe_site_path(NodeIndex node) const {

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "routing/link_state_database.h"
-#include "routing/node_assessment.h"
+#include "routing/path_assessment.h"
 #include "site/channel_report.h"
 #include "site/node_impairment.h"
 
@@ -35,25 +35,19 @@ class ChannelTable {
   [[nodiscard]] bool has_unsuspected_channel(SiteId neighbor) const;
   /// A channel to another site is suspect, or has just gone down.
   [[nodiscard]] bool has_failing_link(TimePoint now) const;
-  /// A link is timely up to `max_path_delay`.
-  [[nodiscard]] LinkObservations observe_links(Duration max_path_delay) const;
+  [[nodiscard]] LinkObservations observe_links() const;
+  /// `is_slow` is the site's verdict on the local node.
+  [[nodiscard]] PathAssessor::Observations observe_paths(bool is_slow) const;
   /// The path to `node` of the local site, in the outgoing direction.
   [[nodiscard]] InSitePath observe_site_path(NodeIndex node) const;
 
  private:
-  /// The fault of the channels to those neighbors that have a timely link.
-  [[nodiscard]] std::optional<LinkFault> find_link_fault(Duration max_path_delay) const;
-  [[nodiscard]] bool is_only_node() const;
   /// A node that its site's advertisement omits may not reach the nodes that it names.
   [[nodiscard]] bool is_live(NodeId peer) const;
 
   SiteId local_site_;
   const LinkStateDatabase& database_;
   std::map<NodeId, ChannelReport> channels_;
-  /// Of the channels whose queue exceeds `max_responsive_queue_delay`.
-  std::map<NodeId, TimePoint> queue_start_times_;
-  /// Of the latest report.
-  TimePoint report_time_;
   /// For each restarted peer, the stamp of its site's advertisement that named the previous boot.
   std::map<NodeId, AdvertisementStamp> outdated_stamps_;
   /// When a suspect channel to another site last went down.

@@ -18,6 +18,23 @@ constexpr Duration withheld_cost = 1s;
 constexpr Duration peak_load_time_constant = 1s;
 constexpr double min_displaced_load_bps = 1e3;
 
+/// A delay that lasts longer is that of a new route, as for a channel's base delay.
+constexpr Duration min_delay_lifetime = 5min;
+
+/// Returns whether `edge.min_delay` has changed.
+bool update_min_delay(GraphEdge& edge, const AdvertisedLink& state, TimePoint now) {
+  const Duration previous_delay = edge.min_delay;
+  if (!state.is_up) {
+    return false;
+  }
+  if (edge.min_delay == 0us || state.base_delay <= edge.min_delay ||
+      now >= edge.min_delay_time + min_delay_lifetime) {
+    edge.min_delay = state.base_delay;
+    edge.min_delay_time = now;
+  }
+  return edge.min_delay != previous_delay;
+}
+
 }  // namespace
 
 SitePath ShortestPaths::get_path(SiteId site) const {
@@ -33,6 +50,7 @@ NetworkGraph::NetworkGraph(const RouterConfig& config, SiteId local_site)
     : config_(config), local_site_(local_site) {}
 
 void NetworkGraph::set_topology(const Topology& topology) {
+  const NetworkGraph previous = *this;
   slot_count_ = std::to_underlying(std::ranges::max(topology.sites, {}, &SiteSpec::id).id) + 1U;
   edges_.clear();
   for (const LinkSpec& link : topology.links) {
@@ -40,7 +58,14 @@ void NetworkGraph::set_topology(const Topology& topology) {
          {std::pair(link.first, link.second), std::pair(link.second, link.first)}) {
       const bool is_drained =
           link.is_drained || (from != local_site_ && topology.find_site(from)->is_drained);
-      edges_.push_back({.from = from, .to = to, .is_drained = is_drained});
+      edges_.push_back({.from = from,
+                        .to = to,
+                        .is_drained = is_drained,
+                        .configured_capacity_bps = static_cast<float>(link.capacity_mbps * 1e6)});
+      if (const GraphEdge* const edge = previous.find_edge(from, to)) {
+        edges_.back().min_delay = edge->min_delay;
+        edges_.back().min_delay_time = edge->min_delay_time;
+      }
     }
   }
   std::ranges::sort(edges_, {},
@@ -111,6 +136,7 @@ void NetworkGraph::apply_advertisements(const AdvertisementMap& advertisements,
       AdvertisedLink previous = edge.state;
       previous.is_withheld = edge.is_withheld_by_sender;
       const bool is_draining = is_site_draining || edge.is_drained;
+      is_changed |= update_min_delay(edge, state, now);
       if (std::exchange(edge.is_draining, is_draining) != is_draining || previous != state) {
         is_changed = true;
         has_new_paths |= set_edge_state(edge, state);
@@ -137,14 +163,14 @@ void NetworkGraph::compute_best_paths() {
   }
 }
 
-ShortestPaths NetworkGraph::compute_shortest_paths(EdgeWeight get_weight) const {
+ShortestPaths NetworkGraph::compute_shortest_paths(SiteId source, EdgeWeight get_weight) const {
   ShortestPaths paths;
   paths.vertices_.resize(slot_count_);
-  paths.vertices_[std::to_underlying(local_site_)] = {.parent = local_site_, .cost = {}};
+  paths.vertices_[std::to_underlying(source)] = {.parent = source, .cost = {}};
   using Candidate = std::pair<Duration, SiteId>;
   std::priority_queue<Candidate, absl::InlinedVector<Candidate, max_site_count>, std::greater<>>
       candidates;
-  candidates.emplace(Duration{}, local_site_);
+  candidates.emplace(Duration{}, source);
   while (!candidates.empty()) {
     const SiteId site = candidates.top().second;
     candidates.pop();
@@ -186,6 +212,7 @@ Duration NetworkGraph::compute_cost(const GraphEdge& edge) const {
 }
 
 void NetworkGraph::sum_loads() {
+  has_impaired_link_ = false;
   displaced_load_bps_ = 0;
   excess_load_bps_ = 0;
   max_link_load_bps_ = 0;
@@ -196,6 +223,7 @@ void NetworkGraph::sum_loads() {
     if (!get_reachable_sites().contains(edge.from)) {
       continue;
     }
+    has_impaired_link_ |= edge.is_usable && (edge.is_impaired() || edge.has_lost_capacity());
     if (!edge.is_usable || edge.is_avoided()) {
       displaced_load_bps_ += edge.peak_load_bps;
     } else if (edge.get_utilization() > config_.overload_utilization) {

@@ -16,6 +16,9 @@ namespace zephyr {
 /// Consecutive sites, both ends included.
 using SitePath = absl::InlinedVector<SiteId, 8>;
 
+/// A link or channel with more delay than this above its minimum passes a queue.
+inline constexpr Duration max_responsive_queue_delay = 80ms;
+
 /// One direction of a configured link.
 struct GraphEdge {
   SiteId from{};
@@ -37,9 +40,22 @@ struct GraphEdge {
   double peak_load_bps = 0;
   /// Capacity left below the target utilization; negative above it.
   double spare_bps = 0;
+  float configured_capacity_bps = 0;
+  /// The lowest advertised base delay of the last minutes; 0 until the link has been up.
+  Duration min_delay{};
+  /// When the base delay was last at `min_delay`.
+  TimePoint min_delay_time;
 
+  [[nodiscard]] Duration get_queue_delay() const { return std::max(state.delay - min_delay, 0us); }
+  [[nodiscard]] bool has_lost_capacity() const {
+    return state.capacity_bps > 0 && state.capacity_bps < configured_capacity_bps;
+  }
+  /// The link makes frames late, by its loss or its queue.
+  [[nodiscard]] bool is_impaired() const {
+    return state.is_lossy || get_queue_delay() > max_responsive_queue_delay;
+  }
   /// Streams leave the link as far as other paths have spare capacity.
-  [[nodiscard]] bool is_avoided() const { return state.is_lossy || is_draining; }
+  [[nodiscard]] bool is_avoided() const { return is_impaired() || is_draining; }
   [[nodiscard]] double get_utilization() const {
     return state.capacity_bps > 0 ? state.load_bps / state.capacity_bps : 0;
   }
@@ -99,8 +115,11 @@ class NetworkGraph {
     return index == no_edge ? nullptr : &edges_[index];
   }
 
-  /// Searches from the local site over usable edges.
-  [[nodiscard]] ShortestPaths compute_shortest_paths(EdgeWeight get_weight) const;
+  /// Searches over usable edges, by default from the local site.
+  [[nodiscard]] ShortestPaths compute_shortest_paths(SiteId source, EdgeWeight get_weight) const;
+  [[nodiscard]] ShortestPaths compute_shortest_paths(EdgeWeight get_weight) const {
+    return compute_shortest_paths(local_site_, get_weight);
+  }
 
   [[nodiscard]] const SiteSet& get_reachable_sites() const {
     return cheapest_paths_.get_reachable_sites();
@@ -116,7 +135,9 @@ class NetworkGraph {
                                                                             : fastest_paths_;
   }
 
-  /// The traffic that is looking for another path: the recent load of failed and lossy links, and
+  /// A usable link is impaired or has lost capacity.
+  [[nodiscard]] bool has_impaired_link() const { return has_impaired_link_; }
+  /// The traffic that is looking for another path: the recent load of failed and avoided links, and
   /// the excess of overloaded ones.
   [[nodiscard]] double get_displaced_load_bps() const { return displaced_load_bps_; }
   /// The load above the target utilization, summed over overloaded links.
@@ -149,6 +170,7 @@ class NetworkGraph {
   ShortestPaths cheapest_paths_;
   ShortestPaths fastest_paths_;
   std::optional<TimePoint> last_update_;
+  bool has_impaired_link_ = false;
   double displaced_load_bps_ = 0;
   double excess_load_bps_ = 0;
   double max_link_load_bps_ = 0;

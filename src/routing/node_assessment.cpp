@@ -10,7 +10,7 @@ namespace {
 /// Exceeds the takeover delay of every node; see `AdvertiserElection`.
 constexpr Duration exclusion_period = 250ms;
 /// A shorter fault of the links ends before the clients have moved.
-constexpr Duration local_fault_confirmation_period = 250ms;
+constexpr Duration local_fault_confirmation_period = 200ms;
 /// Within this time the neighbors' advertisements show whether their other links have it too.
 constexpr Duration fault_confirmation_period = 2s;
 
@@ -22,8 +22,7 @@ std::optional<Restriction> find_delay(const NodeObservations& node) {
       !node.health.is_busy) {
     return Restriction{NodeFault::stalled_host};
   }
-  if (const std::optional<LinkFault>& fault = node.links.fault;
-      fault && (fault->is_distinct || node.is_delayed)) {
+  if (const std::optional<LinkFault>& fault = node.link_fault) {
     return Restriction{fault->cause, fault->is_local ? local_fault_confirmation_period
                                                      : fault_confirmation_period};
   }
@@ -75,10 +74,14 @@ void NodeCapabilities::apply_assessment(const NodeAssessment& assessment, TimePo
   assessment_time_ = now;
   for (size_t index = 0; index < node_capability_count; ++index) {
     const std::optional<Restriction>& restriction = assessment[index];
-    losses_[index] =
-        restriction ? Loss{restriction->fault,
-                           std::min(losses_[index].time, now + restriction->confirmation_period)}
-                    : Loss{};
+    Loss& loss = losses_[index];
+    if (!restriction) {
+      loss = {};
+      continue;
+    }
+    loss.fault = restriction->fault;
+    loss.start_time = std::min(loss.start_time, now);
+    loss.time = std::min(loss.time, loss.start_time + restriction->confirmation_period);
   }
 }
 

@@ -19,20 +19,19 @@ enum class NodeFault : uint8_t {
   stalled_host,
   link_queue,
   link_loss,
+  link_capacity,
   failed_links,
 };
 
 /// By `NodeFault`.
-inline constexpr std::array<std::string_view, 8> node_fault_names{
+inline constexpr std::array<std::string_view, 9> node_fault_names{
     "omitted",    "cut_off",   "unconfirmed_minority", "unconfirmed_departure", "stalled_host",
-    "link_queue", "link_loss", "failed_links"};
+    "link_queue", "link_loss", "link_capacity",        "failed_links"};
 
 struct LinkFault {
   NodeFault cause{};
   /// The measurements rule out that all links of the network have it.
   bool is_local = false;
-  /// Without it, the fault only prolongs a restriction.
-  bool is_distinct = false;
 };
 
 /// What the local node's channels to other sites show. Only channels that are up count.
@@ -40,8 +39,6 @@ struct LinkObservations {
   bool has_unsuspected_channel = false;
   /// The shortest round trip of a channel that is neither suspect nor queued.
   std::optional<Duration> responsive_round_trip;
-  /// Set if no link of the site delivers frames in time, while a neighbor has one that does.
-  std::optional<LinkFault> fault;
 };
 
 /// All that a node knows of its own health.
@@ -51,8 +48,6 @@ struct NodeObservations {
   bool is_slow = false;
   /// See `AdvertiserElection::is_omitted`.
   bool is_omitted = false;
-  /// The node has already lost `NodeCapability::keep_clients`.
-  bool is_delayed = false;
   Duration advertiser_round_trip{};
 
   /// The node reaches over half of its site's configured nodes, itself included.
@@ -68,6 +63,8 @@ struct NodeObservations {
   /// A channel to a live node of a linked site is down, and none is up.
   bool have_all_links_failed = false;
   LinkObservations links;
+  /// See `PathAssessor`.
+  std::optional<LinkFault> link_fault;
 };
 
 enum class NodeCapability : uint8_t {
@@ -98,8 +95,6 @@ using NodeAssessment = std::array<std::optional<Restriction>, node_capability_co
 /// Within this time a failure of the local host's network makes a channel to another site suspect,
 /// not counting the link's round trip.
 inline constexpr Duration link_failure_margin = 200ms;
-/// A channel with more delay than this above its minimum passes a queue.
-inline constexpr Duration max_responsive_queue_delay = 80ms;
 
 /// The hysteresis of `assess_node`: a capability is lost after its restriction's confirmation
 /// period, and returns as soon as the restriction ends.
@@ -120,6 +115,8 @@ class NodeCapabilities {
  private:
   struct Loss {
     NodeFault fault{};
+    /// Since then, the capability has been restricted.
+    TimePoint start_time = never;
     TimePoint time = never;
   };
 

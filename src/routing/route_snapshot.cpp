@@ -48,6 +48,7 @@ void RouteSnapshot::apply_advertisements(const AdvertisementMap& advertisements,
       (*sites)[std::to_underlying(site.id)] = collect_site_nodes(site, advertisements);
     }
   }
+  has_older_release_ = std::ranges::any_of(*sites, &SiteNodes::has_older_release);
   sites_ = std::move(sites);
   if (!std::ranges::includes(get_site(local_node_.site).owner_nodes, owners)) {
     owners_before_failure_ = std::move(owners);
@@ -66,6 +67,8 @@ RouteSnapshot::SiteNodes RouteSnapshot::collect_site_nodes(
       if (index < site.nodes.size()) {
         nodes.live_nodes.push_back(index);
       }
+      nodes.delayed_nodes[index] = status.is_delayed;
+      nodes.has_older_release |= status.protocol_version < ProtocolVersion::release_0_5;
       // The nodes of a site must agree on its owners, also if one has missed a reload.
       if (index < site.nodes.size() || site.id == local_node_.site) {
         nodes.member_nodes.push_back(index);

@@ -83,6 +83,11 @@ class RouteSnapshot {
   [[nodiscard]] bool is_node_bypassed(NodeId node) const {
     return node.index < max_nodes_per_site && get_site(node.site).bypassed_nodes[node.index];
   }
+  /// See `NetworkView`; in constant time.
+  [[nodiscard]] bool is_avoided_by_directory(NodeId node) const {
+    return !has_older_release_ && node.index < max_nodes_per_site &&
+           get_site(node.site).delayed_nodes[node.index];
+  }
 
  private:
   struct Configuration {
@@ -100,7 +105,11 @@ class RouteSnapshot {
     /// The members that are not bypassed, and those that are.
     NodeList owner_nodes;
     NodeSet bypassed_nodes;
+    /// See `NodeStatus::is_delayed`.
+    NodeSet delayed_nodes;
     uint32_t configured_node_count = 0;
+    /// A live node cannot read `NodeStatus::is_delayed`.
+    bool has_older_release = false;
   };
   /// By site id.
   using SiteTable = std::array<SiteNodes, max_site_count + 1>;
@@ -116,6 +125,8 @@ class RouteSnapshot {
   uint64_t membership_version_ = 0;
   std::shared_ptr<const Configuration> configuration_ = std::make_shared<Configuration>();
   std::shared_ptr<const SiteTable> sites_ = std::make_shared<SiteTable>();
+  /// Of any site.
+  bool has_older_release_ = false;
   NetworkGraph graph_;
   std::optional<NodeIndex> advertiser_;
   std::shared_ptr<const GatewayMap> gateways_ = std::make_shared<GatewayMap>();

@@ -17,9 +17,9 @@ struct Router::Components {
         local_node(node),
         database(config, node, sender,
                  now + from_seconds(to_unit_interval(seed) * to_seconds(config.digest_interval))),
-        advertiser(config, node, boot_id, sender, database, now),
         link_state(config, database),
         routes(config, node),
+        advertiser(config, node, boot_id, sender, database, graph, now),
         placer(config, graph, view, seed),
         keyframe_pacer(graph),
         detours(graph) {}
@@ -54,10 +54,10 @@ struct Router::Components {
   RouterConfig config;
   NodeId local_node;
   LinkStateDatabase database;
-  SiteAdvertiser advertiser;
   LinkStateView link_state;
   RouteSnapshot routes;
   const NetworkGraph& graph = routes.get_graph();
+  SiteAdvertiser advertiser;
   StreamPlacer placer;
   KeyframePacer keyframe_pacer;
   DetourPlanner detours;
@@ -305,6 +305,10 @@ bool Router::is_excluded() const {
 
 bool Router::is_delayed() const {
   return components_->is_delayed;
+}
+
+bool Router::is_avoided_by_directory(NodeId node) const {
+  return get_routes().is_avoided_by_directory(node);
 }
 
 std::span<const NodeIndex> Router::get_live_nodes(SiteId site) const {

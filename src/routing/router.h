@@ -114,6 +114,7 @@ class Router final : public NetworkView {
   [[nodiscard]] std::optional<NodeStatus> find_advertised_status(NodeId node) const override;
   [[nodiscard]] bool is_excluded() const override;
   [[nodiscard]] bool is_delayed() const override;
+  [[nodiscard]] bool is_avoided_by_directory(NodeId node) const override;
   [[nodiscard]] std::span<const NodeIndex> get_live_nodes(SiteId site) const override;
   [[nodiscard]] std::optional<NodeId> find_stream_owner(SiteId site,
                                                         StreamId stream) const override;

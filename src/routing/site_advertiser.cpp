@@ -21,6 +21,9 @@ constexpr Duration grace_period = 1s;
 /// partial failure, in which one false suspicion of a gateway must not take the link down.
 constexpr Duration link_failure_confirmation_window = 2s;
 
+/// Each change of that status moves the directory entries whose root the node is.
+constexpr Duration delayed_status_hold_time = 10s;
+
 /// Smaller changes of a node's edge load and `PriorityHistogram` are not advertised.
 constexpr double node_load_threshold = 0.15;
 /// Above this utilization of a link, the nodes report its `PriorityHistogram`.
@@ -29,11 +32,13 @@ constexpr double histogram_report_utilization = 0.7;
 }  // namespace
 
 SiteAdvertiser::SiteAdvertiser(const RouterConfig& config, NodeId local_node, BootId boot_id,
-                               MessageSender& sender, LinkStateDatabase& database, TimePoint now)
+                               MessageSender& sender, LinkStateDatabase& database,
+                               const NetworkGraph& graph, TimePoint now)
     : config_(config),
       local_node_(local_node),
       database_(database),
       channels_(local_node.site, database),
+      path_assessor_(graph),
       membership_(local_node, sender),
       election_(config, local_node, boot_id, membership_, database),
       schedule_(config),
@@ -152,7 +157,12 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   gateways_ = membership_.collect_gateways();
   const std::optional<NodeIndex> previous_advertiser =
       std::exchange(advertiser_, election_.elect_advertiser(now));
-  capabilities_.apply_assessment(assess_node(collect_observations(now)), now);
+  const NodeObservations observations = collect_observations(now);
+  capabilities_.apply_assessment(assess_node(observations), now);
+  // Only a link fault shows that another site would be a better root.
+  if (is_delayed() && observations.link_fault) {
+    delayed_status_end_ = now + delayed_status_hold_time;
+  }
   // The next report tells the site of a changed status, and goes to the new advertiser.
   const NodeReport& local_report = membership_.get_reports().at(local_node_.index);
   const bool is_report_outdated =
@@ -231,16 +241,19 @@ bool SiteAdvertiser::can_reach_gateway() const {
          });
 }
 
-NodeObservations SiteAdvertiser::collect_observations(TimePoint now) const {
+NodeObservations SiteAdvertiser::collect_observations(TimePoint now) {
   const auto get_age = [now](TimePoint time) { return now - time; };
   const auto has_failed_channel = [&](SiteId site) { return channels_.has_failed_channel(site); };
   const std::map<NodeIndex, NodeReport>& reports = membership_.get_reports();
+  const bool is_slow = collect_nodes(database_.find_advertisement(local_node_.site),
+                                     &NodeStatus::is_slow)[local_node_.index];
+  PathAssessor::Observations paths = channels_.observe_paths(is_slow);
+  paths.has_host_queue = local_health_.has_host_queue;
+  paths.is_delayed = is_delayed();
   return {
       .health = local_health_,
-      .is_slow = collect_nodes(database_.find_advertisement(local_node_.site),
-                               &NodeStatus::is_slow)[local_node_.index],
+      .is_slow = is_slow,
       .is_omitted = election_.is_omitted(),
-      .is_delayed = is_delayed(),
       .advertiser_round_trip =
           channels_.observe_site_path(advertiser_.value_or(local_node_.index)).round_trip,
       .reaches_site_majority = 2 * reports.size() > site_node_count_,
@@ -250,7 +263,8 @@ NodeObservations SiteAdvertiser::collect_observations(TimePoint now) const {
       .has_configured_link = !links_.empty(),
       .have_all_links_failed = !has_working_link(reports.at(local_node_.index)) &&
                                std::ranges::any_of(links_ | std::views::keys, has_failed_channel),
-      .links = channels_.observe_links(config_.max_path_delay)};
+      .links = channels_.observe_links(),
+      .link_fault = path_assessor_.assess_paths(paths, now)};
 }
 
 bool SiteAdvertiser::is_local_boot_listed(const Advertisement* advertisement) const {
@@ -362,6 +376,7 @@ NodeReport SiteAdvertiser::build_report() const {
   }
   report.has_gateway = !has_working_link(report) && has_remote_gateway();
   report.status.is_accepting_clients = is_accepting_clients();
+  report.status.is_delayed = last_update_ < delayed_status_end_;
   return report;
 }
 

@@ -19,7 +19,8 @@ namespace zephyr {
 class SiteAdvertiser {
  public:
   SiteAdvertiser(const RouterConfig& config, NodeId local_node, BootId boot_id,
-                 MessageSender& sender, LinkStateDatabase& database, TimePoint now);
+                 MessageSender& sender, LinkStateDatabase& database, const NetworkGraph& graph,
+                 TimePoint now);
 
   void set_topology(const Topology& topology, TimePoint now);
   void set_local_status(NodeStatus status, TimePoint now);
@@ -72,7 +73,7 @@ class SiteAdvertiser {
   /// site has just lost it. A busy node has long timeouts, and would keep the link up for all.
   void confirm_link_failures(NodeReport& report, TimePoint now);
   /// Requires the local report in `membership_`.
-  [[nodiscard]] NodeObservations collect_observations(TimePoint now) const;
+  [[nodiscard]] NodeObservations collect_observations(TimePoint now);
   [[nodiscard]] bool is_accepting_clients() const {
     return local_status_.is_accepting_clients &&
            capabilities_.has_capability(NodeCapability::accept_clients);
@@ -93,6 +94,7 @@ class SiteAdvertiser {
   NodeId local_node_;
   LinkStateDatabase& database_;
   ChannelTable channels_;
+  PathAssessor path_assessor_;
   SiteMembership membership_;
   AdvertiserElection election_;
   OriginationSchedule schedule_;
@@ -108,6 +110,8 @@ class SiteAdvertiser {
   std::map<SiteId, Link> links_;
   /// When a node last left during `ChannelTable::has_failing_link`.
   std::optional<TimePoint> ambiguous_departure_time_;
+  /// Until then, the node advertises `NodeStatus::is_delayed`.
+  TimePoint delayed_status_end_ = TimePoint::min();
   TimePoint update_time_;
   TimePoint last_update_;
   /// After a start or a pause, the node waits until this time for its channels to come up.

@@ -24,9 +24,12 @@ struct ChannelReport {
   Duration round_trip{};
   /// See `QueueSample::delay`.
   Duration queue_delay{};
+  /// The round trip that `queue_delay` is relative to.
+  Duration base_round_trip{};
   Duration jitter{};
   /// Datagram loss before repair, 0 to 1.
   double loss_ratio = 0;
+  double incoming_loss_ratio = 0;
   /// See `ChannelMeasurements::burst_duration`.
   Duration burst_duration{};
   double burst_loss_ratio = 0;

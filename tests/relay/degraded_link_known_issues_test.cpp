@@ -1,8 +1,8 @@
-// Open bugs of links that degrade without failing, as expected failures in the simulator.
+// Links that degrade without failing, in the simulator.
 
 #include <fmt/format.h>
+#include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -87,7 +87,7 @@ class DegradedLinkTest : public testing::Test {
   std::set<StreamId> damaged_streams_;
 };
 
-TEST_F(DegradedLinkTest, KnownIssueStreamsLeaveADelayedLinkWithinOneSecond) {
+TEST_F(DegradedLinkTest, StreamsLeaveADelayedLinkWithinOneSecond) {
   start_workload(format_triangle_scenario(12, 300));
   const auto count_delayed_streams = [&] {
     return std::ranges::count_if(latencies_, [](const auto& item) { return item.second > 300ms; });
@@ -98,7 +98,7 @@ TEST_F(DegradedLinkTest, KnownIssueStreamsLeaveADelayedLinkWithinOneSecond) {
   run_for(15s);
   ASSERT_EQ(latencies_.size(), 12);
   ASSERT_EQ(count_delayed_streams(), 0);
-  expect_known_issue([&] { EXPECT_EQ(delayed_count, 0); });
+  EXPECT_EQ(delayed_count, 0);
 }
 
 TEST_F(DegradedLinkTest, StreamsDoNotReturnToALinkThatIsTooSlow) {
@@ -150,7 +150,7 @@ viewers = [{group = "s", count = 40, sites = ["dst"], zipf_exponent = 0, start_s
   EXPECT_TRUE(has_moved_clients_ || on_time_ratio > 0.99) << on_time_ratio;
 }
 
-TEST_F(DegradedLinkTest, KnownIssueDelayedRootDelaysNoJoinBetweenOtherSites) {
+TEST_F(DegradedLinkTest, DelayedRootDelaysNoJoinBetweenOtherSites) {
   start_workload(R"(
 sites = [
   {name = "root", region = "r", latitude = 0, longitude = 0},
@@ -176,7 +176,7 @@ viewers = [{group = "s", count = 120, sites = ["dst"], zipf_exponent = 0, start_
   const size_t timely_count = latencies_.size();
   run_for(5s);
   ASSERT_EQ(latencies_.size(), 12);
-  expect_known_issue([&] { EXPECT_EQ(timely_count, 12); });
+  EXPECT_EQ(timely_count, 12);
 }
 
 }  // namespace

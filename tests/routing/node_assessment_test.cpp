@@ -3,43 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "base/loop_monitor.h"
-#include "routing/channel_table.h"
 #include "routing/overload_controller.h"
 
 namespace zephyr {
 namespace {
 
 using enum NodeCapability;
-
-class UnusedFloodSender final : public MessageSender {
- public:
-  void send_message(NodeId /*destination*/, Service /*service*/, Bytes /*payload*/,
-                    const SendOptions& /*options*/, TimePoint /*now*/) override {}
-};
-
-/// Site 0 has a queue of 500 ms toward sites 1 and 2, whose link to each other is timely. The first
-/// `one_way_count` queues are in one direction only.
-LinkObservations observe_queued_links(int one_way_count) {
-  const RouterConfig config;
-  UnusedFloodSender sender;
-  LinkStateDatabase database(config, {SiteId{0}, 0}, sender, never);
-  ChannelTable channels(SiteId{0}, database);
-  for (const int index : {1, 2}) {
-    const auto site = static_cast<SiteId>(index);
-    database.store_provisional_advertisement(
-        {.site = site,
-         .nodes = {{0, {}}},
-         .links = {{static_cast<SiteId>(3 - index), {.is_up = true}}}});
-    channels.store_report({site, 0},
-                          {.is_up = true,
-                           .delay = index <= one_way_count ? 510ms : 260ms,
-                           .min_round_trip = 20ms,
-                           .round_trip = 520ms,
-                           .queue_delay = 500ms},
-                          TimePoint{10s});
-  }
-  return channels.observe_links(config.max_path_delay);
-}
 
 /// The health of a node whose core has run and waited for these shares of 2 s, with late input.
 NodeHealth measure_lagging_health(double running_ratio, double waiting_ratio) {
@@ -115,29 +84,21 @@ TEST_F(NodeAssessmentTest, OnlyItsOwnWorkMakesASaturatedNodeKeepItsClients) {
 }
 
 TEST_F(NodeAssessmentTest, InterruptionRestartsTheConfirmationPeriod) {
-  node.links.fault = {.cause = NodeFault::link_queue, .is_distinct = true};
+  node.link_fault = {.cause = NodeFault::link_queue};
   EXPECT_EQ(find_fault_after(keep_clients, 1900ms), std::nullopt);
   EXPECT_EQ(capabilities.get_next_wakeup(), now + 100ms);
-  node.links.fault.reset();
+  node.link_fault.reset();
   EXPECT_EQ(find_fault_after(keep_clients), std::nullopt);
-  node.links.fault = {.cause = NodeFault::link_queue, .is_distinct = true};
+  node.link_fault = {.cause = NodeFault::link_queue};
   EXPECT_EQ(find_fault_after(keep_clients, 1900ms), std::nullopt);
   EXPECT_EQ(find_fault_after(keep_clients, 100ms), NodeFault::link_queue);
   EXPECT_EQ(capabilities.get_next_wakeup(), never);
 }
 
-TEST_F(NodeAssessmentTest, OneWayQueuesToSeveralSitesShortenTheConfirmation) {
-  node.links.fault = observe_queued_links(1).fault;
-  ASSERT_TRUE(node.links.fault.has_value());
-  EXPECT_EQ(find_fault_after(keep_clients, 500ms), std::nullopt);
-  node.links.fault = observe_queued_links(2).fault;
-  EXPECT_EQ(find_fault_after(keep_clients, 250ms), NodeFault::link_queue);
-}
-
 TEST_F(NodeAssessmentTest, LocalLinkFaultShortensTheConfirmation) {
-  node.links.fault = {.cause = NodeFault::link_queue, .is_distinct = true};
+  node.link_fault = {.cause = NodeFault::link_queue};
   EXPECT_EQ(find_fault_after(keep_clients, 500ms), std::nullopt);
-  node.links.fault = {.cause = NodeFault::link_queue, .is_local = true, .is_distinct = true};
+  node.link_fault = {.cause = NodeFault::link_queue, .is_local = true};
   EXPECT_EQ(find_fault_after(keep_clients, 250ms), NodeFault::link_queue);
 }
 

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "known_issue.h"
 #include "simulator/simulation.h"
 
 namespace zephyr {
@@ -142,9 +141,9 @@ TEST_F(SlowHostTest, OnlyNodeOfASiteMovesItsClientsBehindAQueue) {
   EXPECT_THAT(unavailable_nodes_, testing::ElementsAre(single_node));
 }
 
-TEST_F(SlowHostTest, KnownIssueOnlyNodeOfASiteMovesItsClientsWithinOneSecond) {
+TEST_F(SlowHostTest, OnlyNodeOfASiteMovesItsClientsWithinOneSecond) {
   run_with_fault(1s, [&](Duration time) { simulation_.set_node_delay(single_node, time / 7); });
-  expect_known_issue([&] { EXPECT_THAT(unavailable_nodes_, testing::ElementsAre(single_node)); });
+  EXPECT_THAT(unavailable_nodes_, testing::ElementsAre(single_node));
 }
 
 TEST_F(SlowHostTest, QueueAtEveryHostMovesNoClient) {
