@@ -249,6 +249,32 @@ TEST_F(OverloadControllerTest, VeryOldBacklogOfLightlyLoadedThreadShedsNothing) 
   }
 }
 
+class SuddenOverloadTest : public OverloadControllerTest {
+ protected:
+  /// Returns how long the input expires after `demand` has started.
+  Duration measure_expiry_duration(double demand) {
+    run_for(30s, 0.6);
+    Duration expiry_duration{};
+    for (Duration time{}; time < 8s; time += sample_step) {
+      run_for(sample_step, demand);
+      expiry_duration += delay > relay_frame_deadline ? sample_step : 0ms;
+    }
+    return expiry_duration;
+  }
+};
+
+TEST_F(SuddenOverloadTest, BoundsTheTimeInWhichInputExpires) {
+  EXPECT_EQ(measure_expiry_duration(1.3), 0ms);
+  EXPECT_LE(measure_expiry_duration(2), 500ms);
+  EXPECT_LE(measure_expiry_duration(3), 2s);
+}
+
+// Shedding would have to start within 325 ms, in which the overload equals a failover's burst.
+TEST_F(SuddenOverloadTest, KnownIssueShedsBeforeInputExpiresAtTwiceTheCapacity) {
+  const Duration expiry_duration = measure_expiry_duration(2);
+  expect_known_issue([&] { EXPECT_EQ(to_milliseconds(expiry_duration), 0); });
+}
+
 TEST_F(OverloadControllerTest, KnownIssueShedsBeforeInputExpiresWhenOtherProcessesTakeTheCpu) {
   run_for(5s, 0.6);
   load.cpu_wait_ratio = 0.8;
