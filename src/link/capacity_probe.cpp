@@ -16,6 +16,14 @@ constexpr Duration idle_probe_pause = 60s;
 constexpr double initial_padding_ratio = 0.05;
 /// Enough to disprove the pacing rate without any other traffic.
 constexpr double max_padding_ratio = 2;
+/// Trains take the first share of the link, which fits into the headroom above the shed target.
+/// Until the link sheds they take the second, since most reductions end within that time.
+constexpr double train_load_ratio = 0.03;
+constexpr double backlog_train_load_ratio = 0.08;
+/// If the estimate costs frames, the padding after a fast train starts at the rate that builds this
+/// queue on a link that is still slow, in the round trip and the detection time of a queue.
+constexpr Duration max_step_queue_delay = 100ms;
+constexpr Duration queue_detection_time = 60ms;
 
 }  // namespace
 
@@ -24,6 +32,9 @@ CapacityProbe::CapacityProbe(double train_phase, TimePoint now)
 
 void CapacityProbe::add_sample(const DeliverySample& sample, uint64_t end_sequence,
                                Duration queue_delay) {
+  if (min_link_bps_ == HUGE_VAL) {
+    train_.record_jitter(queue_delay);
+  }
   if (train_.add_sample(sample, end_sequence, queue_delay)) {
     has_fast_train_ = true;
   }
@@ -52,7 +63,10 @@ void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint no
                                (has_measured_queue_ && !are_trains_unreliable_));
   const bool has_evidence = has_fast_train_ || has_paused;
   const bool sends_trains = is_enabled && !conditions.has_standing_queue && !has_evidence;
-  train_.update_rates(sends_trains ? conditions.capacity_bps : 0, conditions.link_bps,
+  const double load_ratio = conditions.has_backlog && !conditions.is_withholding_traffic
+                                ? backlog_train_load_ratio
+                                : train_load_ratio;
+  train_.update_rates(sends_trains ? load_ratio * conditions.capacity_bps : 0, conditions.link_bps,
                       conditions.is_withholding_traffic ? conditions.link_bps : min_link_bps_, now);
   if (!is_enabled || !has_evidence) {
     start_time_.reset();
@@ -61,6 +75,11 @@ void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint no
   if (!start_time_) {
     start_time_ = now;
     base_bps_ = conditions.link_bps;
+    const bool is_urgent = has_fast_train_ && !are_trains_unreliable_ &&
+                           (conditions.has_backlog || conditions.is_withholding_traffic);
+    step_bps_ = is_urgent ? base_bps_ * to_seconds(max_step_queue_delay) /
+                                to_seconds(conditions.round_trip_time + queue_detection_time)
+                          : 0;
     pacer_ = Pacer(now);
   }
   pacer_.refill_tokens(compute_padding_bps(now, conditions.capacity_bps), now);
@@ -72,8 +91,8 @@ TimePoint CapacityProbe::get_next_send_time() const {
 
 double CapacityProbe::compute_padding_bps(TimePoint now, double capacity_bps) const {
   const double exponent = to_seconds(now - *start_time_) / to_seconds(growth_time_constant);
-  return std::min(base_bps_ * (initial_padding_ratio + std::expm1(exponent)),
-                  max_padding_ratio * capacity_bps);
+  return step_bps_ + std::min(base_bps_ * (initial_padding_ratio + std::expm1(exponent)),
+                              max_padding_ratio * capacity_bps);
 }
 
 }  // namespace zephyr

@@ -20,12 +20,15 @@ class CapacityProbe {
     bool is_needed = false;
     /// The link sheds streams, or storage packets wait.
     bool is_withholding_traffic = false;
+    /// Media waits for the pacing rate.
+    bool has_backlog = false;
     /// See `DeliveryMeter::has_standing_queue`.
     bool has_standing_queue = false;
     /// The site's estimate of the link's capacity.
     double link_bps = 0;
     /// The channel's pacing rate.
     double capacity_bps = 0;
+    Duration round_trip_time{};
   };
 
   /// See `PacketTrain` for `train_phase`.
@@ -61,6 +64,8 @@ class CapacityProbe {
   /// The padding after a fast train has met a queue, as behind a shaper that lets bursts pass.
   bool are_trains_unreliable_ = false;
   double base_bps_ = 0;
+  /// What the current padding has beyond its gradual rise.
+  double step_bps_ = 0;
 };
 
 }  // namespace zephyr

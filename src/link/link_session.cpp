@@ -383,9 +383,11 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   capacity_probe_.update_conditions(
       {.is_needed = probed_capacity_bps_ > 0 && get_state() == ChannelState::up && !is_host_late,
        .is_withholding_traffic = is_withholding_traffic_,
+       .has_backlog = sender_.is_queue_overloaded(),
        .has_standing_queue = delivery_.has_standing_queue(),
        .link_bps = probed_capacity_bps_,
-       .capacity_bps = measurements.capacity_bps},
+       .capacity_bps = measurements.capacity_bps,
+       .round_trip_time = delay_.get_round_trip_time()},
       now);
   sender_.send_padding(capacity_probe_, now);
   if (is_report_due && !is_report_first) {

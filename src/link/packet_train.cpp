@@ -1,5 +1,6 @@
 #include "link/packet_train.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -8,8 +9,11 @@
 namespace zephyr {
 namespace {
 
-/// Trains take this share of the link, which fits into the headroom above the shed target.
-constexpr double train_load_ratio = 0.03;
+constexpr Duration min_train_duration = 10ms;
+/// The longest train still fits into the buffer of a link.
+constexpr Duration max_train_jitter = 15ms;
+constexpr double train_jitter_factor = 2.5;
+constexpr double jitter_sample_weight = 1.0 / 128;
 /// A correct estimate is up to 10% below the capacity, and the site's sum of estimates varies more.
 constexpr double disproof_factor = 1.5;
 
@@ -17,21 +21,29 @@ constexpr double disproof_factor = 1.5;
 
 PacketTrain::PacketTrain(double phase, TimePoint now) : phase_(phase), update_time_(now) {}
 
-void PacketTrain::update_rates(double channel_bps, double link_bps, double train_bps,
+void PacketTrain::update_rates(double padding_bps, double link_bps, double train_bps,
                                TimePoint now) {
   const Duration elapsed = now - std::exchange(update_time_, now);
   link_bps_ = link_bps;
   train_bps_ = train_bps;
-  is_enabled_ = channel_bps > 0 && link_bps > 0;
+  is_enabled_ = padding_bps > 0 && link_bps > 0;
   if (is_enabled_) {
-    phase_ += train_load_ratio * channel_bps * to_seconds(elapsed) /
-              std::max(link_bps * to_seconds(duration), 8.0 * max_datagram_bytes);
+    phase_ += padding_bps * to_seconds(elapsed) /
+              std::max(link_bps * to_seconds(get_duration()), 8.0 * max_datagram_bytes);
   }
+}
+
+void PacketTrain::record_jitter(Duration queue_delay) {
+  jitter_s_.add_sample(to_seconds(std::min(queue_delay, max_train_jitter)), jitter_sample_weight);
+}
+
+Duration PacketTrain::get_duration() const {
+  return std::max(min_train_duration, from_seconds(train_jitter_factor * jitter_s_.get_mean()));
 }
 
 size_t PacketTrain::get_due_bytes() const {
   return is_enabled_ && phase_ >= 1 && !unacknowledged_train_
-             ? static_cast<size_t>(std::ceil(train_bps_ * to_seconds(duration) / 8))
+             ? static_cast<size_t>(std::ceil(train_bps_ * to_seconds(get_duration()) / 8))
              : 0;
 }
 

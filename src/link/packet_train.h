@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/ewma.h"
 #include "link/delivery_meter.h"
 
 namespace zephyr {
@@ -10,15 +11,17 @@ namespace zephyr {
 /// link that has only the estimated capacity, so the test causes no loss there.
 class PacketTrain {
  public:
-  /// A train's transmission time at the estimated capacity.
-  static constexpr Duration duration = 10ms;
-
   /// `phase`, in [0, 1), separates the trains of the channels that share a link.
   PacketTrain(double phase, TimePoint now);
 
-  /// `channel_bps` is this channel's part of the estimate `link_bps`; 0 sends no trains. A train
-  /// takes `duration` at `train_bps`.
-  void update_rates(double channel_bps, double link_bps, double train_bps, TimePoint now);
+  /// `padding_bps` is this channel's mean rate of trains on a link with the estimate `link_bps`; 0
+  /// sends none. A train takes `get_duration` at `train_bps`.
+  void update_rates(double padding_bps, double link_bps, double train_bps, TimePoint now);
+  /// Call it with the samples of a link that has no queue, in which `queue_delay` is its jitter.
+  void record_jitter(Duration queue_delay);
+
+  /// A train's transmission time at the estimated capacity. Jitter would hide a shorter one.
+  [[nodiscard]] Duration get_duration() const;
 
   /// The wire bytes of the train that is due, or 0.
   [[nodiscard]] size_t get_due_bytes() const;
@@ -36,6 +39,7 @@ class PacketTrain {
     TimePoint send_time;
   };
 
+  Ewma jitter_s_;
   double link_bps_ = 0;
   double train_bps_ = 0;
   /// The part of the interval between two trains that has elapsed.

@@ -96,8 +96,14 @@ void SessionSender::send_padding(CapacityProbe& probe, TimePoint now) {
     dependencies_.counters.padding_bytes += wire_size;
   };
   while (probe.can_send()) {
-    send_padding_datagram();
-    probe.record_padding(wire_size);
+    const uint64_t initial_bytes = dependencies_.counters.sent_bytes;
+    if (dependencies_.queue.get_queued_bytes(TrafficClass::media) > 0 &&
+        send_next_symbol([](size_t /*max_bytes*/) { return ByteSpan(); }, now)) {
+      pacer_.refund_tokens(dependencies_.counters.sent_bytes - initial_bytes);
+    } else {
+      send_padding_datagram();
+    }
+    probe.record_padding(dependencies_.counters.sent_bytes - initial_bytes);
   }
   if (const size_t due_bytes = probe.get_train().get_due_bytes(); due_bytes > 0) {
     size_t sent_bytes = 0;
@@ -106,7 +112,7 @@ void SessionSender::send_padding(CapacityProbe& probe, TimePoint now) {
     }
     probe.get_train().record_train(sent_bytes, history_.get_next_sequence(), now);
     // A report dates only the newest datagram, which must be the train's last.
-    pacer_.pause_sending(PacketTrain::duration);
+    pacer_.pause_sending(probe.get_train().get_duration());
   }
 }
 

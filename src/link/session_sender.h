@@ -46,9 +46,11 @@ class SessionSender {
   /// Sends a datagram of `max_datagram_bytes` that the neighbor only acknowledges.
   void send_mtu_probe(TimePoint now);
 
-  /// Sends as many such datagrams, of the path's size, as `probe` allows.
+  /// Sends as many such datagrams, of the path's size, as `probe` allows. Media that the pacing
+  /// rate holds back replaces continuous padding.
   void send_padding(CapacityProbe& probe, TimePoint now);
 
+  [[nodiscard]] bool is_queue_overloaded() const { return dependencies_.queue.is_overloaded(); }
   [[nodiscard]] TimePoint get_next_wakeup() const;
   [[nodiscard]] TimePoint get_next_send_time() const { return pacer_.get_next_send_time(); }
   [[nodiscard]] const LossModel& get_random_loss() const { return policy_.get_random_loss(); }

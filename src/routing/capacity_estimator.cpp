@@ -36,7 +36,8 @@ constexpr double excess_growth_share = 0.3;
 constexpr double min_busy_share = 0.5;
 /// Delivering this multiple of the measured capacity without a queue disproves the measurement.
 constexpr double disproof_factor = 1.2;
-constexpr Duration disproof_duration = 300ms;
+/// A queue is reported within this time.
+constexpr Duration min_disproof_duration = 120ms;
 /// What that excess adds up to. It exceeds a shaper's bursts and the error of a queue's length.
 constexpr Duration disproof_queue_delay = 60ms;
 
@@ -173,7 +174,11 @@ void CapacityEstimator::probe_capacity(const LinkSample& sample, Duration elapse
   const bool exceeds_measurement =
       !sample.is_queued && sample.delivered_bps > disproof_factor * estimate_->measured_bps;
   excess_duration_ = exceeds_measurement ? excess_duration_ + elapsed : Duration{};
-  if (excess_duration_ > disproof_duration) {
+  // The queue that a link of the measured capacity would have built at the current rate.
+  const double excess_delay_s =
+      (sample.delivered_bps / estimate_->measured_bps - 1) * to_seconds(excess_duration_);
+  if (excess_duration_ > min_disproof_duration &&
+      excess_delay_s > to_seconds(disproof_queue_delay)) {
     estimate_.reset();
   }
 }

@@ -75,7 +75,7 @@ TEST_F(SoleChannelTest, KnownIssueEndsTheCapacityLimitOfAShortDropWithItsQueue) 
   run_site(40, 200ms);
   expect_known_issue(
       [&] { EXPECT_EQ(get_sender().get_measurements().capacity_bps, configured_bps); });
-  run_site(40, 800ms);
+  run_site(40, 400ms);
   EXPECT_EQ(get_sender().get_measurements().capacity_bps, configured_bps);
 }
 

@@ -35,5 +35,27 @@ INSTANTIATE_TEST_SUITE_P(Episodes, TransientQueueTest,
                          testing::Combine(testing::Values(1, 3), testing::Values(4, 20),
                                           testing::Values(150, 200, 300, 450, 600)));
 
+/// The nodes per site, the link's jitter, and the duration of the drop in milliseconds.
+using ShortCapacityDropTest = testing::TestWithParam<std::tuple<NodeIndex, int, int>>;
+
+// The link's buffer overflows, so it has no queue whose end would show the recovery.
+TEST_P(ShortCapacityDropTest, ShedsNoStreamAfterTheDrop) {
+  const auto [node_count, jitter_ms, duration_ms] = GetParam();
+  CapacityDropWorkload link({.node_count = node_count, .delay_ms = 20, .stream_count = 20});
+  link.set_link("jitter_ms", jitter_ms);
+  link.workload.run_until(5s);
+  const Duration end_time = 5s + std::chrono::milliseconds(duration_ms);
+  link.set_capacity(4);
+  link.workload.run_until(end_time);
+  link.set_capacity(1000);
+  EXPECT_EQ(link.count_frames(end_time + 1s, end_time + 3s).missed_count, 0);
+  EXPECT_GT(link.workload.sum_metric("routing_capacity_reductions_total"), 0);
+  EXPECT_EQ(link.workload.sum_metric("routing_shed_streams_total"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Drops, ShortCapacityDropTest,
+                         testing::Combine(testing::Values(1, 3), testing::Values(2, 12),
+                                          testing::Values(200, 400)));
+
 }  // namespace
 }  // namespace zephyr
