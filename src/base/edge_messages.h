@@ -50,6 +50,8 @@ struct FetchReferenceFrames {
   /// For a preview, which needs no later frame. Answered only once the node has the keyframe, so
   /// the worker repeats it.
   bool is_keyframe_only = false;
+  /// A resuming viewer may not need the group. Ignored unless `Directory::is_home_distant`.
+  bool is_speculative = false;
 };
 
 /// Starts a new generation. Answered by `TicketIssued` or `PublisherClosed`.

@@ -67,6 +67,13 @@ void Directory::expedite_watch(const StreamName& name, TimePoint now) {
   }
 }
 
+bool Directory::is_home_distant(const StreamName& name) const {
+  // A failover takes about 300 ms, and the watch and its first frame take this delay each.
+  constexpr Duration min_distant_delay = 60ms;
+  const std::vector<NodeId> registrars = parent_selector_.select_two_registrars(name);
+  return !registrars.empty() && view_.find_path_delay(registrars.front().site) >= min_distant_delay;
+}
+
 void Directory::handle_keyframe(StreamId stream, const Epoch& epoch, WatchLevel level) {
   if (WatchEntry* entry = get_entries(level).find_by_session(stream, epoch)) {
     entry->needs_keyframe = false;

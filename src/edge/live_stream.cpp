@@ -274,6 +274,14 @@ void LiveStream::request_recovery_group(TimePoint now) {
   }
 }
 
+void LiveStream::request_group_speculatively(TimePoint now) {
+  if (!std::exchange(has_speculative_request_, true) &&
+      table_.try_charge_recovery_request(1, now)) {
+    table_.requests_.emplace_back(name_,
+                                  FetchReferenceFrames{.name = name_, .is_speculative = true});
+  }
+}
+
 std::span<const FramePtr> LiveStream::request_reference_frames(const Frame& frame, TimePoint now) {
   const auto frames = group_of_pictures_
                           ? group_of_pictures_->find_frames_through(frame.epoch, frame.sequence)

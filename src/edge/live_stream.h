@@ -63,6 +63,8 @@ class LiveStream {
   }
   /// Asks the core for them, within the budget of `request_recovery_keyframe`.
   void request_recovery_group(TimePoint now);
+  /// The same, once, before a gap is certain. It does not delay the next call of that function.
+  void request_group_speculatively(TimePoint now);
   [[nodiscard]] size_t get_group_bytes() const {
     return group_of_pictures_ ? group_of_pictures_->get_payload_bytes() : 0;
   }
@@ -147,6 +149,7 @@ class LiveStream {
   bool has_resumed_viewer_ = false;
   bool is_report_pending_ = false;
   bool keeps_groups_ = false;
+  bool has_speculative_request_ = false;
   TimePoint next_keyframe_request_time_ = TimePoint::min();
   TimePoint next_fetch_time_ = TimePoint::min();
   TimePoint next_recovery_fetch_time_ = TimePoint::min();

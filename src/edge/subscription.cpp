@@ -52,6 +52,9 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
     cursor_ = stream_->get_begin_index();
     // The stream has yet to reach this worker, so a gap is likely.
     if (stream_->get_end_index() == 0) {
+      if (uses_catch_up_) {
+        stream_->request_group_speculatively(now);
+      }
       stream_->request_recovery_keyframe(now);
     }
   } else if (options.uses_fast_start || options.prefetch != PrefetchMode::none) {

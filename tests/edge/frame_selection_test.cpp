@@ -1,4 +1,5 @@
 #include "edge/simulated_downlink.h"
+#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -75,6 +76,17 @@ TEST_F(FrameSelectionTest, VideoReturnsAfterCapacityRises) {
   viewer.gaps.clear();
   broadcast_.run_for(10s);
   EXPECT_THAT(viewer.gaps, testing::IsEmpty());
+}
+
+// The later pictures of the group refer to the late ones, which such a player would present.
+TEST_F(FrameSelectionTest, KnownIssuePictureResumesWithinASecondWithoutDecodeOnlyFrames) {
+  ShapedViewer& viewer = broadcast_.add_viewer(20);
+  broadcast_.run_for(4100ms);
+  viewer.stall_path(broadcast_.worker.now + 700ms);
+  broadcast_.run_for(700ms);
+  const TimePoint start_time = measure_for(1s);
+  ASSERT_GT(viewer.count_on_time(Track::audio, start_time), 0);
+  expect_known_issue([&] { EXPECT_GT(viewer.count_on_time(Track::video, start_time), 0); });
 }
 
 /// The parameters are the round trip, the delay of other traffic and the time of its growth, in ms.

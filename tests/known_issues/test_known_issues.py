@@ -21,7 +21,9 @@ INTERMITTENT_SCRIPTS = {
     "early_reload_ends_relay",
     "flv_viewer_gets_late_frames_after_short_outage",
     "replay_damages_live_on_degraded_link",
+    "srt_repair_expires_for_distant_viewer",
     "viewer_failover_overloads_best_path",
+    "viewer_yields_to_bbr_download",
 }
 # Their bugs are fixed, so any exit code but 0 fails the test.
 FIXED_SCRIPTS = {

@@ -80,6 +80,9 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const FetchReferenceFrame
     }
     return;
   }
+  if (command.is_speculative && !directory_.is_home_distant(command.name)) {
+    return;
+  }
   const std::span<const FramePtr> frames =
       reference_frames_.request_frames(command.name, command.is_urgent, now);
   if (!frames.empty()) {

@@ -1,9 +1,11 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <random>
 
 #include "edge/loopback_core.h"
+#include "known_issue.h"
 #include "protocols/client_listeners.h"
 #include "protocols/flv/flv_tag.h"
 #include "protocols/rtmp/rtmp_client.h"
@@ -126,6 +128,26 @@ TEST_F(WebrtcSessionTest, FollowsOnlyTheViewerWhosePortChanges) {
     ASSERT_TRUE(receives_frames(*other_viewer));
     moving_viewer->change_port();
   }
+}
+
+// The edge can learn a NAT's new port only from a datagram of the viewer.
+TEST_F(WebrtcSessionTest, KnownIssueReachesASilentViewerWhosePortChanges) {
+  start_server({});
+  RtmpClient publisher = start_publisher();
+  const auto viewer = create_viewer(request_answer(create_offer()).value());
+  uint32_t time_ms = 0;
+  const auto send_keyframe = [&] {
+    send_video(publisher, {.codec = Codec::h264, .is_keyframe = true}, time_ms += 40,
+               make_h264_frame(true, 100, 0).payload.get_span());
+  };
+  ASSERT_TRUE(poll_until(*viewer, [&] {
+    send_keyframe();
+    return !frames_.empty();
+  }));
+  viewer->change_port();
+  send_keyframe();
+  pollfd descriptor{viewer->get_descriptor(), POLLIN, 0};
+  expect_known_issue([&] { EXPECT_EQ(poll(&descriptor, 1, /*timeout_ms=*/1000), 1); });
 }
 
 TEST_F(WebrtcSessionTest, LetsPublishersOtherThanChromiumRotateTheirPictures) {

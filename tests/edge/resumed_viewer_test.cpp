@@ -1,7 +1,6 @@
-// Open bugs of a viewer that resumes at a worker which does not have its stream yet.
+// A viewer that resumes at a worker which does not have its stream yet.
 
 #include "edge/virtual_worker.h"
-#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -20,13 +19,13 @@ TEST(ResumedViewerTest, GetsAudioAfterACongestedStart) {
 }
 
 // A request that waits for the first live frame costs a second round trip to the publisher's site.
-TEST(ResumedViewerTest, KnownIssueRequestsReferenceFramesWithItsFirstWatch) {
+TEST(ResumedViewerTest, RequestsReferenceFramesWithItsFirstWatch) {
   VirtualWorker worker;
   worker.add_viewer({.resume_after = {{{1}, {9}}}, .uses_catch_up = true});
-  const size_t initial_count = worker.count_commands<FetchReferenceFrames>();
+  EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), 1);
+  // The core may have ignored that request.
   worker.deliver_frame(1, 20);
-  ASSERT_GT(worker.count_commands<FetchReferenceFrames>(), 0);
-  expect_known_issue([&] { EXPECT_GT(initial_count, 0); });
+  EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), 2);
 }
 
 }  // namespace

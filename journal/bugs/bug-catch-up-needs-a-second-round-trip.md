@@ -1,0 +1,16 @@
+# After a failover, the catch-up needed a second intercontinental round trip
+
+**Found by** independent testing of the backbone.
+
+**Symptom.** Viewers on 4G resumed at a site without their streams, 255 ms from the publishers. Frames came after 0.7 s, and the picture of 3 or 4 of the 6 viewers only after 1.0 to 1.18 s.
+
+**Cause.** The edge requested the group of pictures when the first undecodable frame had arrived.
+
+**Options.** Near the publisher, the ingest node's recent frames often close the gap, and a request would replace them by a larger reply. A request in the expedited watch would be answered once for each of its two registrars, and two replies
+interrupt each other's reassembly.
+
+**Fix.** If the stream's home is 60 ms or more away, the request travels in the node's first watch, as for a fast start.
+
+**Cost.** Such a failover fetches the group even if a keyframe is about to come.
+
+**Tests.** `RequestsReferenceFramesWithItsFirstWatch`, `SpeculativeRequestIsAnsweredOnlyFarFromTheHome`.
