@@ -78,4 +78,7 @@ Those of 1.0 to 1.7 s were `slow_viewer` gaps, also in runs whose load generator
 six episodes with such a gap, the buffer of a socket with dozens of subscriptions had been full for only 5 to 46 ms. The edge took any short write for
 congestion. A repaired frame is about 450 ms old, so it expired meanwhile, and its viewer waited for the next keyframe. Now a full socket counts as congested only after 100 ms.
 
+The real relays of 0.4.0 decoded less than those of 0.3.1 (72-89% against 80-90%). The links are not the cause: `link_recovery --modes hybrid --burst-ms 20 --streams 150 --duration-s 45` gives 94.0-97.3% with 0.5.0 and
+94.0-97.9% with 0.3.1 over seeds 1 to 6, with means of 95.7 and 96.2%. The path takes 175 ms, a retransmission 250 ms more and the burst 20, so a second one cannot arrive, and the first leaves a phone under 50 ms.
+
 Parity that yields to all new media was no better than C. Blocks of two or four sources were no better than three.

@@ -9,8 +9,9 @@
 **Options.** Near the publisher, the ingest node's recent frames often close the gap, and a request would replace them by a larger reply. A request in the expedited watch would be answered once for each of its two registrars, and two replies
 interrupt each other's reassembly.
 
-**Fix.** If the stream's home is 60 ms or more away, the request travels in the node's first watch, as for a fast start.
+**Fix.** If the stream's registrar is 60 ms or more away, the request travels in the node's first watch, as for a fast start. A near registrar soon names the ingest node, and the request follows then if that is as far.
+The first version asked only for the registrar's distance, which says nothing of the publisher's if the name has no region.
 
 **Cost.** Such a failover fetches the group even if a keyframe is about to come.
 
-**Tests.** `RequestsReferenceFramesWithItsFirstWatch`, `SpeculativeRequestIsAnsweredOnlyFarFromTheHome`.
+**Tests.** `RequestsReferenceFramesWithItsFirstWatch`, `SpeculativeRequestIsAnsweredOnlyFarFromTheIngestNode`.

@@ -14,6 +14,7 @@ queue and half the difference of the round trips, for 200 ms at most.
 **Cost.** The held frames are later by that wait.
 
 **Open.** The hold counts against the deadline, so the keyframe expires during a claim of over about 500 ms
-(`slow_claim_expires_held_keyframe`, expected to fail). Dating it from its release would play it late.
+(`slow_claim_expires_held_keyframe`, expected to fail). Dating it from its release would play it late. With a viewer near the edges, a round trip of 550 ms lost no picture.
+Only the quorum's part of that wait is physical. Frames that follow the claim at once would save the client's round trip, but an edge accepts no media before the acceptance; that is not built.
 
 **Tests.** `PublisherTest.HoldsFramesUntilSlowAcceptanceOnceDrainingEdgeIsSuperseded` and the two tests after it.

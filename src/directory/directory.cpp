@@ -70,6 +70,9 @@ void Directory::expedite_watch(const StreamName& name, TimePoint now) {
 bool Directory::is_home_distant(const StreamName& name) const {
   // A failover takes about 300 ms, and the watch and its first frame take this delay each.
   constexpr Duration min_distant_delay = 60ms;
+  if (const WatchEntry* entry = find_entry(name, WatchLevel::node); entry && entry->has_location) {
+    return view_.find_path_delay(entry->record.ingest_node.site) >= min_distant_delay;
+  }
   const std::vector<NodeId> registrars = parent_selector_.select_two_registrars(name);
   return !registrars.empty() && view_.find_path_delay(registrars.front().site) >= min_distant_delay;
 }

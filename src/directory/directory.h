@@ -37,8 +37,8 @@ class Directory {
   /// For a viewer that has failed over to this node: its site's watch also goes directly to two
   /// registrars, past the watch tree's rate limits and failed parents.
   void expedite_watch(const StreamName& name, TimePoint now);
-  /// True if the stream's home is so far away that the frames which a viewer has missed in a
-  /// failover expire before they arrive, and that a second request would stall its picture.
+  /// True if the stream's ingest node or, while that is unknown, its registrar is so far away that
+  /// the frames which a viewer has missed in a failover expire before they arrive.
   [[nodiscard]] bool is_home_distant(const StreamName& name) const;
 
   /// Cancels the keyframe request that waits at `level` (`node` or `ingest`): a keyframe passed.

@@ -5,6 +5,7 @@
 
 #include "base/name_checksum.h"
 #include "base/prefetch_group.h"
+#include "edge/watch_pacer.h"
 
 namespace zephyr {
 namespace {
@@ -181,6 +182,12 @@ void LiveStream::set_state(const StreamStateChanged& state, TimePoint now) {
   if (state.epoch != state_.epoch || state.state != state_.state ||
       state.stop_generation != state_.stop_generation) {
     ++state_version_;
+  }
+  // The core learns the ingest node together with the state, and decides again.
+  if (has_speculative_request_ && !newest_position_ && !has_publisher(state_.state) &&
+      has_publisher(state.state)) {
+    table_.requests_.emplace_back(name_,
+                                  FetchReferenceFrames{.name = name_, .is_speculative = true});
   }
   state_ = state;
   flow_.record_stream_state(state, now);

@@ -81,9 +81,11 @@ TEST_F(FrameSelectionTest, VideoReturnsAfterCapacityRises) {
 // The later pictures of the group refer to the late ones, which such a player would present.
 TEST_F(FrameSelectionTest, KnownIssuePictureResumesWithinASecondWithoutDecodeOnlyFrames) {
   ShapedViewer& viewer = broadcast_.add_viewer(20);
-  broadcast_.run_for(4100ms);
-  viewer.stall_path(broadcast_.worker.now + 700ms);
-  broadcast_.run_for(700ms);
+  broadcast_.run_for(4200ms);
+  viewer.rate_mbps = 1;
+  broadcast_.run_for(300ms);
+  viewer.rate_mbps = 20;
+  broadcast_.run_for(400ms);
   const TimePoint start_time = measure_for(1s);
   ASSERT_GT(viewer.count_on_time(Track::audio, start_time), 0);
   expect_known_issue([&] { EXPECT_GT(viewer.count_on_time(Track::video, start_time), 0); });

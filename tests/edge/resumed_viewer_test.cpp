@@ -23,9 +23,11 @@ TEST(ResumedViewerTest, RequestsReferenceFramesWithItsFirstWatch) {
   VirtualWorker worker;
   worker.add_viewer({.resume_after = {{{1}, {9}}}, .uses_catch_up = true});
   EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), 1);
-  // The core may have ignored that request.
-  worker.deliver_frame(1, 20);
+  // The core may have ignored each earlier request.
+  worker.deliver_state(1, StreamState::live);
   EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), 2);
+  worker.deliver_frame(1, 20);
+  EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), 3);
 }
 
 }  // namespace

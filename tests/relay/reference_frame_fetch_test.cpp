@@ -62,7 +62,7 @@ class ReferenceFrameFetchTest : public testing::TestWithParam<std::pair<std::str
   }
 
   static constexpr PublisherId publisher{1};
-  StreamName name = *StreamName::parse("stream");
+  const StreamName name = *StreamName::parse("stream");
   const Scenario scenario = parse_scenario(fetch_network, "fetch");
   const NodeId ingest_node{*scenario.find_site("src"), 0};
   Simulation simulation{{}, scenario, 1, *this};
@@ -114,20 +114,16 @@ TEST_P(ReferenceFrameFetchTest, ArrivesWithTheFirstLiveFramesOfAColdJoin) {
   EXPECT_EQ(fetched_frames.front()->sequence.value, 0);
 }
 
-TEST_P(ReferenceFrameFetchTest, SpeculativeRequestIsAnsweredOnlyFarFromTheHome) {
-  name = *StreamName::parse("a.stream");
+TEST_P(ReferenceFrameFetchTest, SpeculativeRequestIsAnsweredOnlyFarFromTheIngestNode) {
   const NodeId viewer_node{*scenario.find_site(GetParam().first), GetParam().second};
   simulation.run_until(5s);
   simulation.submit_command(ingest_node, RequestTicket{publisher, name});
   simulation.run_for(2s);
   simulation.submit_command(viewer_node, SetViewerCount{name, 1, true});
+  simulation.run_for(1s);
   simulation.submit_command(viewer_node,
                             FetchReferenceFrames{.name = name, .is_speculative = true});
-  while (!last_delivered_frame) {
-    simulation.run_for(1ms);
-    ASSERT_LT(simulation.get_time(), 8s);
-  }
-  simulation.run_for(ReferenceFrameCache::request_interval - 10ms);
+  simulation.run_for(1s);
   EXPECT_EQ(fetched_frames.empty(), viewer_node.site == ingest_node.site);
 }
 
