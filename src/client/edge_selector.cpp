@@ -123,7 +123,7 @@ bool EdgeSelector::has_nearer_edge(TimePoint now) const {
   }
   const size_t index = client_.find_healthy_edge(edges_, 0, now).value_or(index_);
   const EdgeConnection::Health health = client_.get_edge_health((*edges_)[index]);
-  return index < index_ && health.last_receive_time >= return_probe_time_ &&
+  return index < index_ && !health.failure_time && health.last_receive_time >= return_probe_time_ &&
          health.round_trip > 0us && is_nearer(index);
 }
 

@@ -609,6 +609,20 @@ TEST_F(PublisherTest, ReturnsAtAKeyframeToANearerEdgeThatAnswersAgain) {
   EXPECT_TRUE(edges["a"].frames.front().media.is_keyframe);
 }
 
+TEST_F(PublisherTest, StaysIfTheNearerEdgeFailsBeforeTheKeyframe) {
+  edges["a"].round_trip_time = 30ms;
+  edges["b"].round_trip_time = 180ms;
+  start_live_publisher({.accepts_keyframe_requests = false});
+  send_frames(1);
+  reset_connection("a");
+  accept_claim("b");
+  send_frames(10);
+  edges["a"].is_unreachable = true;
+  send_frames(4 * frames_per_segment);
+  EXPECT_EQ(std::ranges::count_if(edges["b"].requests, &proto::native::ClientMessage::has_claim),
+            1);
+}
+
 TEST_F(PublisherTest, LeavesDrainingEdgeAtALaterKeyframeWhileTheNextEdgeIsConnecting) {
   start_live_publisher({.changes_edge_at_keyframe = true});
   edges["b"].handshake_duration = 350ms;
