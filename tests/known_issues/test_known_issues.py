@@ -22,7 +22,6 @@ INTERMITTENT_SCRIPTS = {
     "flv_viewer_gets_late_frames_after_short_outage",
     "replay_damages_live_on_degraded_link",
     "srt_repair_expires_for_distant_viewer",
-    "viewer_failover_overloads_best_path",
     "viewer_yields_to_bbr_download",
 }
 # Their bugs are fixed, so any exit code but 0 fails the test.
@@ -42,6 +41,7 @@ FIXED_SCRIPTS = {
     "rate_limited_udp_stalls_viewer",
     "restored_quorum_omits_segments",
     "survivor_of_two_sites_omits_durable_segments",
+    "viewer_failover_overloads_best_path",
     "uplink_queue_expires_timely_frames",
 }
 
