@@ -57,3 +57,37 @@ Undecodable percent of all frames / of the kept frames, and the mean longest sta
 
 Streams behind a link now also resume at a keyframe; alone, that took the kept frames of `shed` from 22.0 to 16.2. The simulator's `max_stall_ms` includes the time
 for which a stream is shed. It therefore grows when the level is steady, in `narrow` to 5.6 s on average and up to 16 s, and says little. `narrowstep` got worse.
+
+## The resource's own histogram
+
+The network's histogram [fails](bugs/bug-full-link-sheds-every-stream.md) when a link's audiences differ from the network's. Packets have carried their priority since 0.4.0, so a resource can now measure its own.
+A search between the last levels that were too low and too high was not built: its first step still sheds every stream, and it needs more steps the smaller the link's part of the network is.
+
+The exact histogram made another fault visible. With streams whose keyframes coincide, the load swung between 55 and 100% every 2 s. Each peak caused a step up and each trough a step down, and the link was 70% full.
+A shedding link now steps up for a mean over 1 s or a backlog, and down by the larger of the mean and the current load.
+
+Missed / undecodable percent of all frames; simulated, seeds 1 to 6. The first kind is the network of `OverlayTest.OverloadShedsWholeStreamsAndTellsTheirViewers`.
+
+| Variant | Coinciding keyframes | `shed` | `narrow` | `narrow3` | `narrowstep` |
+| --- | --- | --- | --- | --- | --- |
+| The network's histogram | 2.2 / 5.9 | 7.0 / 13.7 | 6.0 / 9.5 | 6.5 / 10.9 | 37.7 / 61.0 |
+| The link's | 2.5 / 7.0 | 7.4 / 14.4 | 6.5 / 8.8 | 10.1 / 13.4 | 25.7 / 57.7 |
+| **And the mean, with a backlog of 40 ms** | 1.7 / 4.9 | 6.9 / 13.8 | 8.1 / 10.2 | 10.1 / 13.2 | 20.9 / 54.7 |
+| With 150 ms | 1.6 / 5.2 | 6.6 / 13.4 | 8.0 / 10.3 | 10.3 / 13.9 | 21.5 / 55.7 |
+| With 75 ms and a mean over 2 s, which would restore streams later | 1.6 / 4.8 | 7.3 / 14.4 | 7.8 / 9.7 | 9.2 / 12.9 | 20.7 / 55.1 |
+
+`narrow` and `narrow3` got worse. Their streams are up to a sixth of the link, so single streams decide: most of the difference in `narrow3` is one seed, which went from 9 to 25%.
+
+## The first second of a thread's overload
+
+In the fluid model of `OverloadControllerTest`, from 60% of the capacity:
+
+| Demand | First step, ms | Input expires for, ms | The same if the trigger uses the wait of new input |
+| --- | --- | --- | --- |
+| 1.3 | 1,250 | 0 | 1,100; 0 |
+| 1.5 | 1,050 | 250 | 750; 0 |
+| 2 | 700 | 400 | 500; 200 |
+| 3 | 550 | 1,900 | 400; 1,900 |
+
+The last column was rejected: it sheds streams for the burst of one failover, 1.5 times the capacity for 600 ms, which loses nothing now. At a demand `d`, input that arrives after `t` waits `(d - 1) t`, and a level takes 150 ms to act.
+So the step must come within 325 ms at twice the capacity, and within 87 ms at three times, when the overload cannot be told from such a burst. Only a sender that paces to its neighbor's processor, and sheds in its own queue, could do better; that is not built.

@@ -11,7 +11,7 @@
 
 **Cost.** Recordings through such a host slow to 1 Mbit/s per channel, until up to 1.5 s after the queue. A real loss of a link's capacity is not detected by that node meanwhile.
 
-**Open.** A site with one node cannot tell its host's queue. Twelve nodes behind one queue still need about 9 s.
+**Open.** A site with one node cannot tell its host's queue. Twelve nodes behind one queue still needed about 9 s, [for another reason](bug-requested-keyframes-sustain-saturation.md).
 
-**Tests.** `StorageThrottleTest`, `SaturatedHostTest.RecoversWithoutLoweringTheCapacitiesOfLinks` (within 5 s), and `SaturatedHostTest.KnownIssueRecoversWithinTwoSeconds`, which requires a recovery without any reduction of a capacity and has the 2 s as an expected failure.
+**Tests.** `StorageThrottleTest`, `SaturatedHostTest.RecoversWithoutLoweringTheCapacitiesOfLinks` (within 5 s), and `SaturatedHostTest.RecoversWithinTwoSeconds`.
 The benchmark counted over 100 reductions in that scenario without the fix.

@@ -17,7 +17,8 @@ was discarded because the reproduction's packet router was short of CPU time. It
 
 **Cost.** A burst of joins at one node alone takes longer paths sooner, for up to 10 s. Ingest nodes of different sites still do not count each other.
 
-**Still open.** At 2 Mbit/s per stream, three later runs peaked at 1.1 to 1.6 times the capacity, and one stalled for 1.5 s.
-`viewer_failover_overloads_best_path` is expected to fail.
+**A second cause.** At 2 Mbit/s per stream, three later runs peaked at 1.1 to 1.6 times the capacity, and one stalled for 1.5 s. The nodes filled the link with the streams' mean rates,
+but a new destination also gets the history and a requested keyframe. It now counts twice. In four runs each on three cores, the peak fell from 1.23-1.35 to 0.90-0.98, the lost frames
+from up to 125 to none, and the longest stall from 0.64 to 0.36 s. With all relays and the packet router on one core, two of four runs still stalled for over 1 s.
 
-**Test.** `PlacementTest.SplitsStreamsThatGainADestinationAtAllNodesOfASite`.
+**Tests.** `PlacementTest.SplitsStreamsThatGainADestinationAtAllNodesOfASite`, and the script `viewer_failover_overloads_best_path`.

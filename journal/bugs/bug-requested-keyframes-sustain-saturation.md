@@ -1,0 +1,16 @@
+# Requested keyframes kept saturated hosts saturated
+
+**Found by** the benchmark `host_saturation`. Twelve nodes with 60% of the network capacity that they needed for 3 s, and then 140%, lost frames for 9 s more.
+
+**Cause.** A comparison of all counters showed that the publishers sent a third more bytes in that time. The hosts' queue made frames late, their viewers requested keyframes, and those took the spare capacity that would have drained the queue.
+The pacing of requests knew only the links, which were idle. With publishers that take no requests, the loss ended after 2 s.
+
+Wrong guess: that hold-downs and the slow return kept streams on longer paths. Removing either or both changed nothing.
+
+**Fix.** While its host's network has a queue, an ingest node admits requested keyframes at 5% of its load.
+
+**Cost.** Through such a host, and for 1 s after its queue, most viewers that have lost a frame or have just joined wait for a scheduled keyframe.
+
+**Open.** In four seeds the loss ended after 2 to 3.5 s. The last had a burst of 84 Mbit/s of segments, which leaves before any feedback. The directory also repeats batches behind such a queue.
+
+**Test.** `SaturatedHostTest.RecoversWithinTwoSeconds`, an expected failure before.
