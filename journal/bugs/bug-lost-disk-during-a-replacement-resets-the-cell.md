@@ -6,8 +6,8 @@
 
 **Cause.** An entry of the dead member and of the lost disk might be on no member, so the newcomer counted as lost too. A learner would not help: the former cell has then lost two of three members.
 
-**Fix.** After a replacement in a cell of three, the remaining members merge each other's entries at once, beside the newcomer's recovery. A member that has done so has every entry, and says so; the newcomer then does not count as lost. Before that merge, the entry can really be gone, and the reset stays. It also stays if that member restarts, since the flag is in memory.
+**Fix.** After a replacement in a cell of three, the remaining members merge each other's entries at once, beside the newcomer's recovery. A member that has done so has every entry, and says so; the newcomer then does not count as lost. Before that merge, the entry can really be gone, and the reset stays. The flag was [at first only in memory](bug-replacement-of-a-restarting-member-reset-the-cell.md).
 
 **Cost.** Each remaining member fetches the other's table once.
 
-**Tests.** `LostDiskDuringReplacementTest.KeepsTheTicketsOnceTheOtherMemberHasMergedTheEntries`.
+**Tests.** `MergedReplacementTest.KeepsTheTicketsOnceTheOtherMemberHasMergedTheEntries`.

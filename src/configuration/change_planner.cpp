@@ -196,12 +196,13 @@ CellStep plan_cell_step(const Configuration& current, size_t index, const CellMa
     return {.awaited_node = recovering_member};
   }
   // A member that may have lost its disk recovers while the one that leaves can still serve it.
+  // That one is awaited too, unless it has never voted, so that the cell can grow first.
   if (const auto leaving_member = std::ranges::find_if(
           cell.members, [&](NodeId member) { return !is_cell_member(next, member); });
       next.members.size() == cell.members.size() && cell.members.size() <= 3 &&
       view.find_node_status(*leaving_member)) {
     for (const NodeId member : cell.members) {
-      if (member != *leaving_member && !is_voting(member)) {
+      if ((member != *leaving_member || member != recovering_member) && !is_voting(member)) {
         return {.awaited_node = member};
       }
     }
@@ -449,6 +450,13 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
     }
     // The quorum of two needs the newcomer, whose registrar is silent after its boot.
     if (step.cell && cell.members.size() == 1 && is_unsettled(step.cell->members.back())) {
+      continue;
+    }
+    // A member that has only just left may return, and the cell then grows first.
+    if (step.cell && step.cell->members.size() == cell.members.size() && cell.members.size() <= 3 &&
+        std::ranges::any_of(cell.members, [&](NodeId member) {
+          return !is_cell_member(*step.cell, member) && is_unsettled(member);
+        })) {
       continue;
     }
     // A smaller quorum need not intersect one from before the last addition, which may have granted

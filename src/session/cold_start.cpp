@@ -61,10 +61,13 @@ std::vector<NodeId> ColdStart::list_lost_members(const Recovery& recovery) const
   }
   // A newcomer that has never recovered lacks what it should have taken from a lost disk. No cell
   // has one in version 1, where a disk without a counter may be from release 0.3.1.
+  const auto has_former_entries = [&](const Recovery::Peer& peer) {
+    return peer.has_sent_state && peer.has_merged_former_cell &&
+           std::ranges::count(members, peer.node) == 0;
+  };
   if (members.empty() || context_.view.get_topology().version <= 1 ||
-      std::ranges::any_of(recovery.get_peers(), [](const Recovery::Peer& peer) {
-        return peer.has_sent_recovered_state && peer.has_merged_former_cell;
-      })) {
+      (disk_.has_merged_former_cell && !has_lost_local_disk()) ||
+      std::ranges::any_of(recovery.get_peers(), has_former_entries)) {
     return members;
   }
   const auto add_newcomer = [&](NodeId node, uint64_t counter) {

@@ -19,6 +19,8 @@ class ColdStart {
     bool is_damaged = false;
     /// See `session_proto::ColdStartStatus`.
     bool has_missed_merge = false;
+    /// See `session_proto::StateReply`.
+    bool has_merged_former_cell = false;
   };
 
   /// `declared_incarnation` is 0 unless the operator has declared the quorum lost.

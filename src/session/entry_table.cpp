@@ -67,7 +67,14 @@ EntryTable::EntryTable(SessionContext& context, KeyValueStore& store, const std:
       store_(store),
       key_prefix_(format_entry_key_prefix(region)),
       counter_key_(fmt::format("session/counter/1/{}/", region)),
+      replacement_key_(fmt::format("session/replacement/1/{}/", region)),
       handle_sync_(std::move(handle_sync)) {
+  store.scan_prefix(replacement_key_, [this](std::string_view, ByteSpan value) {
+    if (const auto record = parse_message<session_proto::DiskRecord>(value);
+        record && record->node() == pack_node_id(context_.view.get_local_node())) {
+      replacement_version_ = record->merged_cell_version();
+    }
+  });
   store.scan_prefix(counter_key_, [this](std::string_view, ByteSpan value) {
     const auto record = parse_message<session_proto::DiskRecord>(value);
     if (record && record->node() == pack_node_id(context_.view.get_local_node())) {
@@ -125,6 +132,16 @@ void EntryTable::start_counter(uint64_t witnessed_counter) {
 
 void EntryTable::set_merged_cell_version(uint64_t version) {
   is_counter_due_ |= std::exchange(merged_cell_version_, version) != version;
+}
+
+void EntryTable::store_replacement_version(uint64_t version) {
+  replacement_version_ = version;
+  session_proto::DiskRecord record;
+  record.set_node(pack_node_id(context_.view.get_local_node()));
+  record.set_merged_cell_version(version);
+  // If this fails, a later boot assumes that the merge was incomplete.
+  store_.commit_writes({{replacement_key_, serialize_message(record)}},
+                       [](const Result<void>&, TimePoint) {});
 }
 
 void EntryTable::erase_counter() {

@@ -77,6 +77,12 @@ class EntryTable {
   [[nodiscard]] std::optional<uint64_t> get_merged_cell_version() const {
     return merged_cell_version_;
   }
+  /// The last cell version that has replaced a member, and in which this table has then synced
+  /// every entry of the former cell.
+  [[nodiscard]] std::optional<uint64_t> get_replacement_version() const {
+    return replacement_version_;
+  }
+  void store_replacement_version(uint64_t version);
 
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const {
@@ -91,6 +97,7 @@ class EntryTable {
   KeyValueStore& store_;
   std::string key_prefix_;
   std::string counter_key_;
+  std::string replacement_key_;
   SyncCallback handle_sync_;
   /// A lookup unpacks its entry.
   mutable EntryMap entries_;
@@ -103,6 +110,7 @@ class EntryTable {
   std::optional<uint64_t> next_counter_;
   bool is_counter_due_ = false;
   std::optional<uint64_t> merged_cell_version_;
+  std::optional<uint64_t> replacement_version_;
   bool is_committing_ = false;
   TimePoint next_commit_ = immediately;
   bool has_failed_commit_ = false;

@@ -59,7 +59,6 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
     merge_.emplace(context_, table_, cell, previous_cell, now);
   }
   replacement_merge_.reset();
-  has_merged_former_cell_ = false;
   if (is_member_ && keeps_voting && !merge_) {
     table_.set_merged_cell_version(cell.version);
     // With four members or more, a newcomer and one lost disk are no quorum.
@@ -72,11 +71,12 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
         table_.get_merged_cell_version().value_or(cell.version) != cell.version;
     recovery_.emplace(context_, cell_, silence_end_);
     // `CellPhase::rebuilding` is a declaration without a number.
-    cold_start_.emplace(context_, floor_, survey_, cell_,
-                        ColdStart::LocalDisk{table_.get_disk_counter(), context_.has_lost_metadata,
-                                             has_missed_merge},
-                        std::max<uint64_t>(context_.config.declared_incarnation,
-                                           cell.phase == CellPhase::rebuilding ? 1 : 0));
+    cold_start_.emplace(
+        context_, floor_, survey_, cell_,
+        ColdStart::LocalDisk{table_.get_disk_counter(), context_.has_lost_metadata,
+                             has_missed_merge, table_.get_replacement_version() == cell.version},
+        std::max<uint64_t>(context_.config.declared_incarnation,
+                           cell.phase == CellPhase::rebuilding ? 1 : 0));
     if (cell.phase == CellPhase::importing) {
       import_.emplace(context_, cell.region, silence_end_);
     }

@@ -215,7 +215,6 @@ class Registrar {
   /// Runs after the replacement of a member, so that a lost disk beside a newcomer that has not
   /// recovered is no lost quorum.
   std::optional<EntryMerge> replacement_merge_;
-  bool has_merged_former_cell_ = false;
   /// The last step has removed this member while it was voting, so the others may merge from it.
   bool is_merge_source_ = false;
   /// Set during a recovery in `CellPhase::importing`.

@@ -62,7 +62,9 @@ void Registrar::handle_merge_message(NodeId source, const session_proto::Message
 
 void Registrar::advance_merges(TimePoint now) {
   if (replacement_merge_ && replacement_merge_->try_finish(now)) {
-    has_merged_former_cell_ = replacement_merge_->has_quorum();
+    if (replacement_merge_->has_quorum()) {
+      table_.store_replacement_version(cell_.version);
+    }
     replacement_merge_.reset();
   }
   if (!merge_ || !merge_->try_finish(now)) {
@@ -129,7 +131,7 @@ session_proto::StateReply& Registrar::start_state_reply(
   *reply.mutable_request() = request;
   reply.set_boot_id(std::to_underlying(context_.boot_id));
   reply.set_is_recovered(is_recovered());
-  reply.set_has_merged_former_cell(has_merged_former_cell_);
+  reply.set_has_merged_former_cell(table_.get_replacement_version() == cell_.version);
   if (recovery_ && cold_start_) {
     cold_start_->write_status(*reply.mutable_cold_start());
   }

@@ -332,29 +332,58 @@ TEST_F(LostDiskDuringReplacementTest, KeepsTheNewestTicketIfTheReplacedMemberRun
   expect_members(members_);
 }
 
-TEST_F(LostDiskDuringReplacementTest, KeepsTheTicketsOnceTheOtherMemberHasMergedTheEntries) {
-  const Bytes newest_ticket = cluster_.obtain_ticket(first_edge, stream);
-  cluster_.stop_node(registrar_b);
-  // `registrar_c` can get the newest entry only by a merge, and the newcomer not at all.
-  cluster_.restart_node(first_edge);
-  cluster_.set_delay_function([](size_t, size_t destination, const auto& message) {
-    const bool is_lost = destination == registrar_c ? message.has_orphans() || message.has_updates()
-                                                    : message.has_state_reply();
-    return is_lost ? std::nullopt : std::optional(10ms);
-  });
+class MergedReplacementTest : public LostDiskDuringReplacementTest {
+ protected:
+  void expect_valid_ticket_after_restart(const std::vector<size_t>& restarted_nodes) {
+    const Bytes newest_ticket = cluster_.obtain_ticket(first_edge, stream);
+    cluster_.stop_node(registrar_b);
+    // `registrar_c` can get the newest entry only by a merge, and the newcomer not at all.
+    cluster_.restart_node(first_edge);
+    cluster_.set_delay_function([](size_t, size_t destination, const auto& message) {
+      const bool is_lost = destination == registrar_c
+                               ? message.has_orphans() || message.has_updates()
+                               : message.has_state_reply();
+      return is_lost ? std::nullopt : std::optional(10ms);
+    });
+    cluster_.run_for(3s);
+    start_replacement();
+    expect_members(members_);
+    erase_disk(registrar_a);
+    for (const size_t node : restarted_nodes) {
+      cluster_.restart_node(node);
+    }
+    cluster_.set_delay_function([](size_t, size_t destination, const auto& message) {
+      return destination == third_edge && message.has_state_reply() ? std::nullopt
+                                                                    : std::optional(10ms);
+    });
+    cluster_.run_for(5s);
+    EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
+    ticket_ = newest_ticket;
+    establish_session(second_edge, 1);
+  }
+};
+
+TEST_F(MergedReplacementTest, KeepsTheTicketsOnceTheOtherMemberHasMergedTheEntries) {
+  expect_valid_ticket_after_restart({registrar_a});
+}
+
+TEST_F(MergedReplacementTest, KeepsTheTicketsIfThatMemberRestartsToo) {
+  expect_valid_ticket_after_restart({registrar_a, registrar_c});
+}
+
+TEST_F(CellChangeTest, GrowsFirstIfTheReplacedMemberIsOnlyRestarting) {
+  const uint64_t first_version = cluster_.get_cell(first_edge).version;
   cluster_.run_for(3s);
-  start_replacement();
-  expect_members(members_);
-  erase_disk(registrar_a);
-  cluster_.restart_node(registrar_a);
-  cluster_.set_delay_function([](size_t, size_t destination, const auto& message) {
-    return destination == third_edge && message.has_state_reply() ? std::nullopt
-                                                                  : std::optional(10ms);
-  });
-  cluster_.run_for(5s);
-  EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
-  ticket_ = newest_ticket;
-  establish_session(second_edge, 1);
+  cluster_.stop_node(registrar_b);
+  const std::vector<size_t> members{registrar_a, third_edge, registrar_c};
+  ASSERT_EQ(apply_topology(first_edge, build_topology(first_edge, members)), "");
+  cluster_.run_for(500ms);
+  cluster_.restart_node(registrar_b);
+  ASSERT_TRUE(
+      cluster_.run_until([&] { return cluster_.get_cell(first_edge).version > first_version; }));
+  EXPECT_EQ(cluster_.get_cell(first_edge).members.size(), 4);
+  cluster_.run_for(8s);
+  expect_members(members);
 }
 
 class MergeTest : public CellChangeTest {
