@@ -313,6 +313,18 @@ TEST_F(BroadcastEventTest, RestartOfTheCellPresumesNoClaimThatItsEdgeReleases) {
   expect_all_events();
 }
 
+// The release of an unaccepted claim is not stored, so the disks are as after an acceptance.
+TEST_F(BroadcastEventTest, KnownIssueClaimThatIsReleasedJustBeforeARestartOfTheCellHasNoEvents) {
+  simulation_.submit_command(edge, ClosePublisher{send_claim("a")});
+  simulation_.run_for(1s);
+  for (const NodeId member : members) {
+    restart_node(member, DiskState::kept);
+  }
+  simulation_.run_for(20s);
+  ASSERT_THAT(expected_, IsEmpty());
+  expect_known_issue([&] { EXPECT_THAT(receiver_.histories, IsEmpty()); });
+}
+
 // The members get the same messages as from an edge that dies just after the acceptance.
 TEST_F(BroadcastEventTest, KnownIssueClaimWhoseEdgeDiesBeforeTheVotesArriveHasNoEvents) {
   send_claim("a");
