@@ -101,6 +101,17 @@ Result<void> validate_stopped_store(const Topology& topology, NodeId node,
   return {};
 }
 
+/// The added node may be the only store that can take the region-limited recordings of `node`,
+/// which stays until it has copied them. A node of release 0.4.0 does not copy before it leaves.
+bool has_successor_in_region(const Topology& current, const Topology& target, NodeId node,
+                             const NetworkView& view) {
+  return view.supports_protocol_version(node, ProtocolVersion::release_0_5) &&
+         std::ranges::any_of(target.list_nodes(), [&](NodeId other) {
+           return !current.find_node(other) &&
+                  target.find_site(other.site)->region == current.find_site(node.site)->region;
+         });
+}
+
 /// Refuses a removal that `validate_departure` would delay for the whole of a repair.
 Result<void> validate_repair_progress(const Configuration& current, const Topology& target,
                                       const NetworkView& view) {
@@ -115,7 +126,8 @@ Result<void> validate_repair_progress(const Configuration& current, const Topolo
           !result) {
         return result;
       }
-    } else if (status->is_repair_pending) {
+    } else if (status->is_repair_pending &&
+               !has_successor_in_region(current.target, target, node, view)) {
       return make_error(
           "{} has segments without a copy in another region; remove it once its `zephyr status` "
           "shows `0 only in this region`, or to discard them, stop it and use `zephyr topology "

@@ -122,6 +122,20 @@ TEST_F(ChangeSafetyTest, RemovesAStoppedNodeOnlyIfAReadQuorumOfEachShardHasCount
   EXPECT_EQ(commit_file(), "");
 }
 
+TEST_F(ChangeSafetyTest, ReplacesANodeWithLastCopiesByOneOfItsRegionOnceThatHasThem) {
+  statuses_[get_first_node(3)].is_repair_pending = true;
+  remove_site(file_, 3);
+  add_site(file_, 7, "west");
+  EXPECT_THAT(commit_file(), HasSubstr("s3/0 has segments without a copy"));
+  add_site(file_, 8, "east");
+  ASSERT_EQ(commit_file(), "");
+  commit_steps();
+  EXPECT_TRUE(has_site(3));
+  statuses_.clear();
+  EXPECT_THAT(commit_steps(), IsEmpty());
+  EXPECT_FALSE(has_site(3));
+}
+
 TEST_F(ChangeSafetyTest, RefusesTheIdOfASiteThatIsStillLeaving) {
   remove_site(file_, 3);
   ASSERT_EQ(commit_file(), "");
