@@ -239,7 +239,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     size_t older_count = 0;
     size_t order_vote_count = 0;
     size_t entry_vote_count = 0;
-    bool has_history = false;
+    size_t history_count = 0;
     result_.is_verified = false;
     const uint64_t entry_digest = compute_entry_digest(result_.record.entries);
     for (const auto& [node, member] : members_) {
@@ -248,7 +248,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
       older_count += member.is_older_release ? 1 : 0;
       if (member.range_count == 0 && member.is_voter) {
         result_.voters.insert(node);
-        has_history |= member.has_history;
+        history_count += member.has_history ? 1 : 0;
         result_.is_verified |= member.is_verified;
         if (member.is_synced) {
           order_vote_count += member.order_ballot == result_.record.order_ballot ? 1 : 0;
@@ -258,6 +258,10 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
     }
     const size_t write_quorum_size =
         exclude_older_members(get_write_quorum_size(members_.size()), members_.size(), older_count);
+    const size_t intersection_size =
+        std::min(write_quorum_size, get_read_quorum_size(members_.size()));
+    // A member with the history can have missed any commit, and one without it can have lost that.
+    const bool has_history = history_count >= intersection_size;
     const bool has_required_voter =
         required_voters_.empty() || std::ranges::any_of(result_.voters, [&](NodeId node) {
           return required_voters_.contains(node);
@@ -267,9 +271,7 @@ class QuorumRead : public std::enable_shared_from_this<QuorumRead> {
          !has_required_voter)) {
       return;
     }
-    const size_t read_quorum_size =
-        needs_write_quorum_ ? write_quorum_size
-                            : std::min(write_quorum_size, get_read_quorum_size(members_.size()));
+    const size_t read_quorum_size = needs_write_quorum_ ? write_quorum_size : intersection_size;
     result_.has_quorum =
         has_history && has_required_voter && result_.voters.size() >= read_quorum_size;
     result_.has_deletions = answer_count >= read_quorum_size;

@@ -81,6 +81,11 @@ void ShardRecovery::reload_topology(TimePoint now) {
     }
     shards_[id] = inherited.value_or(Shard());
     shards_[id].members = members;
+    shards_[id].is_new_member =
+        marker_ && std::ranges::none_of(previous_shards, [&](const auto& previous) {
+          return previous.first.region == id.region && previous.first.contains(id.first_stream) &&
+                 previous.first.contains(id.last_stream) && !previous.second.is_new_member;
+        });
   }
   if (needs_round) {
     start_round(now);
@@ -137,6 +142,7 @@ void ShardRecovery::start_pulls(TimePoint now) {
   std::set<NodeId> needed_members;
   for (auto& [id, shard] : shards_) {
     update_shard(id, shard);
+    shard.is_new_member = shard.is_new_member && !has_history(id, /*has_entries=*/false);
     for (const NodeId member : shard.members) {
       const Shard* peer = find_peer_shard(member, id);
       if (!shard.is_recovered && (peer == nullptr || !peer->is_recovered)) {
@@ -215,9 +221,12 @@ void ShardRecovery::finish_pull(NodeId node, bool is_inventory,
     source.has_seen_restart = state->has_seen_restart();
     source.shards.clear();
     for (const catalog_pb::Shard& shard : state->shards()) {
-      source.shards[decode_shard_id(shard)] = {decode_nodes(shard.members()), shard.is_recovered(),
-                                               shard.is_settled(), shard.is_intact(),
-                                               shard.is_unverified()};
+      source.shards[decode_shard_id(shard)] = {decode_nodes(shard.members()),
+                                               shard.is_recovered(),
+                                               shard.is_settled(),
+                                               shard.is_intact(),
+                                               shard.is_unverified(),
+                                               shard.is_new_member()};
     }
   }
   const bool had_records = std::exchange(source.has_records, source.has_records || state);
@@ -341,8 +350,12 @@ bool ShardRecovery::has_history(const ShardId& id, bool has_entries) const {
       const bool has_earlier_state =
           is_local ? has_earlier_state_ : source.has_earlier_state || source.is_older_release;
       const bool is_restored = is_local ? is_restored_ : source.is_restored;
+      const Shard* state = is_local ? &shard : find_peer_shard(node, id);
+      // A node that has answered with an earlier topology has not described this shard.
+      const bool is_new_member = state != nullptr ? state->is_new_member : !source.is_older_release;
       earlier_member_count +=
-          has_earlier_state && !is_restored && shard.members.contains(node) ? 1 : 0;
+          has_earlier_state && !is_restored && !is_new_member && shard.members.contains(node) ? 1
+                                                                                              : 0;
       is_new_deployment &= !has_earlier_state && !source.has_seen_restart;
     }
   }
@@ -423,6 +436,7 @@ void ShardRecovery::describe_state(NodeId caller, BootId caller_boot_id, catalog
       encode_shard(id, shard.members, encoded);
       encoded.set_is_intact(shard.is_intact);
       encoded.set_is_unverified(shard.is_unverified);
+      encoded.set_is_new_member(shard.is_new_member);
       encoded.set_is_recovered(shard.is_recovered);
       encoded.set_is_settled(shard.is_settled);
     }

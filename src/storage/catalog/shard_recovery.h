@@ -58,6 +58,8 @@ class ShardRecovery {
     /// be restored from a backup.
     bool is_intact = false;
     bool is_unverified = false;
+    /// The disk has never had the history of these streams, so its survival proves nothing.
+    bool is_new_member = false;
     /// Since the start of the recovery.
     bool is_loss_declared = false;
   };

@@ -3,6 +3,7 @@
 #include "known_issue.h"
 #include "storage/catalog/test_records.h"
 #include "storage/listing_fixture.h"
+#include "topology/cell_map.h"
 
 namespace zephyr::storage {
 namespace {
@@ -284,6 +285,60 @@ TEST_F(ListingTest, KnownIssueBlockSnapshotsBesideAMemberThatMissedTheCommitOmit
   });
 }
 
+/// The last member keeps running, and has missed a segment whose two holders are down.
+class LaggingMemberTest : public ListingTest {
+ protected:
+  LaggingMemberTest() {
+    record_segment(1, 0);
+    backup = cluster.get_node(member_sites[1]).metadata.get_snapshot();
+    cluster.set_full(cluster.find_holders(*cluster.acknowledged_ids.begin()).back(), true);
+    cluster.set_isolated(member_sites[2], true);
+    holder_sites = cluster.find_holders(record_segment(0, 1));
+    for (const size_t site : holder_sites) {
+      cluster.kill_node(site);
+    }
+    cluster.run_for(2s);
+    cluster.kill_node(member_sites[0]);
+    cluster.kill_node(member_sites[1]);
+    cluster.set_isolated(member_sites[2], false);
+  }
+
+  void expect_failure_until_the_holders_return() {
+    cluster.run_for(5s);
+    expect_failed_listing(1);
+    record_segment(1, 2);
+    expect_failed_listing(1);
+    for (const size_t site : holder_sites) {
+      cluster.start_node(site);
+    }
+    if (!cluster.get_node(member_sites[0]).storage) {
+      cluster.start_node(member_sites[0]);
+    }
+    cluster.run_for(5s);
+    EXPECT_TRUE(cluster.check_replay(1, name));
+  }
+
+  MemoryKeyValueStore::Entries backup;
+  std::vector<size_t> holder_sites;
+};
+
+TEST_F(LaggingMemberTest, DeclarationAtARestoredMemberOmitsNoSegment) {
+  StorageCluster::Node& node = cluster.get_node(member_sites[1]);
+  node.metadata.restore_snapshot(backup);
+  node.config = {.is_disk_restored = true};
+  node.has_declared_loss = true;
+  cluster.start_node(member_sites[1]);
+  expect_failure_until_the_holders_return();
+}
+
+TEST_F(LaggingMemberTest, TwoEmptyDisksOmitNoSegment) {
+  for (const size_t site : std::span(member_sites).first(2)) {
+    cluster.get_node(site).metadata.restore_snapshot({});
+    cluster.start_node(site);
+  }
+  expect_failure_until_the_holders_return();
+}
+
 TEST_F(RestoredQuorumTest, MemberWithAnEmptyDiskDoesNotVerifyTheSnapshots) {
   start_members();
   for (const size_t site : member_sites) {
@@ -387,6 +442,30 @@ class RestoredHolderTest : public testing::Test {
 
 TEST_F(RestoredHolderTest, RestoredMembersAwaitTheOtherHolderOfTheirLostCopy) {
   start_members({.is_disk_restored = true});
+  expect_failure_until_the_holder_returns();
+}
+
+TEST_F(RestoredHolderTest, SuccessorsOfRestoredMembersAwaitTheOtherHolder) {
+  const auto restart_successors = [&] {
+    for (const size_t site : {1, 2}) {
+      cluster.kill_node(site);
+      cluster.start_node(site);
+    }
+    cluster.run_for(5s);
+  };
+  restart_successors();
+  start_members({.is_disk_restored = true});
+  const CellMap cells(cluster.topology);
+  cluster.topology.cells.assign(cells.get_cells().begin(), cells.get_cells().end());
+  for (const size_t site : {1, 2}) {
+    ++cluster.topology.cells.back().version;
+    std::ranges::replace(cluster.topology.cells.back().members, cluster.get_node_id(site + 3),
+                         cluster.get_node_id(site));
+    cluster.announce_change();
+    cluster.run_for(5s);
+  }
+  EXPECT_FALSE(cluster.list_segments(1, name));
+  restart_successors();
   expect_failure_until_the_holder_returns();
 }
 
