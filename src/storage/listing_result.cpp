@@ -273,8 +273,18 @@ SegmentsListed build_listing_result(const StorageContext& context, ListingState&
                                     TimePoint now) {
   // A trim commits the order first. Its trim point may then reach only a minority, which an earlier
   // listing has read.
-  if (CatalogRecord& record = listing.catalog.record; listing.catalog.is_order_committed) {
-    record.trim_point = std::max(record.trim_point, record.order.trim_point);
+  if (CatalogRecord& record = listing.catalog.record; record.order.trim_point > record.trim_point) {
+    const StreamName& name = listing.request.name;
+    // Of two members, the proposer commits an order alone.
+    if (!listing.catalog.is_order_committed && !listing.request.allows_partial &&
+        context.catalog.get_shard_map().get_members(name).size() > 2) {
+      return {listing.request.request,
+              std::unexpected(Error{fmt::format("the catalog of stream {} could not commit the "
+                                                "deletion of its first segments; retry later",
+                                                name.get_text()),
+                                    /*is_temporary=*/true})};
+    }
+    record.trim_point = record.order.trim_point;
   }
   return ResultBuilder(context, listing, now).build_result();
 }

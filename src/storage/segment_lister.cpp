@@ -456,7 +456,8 @@ void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
   // Every later read must find the entries to which the order refers.
   CatalogEntries entries;
   for (const SegmentId& id : extension.added_ids) {
-    if (!catalog.are_entries_committed || listing->later_ids.contains(id)) {
+    if (!catalog.are_entries_committed || listing->later_ids.contains(id) ||
+        catalog.record.promises.contains(id)) {
       entries[id] = catalog.record.entries.at(id);
     }
   }

@@ -191,8 +191,31 @@ void CatalogClient::merge_entries(const StreamName& name, CatalogEntries entries
     }
   };
   for (const CatalogRecord& page : pages) {
-    send_merge(name, page, {}, handle_result, now);
+    send_merge(name, page, {},
+               std::bind_front(&CatalogClient::decide_contested_entries, this, name, page.entries,
+                               handle_result),
+               now);
   }
+}
+
+void CatalogClient::decide_contested_entries(const StreamName& name, CatalogEntries entries,
+                                             const WriteCallback& callback, CatalogWrite merge,
+                                             TimePoint now) {
+  absl::erase_if(entries, [&](const auto& item) {
+    const auto& [id, entry] = item;
+    const CatalogEntry* merged = merge.record.find_entry(id);
+    merge.is_visible &= merged == nullptr || !merged->conflicts_with(entry);
+    return merged == nullptr || !entry.has_bytes() || !merge.record.promises.contains(id);
+  });
+  if (!merge.is_visible || entries.empty()) {
+    callback(merge, now);
+    return;
+  }
+  const auto handle_result = [callback](CatalogWrite result, TimePoint time) {
+    result.is_visible &= result.conflicting_ids.empty();
+    callback(result, time);
+  };
+  prepare_and_accept(name, std::move(entries), 0, handle_result, now);
 }
 
 void CatalogClient::prepare_ballot(const StreamName& name, DeltaFactory create_delta,

@@ -109,8 +109,8 @@ class CatalogClient {
   /// `delta` has at most `max_page_value_count` values.
   void merge_record(const StreamName& name, const CatalogRecord& delta, WriteCallback callback,
                     TimePoint now);
-  /// Spreads any number of entries that have been read, whatever ballots have been promised since.
-  /// `callback` gets whether all are visible.
+  /// Spreads any number of entries that have been read, whatever fences have been promised since.
+  /// `callback` gets whether all are visible, and no other bytes have been proposed for their ids.
   void merge_entries(const StreamName& name, CatalogEntries entries,
                      std::function<void(bool is_visible, TimePoint)> callback, TimePoint now);
 
@@ -159,6 +159,10 @@ class CatalogClient {
                       size_t attempt, WriteCallback callback, TimePoint now);
   void prepare_and_accept(const StreamName& name, CatalogEntries entries, size_t attempt,
                           WriteCallback callback, TimePoint now);
+  /// `merge` has spread `entries`. The owner of a higher promise for one of their ids may not have
+  /// seen that entry, and could replace its bytes, so this supersedes the promise.
+  void decide_contested_entries(const StreamName& name, CatalogEntries entries,
+                                const WriteCallback& callback, CatalogWrite merge, TimePoint now);
   void send_order_request(pb::Request request, StreamId stream, std::vector<NodeId> proposers,
                           ProposalCallback callback, TimePoint now);
   void trim_record(const StreamName& name, const SegmentId& point, CatalogRead read, size_t attempt,
