@@ -1,6 +1,5 @@
 // Deletions of single broadcasts, and of media outside the stores. See also retention_test.cpp.
 
-#include "known_issue.h"
 #include "storage/deletion/recording_deleter.h"
 #include "storage/retention_fixture.h"
 
@@ -155,20 +154,42 @@ TEST_F(DeletionTest, NodeWithAnOutdatedTopologyConfirmsNoErasure) {
   EXPECT_THAT(delete_broadcast(1), IsEmpty());
 }
 
-TEST_F(DeletionTest, KnownIssueRestoredNodeErasesARecoveredRecordingAfterALaterTrim) {
-  start_cluster({.retention_age = 20s});
-  const SegmentId id = record_broadcast(1);
-  const Backup backup = create_backup(1);
-  ASSERT_THAT(delete_recordings(2).value().pending_nodes, IsEmpty());
-  record_broadcast(2);
-  cluster->run_for(30s);
-  restore_backup(1, backup);
-  MemorySpoolDisk& spool = cluster->get_node(1).spool;
-  spool.restore_snapshot(
-      {.recovered_segments = {{id, {}}}, .recovered_names = {{name.get_id(), name}}});
-  cluster->start_node(1);
-  cluster->run_for(10s);
-  expect_known_issue([&] { EXPECT_THAT(spool.get_snapshot().recovered_segments, IsEmpty()); });
+/// Node 1 is restored with a recovered recording of each broadcast, after a trim of all of them.
+class TrimmedDeletionTest : public DeletionTest {
+ protected:
+  TrimmedDeletionTest() {
+    start_cluster({.retention_age = 20s});
+    ids = {record_broadcast(1), record_broadcast(2), record_broadcast(3)};
+    backup = create_backup(1);
+  }
+
+  void trim_and_restore() {
+    record_broadcast(4);
+    cluster->run_for(30s);
+    restore_backup(1, backup);
+    cluster->get_node(1).spool.restore_snapshot(
+        {.recovered_segments = {{ids[0], {}}, {ids[1], {}}, {ids[2], {}}},
+         .recovered_names = {{name.get_id(), name}}});
+    cluster->start_node(1);
+    cluster->run_for(10s);
+  }
+
+  std::array<SegmentId, 3> ids;
+  Backup backup;
+};
+
+TEST_F(TrimmedDeletionTest, RestoredNodeErasesTheRecoveredRecordingsOfAllDeletedBroadcasts) {
+  ASSERT_THAT(delete_recordings(2, 2).value().pending_nodes, IsEmpty());
+  trim_and_restore();
+  EXPECT_THAT(cluster->get_node(1).spool.get_snapshot().recovered_segments,
+              ElementsAre(Key(ids[2])));
+}
+
+TEST_F(TrimmedDeletionTest, RestoredNodeErasesTheRecoveredRecordingOfOneDeletedBroadcast) {
+  ASSERT_THAT(delete_broadcast(2), IsEmpty());
+  trim_and_restore();
+  EXPECT_THAT(cluster->get_node(1).spool.get_snapshot().recovered_segments,
+              ElementsAre(Key(ids[0]), Key(ids[2])));
 }
 
 /// The tables of trim points and of fences are full after this many further streams.

@@ -62,7 +62,22 @@ void Broadcast::merge_broadcast(const Broadcast& other) {
   sealed_id = std::max(sealed_id, other.sealed_id);
 }
 
+void TrimmedDeletions::merge_deletions(const TrimmedDeletions& other) {
+  generation_end = std::max(generation_end, other.generation_end);
+  generations.insert(other.generations.begin(), other.generations.end());
+  generations.erase(generations.begin(), generations.lower_bound(generation_end));
+  while (generations.size() > max_generation_count) {
+    generation_end = *generations.begin() + 1;
+    generations.erase(generations.begin());
+  }
+}
+
 void CatalogHead::merge_head(const CatalogHead& other) {
+  trimmed_deletions.merge_deletions(other.trimmed_deletions);
+  if (const Deletions replaced{std::min(trim_point, other.trim_point)};
+      trim_point != other.trim_point && replaced.is_requested()) {
+    trimmed_deletions.merge_deletions({.generation_end = replaced.trim_point.generation});
+  }
   trim_point = std::max(trim_point, other.trim_point);
   compaction_point = std::max(compaction_point, other.compaction_point);
   order_promise = std::max({order_promise, other.order_promise, other.order_ballot});
@@ -81,6 +96,8 @@ void CatalogRecord::merge_record(const CatalogRecord& other) {
   for (const auto& [generation, broadcast] : other.broadcasts) {
     if (generation >= compaction_point.generation) {
       broadcasts[generation].merge_broadcast(broadcast);
+    } else if (broadcast.is_deleted) {
+      trimmed_deletions.merge_deletions({.generations = {generation}});
     }
   }
   auto hint = entries.end();
@@ -113,7 +130,13 @@ void CatalogRecord::merge_record(const CatalogRecord& other) {
 void CatalogRecord::erase_compacted_values() {
   erase_ids_below(entries, compaction_point);
   erase_ids_below(promises, compaction_point);
-  broadcasts.erase(broadcasts.begin(), broadcasts.lower_bound(compaction_point.generation));
+  const auto end = broadcasts.lower_bound(compaction_point.generation);
+  for (auto broadcast = broadcasts.begin(); broadcast != end; ++broadcast) {
+    if (broadcast->second.is_deleted) {
+      trimmed_deletions.merge_deletions({.generations = {broadcast->first}});
+    }
+  }
+  broadcasts.erase(broadcasts.begin(), end);
 }
 
 void CatalogRecord::merge_deletions(const Deletions& deletions) {

@@ -107,12 +107,31 @@ struct SegmentOrder {
   bool operator==(const SegmentOrder&) const = default;
 };
 
+/// The deletions on request whose trim points or broadcasts a later trim has replaced. Retention
+/// spares recovered recordings, and a request does not.
+struct TrimmedDeletions {
+  /// Beyond it, the lowest of `generations` raises `generation_end`.
+  static constexpr size_t max_generation_count = 128;
+
+  /// All lower generations are deleted.
+  uint64_t generation_end = 0;
+  absl::btree_set<uint64_t> generations;
+
+  [[nodiscard]] bool contains(uint64_t generation) const {
+    return generation < generation_end || generations.contains(generation);
+  }
+  void merge_deletions(const TrimmedDeletions& other);
+
+  bool operator==(const TrimmedDeletions&) const = default;
+};
+
 /// The values of a record that exist once.
 struct CatalogHead {
   /// The segments below this id are deleted.
   SegmentId trim_point;
   /// At most `trim_point`. No position needs the entries below this id, so they are erased.
   SegmentId compaction_point;
+  TrimmedDeletions trimmed_deletions;
   /// The Paxos state of `order`.
   Ballot order_promise{};
   Ballot order_ballot{};

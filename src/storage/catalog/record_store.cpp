@@ -206,15 +206,18 @@ void RecordStore::erase_compacted_parts(const RecordKey& key, const SegmentId& p
   const ExtentId start{point};
   scan_extents(start.get_segment_id(incomplete_index_bits),
                start.get_segment_id(find_incomplete_index(point.index).value_or(UINT32_MAX)));
+  // The merge reads these, because the head keeps their deletions.
   scan_parts(key, get_broadcast_part(key.stream, previous_point.generation),
-             [&](const PartId& id, const PartSummary& part) {
-               return id < get_broadcast_part(key.stream, point.generation) &&
-                      erased_parts.emplace(id, part).second;
+             [&](const PartId& id, const PartSummary&) {
+               if (id >= get_broadcast_part(key.stream, point.generation)) {
+                 return false;
+               }
+               parts.try_emplace(id);
+               return true;
              });
   for (const auto& [id, part] : erased_parts) {
     summary.digest -= part.digest;
     summary.entry_count -= part.entry_count;
-    summary.broadcast_count -= id.kind == PartKind::broadcast ? 1 : 0;
     erase_part(key, id);
   }
 }

@@ -122,7 +122,8 @@ void RecordingEraser::review_recovered(RecoveredList recovered, TimePoint now) {
     // Recovered recordings have a retention of their own.
     if (context_.deletion_fence.contains(name.get_text(),
                                          get_first_id(name.get_id(), generation)) ||
-        (read.has_quorum && find_requested_deletion(read.record, generation))) {
+        (read.has_quorum && (find_requested_deletion(read.record, generation) ||
+                             read.record.trimmed_deletions.contains(generation)))) {
       spool_disk_.erase_broadcasts(name, generation, generation,
                                    [](const Result<void>&, TimePoint) {});
     }
