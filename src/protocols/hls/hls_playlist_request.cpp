@@ -41,7 +41,17 @@ struct PlaylistInput {
   bool allows_partial = false;
   bool has_older_pin = false;
   bool has_lost_segment = false;
+  /// Another edge can have further entries.
+  bool may_lack_entries = false;
 };
+
+HttpResponse make_unreachable_entries_response(const StreamName& name) {
+  return make_error_response(
+      HttpStatus::service_unavailable,
+      {fmt::format("this edge does not reach the registrar of stream {}, which has the entries "
+                   "of this playlist; retry later or at another edge",
+                   name.get_text())});
+}
 
 /// Players reload the URL that they were redirected to, also after their token has expired.
 HttpResponse make_redirect(const PlaylistInput& input, const HlsPlaylistOptions& options) {
@@ -67,6 +77,9 @@ HttpResponse create_playlist_response(const PlaylistInput& input) {
   const HlsPlaylistOptions options{*format,     input.player,         input.format.has_value(),
                                    input.grant, input.allows_partial, input.has_older_pin};
   const auto text = std::make_shared<const std::string>(format_hls_playlist(recording, options));
+  if (text->empty() && input.format && input.may_lack_entries) {
+    return make_unreachable_entries_response(input.name);
+  }
   if (text->empty()) {
     return make_error_response(
         HttpStatus::not_found,
@@ -162,11 +175,7 @@ class PlaylistRequest final : public HlsRequest {
       return;
     }
     if (order.lacks_positions) {
-      send_playlist_response(make_error_response(
-          HttpStatus::service_unavailable,
-          {fmt::format("this edge does not reach the registrar of stream {}, which has the entries "
-                       "of this playlist; retry later or at another edge",
-                       name_.get_text())}));
+      send_playlist_response(make_unreachable_entries_response(name_));
       return;
     }
     const ReplayCursor* cursor = find_replay_cursor(*cursors, order.sorted_end);
@@ -181,7 +190,8 @@ class PlaylistRequest final : public HlsRequest {
     const auto is_selected = [this](const SegmentId& id) {
       return selection_.generations.contains(id.generation);
     };
-    is_listing_partial_ = listing.is_partial || (needs_positions && listing.is_order_provisional);
+    is_listing_partial_ = listing.is_partial || (needs_positions && listing.is_order_provisional) ||
+                          (order.is_running && listing.is_order_stale);
     lost_segment_count_ = std::ranges::count_if(listing.timeline, [&](const TimelineEntry& entry) {
       return entry.state == SegmentState::lost && is_selected(entry.info.id);
     });
@@ -189,7 +199,9 @@ class PlaylistRequest final : public HlsRequest {
       return is_selected(entry.info.id) &&
              (format_ ? has_listed_broadcast(listing, entry) : has_media(entry));
     });
-    if (!has_entry) {
+    if (!has_entry && format_ && listing.is_partial) {
+      send_playlist_response(make_unreachable_entries_response(name_));
+    } else if (!has_entry) {
       const bool is_lost = lost_segment_count_ > 0;
       send_playlist_response(make_error_response(
           is_lost ? HttpStatus::gone : HttpStatus::not_found,
@@ -301,7 +313,8 @@ class PlaylistRequest final : public HlsRequest {
                       .resumption_position = order.resumption_position,
                       .allows_partial = allows_partial_,
                       .has_older_pin = find_parameter("pin").has_value(),
-                      .has_lost_segment = lost_segment_count_ > 0});
+                      .has_lost_segment = lost_segment_count_ > 0,
+                      .may_lack_entries = is_listing_partial_});
     if (segment_count <= max_inline_segment_count) {
       send_playlist_response(create_playlist_response(*input));
     } else {

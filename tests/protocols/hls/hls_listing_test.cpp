@@ -198,6 +198,23 @@ TEST_F(HlsListingTest, StaleOrderServesNoPlaylistThatHasSortedFurtherPositions) 
   EXPECT_THAT(read_response(request_playlist(query)), StartsWith("HTTP/1.0 503"));
 }
 
+TEST_F(HlsListingTest, StaleOrderIsMarkedAndProvesNoAbsence) {
+  std::vector<TimelineEntry> timeline = make_timeline(8);
+  core_.set_listing(create_listing(timeline, /*is_running=*/true));
+  const std::string query = request_redirect();
+  const std::string clip_query = request_redirect("?start=10");
+  EXPECT_THAT(read_response(request_playlist(query)), Not(HasSubstr("Partial")));
+  timeline.resize(3);
+  SegmentsListed listing = create_listing(timeline, /*is_running=*/true);
+  listing.is_order_stale = true;
+  core_.set_listing(listing);
+  EXPECT_THAT(read_response(request_playlist(query)),
+              AllOf(StartsWith("HTTP/1.0 200"), HasSubstr("Zephyr-Partial-Listing")));
+  EXPECT_THAT(read_response(request_playlist(clip_query)), StartsWith("HTTP/1.0 503"));
+  core_.set_listing({.is_partial = true});
+  EXPECT_THAT(read_response(request_playlist(query + "&partial=1")), StartsWith("HTTP/1.0 503"));
+}
+
 TEST_F(HlsListingTest, FinishedPlaylistNeedsNoCommittedOrder) {
   SegmentsListed listing = create_listing(make_timeline(4));
   listing.is_order_provisional = true;
