@@ -356,7 +356,10 @@ void Connection::flush_messages() {
 }
 
 void Connection::handle_blocked_write() {
-  if (writer_.has_failed()) {
+  if (writer_.has_failed() && accepts_media_ && is_open()) {
+    // The socket keeps the media that preceded the peer's reset. The read after it closes.
+    shutdown(socket_.get_value(), SHUT_RDWR);
+  } else if (writer_.has_failed()) {
     close_socket();
   } else if (state_ != State::closed) {
     worker_.statistics_.congestion_events.add();

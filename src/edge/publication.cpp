@@ -45,6 +45,7 @@ Result<void> Publication::claim_stream(Bytes ticket, uint32_t attempt, PublishOp
       worker_.statistics_.refused_publishers.add();
       return authorization;
     }
+    add_new_token(new_token);
   } else if (state_ != State::idle) {
     return {};
   }
@@ -69,6 +70,20 @@ Result<void> Publication::verify_token_again(std::string_view new_token) const {
     return {};
   }
   return authorization;
+}
+
+void Publication::add_new_token(std::string_view new_token) {
+  if (new_token.empty() || new_token == token_) {
+    return;
+  }
+  new_token_watch_ = worker_.get_authorizer().get_revocations().watch_credential(
+      new_token, [this] { handle_revocation(); });
+  RecordingClaims claims = read_recording_claims(new_token);
+  recording_claims_.is_recorded &= claims.is_recorded;
+  // `new_token` may be unverified, so it widens no limit.
+  if (recording_claims_.regions.empty()) {
+    recording_claims_.regions = std::move(claims.regions);
+  }
 }
 
 Result<void> Publication::charge_frame(const MediaFrame& frame, size_t input_bytes,

@@ -42,7 +42,8 @@ class Publication {
   void request_ticket();
   /// `ticket` comes from `handle_ticket`, at any edge. Ignored after an earlier `claim_stream`.
   /// A publication outlives its token's expiry, but starts no broadcast after the removal of its
-  /// key, unless `new_token` is valid. After an error the caller closes the publisher.
+  /// key, unless `new_token` is valid. A revocation of either token closes the publisher.
+  /// After an error the caller closes the publisher.
   Result<void> claim_stream(Bytes ticket, uint32_t attempt, PublishOptions options,
                             std::string_view new_token = {});
 
@@ -78,6 +79,7 @@ class Publication {
   enum class State : uint8_t { idle, ticket_requested, claiming, accepted, void_ticket, closed };
 
   [[nodiscard]] Result<void> verify_token_again(std::string_view new_token) const;
+  void add_new_token(std::string_view new_token);
   void handle_revocation();
 
   Worker& worker_;
@@ -92,6 +94,8 @@ class Publication {
   State state_ = State::idle;
   bool has_lease_lapsed_ = false;
   RevocationWatch revocation_watch_;
+  /// Of the `new_token` of `claim_stream`.
+  RevocationWatch new_token_watch_;
 };
 
 }  // namespace zephyr

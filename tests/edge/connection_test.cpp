@@ -90,6 +90,32 @@ TEST_F(ConnectionTest, DeliversBacklogInOrderBeforeClosing) {
   EXPECT_TRUE(read_until_closed(client) == expected);
 }
 
+TEST_F(ConnectionTest, ReadsTheBacklogOfAPublisherAfterAFailedWrite) {
+  constexpr size_t backlog_bytes = 20'000;
+  std::promise<void> first_read;
+  std::promise<void> client_reset;
+  std::atomic<size_t> received_bytes = 0;
+  start_server({}, [&](Connection& connection, ByteSpan data, TimePoint) {
+    if (received_bytes.fetch_add(data.size()) == 0) {
+      connection.allow_media_input();
+      first_read.set_value();
+      client_reset.get_future().wait();
+      connection.send_bytes(Bytes(1));
+      connection.flush_messages();
+    }
+  });
+  tcp::socket client = connect_client();
+  boost::asio::write(client, boost::asio::buffer("x", 1));
+  first_read.get_future().wait();
+  boost::asio::write(client, boost::asio::buffer(Bytes(backlog_bytes)));
+  client.set_option(tcp::socket::linger(true, 0));
+  client.close();
+  client_reset.set_value();
+  EXPECT_TRUE(wait_until([&] { return core_->get_metric("edge_connections") == 0; }));
+  EXPECT_EQ(received_bytes, 1 + backlog_bytes);
+  core_.reset();
+}
+
 TEST_F(ConnectionTest, KeepsOrderWhileWorkersChangeThreads) {
   std::atomic<bool> ran_on_worker_thread = true;
   start_server({.worker_count = 2}, [&](Connection& connection, ByteSpan data, TimePoint) {

@@ -22,6 +22,7 @@ using testing::HasSubstr;
 class NativeSessionTest : public testing::Test {
  protected:
   NativeSessionTest() {
+    verifier_.set_revocations(revocations_);
     const ClientListenerPorts ports =
         add_client_listeners(core_.get_server(), {.native = {"127.0.0.1:0"}});
     core_.start_threads();
@@ -75,6 +76,7 @@ class NativeSessionTest : public testing::Test {
   }
 
   const Bytes key_ = Bytes(32, 1);
+  RevocationList revocations_;
   TokenVerifier verifier_{{.keys = {key_}}};
   LoopbackCore core_{{.max_viewer_count = 1,
                       .authorize_publisher = [](auto&&...) { return Result<void>(); },
@@ -157,6 +159,33 @@ TEST_F(NativeSessionTest, OpenChannelOutlivesItsTokenButNotItsKey) {
   send_control(2, set_claim);
   EXPECT_EQ(read_closed(2).detail(), "the token's signature is invalid");
   EXPECT_EQ(core_.get_commands<ClaimStream>().size(), 1);
+}
+
+TEST_F(NativeSessionTest, AppliesTheClaimsAndTheRevocationOfAReplacementToken) {
+  send_hello();
+  TokenClaims claims{.subject = "show", .expiry = core_.get_clock().get_wall_time() + 1h};
+  send_control(1, [&](ClientMessage& message) {
+    message.mutable_request_ticket()->set_stream("show");
+    message.mutable_request_ticket()->set_token(create_token(key_, claims));
+  });
+  read_control(1, &EdgeMessage::has_ticket);
+  const Bytes new_key(32, 2);
+  verifier_.set_policy({.keys = {new_key}});
+  claims.token_id = "replacement";
+  claims.recording.is_recorded = false;
+  send_control(1, [&](ClientMessage& message) {
+    message.mutable_claim()->set_stream("show");
+    message.mutable_claim()->set_token(create_token(new_key, claims));
+  });
+  read_control(1, &EdgeMessage::has_accepted);
+  EXPECT_FALSE(core_.get_commands<ClaimStream>().at(0).options.record);
+  const RevocationKey key = compute_token_key("replacement");
+  revocations_.add_revocation({key});
+  core_.set_paused(true);
+  core_.get_server().post_event(0, TokensRevoked{{key}});
+  core_.set_paused(false);
+  ASSERT_TRUE(wait_until([&] { return !core_.get_commands<ClosePublisher>().empty(); }));
+  EXPECT_EQ(read_closed(1).detail(), revoked_token_message);
 }
 
 TEST_F(NativeSessionTest, ClosesOnlyTheChannelThatExceedsItsIngestBudget) {
