@@ -448,6 +448,9 @@ void Claimant::handle_refusal(Cell& cell, size_t member_index,
     return;
   }
   if (found != requests_.end() && found->second.awaits_start_copy) {
+    if (refusal.reason() != session_proto::REFUSAL_STOPPED) {
+      context_.listener.handle_claim_revoked(found->second.publisher);
+    }
     // The start will be an event, so the publisher is accepted before it is closed.
     finish_start_copy(found->second.publisher, now);
   }

@@ -50,7 +50,9 @@ void Registrar::handle_request(const EdgeId& edge, const session_proto::Request&
 void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& entry,
                                    const session_proto::Reservation& reservation, bool has_ban,
                                    TimePoint now) {
-  if (reservations_.size() >= context_.config.max_request_count) {
+  // The edge repeats the request, and the other members may be a quorum.
+  if (reservations_.size() >= context_.config.max_request_count ||
+      (!requester.is_for_moderation && context_.listener.is_event_backlog_full())) {
     ++context_.counters.overflows;
     return;
   }

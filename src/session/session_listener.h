@@ -19,6 +19,10 @@ class SessionListener {
     return false;
   }
 
+  /// `publisher` is about to be accepted and closed at once, so it can publish no frame. Not called
+  /// for a stop.
+  virtual void handle_claim_revoked(PublisherId /*publisher*/) {}
+
   /// A quorum has voted, so no lower epoch can admit another frame.
   virtual void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint now) = 0;
 
@@ -52,6 +56,10 @@ class SessionListener {
   /// has lost the edge before such a report. If it has ended, so has every earlier session. Can be
   /// repeated.
   virtual void handle_broadcast_fact(const StreamName& /*name*/, const StreamRecord& /*record*/) {}
+
+  /// If true, the facts of further broadcasts could be dropped, so no local registrar issues a
+  /// ticket.
+  [[nodiscard]] virtual bool is_event_backlog_full() const { return false; }
 
   /// The cell has ended a broadcast that had no session, or has stopped one.
   /// Called at the stream's root registrar.

@@ -372,7 +372,8 @@ StorageStatus Storage::get_status() const {
           .unrecovered_shard_count = components_->catalog.count_unrecovered_shards(),
           .unrecovered_catalog_mask = components_->catalog.get_unrecovered_cell_mask(),
           .lacks_catalog_records = components_->catalog.lacks_records(),
-          .is_counting_copies = components_->repairer.is_counting()};
+          .is_counting_copies = components_->repairer.is_counting(),
+          .is_event_backlog_full = components_->events.is_backlog_full()};
 }
 
 void Storage::collect_metrics(MetricsSink& sink) const {

@@ -71,6 +71,8 @@ struct StorageStatus {
   bool lacks_catalog_records = false;
   /// The counts of the local segments do not reflect the last change of the network yet.
   bool is_counting_copies = false;
+  /// See `StorageConfig::max_event_backlog_count`.
+  bool is_event_backlog_full = false;
 
   bool operator==(const StorageStatus&) const = default;
 };

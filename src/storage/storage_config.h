@@ -27,6 +27,10 @@ struct StorageConfig {
   /// Frames, uploads and requests that wait for the storage thread; see `StorageClient`.
   uint64_t max_queued_bytes = uint64_t{1} << 30;
 
+  /// From this many starts and ends that wait for a quorum of an event log, the node's registrars
+  /// issue no ticket. As many again remain for the broadcasts that run.
+  size_t max_event_backlog_count = 1'000'000;
+
   /// An extent leaves this store when its last segment has this age; see `Evictor`.
   /// 0 sets no limit.
   Duration retention_age = default_retention_age;

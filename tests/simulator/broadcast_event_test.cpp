@@ -64,9 +64,12 @@ class BroadcastEventTest : public testing::Test, SimulationListener {
   explicit BroadcastEventTest(int site_count = 4, uint64_t seed = 1)
       : BroadcastEventTest(create_event_scenario(site_count), std::nullopt, seed) {}
 
-  BroadcastEventTest(Scenario scenario, std::optional<Topology> initial_topology, uint64_t seed)
+  BroadcastEventTest(Scenario scenario, std::optional<Topology> initial_topology, uint64_t seed,
+                     NodeCoreConfig config = {})
       : scenario_(std::move(scenario)),
-        simulation_({.step_interval = 2ms, .initial_topology = std::move(initial_topology)},
+        simulation_({.node = std::move(config),
+                     .step_interval = 2ms,
+                     .initial_topology = std::move(initial_topology)},
                     scenario_, seed, *this) {
     spdlog::set_level(spdlog::level::off);
     for (const NodeId node : scenario_.list_nodes()) {
@@ -582,6 +585,49 @@ TEST_F(LoneRelayEventTest, EventsOutlastADayAndExpireAfterTwo) {
   EXPECT_FALSE(poller_.has_expired_events);
 }
 
+class EventBacklogTest : public BroadcastEventTest {
+ protected:
+  EventBacklogTest()
+      : BroadcastEventTest(create_event_scenario(4), std::nullopt, 1,
+                           {.storage = {.max_event_backlog_count = 6}}) {}
+
+  void run_broadcasts(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      run_broadcast(fmt::format("b{}", publishers_.size()));
+    }
+  }
+};
+
+TEST_F(EventBacklogTest, FullBacklogsStopNewBroadcastsAndLoseNoEvent) {
+  simulation_.kill_node(members[2]);
+  simulation_.pause_storage(members[1], 20s);
+  run_broadcasts(10);
+  EXPECT_THAT(expected_, testing::SizeIs(3));
+  simulation_.run_for(20s);
+  run_broadcasts(1);
+  EXPECT_THAT(expected_, testing::SizeIs(4));
+  simulation_.run_for(13s);
+  expect_all_events();
+}
+
+TEST_F(EventBacklogTest, FullBacklogOfOneMemberStopsNoBroadcast) {
+  simulation_.pause_storage(members[1], 15s);
+  simulation_.pause_storage(members[2], 15s);
+  run_broadcasts(5);
+  EXPECT_THAT(expected_, testing::SizeIs(5));
+  simulation_.run_for(30s);
+  expect_all_events();
+}
+
+// A stalled storage thread reports no backlog.
+TEST_F(EventBacklogTest, KnownIssueStalledMembersLoseNoEventBeyondTwiceTheLimit) {
+  simulation_.pause_storage(members[1], 15s);
+  simulation_.pause_storage(members[2], 15s);
+  run_broadcasts(10);
+  simulation_.run_for(20s);
+  expect_known_issue([&] { EXPECT_EQ(receiver_.histories, expected_); });
+}
+
 class TwoSiteEventTest : public BroadcastEventTest {
  protected:
   TwoSiteEventTest() : BroadcastEventTest(2) {}
@@ -692,6 +738,19 @@ TEST_F(TwoSiteEventTest, StartThatIsSupersededDuringItsCopyIsAccepted) {
   }
   simulation_.run_for(13s);
   expect_all_events(members[0]);
+}
+
+TEST_F(TwoSiteEventTest, StartThatIsSupersededDuringItsCopyKeepsItsFrames) {
+  simulation_.pause_storage(members[1], 900ms);
+  const PublisherId first = start_broadcast("a", members[0]);
+  simulation_.submit_command(members[0],
+                             KeepUnclaimedFrame{first, {.payload = SharedBytes(Bytes(100))}});
+  simulation_.run_for(100ms);
+  ASSERT_THAT(expected_, IsEmpty());
+  run_broadcast("a", members[0]);
+  simulation_.run_for(5s);
+  EXPECT_THAT(simulation_.get_spool_disk(members[0]).get_snapshot().recovered_segments,
+              testing::SizeIs(1));
 }
 
 // The member cannot tell a partition from the loss of the other site, which it must survive.

@@ -245,6 +245,14 @@ void NodeCore::handle_stream_record(const StreamName& name, const StreamRecord& 
   fan_out_.deliver_state(name, record);
 }
 
+void NodeCore::recover_unclaimed_frames(PublisherId id) {
+  if (PublisherEntry* const publisher = publishers_.find_publisher(id);
+      publisher != nullptr && publisher->state == PublisherEntryState::claiming &&
+      std::exchange(publisher->has_unclaimed_frames, false)) {
+    storage_.finish_unclaimed_frames(id, /*is_accepted=*/false);
+  }
+}
+
 void NodeCore::handle_home_quorum_change(const StreamName& name, bool has_quorum) {
   fan_out_.set_state_current(name, has_quorum);
 }

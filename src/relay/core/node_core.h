@@ -167,6 +167,8 @@ class NodeCore final : BackboneListener,
   void post_reply(RequestId request, CoreEvent event);
   void complete_pending_closes(TimePoint now);
   void close_publisher(ClosePublisher command, TimePoint now);
+  /// The worker of `id` will not publish those frames, even if its claim is accepted.
+  void recover_unclaimed_frames(PublisherId id);
   void release_publisher(PublisherId publisher, PublicationEventType cause, TimePoint now);
 
   // BackboneListener
@@ -235,6 +237,10 @@ class NodeCore final : BackboneListener,
   void handle_broadcast_fact(const StreamName& name, const StreamRecord& record) override {
     storage_.add_broadcast_fact(name, record);
   }
+  [[nodiscard]] bool is_event_backlog_full() const override {
+    return storage_.get_status().is_event_backlog_full;
+  }
+  void handle_claim_revoked(PublisherId publisher) override { recover_unclaimed_frames(publisher); }
   void handle_orphan_end(const StreamName& name, const Epoch& epoch) override {
     events_.handle_publication_event({PublicationEventType::ended, name, epoch});
   }

@@ -23,7 +23,6 @@ constexpr Duration fact_batch_delay = 20ms;
 constexpr size_t max_round_fact_count = 600;
 /// Requested together from a member whose log is far ahead.
 constexpr size_t prefetched_page_count = 6;
-constexpr size_t max_unlogged_fact_count = 1'000'000;
 
 void copy_page(EventLog& log, const event_pb::Page& page, const HolderSet& members) {
   if (page.has_expired_events() && log.get_head().last_sequence() == 0) {
@@ -129,7 +128,7 @@ void EventReplica::set_webhook(std::optional<WebhookTarget> target, TimePoint no
 }
 
 void EventReplica::add_fact(const event_pb::Event& fact, TimePoint now) {
-  if (facts_.size() >= max_unlogged_fact_count) {
+  if (facts_.size() >= 2 * context_.config.max_event_backlog_count) {
     ++overflow_count_;
     return;
   }

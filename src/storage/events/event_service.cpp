@@ -128,6 +128,12 @@ bool EventService::is_catching_up() const {
       shards_, [](const auto& shard) { return shard.second.replica.is_catching_up(); });
 }
 
+bool EventService::is_backlog_full() const {
+  return std::ranges::any_of(shards_, [this](const auto& shard) {
+    return shard.second.replica.get_fact_count() >= context_.config.max_event_backlog_count;
+  });
+}
+
 std::optional<WebhookTarget> EventService::get_shard_target() const {
   const EventTypeSet types = match_event_types("broadcast.*") | match_event_types("recording.*");
   return target_ && (target_->types & types).any() ? target_ : std::nullopt;

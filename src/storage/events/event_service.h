@@ -34,6 +34,8 @@ class EventService {
 
   /// See `EventReplica::is_catching_up`.
   [[nodiscard]] bool is_catching_up() const;
+  /// See `StorageConfig::max_event_backlog_count`.
+  [[nodiscard]] bool is_backlog_full() const;
   /// The webhook has not taken all of this node's own events. For any thread.
   [[nodiscard]] bool has_undelivered_events() const {
     return unlogged_count_ > 0 || node_webhooks_.is_busy();

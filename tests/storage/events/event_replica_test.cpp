@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "known_issue.h"
 #include "storage/events/event_service.h"
 #include "storage/storage_cluster.h"
 
@@ -42,18 +41,20 @@ TEST(EventReplicaTest, NewLogOrdersAFactThatOnlyItsSlowestMemberHas) {
   EXPECT_THAT(generations, testing::ElementsAre(2, 3));
 }
 
-TEST(EventReplicaTest, KnownIssueKeepsEveryFactThatWaitsForAQuorum) {
-  constexpr uint64_t fact_count = 1'000'001;
-  StorageCluster cluster;
+TEST(EventReplicaTest, ReportsAFullBacklogAndKeepsTheFactsOfRunningBroadcasts) {
+  StorageCluster cluster({.max_event_backlog_count = 10});
+  Storage& storage = *cluster.get_node(6).storage;
   const StreamName name = make_stream_name("r2.show");
   cluster.set_isolated(6, true);
-  for (uint64_t generation = 1; generation <= fact_count; ++generation) {
-    cluster.get_node(6).storage->get_events().add_broadcast_fact(
+  for (uint64_t generation = 1; generation <= 20; ++generation) {
+    storage.get_events().add_broadcast_fact(
         name, {.epoch = {generation}, .state = StreamState::live}, cluster.now);
+    EXPECT_EQ(storage.get_status().is_event_backlog_full, generation >= 10);
   }
-  const double kept_count = cluster.get_metric(6, "event_unlogged_facts");
-  ASSERT_GE(kept_count, fact_count - 1);
-  expect_known_issue([&] { EXPECT_EQ(kept_count, fact_count); });
+  EXPECT_EQ(cluster.get_metric(6, "event_unlogged_facts"), 20);
+  cluster.set_isolated(6, false);
+  cluster.run_for(5s);
+  EXPECT_FALSE(storage.get_status().is_event_backlog_full);
 }
 
 }  // namespace
