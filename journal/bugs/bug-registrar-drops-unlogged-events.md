@@ -10,6 +10,8 @@ Found by a review of the bounded tables.
 
 **Not chosen.** Spilling must keep the order of each stream, for which a round compares the members' waiting facts in memory, and it does not help if a full disk is what has stopped the log.
 
+**Open.** A stalled storage thread reports no backlog, and failovers are not held back. Either can still pass the second million.
+
 **Cost.** No new broadcast starts in a region while a quorum of its registrars has that backlog. The limit of its memory has doubled.
 
 **Tests.** `EventBacklogTest`; `EventReplicaTest.ReportsAFullBacklogAndKeepsTheFactsOfRunningBroadcasts`.

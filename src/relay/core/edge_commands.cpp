@@ -360,12 +360,7 @@ void NodeCore::complete_pending_closes(TimePoint now) {
 }
 
 void NodeCore::close_publisher(ClosePublisher command, TimePoint now) {
-  if (PublisherEntry* const publisher = publishers_.find_publisher(command.publisher);
-      publisher != nullptr && publisher->state == PublisherEntryState::claiming &&
-      std::exchange(publisher->has_unclaimed_frames, false)) {
-    // The worker has discarded them, so the acceptance below would not publish them.
-    storage_.finish_unclaimed_frames(command.publisher, /*is_accepted=*/false);
-  }
+  recover_unclaimed_frames(command.publisher);
   // A start that is being copied will be an event, so the publisher is accepted before it leaves.
   sessions_.finish_start_copy(command.publisher, now);
   sessions_.close_publisher(command, now);
