@@ -21,6 +21,9 @@ constexpr int recovery_request_burst_count = 1000;
 /// Coalesces the viewers that wait for reference frames.
 constexpr Duration fetch_command_interval = 100ms;
 
+/// Covers the next poll of the previews that wait for it.
+constexpr Duration fetched_keyframe_lifetime = 500ms;
+
 constexpr size_t initial_entry_capacity = 8;
 /// A new entry usually evicts the oldest one, and reads the ingest time of the second.
 constexpr size_t examined_entry_count = 2;
@@ -328,10 +331,12 @@ void LiveStream::set_group_of_pictures(std::span<const FramePtr> frames, TimePoi
 }
 
 FramePtr LiveStream::request_latest_keyframe(TimePoint now) {
-  const FramePtr& keyframe = get_group().empty() ? fetched_keyframe_ : get_group().front();
-  if (keyframe && keyframe->epoch >= state_.epoch) {
-    return keyframe;
+  // The group is no source: until a later frame arrives, it outlasts the loss of the next keyframe.
+  if (fetched_keyframe_ && fetched_keyframe_->epoch >= state_.epoch &&
+      now < next_keyframe_fetch_time_ + fetched_keyframe_lifetime) {
+    return fetched_keyframe_;
   }
+  fetched_keyframe_.reset();
   if (now >= next_keyframe_fetch_time_) {
     next_keyframe_fetch_time_ = now + fetch_command_interval;
     table_.requests_.emplace_back(name_,
@@ -341,10 +346,7 @@ FramePtr LiveStream::request_latest_keyframe(TimePoint now) {
 }
 
 void LiveStream::set_latest_keyframe(FramePtr keyframe) {
-  // A group is newer than the core's reply, and can exceed its limits later.
-  if (get_group().empty()) {
-    fetched_keyframe_ = std::move(keyframe);
-  }
+  fetched_keyframe_ = std::move(keyframe);
 }
 
 void LiveStream::add_viewer(bool is_resuming, TimePoint now) {

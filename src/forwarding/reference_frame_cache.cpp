@@ -83,6 +83,9 @@ void ReferenceFrameCache::handle_delivered_frame(const FramePtr& frame, TimePoin
     return;
   }
   append_frame(stream->group, frame);
+  if (frame->media.is_keyframe) {
+    stream->keyframe_fetch.reset();
+  }
   if (!stream->deferred_requests.empty()) {
     answer_deferred_requests(*stream, now);
   }
@@ -117,24 +120,22 @@ FramePtr ReferenceFrameCache::request_latest_keyframe(const StreamName& name, Ti
   if (stream == nullptr) {
     return nullptr;
   }
-  if (const std::vector<FramePtr>& frames = stream->group.get_frames(); !frames.empty()) {
-    return frames.front();
-  }
   if (const auto entry = ingested_keyframes_.find(name.get_id());
       entry != ingested_keyframes_.end()) {
     return entry->second;
   }
-  Fetch& fetch = start_fetch(*stream, /*is_urgent=*/false, now);
-  FramePtr keyframe = fetch.content.find_fetched_keyframe();
-  if (const std::optional<NodeId> ingest_node = host_.find_ingest_node(name.get_id());
-      !keyframe && ingest_node && now >= fetch.next_keyframe_request_time) {
-    fetch.next_keyframe_request_time = now + request_interval;
+  if (stream->keyframe_fetch && now < stream->keyframe_fetch->expiry_time) {
+    return stream->keyframe_fetch->content.find_fetched_keyframe();
+  }
+  if (const std::optional<NodeId> ingest_node = host_.find_ingest_node(name.get_id())) {
+    stream->keyframe_fetch = std::make_unique<KeyframeFetch>(
+        KeyframeFetch{*ingest_node, now + keyframe_fetch_lifetime, {}});
     Message request;
     request.set_stream(std::to_underlying(name.get_id()));
     request.set_is_keyframe_only(true);
     send_request(*ingest_node, request, now);
   }
-  return keyframe;
+  return nullptr;
 }
 
 ReferenceFrameCache::Fetch& ReferenceFrameCache::start_fetch(ReceivedStream& stream, bool is_urgent,
@@ -209,6 +210,10 @@ void ReferenceFrameCache::handle_message(NodeId source, ByteSpan payload, TimePo
   }
   ReceivedStream* const stream =
       received_streams_.find_by_session(StreamId{message->stream()}, from_proto(message->epoch()));
+  if (stream != nullptr && stream->keyframe_fetch &&
+      stream->keyframe_fetch->ingest_node == source) {
+    stream->keyframe_fetch->content.add_reply_fragment(source, *message);
+  }
   if (stream != nullptr && stream->fetch) {
     stream->fetch->content.add_reply_fragment(source, *message);
     advance_fetch(*stream, now);

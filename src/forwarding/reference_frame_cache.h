@@ -32,6 +32,7 @@ class ReferenceFrameCache {
  public:
   /// Of a fetch, from the last call of `request_frames`.
   static constexpr Duration fetch_lifetime = 3s;
+  static constexpr Duration keyframe_fetch_lifetime = 2s;
   /// From the first live frame of a fetch to a request at the ingest node, and between those.
   static constexpr Duration request_interval = 500ms;
   /// A node replies with twice this at once, and then at this rate.
@@ -63,8 +64,9 @@ class ReferenceFrameCache {
   /// Returns the frames from the latest keyframe through the last delivered one. If one is missing,
   /// returns none and fetches them: along the watch tree or, if `is_urgent`, from the ingest node.
   std::span<const FramePtr> request_frames(const StreamName& name, bool is_urgent, TimePoint now);
-  /// Returns the latest keyframe, even if no frame follows it or its group exceeds the limits. If
-  /// the node lacks it, returns null and fetches it for a later call.
+  /// Returns the latest keyframe, even if no frame follows it or its group exceeds the limits. Only
+  /// the ingest node knows that no later one was lost, so any other returns null and fetches it for
+  /// the calls within `keyframe_fetch_lifetime`.
   FramePtr request_latest_keyframe(const StreamName& name, TimePoint now);
   /// Makes `holder`, which ingests or receives `stream`, send its group to `requester`.
   void delegate_request(StreamId stream, NodeId holder, NodeId requester, TimePoint now);
@@ -82,16 +84,23 @@ class ReferenceFrameCache {
     TimePoint expiry_time;
     /// `never` until the first live frame.
     TimePoint next_request_time = never;
-    TimePoint next_keyframe_request_time = TimePoint::min();
     ReferenceFrameFetch content;
     /// The nodes that get the group when it is complete.
     std::vector<NodeId> waiting_nodes;
+  };
+
+  /// One request of `request_latest_keyframe`, and its reply.
+  struct KeyframeFetch {
+    NodeId ingest_node;
+    TimePoint expiry_time;
+    ReferenceFrameFetch content;
   };
 
   struct ReceivedStream {
     StreamName name;
     GroupOfPictures group;
     std::unique_ptr<Fetch> fetch;
+    std::unique_ptr<KeyframeFetch> keyframe_fetch;
     /// By requester: the requests that end beyond `group`. A requester's live frames can be ahead
     /// of this node's, which wait for a retransmission.
     std::vector<std::pair<NodeId, Message>> deferred_requests;

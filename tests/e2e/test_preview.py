@@ -1,12 +1,14 @@
 """`GET /live/STREAM/keyframe.mp4`."""
 
 import time
+import urllib.request
 
 import pytest
 from control_client import ControlClient
 from http_tools import fetch_status, fetch_url, read_metrics
 from media_tools import FFMPEG, decode_track, encode_file
 from scripted_broadcast import FRAME_RATE, ScriptedPublisher, encode_packets
+from test_overdue_frames import pause_process
 
 STREAM = "europe.show"
 KEYFRAME_INTERVAL = 60
@@ -61,6 +63,26 @@ def test_preview_of_a_still_picture_is_its_last_keyframe(start_cluster, tmp_path
         for site in ("lon", "cgk"):
             url = f"{cluster.get_node(site)['http_url']}/live/{STREAM}/keyframe.mp4"
             assert decode_track(url, "v") == [decode_track(clip, "v")[2 * FRAME_RATE]], site
+
+
+def test_preview_is_the_keyframe_that_its_edge_has_missed(start_cluster, tmp_path):
+    clip = tmp_path / "clip.mp4"
+    packets = encode_packets(clip, 3, options="-bf 0")
+    first, second = (p for p in packets if p.track == "video" and p.is_keyframe)
+    cluster = start_cluster("small")
+    edge = cluster.get_node("cgk")
+    url = f"{edge['http_url']}/live/{STREAM}"
+    with urllib.request.urlopen(f"{url}.flv", timeout=20):
+        with ScriptedPublisher(cluster, "lon", STREAM) as publisher:
+            time.sleep(1)
+            publisher.send_packets([first])
+            time.sleep(1)
+            with pause_process(edge["pid"]):
+                publisher.send_packets([second])
+                time.sleep(1)
+            time.sleep(1)
+            checksums = decode_track(f"{url}/keyframe.mp4", "v")
+    assert checksums == [decode_track(clip, "v")[2 * FRAME_RATE]]
 
 
 @pytest.mark.parametrize(

@@ -145,6 +145,22 @@ TEST_F(ReferenceFrameCacheTest, FetchesTheLatestKeyframeWithoutALiveFrameOrItsGr
   EXPECT_EQ(parent.cache.request_latest_keyframe(name, now), nullptr);
 }
 
+TEST_F(ReferenceFrameCacheTest, LatestKeyframeIsNeitherOfAGroupNorOfAReplyFromBeforeALoss) {
+  const auto fetch_sequence = [&] {
+    egress.cache.request_latest_keyframe(name, now);
+    parent.cache.delegate_request(name.get_id(), parent.id, egress.id, now);
+    transfer_messages();
+    const FramePtr keyframe = egress.cache.request_latest_keyframe(name, now);
+    return keyframe ? std::optional(keyframe->sequence.value) : std::nullopt;
+  };
+  publish_frame(0, {&parent, &egress}, {.is_keyframe = true});
+  for (const uint64_t sequence : {1, 2}) {
+    publish_frame(sequence, {}, {.is_keyframe = true});
+    EXPECT_EQ(fetch_sequence(), sequence);
+    now += 2s;
+  }
+}
+
 TEST_F(ReferenceFrameCacheTest, RequestsFramesBetweenReplyAndLiveFramesFromTheSameHolder) {
   start_fetch(false, 10'000);
   parent.cache.delegate_request(name.get_id(), parent.id, egress.id, now);
