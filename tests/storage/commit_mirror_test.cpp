@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/file_io.h"
+#include "known_issue.h"
 #include "storage/disk_fixture.h"
 #include "storage/mirror_file.h"
 
@@ -101,6 +102,13 @@ TEST_F(CommitMirrorTest, RestoredCountOfAnEarlierReleaseIsACopy) {
   EXPECT_TRUE(is_copied());
   restore_file(count_path, count_backup, /*is_in_place=*/false);
   EXPECT_TRUE(is_copied(/*is_mode_constant=*/false));
+}
+
+TEST_F(CommitMirrorTest, KnownIssueCountOfAnEarlierReleaseWithoutItsTimesIsACopy) {
+  mirror.write_count(3);
+  std::filesystem::remove(identity_path);
+  std::ofstream(count_path) << count_backup;
+  expect_known_issue([&] { EXPECT_TRUE(is_copied()); });
 }
 
 TEST_F(CommitMirrorTest, IdentityFromBeforeARollbackToAnEarlierReleaseHidesNoRestore) {
