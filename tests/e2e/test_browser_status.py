@@ -486,13 +486,23 @@ def test_reloaded_page_is_one_viewer(start_relay, browser, publish_stream, wait_
         metrics = read_metrics(relay.get_http_url("admin"))
         return metrics["edge_viewers"], metrics["quic_sessions"], metrics["quic_sent_packets_total"]
 
+    def is_feed_live():
+        return browser.read_texts(".current [role=status]") == ["LIVE"]
+
+    def wait_for_web_transport():
+        packet_count = read_counts()[2]
+        wait_until(lambda: browser.read_texts(".panel.playing") or is_feed_live())
+        wait_until(lambda: read_counts()[2] > packet_count + 50, description="WebTransport plays")
+
     relay = start_relay()
     publish_stream(relay.create_publish_url(STREAM))
-    for _ in range(2):
-        packet_count = read_counts()[2]
-        browser.get(f"{relay.get_http_url()}/{path}")
-        wait_until(lambda: read_counts()[2] > packet_count + 50, description="WebTransport plays")
-        assert read_counts()[:2] == (1, 1)
-        browser.get("about:blank")
-        # The edge's timeout is 10 s.
-        wait_until(lambda: read_counts()[:2] == (0, 0), timeout_s=5)
+    browser.get(f"{relay.get_http_url()}/{path}")
+    for _ in range(3):
+        wait_for_web_transport()
+        browser.refresh()
+    wait_for_web_transport()
+    time.sleep(2)
+    assert read_counts()[:2] == (1, 1)
+    browser.get("about:blank")
+    # The edge's timeout is 10 s.
+    wait_until(lambda: read_counts()[:2] == (0, 0), timeout_s=5)
