@@ -12,11 +12,12 @@ predicted delay, but not toward the viewer's own queue, and it falls with the ro
 | Tried | Of 20 combinations of round trip, queue and growth |
 | --- | --- |
 | Before | 13 fail |
-| Keep the capacity that was measured while the queue grew | 3 fail: behind 360 ms, a probe is too short to raise it |
-| Turn it into a lower bound after each 100 ms of growth | One loses a further group of pictures, and none more |
+| **Keep the capacity that was measured while the queue grew** | 3 recover late: behind 360 ms, a probe is too short to raise it, so it must expire |
+| Turn it into a lower bound after each 100 ms of growth | Only one recovers late. Reverted: on a real downlink that had become slower and longer, all 16 viewers got late frames. |
 
 A windowed minimum of the round trip was not built: a slow viewer's own standing queue would become its base.
 
-**Cost.** A growing queue looks like a slow path until the edge has sent less, which can cost one group of pictures.
+**Cost.** A growing queue looks like a slow path until the edge has sent less, which costs a group of pictures, or about 12 s behind 360 ms (`KnownIssueGrowingForeignQueueCostsNoTimelyVideo`).
+After a change to 1.5-2 Mbit/s and 140-200 ms, four of eight HTTP-FLV viewers still got 2 to 25 of about 700 frames up to 0.88 s old, against one of 16 before, with a quarter of the video. The cause is not isolated.
 
 **Tests.** `ForeignQueueTest`, `SlowPathBehindAForeignQueueGetsNoLateFrame`, `ForeignQueueLowersNoCapacity`.

@@ -8,7 +8,8 @@
 
 **Options.** Letting the failed edge compete in every failover is a race between retransmission timers, and would delay the move from an edge that has really failed. Watching the device's address misses a NAT's new mapping.
 
-**Fix.** A tunnel that has not reached the edge is opened again, and its session stays. After any failed connection, a client at a worse rank probes the better ones for 3 s, and returns, make before break, to one that answers and is 50 ms nearer.
+**Fix.** A tunnel that has not reached the edge is opened again, and its session stays. After any failed connection, a client at a worse rank probes the better ones for 3 s, and returns, make before break, to one that is 50 ms nearer and stays available for 3 s.
+The first version returned at the first answer. Independent testing showed that a restarted relay without a backbone answers for 2.3 s before it reports its isolation, which cost publishers up to 1.4 s of video.
 
 **Cost.** After an edge's real failure, its clients that have moved 50 ms further make up to six more attempts there. A publisher's return is another session. Each return doubles the wait before the next, from 2 s to 64 s.
 

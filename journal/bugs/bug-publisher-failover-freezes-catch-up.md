@@ -10,6 +10,6 @@
 
 **Fix.** A publisher that takes no keyframe requests first sends the reference frames since its keyframe, dated as expired. The ingest node forwards none, and keeps them as the session's group, which viewers fetch. The picture resumed after 0.43 to 0.45 s.
 
-**Cost.** The live frames wait behind them for up to 350 ms. An uplink that cannot carry the group in that time drops it, and the picture waits as before. The new session's first gap includes the repeated frames.
+**Cost.** The live frames wait behind them for up to 350 ms, and only until the viewers have stalled for 800 ms. The first version lacked that limit, and independent testing measured stalls of 1.09 s at a round trip of 120 ms. An uplink that cannot carry the group in that time drops it, and the picture waits as before. The new session's first gap includes the repeated frames.
 
-**Tests.** `RepeatsItsGroupOfPicturesAsExpiredFramesAfterAFailure`, `DroppedRepetitionCountsAsNoDroppedFrame`, `catch_up_freezes_after_publisher_failover`.
+**Tests.** `RepeatsItsGroupOfPicturesAsExpiredFramesAfterAFailure`, `RepeatsNoGroupThatWouldStallTheAudioForASecond`, `DroppedRepetitionCountsAsNoDroppedFrame`, `catch_up_freezes_after_publisher_failover`.

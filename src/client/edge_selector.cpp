@@ -81,7 +81,7 @@ void EdgeSelector::cancel_retry() {
   retry_timer_.cancel_expiry();
   probe_timer_.cancel_expiry();
   return_timer_.cancel_expiry();
-  return_probe_time_ = never;
+  return_answer_time_ = never;
   probed_indexes_.clear();
   requires_reply_ = false;
 }
@@ -105,8 +105,11 @@ void EdgeSelector::probe_nearer_edges(TimePoint now) {
   if (has_nearer_edge(now)) {
     return;
   }
-  if (now - return_probe_time_ > client_.get_config().failure_hold_down) {
-    return_probe_time_ = never;
+  return_answer_time_ = has_nearer_edge_answered(return_probe_time_, now)
+                            ? std::min(return_answer_time_, now)
+                            : never;
+  if (return_answer_time_ == never &&
+      now - return_probe_time_ > client_.get_config().failure_hold_down) {
     return;
   }
   for (size_t rank = 1; rank <= index_; rank *= 2) {
@@ -118,12 +121,15 @@ void EdgeSelector::probe_nearer_edges(TimePoint now) {
 }
 
 bool EdgeSelector::has_nearer_edge(TimePoint now) const {
-  if (now < return_probe_time_) {
-    return false;
-  }
+  return return_answer_time_ != never &&
+         has_nearer_edge_answered(return_answer_time_ + client_.get_config().failure_hold_down,
+                                  now);
+}
+
+bool EdgeSelector::has_nearer_edge_answered(TimePoint start_time, TimePoint now) const {
   const size_t index = client_.find_healthy_edge(edges_, 0, now).value_or(index_);
   const EdgeConnection::Health health = client_.get_edge_health((*edges_)[index]);
-  return index < index_ && !health.failure_time && health.last_receive_time >= return_probe_time_ &&
+  return index < index_ && !health.failure_time && health.last_receive_time >= start_time &&
          health.round_trip > 0us && is_nearer(index);
 }
 

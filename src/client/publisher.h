@@ -244,6 +244,8 @@ class Publisher {
   MetadataWriter metadata_;
   SendPolicy policy_;
   PublisherStatus status_;
+  /// When the edge of the sending session was last heard, as of the latest frame.
+  TimePoint last_contact_time_;
   TimePoint last_drop_time_ = TimePoint::min();
   /// Counts the video keyframes, and so numbers the groups of pictures.
   uint32_t keyframe_count_ = 0;

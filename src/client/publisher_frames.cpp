@@ -1,6 +1,7 @@
 // A frame's way through a `Publisher`, from its checks to the uplinks.
 
 #include <bit>
+#include <cmath>
 
 #include "client/publisher_session.h"
 
@@ -10,6 +11,11 @@ namespace {
 constexpr Duration min_keyframe_request_interval = 1s;
 /// The live frames wait behind a repeated group of pictures for this long at most.
 constexpr Duration max_repetition_duration = 350ms;
+/// It also ends once the viewers have stalled for this long, which leaves the rest of the promised
+/// second to a longer path and to the bytes that the uplink cannot recall.
+constexpr Duration max_repetition_stall = 800ms;
+/// The initial window of TCP, which doubles in each round trip.
+constexpr double slow_start_bytes = 14'600;
 
 /// Identifies a dropped frame; the `MessageTraits::tag`.
 struct FrameTag {
@@ -188,24 +194,26 @@ void Publisher::send_live_frame(Session& session, const InputFrame& input,
 }
 
 void Publisher::repeat_group(Session& session, TimePoint now) {
+  const EdgeClock& clock = session.channel.get_clock();
+  const Duration stall = now - last_contact_time_ + clock.get_round_trip_time();
+  const Duration duration = std::min(max_repetition_duration, max_repetition_stall - stall);
+  const auto byte_count = static_cast<double>(group_.get_payload_bytes());
   // `status_` still has the estimate of the previous session.
   if (group_.get_entries().empty() ||
+      clock.get_round_trip_time() * std::log2(1 + byte_count / slow_start_bytes) >= duration ||
       (status_.uplink.is_rate_limited &&
-       8.0 * group_.get_payload_bytes() >
-           status_.uplink.bits_per_second * to_seconds(max_repetition_duration))) {
+       8 * byte_count > status_.uplink.bits_per_second * to_seconds(duration))) {
     return;
   }
-  const EdgeClock& clock = session.channel.get_clock();
   // The previous session may have delivered them, so they are expired by any offset of the clock.
   const TimePoint latest_time = now - clock.get_round_trip_time() - frame_deadline;
   Uplink& uplink = session.get_uplink(now);
   for (const auto& [media, time] : group_.get_entries()) {
-    const MessageTraits traits{
-        .kind = get_message_kind(media),
-        .channel = std::to_underlying(session.channel.get_id()),
-        .deadline = now + clock.get_round_trip_time() / 2 + max_repetition_duration,
-        .tag = std::bit_cast<uint64_t>(
-            FrameTag{.is_repeated = true, .keyframe_count = keyframe_count_})};
+    const MessageTraits traits{.kind = get_message_kind(media),
+                               .channel = std::to_underlying(session.channel.get_id()),
+                               .deadline = now + clock.get_round_trip_time() / 2 + duration,
+                               .tag = std::bit_cast<uint64_t>(FrameTag{
+                                   .is_repeated = true, .keyframe_count = keyframe_count_})};
     uplink.send_frame(
         {{clock.estimate_arrival_time(std::min(time, latest_time)), std::nullopt, media}, traits},
         now);
@@ -240,6 +248,7 @@ void Publisher::handle_frame_drop(Session& session, const MessageTraits& traits,
 
 void Publisher::adapt_to_uplink(Session& session, TimePoint now) {
   Uplink& uplink = session.get_uplink(now);
+  last_contact_time_ = session.channel.get_connection().get_last_receive_time();
   const PathEstimate& path = status_.uplink = uplink.estimate_path(now);
   UplinkAllocator& allocator = session.channel.get_connection().get_uplink_allocator();
   allocator.record_demand(session.channel.get_id(),

@@ -7,6 +7,7 @@
 #include <array>
 #include <boost/asio/post.hpp>
 #include <cstring>
+#include <tuple>
 
 #include "edge/exception_guard.h"
 #include "edge/tcp_reset.h"
@@ -71,6 +72,9 @@ Connection::Connection(Worker& worker, int descriptor, const TlsContext& tls_con
 }
 
 Connection::~Connection() {
+  if (state_ == State::muted) {
+    std::ignore = reset_tcp_connection(socket_.get_value());
+  }
   handler_.reset();
   if (CoalescedReader::is_linked()) {
     worker_.read_coalescer_.remove_reader(*this);
@@ -543,7 +547,6 @@ void Connection::check_for_outage() {
                   get_peer_address(), outage_timeout / 1ms);
     state_ = State::muted;
     start_timer(worker_.config_.unresponsive_peer_timeout, true);
-    boost::asio::post(worker_.io_context_, [self = shared_from_this()] { self->handler_.reset(); });
     if (try_mute_tcp_connection(socket_.get_value())) {
       await_outage_end(now - outage_timeout);
     } else {
@@ -578,6 +581,10 @@ void Connection::await_outage_end(TimePoint silence_start) {
 void Connection::reset_socket() {
   const int descriptor = socket_.get_value();
   const bool is_repetition = std::exchange(state_, State::resetting) == State::resetting;
+  // The handler counts as a viewer, for which a drain waits, so that the repetitions continue.
+  if (!worker_.get_status().is_draining) {
+    boost::asio::post(worker_.io_context_, [self = shared_from_this()] { self->handler_.reset(); });
+  }
   if (!(is_repetition ? repeat_tcp_reset(descriptor) : reset_tcp_connection(descriptor))) {
     close_socket();
     return;
@@ -594,7 +601,9 @@ void Connection::close_socket() {
   if (state_ == State::closed) {
     return;
   }
-  state_ = State::closed;
+  if (std::exchange(state_, State::closed) == State::muted) {
+    std::ignore = reset_tcp_connection(socket_.get_value());
+  }
   update_idle_index();
   account_held_input();
   ++timer_generation_;

@@ -60,8 +60,6 @@ constexpr Duration min_steady_duration = 300ms;
 constexpr Duration steady_tolerance = 20ms;
 /// A shorter excess may be jitter and delayed acknowledgements.
 constexpr Duration min_foreign_queue_delay = 60ms;
-/// While such a queue grows, the path looks full. This much growth makes its rate a lower bound.
-constexpr Duration max_foreign_queue_growth = 100ms;
 
 /// BBR holds this window for 200 ms in every 10 s, to measure the round trip.
 constexpr uint32_t min_window_packets = 4;
@@ -204,7 +202,6 @@ void TcpDownlinkMeter::update_foreign_queue(const TcpSample& sample, TimePoint n
   const Duration round_trip = std::max(sample.smoothed_round_trip, sample.min_round_trip);
   estimate_.foreign_queue_delay =
       std::min(estimate_.foreign_queue_delay, round_trip - sample.min_round_trip);
-  capacity_foreign_delay_ = std::min(capacity_foreign_delay_, estimate_.foreign_queue_delay);
   SteadyInterval& interval = steady_interval_;
   interval.min_round_trip = std::min(interval.min_round_trip, round_trip);
   interval.max_round_trip = std::max(interval.max_round_trip, round_trip);
@@ -221,10 +218,6 @@ void TcpDownlinkMeter::update_foreign_queue(const TcpSample& sample, TimePoint n
       // The interval has measured the stream's rate, and not the path's.
       estimate_.bytes_per_second =
           std::max(estimate_.bytes_per_second, interval.start_bytes_per_second);
-      if (delay >= capacity_foreign_delay_ + max_foreign_queue_growth) {
-        capacity_foreign_delay_ = delay;
-        capacity_expiry_ = open_window_rate_.capacity_expiry = TimePoint::min();
-      }
     }
   }
   interval = {now, delivered_bytes_, estimate_.bytes_per_second, round_trip, round_trip};

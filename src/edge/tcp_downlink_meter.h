@@ -120,8 +120,6 @@ class TcpDownlinkMeter {
   /// As of the latest interval throughout which the receive window was open.
   SavedRate open_window_rate_;
   SteadyInterval steady_interval_;
-  /// The least `foreign_queue_delay` since its growth last invalidated the capacity.
-  Duration capacity_foreign_delay_{};
   TimePoint loss_expiry_ = TimePoint::min();
   std::array<WriteMark, 12> marks_;
 };

@@ -579,6 +579,17 @@ TEST_F(PublisherTest, RepeatsItsGroupOfPicturesAsExpiredFramesAfterAFailure) {
   }
 }
 
+TEST_F(PublisherTest, RepeatsNoGroupThatWouldStallTheAudioForASecond) {
+  edges["b"].round_trip_time = 120ms;
+  start_live_publisher({.accepts_keyframe_requests = false});
+  send_frames(10);
+  reset_connection("a");
+  send_frames(5);
+  accept_claim("b");
+  advance_time(1s);
+  EXPECT_THAT(edges["b"].frames, IsEmpty());
+}
+
 TEST_F(PublisherTest, DroppedRepetitionCountsAsNoDroppedFrame) {
   start_live_publisher({.accepts_keyframe_requests = false});
   send_frames(frames_per_segment - 1);
@@ -599,7 +610,7 @@ TEST_F(PublisherTest, ReturnsAtAKeyframeToANearerEdgeThatAnswersAgain) {
   accept_claim("b");
   edges["a"].requests.clear();
   edges["a"].frames.clear();
-  send_frames(frames_per_segment);
+  send_frames(2 * frames_per_segment);
   EXPECT_THAT(edges["a"].requests, IsEmpty());
   send_frames(2);
   ASSERT_FALSE(edges["a"].requests.empty());
@@ -616,7 +627,7 @@ TEST_F(PublisherTest, StaysIfTheNearerEdgeFailsBeforeTheKeyframe) {
   send_frames(1);
   reset_connection("a");
   accept_claim("b");
-  send_frames(10);
+  send_frames(2 * frames_per_segment - 3);
   edges["a"].is_unreachable = true;
   send_frames(4 * frames_per_segment);
   EXPECT_EQ(std::ranges::count_if(edges["b"].requests, &proto::native::ClientMessage::has_claim),

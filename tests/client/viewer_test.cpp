@@ -236,7 +236,7 @@ TEST_F(NearerEdgeTest, ViewerReturnsWithoutAGapIfOnlyItsConnectionHasFailed) {
   start_at_first_edge();
   lose_first_connection();
   ASSERT_TRUE(is_subscribed_at("b"));
-  deliver_for(1s);
+  deliver_for(5s);
   EXPECT_TRUE(is_subscribed_at("a"));
   EXPECT_FALSE(is_subscribed_at("b"));
   EXPECT_THAT(events, testing::Not(testing::Contains(HasSubstr("-"))));
@@ -247,6 +247,16 @@ TEST_F(NearerEdgeTest, ViewerStaysAtAnEdgeThatIsAlmostAsNear) {
   lose_first_connection();
   deliver_for(5s);
   EXPECT_EQ(edges["a"].connection_count, 1);
+}
+
+TEST_F(NearerEdgeTest, ViewerAvoidsARestartedEdgeThatReportsItsIsolationLate) {
+  start_at_first_edge();
+  lose_first_connection();
+  deliver_for(2500ms);
+  start_draining("a");
+  edges["a"].is_unreachable = true;
+  deliver_for(8s);
+  EXPECT_THAT(edges["a"].requests, IsEmpty());
 }
 
 TEST_F(NearerEdgeTest, ProbesOfADeadEdgeEnd) {
@@ -264,9 +274,9 @@ TEST_F(NearerEdgeTest, FlappingEdgeGetsItsViewerBackLaterEachTime) {
   start_at_first_edge();
   for (const Duration hold_down : {0s, 2s, 4s}) {
     lose_first_connection();
-    deliver_for(hold_down);
+    deliver_for(hold_down + 3s);
     EXPECT_FALSE(is_subscribed_at("a"));
-    deliver_for(1s);
+    deliver_for(2s);
     ASSERT_TRUE(is_subscribed_at("a"));
   }
 }
