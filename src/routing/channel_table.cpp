@@ -103,7 +103,8 @@ PathAssessor::Observations ChannelTable::observe_paths(bool is_slow) const {
     best.incoming_loss_ratio = std::min(previous.incoming_loss_ratio, channel.incoming_loss_ratio);
   }
   const Advertisement* const advertisement = database_.find_advertisement(local_site_);
-  if (advertisement == nullptr || advertisement->nodes.size() == 1) {
+  observations.is_only_node = advertisement == nullptr || advertisement->nodes.size() == 1;
+  if (observations.is_only_node) {
     return observations;
   }
   // A loss that the site's other nodes lack only matters if it is inside the site too.

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 namespace zephyr {
 namespace {
 
 /// The longest path after which a frame still reaches a phone within its deadline.
 constexpr Duration max_timely_path_delay = 350ms;
+/// A delayed node returns this far below that limit.
+constexpr Duration return_margin = 25ms;
 /// Full links and busy hosts add up to this much to a round trip.
 constexpr Duration max_tolerated_impairment = 100ms;
 /// No frame passes a link with this impairment in time.
@@ -40,9 +43,13 @@ struct Impairment {
   Duration time{};
   /// Of the largest part of `time`.
   NodeFault cause = NodeFault::link_queue;
+  /// The part of `time` that is in the opposite direction, and so delays no frame.
+  Duration reverse_time{};
 
+  [[nodiscard]] Duration get_frame_delay() const { return time - reverse_time; }
   Impairment operator+(const Impairment& other) const {
-    return {time + other.time, other.time > time ? other.cause : cause};
+    return {time + other.time, other.time > time ? other.cause : cause,
+            reverse_time + other.reverse_time};
   }
 };
 
@@ -75,7 +82,7 @@ Impairment estimate_impairment(const GraphEdge& edge) {
 }
 
 /// The fastest paths between one site and all others. A path has the impairments of both its
-/// directions, since the queue of a host or an uplink also delays its clients' datagrams.
+/// directions.
 class SitePaths {
  public:
   struct Path {
@@ -88,7 +95,11 @@ class SitePaths {
 
   SitePaths(const NetworkGraph& graph, const EdgeImpairments& impairments, SiteId source) {
     const auto get_impairment = [&](const GraphEdge& edge) {
-      return impairments[edge.index] + impairments[graph.find_edge(edge.to, edge.from)->index];
+      const Impairment& forward = impairments[edge.index];
+      const Impairment& backward = impairments[graph.find_edge(edge.to, edge.from)->index];
+      Impairment sum = forward + backward;
+      sum.reverse_time += std::min(forward.time, backward.time);
+      return sum;
     };
     const ShortestPaths search = graph.compute_shortest_paths(
         source, [&](const GraphEdge& edge) { return edge.min_delay + get_impairment(edge).time; });
@@ -139,13 +150,21 @@ Duration find_one_way_queue_delay(const ChannelReport& channel, Duration base_ro
                                                                                            : 0us;
 }
 
+/// Divides `queue_delay`, which is of a round trip, as the smoothed delays of `channel` are.
+Duration estimate_shorter_queue_delay(const ChannelReport& channel, Duration queue_delay) {
+  const double outgoing_share =
+      std::clamp(to_seconds(channel.delay - channel.base_round_trip / 2) /
+                     to_seconds(std::max(channel.round_trip - channel.base_round_trip, 1us)),
+                 0.0, 1.0);
+  return from_seconds(std::min(outgoing_share, 1 - outgoing_share) * to_seconds(queue_delay));
+}
+
 }  // namespace
 
 std::optional<LinkFault> PathAssessor::assess_paths(const Observations& observations,
                                                     TimePoint now) {
   const SiteId local_site = graph_.get_local_site();
   if (!observations.is_delayed) {
-    base_round_trips_.clear();
     peak_loads_bps_ = {};
   }
   const auto is_impaired = [](const LocalLink& link) {
@@ -174,6 +193,9 @@ std::optional<LinkFault> PathAssessor::assess_paths(const Observations& observat
   }
   // The node's own measurements are newer than the advertisements, which pass the fault too.
   const Impairment host_impairment = estimate_repair_time(observations.host_loss_ratio, 0us);
+  // A frame passes a host's queue in both directions: from the backbone, and to its client.
+  const bool may_queue_in_host =
+      observations.has_host_queue || (observations.is_only_node && observations.links.size() > 1);
   std::map<SiteId, Duration> unshared_impairments;
   for (const auto& [neighbor, channel] : observations.links) {
     const GraphEdge* const outgoing_edge = graph_.find_edge(local_site, neighbor);
@@ -181,8 +203,11 @@ std::optional<LinkFault> PathAssessor::assess_paths(const Observations& observat
       continue;
     }
     const GraphEdge& incoming_edge = *graph_.find_edge(neighbor, local_site);
+    // A channel takes a queue for a new route after 5 to 10 minutes, but no route is that long.
     const Duration base_round_trip =
-        base_round_trips_.try_emplace(neighbor, channel.base_round_trip).first->second;
+        observations.is_delayed && channel.base_round_trip > 2 * max_timely_path_delay
+            ? 0us
+            : channel.base_round_trip;
     const Duration queue_delay =
         std::max(channel.queue_delay + channel.base_round_trip - base_round_trip, 0us);
     const Impairment loss_impairment =
@@ -190,8 +215,11 @@ std::optional<LinkFault> PathAssessor::assess_paths(const Observations& observat
         estimate_repair_time(channel.incoming_loss_ratio, base_round_trip) +
         estimate_overflow(*outgoing_edge, loads_bps[0]) +
         estimate_overflow(incoming_edge, loads_bps[1]);
-    impairments[outgoing_edge->index] = Impairment{queue_delay};
-    impairments[incoming_edge.index] = loss_impairment;
+    const Duration reverse_queue_delay =
+        may_queue_in_host ? 0us : estimate_shorter_queue_delay(channel, queue_delay);
+    impairments[outgoing_edge->index] =
+        Impairment{queue_delay, NodeFault::link_queue, reverse_queue_delay} + loss_impairment;
+    impairments[incoming_edge.index] = {};
     // A network that all sites share loses datagrams only behind a long queue.
     unshared_impairments[neighbor] =
         std::max(find_one_way_queue_delay(channel, base_round_trip),
@@ -200,10 +228,11 @@ std::optional<LinkFault> PathAssessor::assess_paths(const Observations& observat
 
   const SitePaths paths(graph_, impairments, local_site);
   const Impairment impairment = paths.get_shared_impairment();
-  const Duration predicted_time = impairment.time + predict_growth(impairment.time, now);
+  const Duration frame_delay = impairment.get_frame_delay();
+  const Duration predicted_delay = frame_delay + predict_growth(frame_delay, now);
   if (impairment.time <= max_tolerated_impairment ||
-      (!observations.is_delayed &&
-       paths.get_max_base_delay() + predicted_time <= max_timely_path_delay)) {
+      paths.get_max_base_delay() + predicted_delay <=
+          max_timely_path_delay - (observations.is_delayed ? return_margin : 0us)) {
     return std::nullopt;
   }
   std::optional<LinkFault> fault;

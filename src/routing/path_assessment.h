@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <optional>
 
 #include "routing/network_graph.h"
@@ -28,6 +27,7 @@ class PathAssessor {
     std::vector<LocalLink> links;
     /// The loss that the node's packets have inside its site too.
     double host_loss_ratio = 0;
+    bool is_only_node = false;
     /// See `NodeHealth::has_host_queue`.
     bool has_host_queue = false;
     /// The node has already lost `NodeCapability::keep_clients`.
@@ -47,8 +47,6 @@ class PathAssessor {
   const NetworkGraph& graph_;
   /// Of the site's impairment; the first sample is the newest that precedes the trend's window.
   std::deque<std::pair<TimePoint, Duration>> impairment_samples_;
-  /// By neighbor, from before the node was delayed. A channel's base absorbs a queue after minutes.
-  std::map<SiteId, Duration> base_round_trips_;
   /// The site's highest load in the outgoing and the incoming direction since the node is delayed.
   std::array<double, 2> peak_loads_bps_{};
 };

@@ -125,15 +125,30 @@ TEST_F(PathAssessmentTest, QueueOfTheWholeNetworkIsNoFault) {
   EXPECT_FALSE(assess_for(200ms));
 }
 
-TEST_F(PathAssessmentTest, FaultOutlastsTheRiseOfTheBaseDelay) {
-  set_all_queues(250ms, 250ms);
-  observations.is_delayed = assess_for(200ms).has_value();
-  for (const int neighbor : {1, 2}) {
-    get_channel(neighbor).base_round_trip += std::exchange(get_channel(neighbor).queue_delay, 0ms);
-  }
+TEST_F(PathAssessmentTest, OnlyAHostsQueueCountsInBothDirections) {
+  set_all_queues(150ms, 150ms);
+  EXPECT_FALSE(assess_for(200ms));
+  observations.is_only_node = true;
   EXPECT_TRUE(assess_for(200ms));
-  set_all_queues(0ms, 0ms);
-  EXPECT_FALSE(assess_for(50ms));
+}
+
+TEST_F(PathAssessmentTest, FaultEndsOnceFramesAreInTime) {
+  observations.is_delayed = true;
+  set_all_queues(0ms, 200ms);
+  EXPECT_FALSE(assess_for(200ms));
+}
+
+TEST_F(PathAssessmentTest, FaultEndsWithTheRiseOfTheBaseDelayUnlessALinkAloneIsLate) {
+  observations.is_delayed = true;
+  for (const Duration delay : {250ms, 400ms}) {
+    set_all_queues(delay, delay);
+    ASSERT_TRUE(assess_for(200ms));
+    for (const int neighbor : {1, 2}) {
+      ChannelReport& channel = get_channel(neighbor);
+      channel.base_round_trip += std::exchange(channel.queue_delay, 0ms);
+    }
+    EXPECT_EQ(assess_for(200ms).has_value(), delay == 400ms);
+  }
 }
 
 TEST_F(PathAssessmentTest, EveryLossThatRepairCannotCoverIsAFault) {
