@@ -39,6 +39,13 @@ double get_load_bps(const ChannelMeasurements& measurements) {
   return measurements.offered_bps + measurements.repair_bps + measurements.report_bps;
 }
 
+bool is_link_idle(const Router& router, SiteId neighbor) {
+  constexpr double max_idle_utilization = 0.1;
+  const NetworkGraph& graph = router.get_routes().get_graph();
+  const GraphEdge* const edge = graph.find_edge(graph.get_local_site(), neighbor);
+  return edge != nullptr && edge->get_utilization() < max_idle_utilization;
+}
+
 /// A power of two, so that a change moves no more streams than necessary.
 uint8_t count_lanes(double load_bps, const ShardConfig& config) {
   const double count = std::min<double>(load_bps / config.max_lane_bps,
@@ -242,7 +249,10 @@ void LaneCoordinator::divide_capacity(NodeId node, Neighbor& neighbor) {
                                         : router_.get_channel_limits(node);
   const std::optional<double> degraded_link_bps =
       is_in_site ? std::nullopt : router_.find_degraded_capacity_bps(node.site);
-  const bool is_link_shedding = degraded_link_bps && router_.is_link_shedding(node.site);
+  // An idle link is probed like one that sheds: no load raises its estimate, and padding harms
+  // none.
+  const bool is_link_shedding = degraded_link_bps && (router_.is_link_shedding(node.site) ||
+                                                      is_link_idle(router_, node.site));
   for (auto& [own_index, own_lane] : neighbor.lanes) {
     CapacityShare share;
     for (const auto& [index, lane] : neighbor.lanes) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -50,9 +51,37 @@ TEST(TransitFailureTest, LosesNoFrameBesideAnIdlePath) {
   EXPECT_EQ(count_frames_missed_at_transit_failure(5), 0);
 }
 
+/// Returns the viewer-frames that the other nodes of a site miss when `failed_node_count` die.
+uint64_t count_frames_missed_at_node_failure(NodeIndex failed_node_count) {
+  SimulatedWorkload workload({.step_interval = 1ms}, parse_scenario(R"(
+duration_s = 20
+sites = [{name = "src", region = "r", latitude = 0, longitude = 0},
+         {name = "dst", region = "r", latitude = 0, longitude = 1, nodes = 7}]
+links = [{sites = ["src", "dst"], delay_ms = 20, capacity_mbps = 1000}]
+publishers = [{group = "s", count = 100, sites = ["src"], bitrate_kbps = 100, ramp_s = 1, record = false}]
+viewers = [{group = "s", count = 400, sites = ["dst"], zipf_exponent = 0, start_s = 1, ramp_s = 0.2}]
+)",
+                                                                    "node-failure"));
+  workload.run_until(4s);
+  const uint64_t initial_count = workload.get_counts().missed_count;
+  for (NodeIndex index = 1; index <= failed_node_count; ++index) {
+    workload.exclude_node({SiteId{1}, index});
+    workload.get_simulation().kill_node({SiteId{1}, index});
+  }
+  workload.run_until(6s);
+  return workload.get_counts().missed_count - initial_count;
+}
+
+TEST(OwnerFailureTest, KnownIssueLosesNoFrameIfAnOwnerAndItsSuccessorFail) {
+  ASSERT_EQ(count_frames_missed_at_node_failure(1), 0);
+  const uint64_t missed_count = count_frames_missed_at_node_failure(3);
+  expect_known_issue([&] { EXPECT_EQ(missed_count, 0); });
+}
+
 /// Returns false if the streams have left the slow link before its capacity was estimated.
-bool run_degradation_and_recovery(uint64_t seed) {
+bool run_degradation_and_recovery(uint64_t seed, double jitter_ms = 0) {
   Scenario scenario = create_transit_scenario(1000);
+  scenario.links[0].conditions.jitter_ms = jitter_ms;
   scenario.seed = seed;
   scenario.publishers[0].count = 2;
   scenario.publishers[0].min_bitrate_kbps = scenario.publishers[0].max_bitrate_kbps = 4000;
@@ -83,6 +112,14 @@ TEST(TransitFailureTest, DegradedLinkThatFitsNoStreamNoticesItsRecovery) {
     degraded_count += run_degradation_and_recovery(seed) ? 1 : 0;
   }
   EXPECT_GE(degraded_count, 3);
+}
+
+TEST(TransitFailureTest, IdleLinkNoticesItsRecoveryAlthoughJitterHidesPacketTrains) {
+  int degraded_count = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    degraded_count += run_degradation_and_recovery(seed, /*jitter_ms=*/25) ? 1 : 0;
+  }
+  EXPECT_GE(degraded_count, 1);
 }
 
 }  // namespace
