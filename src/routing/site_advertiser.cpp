@@ -191,7 +191,13 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   if (!is_alone && is_in_grace && membership_.get_reports().size() < site_node_count_) {
     return DatabaseChange::none;
   }
-  next.nodes = update_nodes(collect_nodes(previous, &NodeStatus::is_slow), now);
+  NodeSet slow_nodes = collect_nodes(previous, &NodeStatus::is_slow);
+  if (is_alone) {
+    slow_node_selector_.record_local_outage(local_node_.index);
+  } else {
+    slow_nodes = select_slow_nodes(slow_nodes, now);
+  }
+  next.nodes = list_nodes(slow_nodes);
   for (const auto& [node, node_report] : membership_.get_reports()) {
     next.priority_histogram.add_histogram(node_report.priority_histogram);
   }
@@ -405,15 +411,18 @@ void SiteAdvertiser::confirm_link_failures(NodeReport& report, TimePoint now) {
   }
 }
 
-AdvertisedNodes SiteAdvertiser::update_nodes(const NodeSet& advertised_slow_nodes, TimePoint now) {
+NodeSet SiteAdvertiser::select_slow_nodes(const NodeSet& advertised_slow_nodes, TimePoint now) {
   std::map<NodeIndex, InSitePath> paths;
   for (const NodeIndex node : membership_.get_reports() | std::views::keys) {
     if (node != local_node_.index) {
       paths[node] = channels_.observe_site_path(node);
     }
   }
-  const NodeSet slow_nodes = slow_node_selector_.select_slow_nodes(
-      membership_.get_reports(), advertised_slow_nodes, now, paths);
+  return slow_node_selector_.select_slow_nodes(membership_.get_reports(), advertised_slow_nodes,
+                                               now, paths);
+}
+
+AdvertisedNodes SiteAdvertiser::list_nodes(const NodeSet& slow_nodes) const {
   AdvertisedNodes nodes;
   nodes.reserve(membership_.get_reports().size());
   for (const auto& [node, report] : membership_.get_reports()) {

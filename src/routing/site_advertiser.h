@@ -88,7 +88,8 @@ class SiteAdvertiser {
   /// advertisement is from before this node's boot. `report` is the local one.
   [[nodiscard]] bool is_site_restarting(const NodeReport& report) const;
   AdvertisedLinks update_links(TimePoint now);
-  AdvertisedNodes update_nodes(const NodeSet& advertised_slow_nodes, TimePoint now);
+  NodeSet select_slow_nodes(const NodeSet& advertised_slow_nodes, TimePoint now);
+  [[nodiscard]] AdvertisedNodes list_nodes(const NodeSet& slow_nodes) const;
 
   const RouterConfig& config_;
   NodeId local_node_;

@@ -107,6 +107,11 @@ void SlowNodeSelector::update_presences(const std::map<NodeIndex, NodeReport>& r
   }
 }
 
+void SlowNodeSelector::record_local_outage(NodeIndex local_node) {
+  std::erase_if(presences_, [&](const auto& entry) { return entry.first != local_node; });
+  presences_[local_node].is_live = false;
+}
+
 NodeSet SlowNodeSelector::select_slow_nodes(const std::map<NodeIndex, NodeReport>& reports,
                                             const NodeSet& advertised_nodes, TimePoint now,
                                             const std::map<NodeIndex, InSitePath>& paths) {

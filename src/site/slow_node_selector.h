@@ -21,6 +21,9 @@ class SlowNodeSelector {
     nodes_.clear();
     update_presences(reports, now);
   }
+  /// In place of both while `local_node` is cut off: the outage is its own, and not that of
+  /// the nodes which it lacks.
+  void record_local_outage(NodeIndex local_node);
 
  private:
   struct Node {

@@ -544,7 +544,7 @@ TEST_F(PartialFailureTest, NodeIsBypassedAfterItsSecondOutage) {
 }
 
 // The node writes an advertisement before it notices its isolation, which can win when it returns.
-TEST(SecondOutageTest, KnownIssueNodeIsBypassedWheneverItReturns) {
+TEST(SecondOutageTest, NodeIsBypassedWheneverItReturns) {
   struct SilentListener final : SimulationListener {
     void handle_core_event(NodeId /*node*/, const CoreEvent& /*event*/) override {}
   } listener;
@@ -567,7 +567,7 @@ TEST(SecondOutageTest, KnownIssueNodeIsBypassedWheneverItReturns) {
     ASSERT_TRUE(status);
     is_bypassed = status->is_slow;
   }
-  expect_known_issue([&] { EXPECT_TRUE(is_bypassed); });
+  EXPECT_TRUE(is_bypassed);
 }
 
 TEST_F(PartialFailureTest, ReturnOfACutOffMajorityDisturbsNoOtherNode) {
