@@ -16,9 +16,6 @@ constexpr double max_second_path_burst_ratio = 0.005;
 /// An overload can start above the first backlog of media, and ends below the second.
 constexpr Duration min_overload_backlog = 40ms;
 constexpr Duration drained_backlog = 10ms;
-/// It also ends below this offered load. The backlog then drains in the order of due times, whereas
-/// the order of priorities would shed most of it.
-constexpr double draining_load_ratio = 0.9;
 /// The order of due times has failed once it leaves a packet less slack than this.
 constexpr Duration min_ordered_slack = 30ms;
 constexpr Duration shedding_interval = 20ms;
@@ -172,8 +169,8 @@ void SessionSender::update_overload(const ChannelMeasurements& measurements, Tim
        queue.has_urgent_original(now + dependencies_.delay.get_delay() + min_ordered_slack))) {
     queue.set_overloaded(true);
   } else if (backlog < drained_backlog ||
-             (!measurements.is_degraded &&
-              measurements.offered_bps < draining_load_ratio * measurements.capacity_bps)) {
+             (!measurements.is_degraded && measurements.offered_bps < measurements.capacity_bps)) {
+    // The order of due times drains the backlog, of which the order of priorities would shed most.
     queue.set_overloaded(false);
   }
   if (queue.is_overloaded() &&

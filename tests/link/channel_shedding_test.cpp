@@ -72,6 +72,19 @@ TEST_F(SheddingTest, ShedsNoBacklogOnceTheOfferedLoadFitsAgain) {
   EXPECT_THAT(get_sender().take_shed_packets(), testing::IsEmpty());
 }
 
+TEST_F(SheddingTest, ShedsNoBacklogOnceTheOfferedLoadBarelyFits) {
+  start_link({.delay_ms = 20});
+  get_sender().set_capacity(5e6);
+  for (int count = 0; count < 1000; ++count) {
+    send_stream_packet();
+    link->run_for(1ms);
+  }
+  ASSERT_THAT(get_sender().take_shed_packets(), testing::Not(testing::IsEmpty()));
+  get_sender().set_capacity(get_sender().get_measurements().offered_bps / 0.93);
+  run_streams(2s);
+  EXPECT_THAT(get_sender().take_shed_packets(), testing::IsEmpty());
+}
+
 TEST_F(SheddingTest, PacesOnlyABacklogOfReplaysToTheExclusiveCapacity) {
   start_link({.delay_ms = 20});
   get_sender().set_capacity(40e6);
