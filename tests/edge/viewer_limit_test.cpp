@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
+#include "known_issue.h"
+
 namespace zephyr {
 namespace {
 
@@ -99,6 +103,31 @@ TEST(ViewerLimitTest, IsExceededByGrowingDatagramQueueButNotAfterAPause) {
   }
   limit.record_sample(1, 160ms);
   EXPECT_TRUE(limit.is_exceeded());
+}
+
+// A fluid model of 4,500 waiting viewers whose stream starts at a worker that can serve 1,500.
+TEST(ViewerLimitTest, KnownIssueEvictsOnlyTheViewersBeyondTheCapacity) {
+  constexpr double capacity = 1500;
+  ViewerLimit limit;
+  double viewer_count = 3 * capacity;
+  // The unserved input of each sample, in the samples that the worker needs for it.
+  std::deque<double> queue;
+  for (int index = 0; index < 10s / LoopMonitor::sample_interval; ++index) {
+    queue.push_back(viewer_count / capacity);
+    double spare_work = 1;
+    while (!queue.empty() && queue.front() <= spare_work) {
+      spare_work -= queue.front();
+      queue.pop_front();
+    }
+    if (!queue.empty()) {
+      queue.front() -= spare_work;
+    }
+    limit.record_sample(1, std::ssize(queue) * LoopMonitor::sample_interval);
+    // As `ViewerQuota::evict_newest_udp_viewers`.
+    viewer_count *= limit.is_exceeded() ? 0.9 : 1;
+  }
+  ASSERT_TRUE(queue.empty());
+  expect_known_issue([&] { EXPECT_GT(viewer_count, 0.7 * capacity); });
 }
 
 TEST(ViewerLimitTest, IsNotExceededByTheSetupOfAFailedEdgesViewers) {

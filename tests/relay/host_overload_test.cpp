@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -96,57 +97,69 @@ publishers = [{group = "thin", count = 200, bitrate_kbps = 40, fps = 10, ramp_s 
 viewers = [{group = "thin", count = 600, start_s = 0.5, ramp_s = 0.5}]
 )";
 
-class SaturatedHostTest : public testing::Test {
- protected:
-  SaturatedHostTest() {
-    workload_.run_until(time_);
-    for (const NodeId node : scenario_.list_nodes()) {
-      workload_.get_simulation().set_host_network(node, host_);
+Scenario create_recording_scenario(uint64_t seed) {
+  Scenario scenario = parse_scenario(recording_scenario, "recording");
+  scenario.seed = seed;
+  return scenario;
+}
+
+struct SaturatedHosts {
+  explicit SaturatedHosts(uint64_t seed = 1) : scenario(create_recording_scenario(seed)) {
+    workload.run_until(end_time);
+    for (const NodeId node : scenario.list_nodes()) {
+      workload.get_simulation().set_host_network(node, host);
     }
-    normal_rate_ = measure_frame_rate(2s);
-    load_bps_ = 8.0 * host_.offered_bytes / 2;
-    host_.max_wait = 1s;
+    normal_rate = measure_frame_rate(2s);
+    normal_load_bps = 8.0 * host.offered_bytes / 2;
+    host.max_wait = 1s;
   }
 
   /// Runs for `duration`, and returns the timely frames per second.
   double measure_frame_rate(Duration duration) {
-    const uint64_t initial_count = workload_.get_counts().on_time_count;
-    workload_.run_until(time_ += duration);
-    return (workload_.get_counts().on_time_count - initial_count) / to_seconds(duration);
+    const uint64_t initial_count = workload.get_counts().on_time_count;
+    workload.run_until(end_time += duration);
+    return (workload.get_counts().on_time_count - initial_count) / to_seconds(duration);
   }
 
   /// The hosts have a capacity of 0.6 times `load_bps` for 3 s, and of 1.4 times afterwards.
   void saturate_hosts(double load_bps) {
-    host_.capacity_bps = 0.6 * load_bps;
+    host.capacity_bps = 0.6 * load_bps;
     measure_frame_rate(3s);
-    host_.capacity_bps = 1.4 * load_bps;
+    host.capacity_bps = 1.4 * load_bps;
   }
 
-  HostNetwork host_;
-  Scenario scenario_ = parse_scenario(recording_scenario, "recording");
-  SimulatedWorkload workload_{{.step_interval = 4ms}, scenario_};
-  Duration time_ = 5s;
-  double normal_rate_ = 0;
-  double load_bps_ = 0;
+  HostNetwork host;
+  Scenario scenario;
+  SimulatedWorkload workload{{.step_interval = 4ms}, scenario};
+  Duration end_time = 5s;
+  double normal_rate = 0;
+  double normal_load_bps = 0;
 };
+
+class SaturatedHostTest : public testing::Test, public SaturatedHosts {};
 
 TEST_F(SaturatedHostTest, RecoversWithoutLoweringTheCapacitiesOfLinks) {
   // Fixed, so that a change that sends fewer bytes does not also lower the hosts' capacity.
   constexpr double reference_load_bps = 59e6;
   saturate_hosts(reference_load_bps);
   measure_frame_rate(5s);
-  EXPECT_GT(measure_frame_rate(4s), 0.97 * normal_rate_);
-  EXPECT_EQ(workload_.sum_metric("routing_capacity_reductions_total"), 0);
+  EXPECT_GT(measure_frame_rate(4s), 0.97 * normal_rate);
+  EXPECT_EQ(workload.sum_metric("routing_capacity_reductions_total"), 0);
 }
 
-TEST_F(SaturatedHostTest, RecoversWithinTwoSeconds) {
-  saturate_hosts(load_bps_);
-  measure_frame_rate(2s);
-  const double early_rate = measure_frame_rate(2s);
-  measure_frame_rate(10s);
-  EXPECT_GT(measure_frame_rate(4s), 0.97 * normal_rate_);
-  EXPECT_EQ(workload_.sum_metric("routing_capacity_reductions_total"), 0);
-  EXPECT_GT(early_rate, 0.97 * normal_rate_);
+// The first seconds depend on when the backlog of segments leaves, so all seeds must recover.
+TEST(SaturatedHostSeedsTest, KnownIssueRecoversWithinTwoSeconds) {
+  double min_early_ratio = 1;
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SaturatedHosts hosts(seed);
+    hosts.saturate_hosts(hosts.normal_load_bps);
+    hosts.measure_frame_rate(2s);
+    min_early_ratio = std::min(min_early_ratio, hosts.measure_frame_rate(2s) / hosts.normal_rate);
+    // Unlimited keyframe requests sustain the saturation for 9 s.
+    EXPECT_GT(hosts.measure_frame_rate(4s), 0.97 * hosts.normal_rate) << "seed " << seed;
+    EXPECT_EQ(hosts.workload.sum_metric("routing_capacity_reductions_total"), 0) << "seed " << seed;
+  }
+  expect_known_issue([&] { EXPECT_GT(min_early_ratio, 0.97); });
 }
 
 }  // namespace
