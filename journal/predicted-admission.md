@@ -44,3 +44,4 @@ The worker also became about 1.15x cheaper between those columns. In the unit te
 ## Not solved
 
 In that case the queue now drains in about 2 s, but eviction overshoots (3,694 to 620 viewers, for a capacity near 1,500), and one run relapsed at 1,550 viewers.
+The wait of the oldest datagram keeps growing after the load fits, until the input of the overload has been served, and each sample of that growth evicts another tenth. `KnownIssueEvictsOnlyTheViewersBeyondTheCapacity` models it.

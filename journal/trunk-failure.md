@@ -84,6 +84,25 @@ The load generator was late in all three runs, and the relays' threads waited 5 
 With (1) to (3), 18 of the 20 variants of `trunk_failure_variants.py` kept every promise at that scale, shed nothing, were 99.999% decodable and stalled for at most 475 ms. In the other two the load generator was 255 and 358 ms late.
 Variant 5 lost its frames before the failure. Variant 4 shed streams and stalled for 1.1 s; in three more runs on eight cores instead of six it lost nothing, and neither did the code before these changes.
 
+### The 20 variants
+
+After [shedding by a link's own histogram](shed-histogram.md#the-resources-own-histogram), all 20 variants kept every promise at a fifth of the load on five cores, shed nothing and stalled for at most 444 ms. Variants 1 and 4 at half the load on nine cores stalled for 395 and 433 ms.
+
+The full load of the first scenario lost no frame in the simulator, with a stall of 442 ms. On real relays of a busy machine it broke `deadline` in both runs, with a late load generator, and shed nothing:
+
+| Cores | Waits for a processor in the second of the failure, s | Viewer-frames lost | Longest stall, ms |
+| --- | --- | --- | --- |
+| 15 | 6.5 | 110,990 | 1,508 |
+| 19 | 4.7 | 19,399 | 698 |
+
+The detours are full for about a second, so every wait on them adds to a queue that has no slack.
+
+### The sudden loss of 30%
+
+The seed that still shed had a detour whose offered load had fallen to just below its pacing rate, so the order by priority lasted for 600 ms. That order now ends at 100% of the pacing rate instead of 90%.
+Of 18 seeds, two had shed 409 and 44 viewer-frames, with a stall of up to 964 ms; those two now shed none, and stall for 395 and 491 ms. In a lasting overload with coinciding keyframes, 5.5% of the frames are undecodable instead of 4.8%.
+`SheddingTest.ShedsNoBacklogOnceTheOfferedLoadBarelyFits` fails without it.
+
 ## Costs
 
 - A backlog gets up to 8% of parity, and drains that much slower. Parity took 0.19 cores in the first second instead of 0.17.

@@ -13,4 +13,4 @@ Wrong guess: that hold-downs and the slow return kept streams on longer paths. R
 
 **Open.** In four seeds the loss ended after 2 to 3.5 s. The last had a burst of 84 Mbit/s of segments, which leaves before any feedback. The directory also repeats batches behind such a queue.
 
-**Test.** `SaturatedHostTest.RecoversWithinTwoSeconds`, an expected failure before.
+**Test.** `SaturatedHostSeedsTest.KnownIssueRecoversWithinTwoSeconds` requires the recovery within 4 s for five seeds, and has the 2 s as an expected failure.

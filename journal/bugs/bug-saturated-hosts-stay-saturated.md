@@ -13,5 +13,5 @@
 
 **Open.** A site with one node cannot tell its host's queue. Twelve nodes behind one queue still needed about 9 s, [for another reason](bug-requested-keyframes-sustain-saturation.md).
 
-**Tests.** `StorageThrottleTest`, `SaturatedHostTest.RecoversWithoutLoweringTheCapacitiesOfLinks` (within 5 s), and `SaturatedHostTest.RecoversWithinTwoSeconds`.
+**Tests.** `StorageThrottleTest`, `SaturatedHostTest.RecoversWithoutLoweringTheCapacitiesOfLinks` (within 5 s), and `SaturatedHostSeedsTest.KnownIssueRecoversWithinTwoSeconds`.
 The benchmark counted over 100 reductions in that scenario without the fix.
