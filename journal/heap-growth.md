@@ -95,3 +95,14 @@ One run of 40 minutes with 12,739 streams gave two relays jemalloc with its samp
 That is 0.9 to 1.5 MiB of the 7. The memtable, the packets and the transfers in progress each varied by 1.5 to 4 MiB without a clear trend. The workers' TLS buffers and the queues between threads keep their largest size, in steps of about 100 KiB.
 We infer that the rest is each thread's high-water mark, which small blocks of a long lifetime keep from being returned: 65 s after the last client, jemalloc had given back 5 to 10 MiB, mimalloc without huge pages 11, and with them at most 2.5.
 So we found no leak, but the bound is still broken. Without huge pages the memory would return when idle, but not under churn, and the control thread would be [5 to 12% slower](herd-control.md).
+
+## Ninety minutes
+
+One run of 90 minutes with 28,721 streams, on three cores of a busy machine, did not show the end of the growth either.
+
+| Median of each quarter, MiB | First | Second | Third | Last |
+| --- | --- | --- | --- | --- |
+| The five registrars | 52 to 61 | 60 to 66 | 63 to 70 | 66 to 74 |
+| The relay without a registrar | 48.3 | 51.7 | 54.0 | 54.3 |
+
+The relay without a registrar kept the bound, and levelled off. The others grew by 6.5 to 9.8 MiB in the second half, in which about 14,000 names were added.
