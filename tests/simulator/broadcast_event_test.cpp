@@ -449,6 +449,36 @@ TEST_F(BroadcastEventTest, RecordingCompletesOnceItsEdgeHasBeenAbsentFor30Second
   expect_all_events(members[0]);
 }
 
+class ShortRetentionEventTest : public BroadcastEventTest {
+ protected:
+  ShortRetentionEventTest()
+      : BroadcastEventTest(create_event_scenario(4), std::nullopt, 1,
+                           {.storage = {.retention_age = 5s}}) {}
+};
+
+TEST_F(ShortRetentionEventTest, KnownIssueRecordingThatExpiresBeforeItsCheckCompletes) {
+  const PublisherId publisher = start_broadcast("a");
+  for (uint32_t index = 0; index < 2; ++index) {
+    simulation_.run_for(2s);
+    send_keyframe(publisher, index);
+  }
+  simulation_.run_for(1s);
+  simulation_.set_node_isolated(edge, true);
+  simulation_.run_for(25s);
+  simulation_.submit_command(edge, ClosePublisher{publisher, /*ends_stream=*/true});
+  simulation_.set_node_isolated(edge, false);
+  simulation_.run_for(1s);
+  simulation_.set_node_isolated(members[0], true);
+  simulation_.set_node_isolated(members[1], true);
+  simulation_.run_for(100s);
+  simulation_.set_node_isolated(members[0], false);
+  simulation_.set_node_isolated(members[1], false);
+  simulation_.run_for(100s);
+  ASSERT_THAT(receiver_.histories["a"], testing::Contains("ended 1"));
+  expect_known_issue(
+      [&] { EXPECT_THAT(receiver_.histories["a"], testing::Contains("completed 1")); });
+}
+
 TEST_F(BroadcastEventTest, EdgeThatReturnsWithoutFurtherSegmentsRepeatsNoCompletion) {
   const PublisherId publisher = start_broadcast("a");
   for (uint32_t index = 0; index < 2; ++index) {
