@@ -16,8 +16,10 @@ constexpr Duration max_tolerated_impairment = 100ms;
 /// No frame passes a link with this impairment in time.
 constexpr Duration max_impairment = 1s;
 
-/// Parity repairs a lower loss without a round trip.
-constexpr double max_parity_loss_ratio = 0.3;
+/// Parity repairs a loss up to the first ratio without a round trip, and none from the second. The
+/// transition is gradual, so that the noise of an estimate decides nothing.
+constexpr double max_parity_loss_ratio = 0.35;
+constexpr double unprotected_loss_ratio = 0.6;
 /// A datagram counts as repaired when all its transmissions are lost with this probability.
 constexpr double residual_loss_ratio = 1e-3;
 /// Beyond a round trip, until a sender notices a loss.
@@ -60,8 +62,11 @@ Impairment estimate_repair_time(double loss_ratio, Duration round_trip) {
   if (loss_ratio <= max_parity_loss_ratio) {
     return {};
   }
+  const double unprotected_share = std::min(
+      (loss_ratio - max_parity_loss_ratio) / (unprotected_loss_ratio - max_parity_loss_ratio), 1.0);
   const double retransmission_count =
-      std::log(residual_loss_ratio) / std::log(std::min(loss_ratio, 0.99)) - 1;
+      unprotected_share *
+      (std::log(residual_loss_ratio) / std::log(std::min(loss_ratio, 0.99)) - 1);
   return {
       std::min(from_seconds(retransmission_count * to_seconds(round_trip + loss_detection_time)),
                max_impairment),

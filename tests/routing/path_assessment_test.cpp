@@ -154,9 +154,20 @@ TEST_F(PathAssessmentTest, FaultEndsWithTheRiseOfTheBaseDelayUnlessALinkAloneIsL
 TEST_F(PathAssessmentTest, EveryLossThatRepairCannotCoverIsAFault) {
   for (int percent = 0; percent <= 100; percent += 10) {
     get_channel(1).incoming_loss_ratio = get_channel(2).incoming_loss_ratio = percent / 100.0;
-    EXPECT_EQ(assess_for(200ms).has_value(), percent >= 50) << percent;
+    EXPECT_EQ(assess_for(200ms).has_value(), percent >= 60) << percent;
   }
   EXPECT_EQ(assess_for(50ms).value().cause, NodeFault::link_loss);
+}
+
+TEST_F(PathAssessmentTest, NoiseOfARepairableLossIsNoFault) {
+  for (const int neighbor : {1, 2}) {
+    get_channel(neighbor) = {.is_up = true,
+                             .delay = 30ms,
+                             .round_trip = 60ms,
+                             .base_round_trip = 60ms,
+                             .incoming_loss_ratio = 0.38};
+  }
+  EXPECT_FALSE(assess_for(200ms));
 }
 
 TEST_F(PathAssessmentTest, OverloadIsAFaultOnlyOnLinksThatHaveLostCapacity) {
