@@ -35,6 +35,7 @@ Each entry records a design decision: the problem, the options with their number
 - [A link's capacity among a site's nodes](site-capacity-shares.md)
 - [Nodes that are slow but alive](slow-nodes.md)
 - [One assessment of a node's health](node-health.md)
+- [Leaving a bad path or site by the outcome](late-paths.md)
 - [A host whose network queues](stalled-hosts.md)
 - [Hosts whose network stalls, and their clients](stalled-networks.md)
 - [Stream affinity](stream-affinity.md)
