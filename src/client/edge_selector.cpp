@@ -45,6 +45,8 @@ bool EdgeSelector::select_next_edge(Duration retry_delay, TimePoint now) {
     return_hold_down_ =
         std::clamp(2 * return_hold_down_, min_return_hold_down, max_return_hold_down);
     last_return_time_ = now;
+    // A still nearer edge may answer later than this one.
+    has_lost_connection_ = true;
   }
   cancel_retry();
   const EdgeConnection::Health health = client_.get_edge_health((*edges_)[index_]);
@@ -81,7 +83,7 @@ void EdgeSelector::cancel_retry() {
   retry_timer_.cancel_expiry();
   probe_timer_.cancel_expiry();
   return_timer_.cancel_expiry();
-  return_answer_time_ = never;
+  return_probe_time_ = never;
   probed_indexes_.clear();
   requires_reply_ = false;
 }
@@ -105,11 +107,12 @@ void EdgeSelector::probe_nearer_edges(TimePoint now) {
   if (has_nearer_edge(now)) {
     return;
   }
-  return_answer_time_ = has_nearer_edge_answered(return_probe_time_, now)
-                            ? std::min(return_answer_time_, now)
-                            : never;
-  if (return_answer_time_ == never &&
-      now - return_probe_time_ > client_.get_config().failure_hold_down) {
+  // The device's network works now, so a failed probe is the edge's fault. Once restarted, it would
+  // answer for seconds before it knows whether its backbone works.
+  const bool has_probe_failed =
+      client_.get_edge_health(edges_->front()).failure_time > return_probe_time_;
+  if (has_probe_failed || now - return_probe_time_ > client_.get_config().failure_hold_down) {
+    return_probe_time_ = never;
     return;
   }
   for (size_t rank = 1; rank <= index_; rank *= 2) {
@@ -121,15 +124,12 @@ void EdgeSelector::probe_nearer_edges(TimePoint now) {
 }
 
 bool EdgeSelector::has_nearer_edge(TimePoint now) const {
-  return return_answer_time_ != never &&
-         has_nearer_edge_answered(return_answer_time_ + client_.get_config().failure_hold_down,
-                                  now);
-}
-
-bool EdgeSelector::has_nearer_edge_answered(TimePoint start_time, TimePoint now) const {
+  if (now < return_probe_time_) {
+    return false;
+  }
   const size_t index = client_.find_healthy_edge(edges_, 0, now).value_or(index_);
   const EdgeConnection::Health health = client_.get_edge_health((*edges_)[index]);
-  return index < index_ && !health.failure_time && health.last_receive_time >= start_time &&
+  return index < index_ && !health.failure_time && health.last_receive_time >= return_probe_time_ &&
          health.round_trip > 0us && is_nearer(index);
 }
 

@@ -41,8 +41,7 @@ class EdgeSelector {
   /// connection failure.
   void start_return_probes(TimePoint now);
   /// True if the edge that `connect_next_edge` would choose has a much shorter round trip, and has
-  /// been available for `failure_hold_down` since the failure that led to the current one. A relay
-  /// that has just started needs most of that time to report its isolation.
+  /// answered since the connection failure that led to the current one.
   [[nodiscard]] bool has_nearer_edge(TimePoint now) const;
 
   /// Ranks an edge that the current one suggested directly after it. Ignores an empty or known
@@ -73,10 +72,9 @@ class EdgeSelector {
   /// Runs at each tick from `probe_delay` on, until the current edge or a probed one has replied.
   void check_replies(TimePoint now);
   void start_probes(TimePoint now);
-  /// Repeats until `has_nearer_edge`, or until none has answered for `failure_hold_down`.
+  /// Repeats until one has answered, for `failure_hold_down` at most.
   void probe_nearer_edges(TimePoint now);
   [[nodiscard]] bool is_nearer(size_t index) const;
-  [[nodiscard]] bool has_nearer_edge_answered(TimePoint start_time, TimePoint now) const;
 
   Client& client_;
   EdgeList edges_;
@@ -84,11 +82,9 @@ class EdgeSelector {
   ClientTimer retry_timer_;
   ClientTimer probe_timer_;
   ClientTimer return_timer_;
-  /// Of the first `probe_nearer_edges` for the current attempt.
-  TimePoint return_probe_time_;
-  /// Since when every such probe has found an available edge, or `never`.
-  TimePoint return_answer_time_ = never;
-  /// Precedes the first probe. It doubles with each return, so a flapping edge loses its clients.
+  /// Of the first `probe_nearer_edges` for the current attempt, or `never`.
+  TimePoint return_probe_time_ = never;
+  /// Precedes that probe. It doubles with each return, so a flapping edge loses its clients.
   Duration return_hold_down_{};
   TimePoint last_return_time_ = TimePoint::min();
   /// A connection has failed since the last success.

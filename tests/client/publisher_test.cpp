@@ -610,7 +610,7 @@ TEST_F(PublisherTest, ReturnsAtAKeyframeToANearerEdgeThatAnswersAgain) {
   accept_claim("b");
   edges["a"].requests.clear();
   edges["a"].frames.clear();
-  send_frames(2 * frames_per_segment);
+  send_frames(frames_per_segment);
   EXPECT_THAT(edges["a"].requests, IsEmpty());
   send_frames(2);
   ASSERT_FALSE(edges["a"].requests.empty());
@@ -627,7 +627,7 @@ TEST_F(PublisherTest, StaysIfTheNearerEdgeFailsBeforeTheKeyframe) {
   send_frames(1);
   reset_connection("a");
   accept_claim("b");
-  send_frames(2 * frames_per_segment - 3);
+  send_frames(10);
   edges["a"].is_unreachable = true;
   send_frames(4 * frames_per_segment);
   EXPECT_EQ(std::ranges::count_if(edges["b"].requests, &proto::native::ClientMessage::has_claim),

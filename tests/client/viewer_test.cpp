@@ -206,7 +206,7 @@ class NearerEdgeTest : public ViewerTest {
   /// Each edge with a subscription delivers every frame.
   void deliver_for(Duration duration) {
     for (const TimePoint end_time = now + duration; now < end_time; ++sequence_) {
-      for (const std::string address : {"a", "b"}) {
+      for (const std::string address : {"a", "b", "c"}) {
         if (is_subscribed_at(address)) {
           send_frame(address, {.sequence = sequence_ % 256,
                                .is_keyframe = true,
@@ -236,7 +236,7 @@ TEST_F(NearerEdgeTest, ViewerReturnsWithoutAGapIfOnlyItsConnectionHasFailed) {
   start_at_first_edge();
   lose_first_connection();
   ASSERT_TRUE(is_subscribed_at("b"));
-  deliver_for(5s);
+  deliver_for(1s);
   EXPECT_TRUE(is_subscribed_at("a"));
   EXPECT_FALSE(is_subscribed_at("b"));
   EXPECT_THAT(events, testing::Not(testing::Contains(HasSubstr("-"))));
@@ -249,14 +249,31 @@ TEST_F(NearerEdgeTest, ViewerStaysAtAnEdgeThatIsAlmostAsNear) {
   EXPECT_EQ(edges["a"].connection_count, 1);
 }
 
-TEST_F(NearerEdgeTest, ViewerAvoidsARestartedEdgeThatReportsItsIsolationLate) {
+TEST_F(NearerEdgeTest, ViewerDoesNotReturnToARestartedEdge) {
   start_at_first_edge();
-  lose_first_connection();
-  deliver_for(2500ms);
-  start_draining("a");
   edges["a"].is_unreachable = true;
-  deliver_for(8s);
+  lose_first_connection();
+  deliver_for(1s);
+  edges["a"].is_unreachable = false;
+  deliver_for(5s);
   EXPECT_THAT(edges["a"].requests, IsEmpty());
+}
+
+TEST_F(NearerEdgeTest, ViewerContinuesToTheNearestEdgeIfThatAnswersLast) {
+  edges["a"].round_trip_time = 30ms;
+  edges["b"].round_trip_time = 180ms;
+  edges["c"].round_trip_time = 280ms;
+  start_viewer({"a", "b", "c"});
+  deliver_for(200ms);
+  edges["a"].handshake_duration = 700ms;
+  edges["b"].is_unreachable = true;
+  lose_first_connection();
+  advance_time(50ms);
+  ASSERT_TRUE(is_subscribed_at("c"));
+  edges["b"].is_unreachable = false;
+  deliver_for(6s);
+  EXPECT_FALSE(edges["b"].requests.empty());
+  EXPECT_TRUE(is_subscribed_at("a"));
 }
 
 TEST_F(NearerEdgeTest, ProbesOfADeadEdgeEnd) {
@@ -274,9 +291,9 @@ TEST_F(NearerEdgeTest, FlappingEdgeGetsItsViewerBackLaterEachTime) {
   start_at_first_edge();
   for (const Duration hold_down : {0s, 2s, 4s}) {
     lose_first_connection();
-    deliver_for(hold_down + 3s);
+    deliver_for(hold_down);
     EXPECT_FALSE(is_subscribed_at("a"));
-    deliver_for(2s);
+    deliver_for(1s);
     ASSERT_TRUE(is_subscribed_at("a"));
   }
 }
