@@ -18,6 +18,6 @@ predicted delay, but not toward the viewer's own queue, and it falls with the ro
 A windowed minimum of the round trip was not built: a slow viewer's own standing queue would become its base.
 
 **Cost.** A growing queue looks like a slow path until the edge has sent less, which costs a group of pictures, or about 12 s behind 360 ms (`KnownIssueGrowingForeignQueueCostsNoTimelyVideo`).
-After a change to 1.5-2 Mbit/s and 140-200 ms, four of eight HTTP-FLV viewers still got 2 to 25 of about 700 frames up to 0.88 s old, against one of 16 before, with a quarter of the video. The cause is not isolated.
+After a change to 1.5-2 Mbit/s and 140-200 ms, four of eight HTTP-FLV viewers still got 2 to 25 of about 700 frames up to 0.88 s old, against one of 16 before, with a quarter of the video. The cause is not isolated, so the fix applies only to viewers that discard late frames themselves. RTMP and HTTP-FLV viewers keep the old bug, as the safer one.
 
 **Tests.** `ForeignQueueTest`, `SlowPathBehindAForeignQueueGetsNoLateFrame`, `ForeignQueueLowersNoCapacity`.

@@ -530,6 +530,7 @@ void Connection::start_timer(Duration delay, bool closes_connection) {
 
 void Connection::enable_outage_reset() {
   if (!outage_timer_) {
+    downlink_meter_.disable_foreign_queue_detection();
     outage_timer_ = std::make_unique<boost::asio::steady_timer>(worker_.io_context_);
     check_for_outage();
   }

@@ -93,7 +93,8 @@ class Connection final : public WriteTarget,
   void pause_reading(TimePoint resume_time);
 
   /// For a viewer that checks no deadline. From now on, an outage of the downlink resets the
-  /// connection, since TCP would otherwise retransmit the expired frames when the outage ends.
+  /// connection, since TCP would otherwise retransmit the expired frames when the outage ends. Its
+  /// capacity estimate also errs on the low side.
   void enable_outage_reset();
 
   /// Stops all calls to the handler and discards unwritten bytes.

@@ -129,7 +129,9 @@ void TcpDownlinkMeter::record_sample(const TcpSample& sample, TimePoint now) {
     delivered_bytes_ = delivered_bytes;
     progress_time_ = now;
     update_rate(sample, now);
-    update_foreign_queue(sample, now);
+    if (detects_foreign_queues_) {
+      update_foreign_queue(sample, now);
+    }
   }
   estimate_.is_lower_bound = now >= capacity_expiry_;
 

@@ -41,6 +41,13 @@ class TcpDownlinkMeter {
   /// `total_bytes` have been written to the connection since it was opened.
   void record_write(uint64_t total_bytes, TimePoint now);
 
+  /// From now on, every queue counts as the connection's own. That withholds timely frames behind
+  /// other traffic, but never takes a path that has become slower and longer for a fast one.
+  void disable_foreign_queue_detection() {
+    detects_foreign_queues_ = false;
+    estimate_.foreign_queue_delay = {};
+  }
+
   /// The part of `record_sample` that updates `get_silence_start`, and not the estimate.
   void record_silence(const TcpSample& sample, TimePoint now);
 
@@ -104,6 +111,7 @@ class TcpDownlinkMeter {
   bool had_minimal_window_ = false;
   /// The receive window has been closed in the current interval.
   bool had_closed_receive_window_ = false;
+  bool detects_foreign_queues_ = true;
   uint32_t retransmitted_packets_ = 0;
   /// Of the latest sample that found new acknowledgements or nothing to acknowledge.
   TimePoint progress_time_;

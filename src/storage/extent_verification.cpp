@@ -87,9 +87,9 @@ class Verification : public std::enable_shared_from_this<Verification> {
   void record_inventory(NodeId holder, const Reply& reply, TimePoint now) {
     const pb::Response& response = reply.response;
     // Most hangs end, so only a store that is about to leave replaces such a copy at once.
-    if (response.is_disk_hung() && context_.is_leaving(context_.view.get_local_node())) {
-      record_missing_answer(holder, now);
-    } else if (reply.is_ok() || response.status() == pb::STATUS_EXPIRED) {
+    const bool is_replaced =
+        response.is_disk_hung() && context_.is_leaving(context_.view.get_local_node());
+    if (!is_replaced && (reply.is_ok() || response.status() == pb::STATUS_EXPIRED)) {
       Inventory& inventory = inventories_.emplace_back(
           HolderCopies{.holder = holder, .boot_id = reply.boot_id, .is_evicting = !reply.is_ok()});
       for (int position = 0;

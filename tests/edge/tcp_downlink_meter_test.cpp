@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
+
 namespace zephyr {
 namespace {
 
@@ -75,10 +77,9 @@ TEST(TcpDownlinkMeterTest, FirstCapacityReplacesSmallerLowerBound) {
   EXPECT_NEAR(meter.get_estimate().bytes_per_second, 450'000, 1);
 }
 
-TEST(TcpDownlinkMeterTest, ForeignQueueLowersNoCapacity) {
+bool keeps_capacity_behind_foreign_queue(TcpDownlinkMeter meter) {
   constexpr Duration interval = 20ms;
   constexpr Duration round_trip = 240ms;
-  TcpDownlinkMeter meter;
   TimePoint now(1h);
   // The path delivers whatever it gets: 600 KB/s for 2 s, and then a tenth of that.
   std::vector<uint64_t> total_bytes(round_trip / interval);
@@ -92,8 +93,17 @@ TEST(TcpDownlinkMeterTest, ForeignQueueLowersNoCapacity) {
     meter.record_write(total_bytes.back(), now);
   }
   const DownlinkEstimate estimate = meter.get_estimate();
-  EXPECT_TRUE(estimate.is_lower_bound || estimate.bytes_per_second > 500'000)
-      << estimate.bytes_per_second;
+  return estimate.is_lower_bound || estimate.bytes_per_second > 500'000;
+}
+
+TEST(TcpDownlinkMeterTest, ForeignQueueLowersNoCapacity) {
+  EXPECT_TRUE(keeps_capacity_behind_foreign_queue({}));
+}
+
+TEST(TcpDownlinkMeterTest, KnownIssueForeignQueueLowersNoCapacityOfAViewerWithoutDeadlines) {
+  TcpDownlinkMeter meter;
+  meter.disable_foreign_queue_detection();
+  expect_known_issue([&] { EXPECT_TRUE(keeps_capacity_behind_foreign_queue(meter)); });
 }
 
 /// A connection on which a keyframe has shown a lower bound of 1 MB/s.
