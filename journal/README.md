@@ -175,6 +175,7 @@ Each entry records a design decision: the problem, the options with their number
 - [The independent audit](audit.md)
 - [The time that CI takes](ci-time.md)
 - [The whole-stack fault campaign](fault-campaign.md)
+- [Random whole-system seeds of 0.5.0](fault-campaign-0.5.0.md)
 - [Fuzzing the parsers](fuzzing.md)
 - [Judging a run](history-checker.md)
 - [100 and 300 nodes on separate machines](hundred-machines.md)

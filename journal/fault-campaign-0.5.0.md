@@ -10,3 +10,5 @@ A seed takes 5.7 s of a core, so 10,000 take 16 core-hours. They ran at the lowe
 | Seed | Violation | Result |
 | --- | --- | --- |
 | 4000246 | A frame arrived after 510.6 ms | Not fixed, and not traced in full. A clock ran 23,000 ppm slow while another relay's shard was paused for 7 s; `deadline` assumes 400 ppm. The checker is unchanged. |
+| 4000946 | A listing brought back a trimmed segment | [Fixed](bugs/bug-uncommitted-order-restored-trimmed-segments.md) |
+| 4001880 | A position got another entry | [Fixed](bugs/bug-late-accept-replaced-a-listed-segment.md), except for a conflict under a broadcast's fence, which no seed has shown |

@@ -81,5 +81,17 @@ The lists that came with the changes named most changes, but seldom the lost ass
 
 | Test | Replacement | Why |
 | --- | --- | --- |
-| `RegistersCopiesMadeWithoutQuorumWhenQuorumReturns` | The same faults. The listing must fail until the two lost sites are removed, and is then complete. | No node can tell its history from that of [block snapshots](bugs/bug-block-snapshots-omitted-segments.md). Not checked independently yet. |
-| `test_status_names_what_waits_for_an_absent_member` | The same faults and status lines. The node that has a registrar quorum must answer 503 until the absent member returns. | It waited for 200 while [nothing could be acknowledged](health-check.md). Not checked independently yet. |
+| `RegistersCopiesMadeWithoutQuorumWhenQuorumReturns` | The same faults. The listing must fail until the two lost sites are removed, and is then complete. | No node can tell its history from that of [block snapshots](bugs/bug-block-snapshots-omitted-segments.md). Checked independently. |
+| `test_status_names_what_waits_for_an_absent_member` | The same faults and status lines. The node that has a registrar quorum must answer 503 until the absent member returns. | It waited for 200 while [nothing could be acknowledged](health-check.md). Checked independently. |
+
+## Further replacements in 0.5.0
+
+Each was checked independently.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `AVoterWithAnOldDiskDoesNotCompleteASecondQuorum` | 20 ms pass before the links return | [Pushed chunks](bugs/bug-renamed-site-keeps-old-topology.md) in flight told the edge of version 2, so it refused the change as stale before it asked the voters. |
+| `DetectsSilentCapacityDropAndRaisesTheEstimateAgain` | The estimate must stay until the link recovers | It pinned growth without evidence. |
+| `PromptTakeoverLosesNothing` | Three tests of the gap at a takeover | It pinned an unreported loss. |
+| `test_players_skip_loss` | ffmpeg must fail, and then plays with `partial=1` | It pinned a skipped segment with exit code 0. |
+| `WritesAudioRecordOnlyIfTheFormatChanges` | Two equivalent records of 48 kHz are equal; a case of 24 kHz is new | It compared bytes, not formats. |

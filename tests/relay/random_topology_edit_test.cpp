@@ -310,7 +310,7 @@ TEST(RandomTopologyEditTest, LosesNothingAndCanBeReverted) {
 }
 
 TEST(RandomTopologyEditTest, LosesNoRegionLimitedSegmentAndNoEventOfLongLogs) {
-  run_edit_seeds(1, /*has_limited_data=*/true);
+  run_edit_seeds(2, /*has_limited_data=*/true);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Deletions of single broadcasts, and of media outside the stores. See also retention_test.cpp.
 
+#include "known_issue.h"
 #include "storage/deletion/recording_deleter.h"
 #include "storage/retention_fixture.h"
 
@@ -190,6 +191,25 @@ TEST_F(TrimmedDeletionTest, RestoredNodeErasesTheRecoveredRecordingOfOneDeletedB
   trim_and_restore();
   EXPECT_THAT(cluster->get_node(1).spool.get_snapshot().recovered_segments,
               ElementsAre(Key(ids[0]), Key(ids[2])));
+}
+
+/// Deletes the even generations from 2 on, one more than the limit.
+storage::TrimmedDeletions create_overflowed_deletions() {
+  storage::TrimmedDeletions deletions;
+  for (uint64_t count = 1; count <= storage::TrimmedDeletions::max_generation_count + 1; ++count) {
+    deletions.merge_deletions({.generations = {2 * count}});
+  }
+  return deletions;
+}
+
+TEST(TrimmedDeletionLimitTest, CoversNoGenerationThatWasNotDeleted) {
+  const storage::TrimmedDeletions deletions = create_overflowed_deletions();
+  EXPECT_FALSE(deletions.contains(1));
+  EXPECT_TRUE(deletions.contains(4));
+}
+
+TEST(TrimmedDeletionLimitTest, KnownIssueRemembersEverySingleDeletion) {
+  expect_known_issue([] { EXPECT_TRUE(create_overflowed_deletions().contains(2)); });
 }
 
 /// The tables of trim points and of fences are full after this many further streams.

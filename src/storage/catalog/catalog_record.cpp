@@ -67,7 +67,6 @@ void TrimmedDeletions::merge_deletions(const TrimmedDeletions& other) {
   generations.insert(other.generations.begin(), other.generations.end());
   generations.erase(generations.begin(), generations.lower_bound(generation_end));
   while (generations.size() > max_generation_count) {
-    generation_end = *generations.begin() + 1;
     generations.erase(generations.begin());
   }
 }

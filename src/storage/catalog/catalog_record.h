@@ -110,7 +110,7 @@ struct SegmentOrder {
 /// The deletions on request whose trim points or broadcasts a later trim has replaced. Retention
 /// spares recovered recordings, and a request does not.
 struct TrimmedDeletions {
-  /// Beyond it, the lowest of `generations` raises `generation_end`.
+  /// Beyond it, the lowest of `generations` is forgotten.
   static constexpr size_t max_generation_count = 128;
 
   /// All lower generations are deleted.
