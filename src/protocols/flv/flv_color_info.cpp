@@ -51,7 +51,8 @@ std::optional<ColorInfo> parse_color_info(ByteSpan packet) {
   }
   if (const AmfValue& display = get_amf_property(values[1], "hdrMdcv");
       holds_alternative<AmfObject>(display)) {
-    ColorInfo::MasteringDisplay& output = info.mastering_display.emplace();
+    ColorInfo::MasteringDisplay& output =
+        info.mastering_display.emplace(ColorInfo::MasteringDisplay{});
     size_t index = 0;
     for (const std::string point : {"green", "blue", "red", "whitePoint"}) {
       for (const char axis : {'X', 'Y'}) {
