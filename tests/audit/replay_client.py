@@ -44,9 +44,8 @@ class ReplayClient:
             try:
                 async with native.connect_native(edge, carrier, SILENCE_TIMEOUT_S) as connection:
                     connection.open_channel(control_type, request)
-                    return await asyncio.wait_for(
-                        receive_reply(connection), REQUEST_TIMEOUT_S
-                    ), errors
+                    async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                        return await receive_reply(connection), errors
             except OSError as error:
                 errors.append(f"{edge.name}: {error!r}")
                 self.edges.record_failure(edge)

@@ -34,7 +34,8 @@ class EndingSession(NativeSession):
     async def send_frames(self, connection: native.NativeConnection) -> None:
         duration_s = self.stream.generator.uniform(*BROADCAST_DURATION_RANGE_S)
         try:
-            await asyncio.wait_for(super().send_frames(connection), duration_s)
+            async with asyncio.timeout(duration_s):
+                await super().send_frames(connection)
         except TimeoutError:
             connection.send_message(native.CONTROL, encode_field(native.CLOSE, encode_field(1, 1)))
 
