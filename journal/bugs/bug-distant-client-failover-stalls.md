@@ -13,3 +13,5 @@ would end a session after a stall of the access link whenever another edge answe
 **Test.** `distant_client_failover_stalls`, expected to fail.
 
 **Fixed** by [session resumption](../session-resumption.md) and the changes beside it. Its script is now a plain assertion.
+
+**Remainder.** One run of the whole test suite measured 1.03 s. In 60 runs each, side by side, d6d3aded and dddcd985 both gave 0.89 to 0.96 s, so the margin is one picture and has not changed. That run is not traced, and the test is unchanged.
