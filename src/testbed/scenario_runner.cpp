@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "auth/publish_token.h"
+#include "testbed/counter_series.h"
 #include "testbed/hosts/host_probe.h"
 #include "testbed/load/load_generator.h"
 #include "testbed/relay_statistics.h"
@@ -75,8 +76,7 @@ class ScenarioRunner {
     for (Duration time = progress_interval; time <= scenario_.duration; time += progress_interval) {
       actions_.emplace(time, [this, time] { print_progress(time); });
     }
-    actions_.emplace(0s, [this] { last_usage_ = cluster_.measure_usage(); });
-    for (Duration time = 1s; time < scenario_.duration + 1s; time += 1s) {
+    for (Duration time = 0s; time < scenario_.duration + 1s; time += 1s) {
       actions_.emplace(time, [this] { sample_relay_usage(); });
     }
     if (cluster_.get_emulator() != nullptr) {
@@ -104,20 +104,35 @@ class ScenarioRunner {
   }
 
   void sample_relay_usage() {
-    const ProcessUsage previous = std::exchange(last_usage_, cluster_.measure_usage());
-    measurements_.relay_cpu_s_by_second.push_back(last_usage_.cpu_s - previous.cpu_s);
-    measurements_.relay_wait_s_by_second.push_back(last_usage_.run_queue_wait_s -
-                                                   previous.run_queue_wait_s);
-    measurements_.relay_max_rss_mb = last_usage_.max_rss_mb;
+    const Duration start_time = get_run_time();
+    const ProcessUsage usage = cluster_.measure_usage();
+    // On a saturated machine, reading the counters of every relay can take seconds.
+    const Duration time = start_time + (get_run_time() - start_time) / 2;
+    relay_cpu_s_.add_sample(time, usage.cpu_s);
+    relay_wait_s_.add_sample(time, usage.run_queue_wait_s);
+    measurements_.relay_max_rss_mb = usage.max_rss_mb;
   }
 
   void sample_links() {
-    const std::vector<LinkCounters> previous = std::move(measurements_.emulator.directions);
-    measurements_.emulator = cluster_.get_emulator()->fetch_statistics();
-    measurements_.link_bytes_by_second.resize(previous.size());
-    for (size_t index = 0; index < previous.size(); ++index) {
-      measurements_.link_bytes_by_second[index].push_back(
-          measurements_.emulator.directions[index].ip_bytes - previous[index].ip_bytes);
+    const std::vector<LinkCounters> directions =
+        cluster_.get_emulator()->fetch_statistics().directions;
+    link_bytes_.resize(directions.size());
+    const Duration time = get_run_time();
+    for (size_t index = 0; index < directions.size(); ++index) {
+      link_bytes_[index].add_sample(time, static_cast<double>(directions[index].ip_bytes));
+    }
+  }
+
+  void store_counter_series() {
+    const std::chrono::seconds duration =
+        std::chrono::ceil<std::chrono::seconds>(scenario_.duration);
+    const auto second_count = static_cast<size_t>(duration.count());
+    measurements_.relay_cpu_s_by_second = relay_cpu_s_.list_increases(second_count);
+    measurements_.relay_wait_s_by_second = relay_wait_s_.list_increases(second_count);
+    for (const CounterSeries& series : link_bytes_) {
+      const std::vector<double> increases =
+          series.list_increases(static_cast<size_t>(scenario_.duration / 1s));
+      measurements_.link_bytes_by_second.emplace_back(increases.begin(), increases.end());
     }
   }
 
@@ -140,6 +155,7 @@ class ScenarioRunner {
     if (cluster_.get_emulator() != nullptr) {
       measurements_.emulator = cluster_.get_emulator()->fetch_statistics();
     }
+    store_counter_series();
     relay_statistics_.add_to_measurements(measurements_, start_time_);
     measurements_.relay_crashes = cluster_.get_crashes();
     return {.scenario_name = scenario_.name,
@@ -160,7 +176,10 @@ class ScenarioRunner {
   RelayStatisticsCollector relay_statistics_;
   RunMeasurements measurements_;
   std::vector<std::string> late_events_;
-  ProcessUsage last_usage_;
+  CounterSeries relay_cpu_s_;
+  CounterSeries relay_wait_s_;
+  /// By `DirectionIndex`.
+  std::vector<CounterSeries> link_bytes_;
   uint64_t last_received_bytes_ = 0;
 };
 

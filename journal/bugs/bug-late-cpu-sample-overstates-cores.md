@@ -1,0 +1,10 @@
+# A late sample overstated the relays' cores
+
+Found while [measuring 360 relays](../speed-figures-0.5.0.md#360-relays), whose reports had up to 88 cores on a machine of 32.
+
+**Cause.** The testbed sampled the relays' CPU time once per second, and counted each difference as one second. On a saturated machine a sample came seconds late, so its second
+held the work of several, and the following ones too little. A late last sample also added time after the run's end to `relay_cpu_s`. `relay_wait_s` and the links' `mbps_by_second` had the same fault.
+
+**Fix.** `CounterSeries` keeps the time of each sample, and interpolates the counter at whole seconds. A peak between two distant samples is spread evenly over them. No relay changes.
+
+**Test.** `CounterSeriesTest.LateSamplesDoNotChangeConstantRate`, which fails if each sample counts as one second.
