@@ -1,4 +1,4 @@
-# A failover stalls viewers for over 1 s if the client is 150 ms from its edges (open)
+# A failover stalls viewers for over 1 s if the client is 150 ms from its edges
 
 **Found by** independent testing of client histories.
 
@@ -14,4 +14,28 @@ would end a session after a stall of the access link whenever another edge answe
 
 **Fixed** by [session resumption](../session-resumption.md) and the changes beside it. Its script is now a plain assertion.
 
-**Remainder.** One run of the whole test suite measured 1.03 s. In 60 runs each, side by side, d6d3aded and dddcd985 both gave 0.89 to 0.96 s, so the margin is one picture and has not changed. That run is not traced, and the test is unchanged.
+**Remainder.** One run of the whole test suite measured 1.03 s. In 60 runs each, side by side, d6d3aded and dddcd985 both gave 0.89 to 0.96 s, so the margin is one picture and has not changed. A packet trace then gave these times after the edge's hang, in ms:
+
+| Step | Before | After |
+| --- | --- | --- |
+| The last heartbeat arrives | 55 | 59 |
+| The next is overdue; SYN to the next edge | 197 | 201 |
+| Connected; padding | 348 | 351 |
+| The edge has failed | 470 | 374 |
+| The claim leaves | 498 | 375 |
+| Accepted | 660 | 528 |
+| The keyframe of 68 KB reaches the viewer | 912 | 830 |
+
+Three waits were needless:
+
+- The silence timeout added the whole round trip, which only a ping needs. Heartbeats arrive every 60 ms at any distance.
+- The padding filled the initial window, so the claim waited for its acknowledgement. It is smaller now, and no second one follows within a round trip.
+- Any other message after the last heartbeat, such as a pong or a segment's acknowledgement, cancelled the wait for the next one. A ping then found the silence 120 ms later. That fits the run with 1.03 s, which was not recorded.
+
+**Result.** Ten runs each, side by side on four cores: 0.89 to 0.96 s before, and 0.81 to 0.88 s after. The script is unchanged.
+
+**Cost.** A distant publisher leaves an edge that pauses for 250 to 350 ms, as a near one always did.
+
+**Not built.** Frames that follow the claim before its acceptance would save one more round trip, but an edge would have to buffer the media of an unaccepted client, which it refuses today.
+
+**Tests.** `DistantPublisherTest`; three of its cases fail without the change.

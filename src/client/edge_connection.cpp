@@ -23,8 +23,14 @@ constexpr Duration reply_margin = 20ms;
 /// A publisher of 15 or more frames per second gets the edge's status this often. Its absence shows
 /// a round trip earlier than that of a pong.
 constexpr Duration max_heartbeat_interval = 100ms;
-/// Just under 10 segments, so that the pings behind it fit too.
-constexpr size_t initial_tcp_window_bytes = 12'000;
+constexpr Duration heartbeat_timeout = max_heartbeat_interval + ping_margin;
+/// A silence that interrupts the heartbeats starts at most this long before the edge's failure,
+/// whatever the round trip.
+constexpr Duration usual_heartbeat_interval = 60ms;
+/// Limits the resulting reduction of the silence timeout, so that a ping can be 80 ms late.
+constexpr Duration max_heartbeat_credit = 100ms;
+/// Leaves 2 of the 10 initial segments to the hello and the claim, at 1,200 bytes per segment.
+constexpr size_t initial_tcp_window_bytes = 9'500;
 /// An uplink of 1 Mbit/s sends `initial_tcp_window_bytes` in this time.
 constexpr Duration min_padded_round_trip = 100ms;
 /// A probe that takes no longer than the round trip plus this time has not waited out a stall.
@@ -164,8 +170,12 @@ bool EdgeConnection::check_silence(Duration ping_delay, TimePoint now) {
   if (!is_overdue || stream_->has_pending_input()) {
     return false;
   }
-  const Duration timeout =
-      config_.silence_timeout - (now < last_outage_end_ + outage_lifetime ? last_outage_ : 0us);
+  const Duration heartbeat_credit =
+      heartbeat_deadline_ == never
+          ? 0us
+          : std::clamp(round_trip - usual_heartbeat_interval, 0us, max_heartbeat_credit);
+  const Duration timeout = config_.silence_timeout - heartbeat_credit -
+                           (now < last_outage_end_ + outage_lifetime ? last_outage_ : 0us);
   const bool has_timed_out = silence >= timeout && ping_wait >= timeout - ping_delay;
   if (channels_.empty()) {
     return has_timed_out;
@@ -235,9 +245,11 @@ void EdgeConnection::refine_clock(TimePoint now) {
 void EdgeConnection::widen_tcp_window(TimePoint now) {
   needs_wider_window_ = !handshake_duration_;
   if (handshake_duration_ < min_padded_round_trip || padded_window_count_ == 2 || uplink_ ||
-      stream_->estimate_path(now)) {
+      now < next_padding_time_ || stream_->estimate_path(now)) {
     return;
   }
+  // Padding that waits for the window would delay the keyframe by a round trip.
+  next_padding_time_ = now + *handshake_duration_;
   proto::native::ClientMessage message;
   message.mutable_padding()->resize(initial_tcp_window_bytes);
   ++padded_window_count_;
@@ -293,7 +305,12 @@ void EdgeConnection::handle_frame_drop(const MessageTraits& traits, TimePoint no
 }
 
 void EdgeConnection::handle_bytes(ByteSpan bytes, TimePoint now) {
+  const bool is_between_heartbeats =
+      heartbeat_deadline_ != never && now <= last_heartbeat_time_ + max_heartbeat_interval;
   handle_activity(now);
+  if (is_between_heartbeats) {
+    heartbeat_deadline_ = now + heartbeat_timeout;
+  }
   while (!bytes.empty() && !has_failed_) {
     const Result<std::optional<NativeMessage>> message = reader_.read_message(bytes);
     if (!message) {
@@ -371,7 +388,7 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
     edge_status_ = message.edge_status();
     store_ticket(edge_status_.resumption_ticket());
     if (std::exchange(last_heartbeat_time_, now) >= now - max_heartbeat_interval && uplink_) {
-      heartbeat_deadline_ = now + max_heartbeat_interval + ping_margin;
+      heartbeat_deadline_ = now + heartbeat_timeout;
     }
   }
   if (edge_status_.is_unavailable()) {

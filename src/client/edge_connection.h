@@ -11,7 +11,8 @@ namespace zephyr {
 
 struct ConnectionConfig {
   /// The edge has failed after this much silence, plus the round trip, if the access link works.
-  /// A silence of the edge that ended within the last second counts toward it.
+  /// A silence of the edge that ended within the last second counts toward it. Heartbeats shorten a
+  /// long round trip's share.
   Duration silence_timeout = 250ms;
   /// The same while no other edge replies either, as when the radio has stalled.
   Duration access_stall_timeout = 3s;
@@ -173,7 +174,8 @@ class EdgeConnection final : private ByteStreamListener {
   TimePoint last_transfer_time_ = TimePoint::min();
   TimePoint last_ping_time_;
   TimePoint last_heartbeat_time_ = TimePoint::min();
-  /// Set while the last input is a heartbeat of a regular series: when the next ones are overdue.
+  TimePoint next_padding_time_ = TimePoint::min();
+  /// Set while the last input belongs to a regular series of heartbeats: when the next is overdue.
   TimePoint heartbeat_deadline_ = never;
   /// The first ping since `last_receive_time_`.
   std::optional<TimePoint> unanswered_ping_time_;

@@ -197,6 +197,52 @@ TEST_F(PublisherTest, PassesTheOtherNodesOfASilentSiteWithin100Ms) {
   EXPECT_THAT(edges["c"].requests, IsEmpty());
 }
 
+/// A publisher with a round trip of 150 ms, whose edge has just sent regular heartbeats.
+class DistantPublisherTest : public PublisherTest {
+ protected:
+  static constexpr Duration round_trip = 150ms;
+
+  void SetUp() override {
+    edges["a"].round_trip_time = edges["b"].handshake_duration = round_trip;
+    start_live_publisher();
+    send_frames(5);
+    for (int count = 0; count < 3; ++count) {
+      send_audio_frames(3);
+      send_control("a", [](auto& message) { message.mutable_edge_status(); }, connection_channel);
+    }
+    edges["a"].is_paused = true;
+  }
+
+  double measure_claim_delay_ms() {
+    const TimePoint start_time = now;
+    while (edges["b"].requests.empty() && now < start_time + 1s) {
+      advance_time();
+    }
+    return to_milliseconds(now - start_time);
+  }
+};
+
+TEST_F(DistantPublisherTest, ClaimsOneRoundTripAfterTheHeartbeatsAreOverdue) {
+  EXPECT_THAT(measure_claim_delay_ms(), testing::AllOf(testing::Ge(300), testing::Le(320)));
+}
+
+TEST_F(DistantPublisherTest, AnotherMessageAfterTheLastHeartbeatDelaysNoClaim) {
+  send_control("a", [](auto& message) { message.mutable_keyframe_requested(); });
+  EXPECT_LE(measure_claim_delay_ms(), 320);
+}
+
+TEST_F(DistantPublisherTest, PaddingLeavesTheInitialWindowOpenForTheClaim) {
+  measure_claim_delay_ms();
+  EXPECT_THAT(edges["b"].read_bytes, testing::AllOf(testing::Gt(9000), testing::Lt(9 * 1200)));
+}
+
+TEST_F(DistantPublisherTest, KeepsAnEdgeThatPausesFor200Ms) {
+  advance_time(200ms + 60ms);
+  edges["a"].is_paused = false;
+  advance_time(1s);
+  EXPECT_THAT(edges["b"].requests, IsEmpty());
+}
+
 TEST_F(PublisherTest, UploadsAgainAfterAcknowledgementTimeout) {
   start_live_publisher({.acknowledgement_timeout = 1s});
   send_frames(frames_per_segment + 9);
