@@ -75,12 +75,26 @@ std::set<NodeId> RevocationService::select_peers() const {
   const NodeId local_node = view.get_local_node();
   std::set<NodeId> leaders;
   std::set<NodeId> site_nodes{local_node};
+  // A leader of release 0.4.0 confirms only for itself.
+  std::set<NodeId> unrepresented_nodes;
   for (const SiteSpec& site : view.get_topology().sites) {
+    std::optional<NodeId> site_leader;
     for (const NodeIndex index : view.get_live_nodes(site.id)) {
       const NodeId node{site.id, index};
-      if (view.supports_protocol_version(node, ProtocolVersion::release_0_4)) {
-        (site.id == local_node.site ? site_nodes : leaders).insert(node);
-        if (site.id != local_node.site) {
+      if (!view.supports_protocol_version(node, ProtocolVersion::release_0_4)) {
+        continue;
+      }
+      site_leader = site_leader.value_or(node);
+      const bool is_represented =
+          view.supports_protocol_version(*site_leader, ProtocolVersion::release_0_5);
+      if (!is_represented) {
+        unrepresented_nodes.insert(node);
+      }
+      if (site.id == local_node.site) {
+        site_nodes.insert(node);
+      } else {
+        leaders.insert(*site_leader);
+        if (is_represented) {
           break;
         }
       }
@@ -95,6 +109,9 @@ std::set<NodeId> RevocationService::select_peers() const {
   }
   if (*leaders.begin() == local_node || !requests_.empty()) {
     peers.merge(leaders);
+  }
+  if (!requests_.empty()) {
+    peers.merge(unrepresented_nodes);
   }
   peers.erase(local_node);
   return peers;
@@ -225,6 +242,27 @@ void RevocationService::merge_range(const revocation_proto::Range& range,
   log_.skip_expired_revocations(origin, range.last_sequence());
 }
 
+uint64_t RevocationService::get_site_sequence(uint64_t origin) const {
+  const SiteId site = host_.view.get_local_node().site;
+  uint64_t sequence = log_.get_origin(origin).received_sequence;
+  for (auto peer = peers_.lower_bound({site, 0}); peer != peers_.end() && peer->first.site == site;
+       ++peer) {
+    if (const auto pending = peer->second.pending_origins.find(origin);
+        pending != peer->second.pending_origins.end()) {
+      sequence = std::min(sequence, pending->second.value_or(0));
+    }
+  }
+  return sequence;
+}
+
+bool RevocationService::are_all_site_nodes_peers() const {
+  const NodeId local_node = host_.view.get_local_node();
+  const SiteSpec* site = host_.view.get_topology().find_site(local_node.site);
+  return site != nullptr && std::ranges::all_of(site->list_nodes(), [&](NodeId node) {
+           return node == local_node || peers_.contains(node);
+         });
+}
+
 void RevocationService::handle_update(NodeId source, const revocation_proto::Update& update,
                                       TimePoint now) {
   remove_expired_revocations(update.time_s(), now);
@@ -245,7 +283,9 @@ void RevocationService::handle_update(NodeId source, const revocation_proto::Upd
     position.set_origin(range.origin());
     position.set_received_sequence(origin.received_sequence);
     position.set_stored_sequence(origin.stored_sequence);
+    position.set_site_sequence(get_site_sequence(range.origin()));
   }
+  message.mutable_acknowledgement()->set_covers_site(are_all_site_nodes_peers());
   if (!is_completed && (update.has_more() || update.completed_boot_id() == local_origin_ ||
                         std::cmp_greater_equal(keys.size(), config_.max_batch_size / 2))) {
     backlog_end_time_ =
@@ -284,12 +324,19 @@ void RevocationService::handle_acknowledgement(Peer& peer,
   for (const revocation_proto::Position& position : reply.positions()) {
     const auto awaited = awaited_sequences_.find(position.origin());
     const bool is_awaited = awaited != awaited_sequences_.end();
+    const uint64_t settled_sequence =
+        position.has_site_sequence()
+            ? std::min(position.stored_sequence(), position.site_sequence())
+            : position.stored_sequence();
     if (is_awaited) {
-      uint64_t& stored_sequence = peer.stored_sequences[position.origin()];
-      stored_sequence = std::max(stored_sequence, position.stored_sequence());
+      Confirmation& confirmation = peer.confirmations[position.origin()];
+      confirmation = {
+          std::max(confirmation.settled_sequence, settled_sequence),
+          std::max(confirmation.stored_sequence, position.stored_sequence()),
+          std::max(confirmation.site_sequence, reply.covers_site() ? settled_sequence : 0)};
     }
     if (position.received_sequence() >= log_.get_origin(position.origin()).received_sequence &&
-        (!is_awaited || position.stored_sequence() >= awaited->second)) {
+        (!is_awaited || settled_sequence >= awaited->second)) {
       peer.pending_origins.erase(position.origin());
     } else if (const auto pending = peer.pending_origins.find(position.origin());
                pending != peer.pending_origins.end()) {
@@ -299,28 +346,47 @@ void RevocationService::handle_acknowledgement(Peer& peer,
 }
 
 bool RevocationService::try_complete_request(const Request& request, TimePoint now) {
-  std::vector<NodeId> holders;
-  if (log_.get_origin(request.origin).stored_sequence >= request.sequence) {
-    holders.push_back(host_.view.get_local_node());
+  std::set<NodeId> holders;
+  std::set<SiteId> covered_sites;
+  bool is_settled = log_.get_origin(request.origin).stored_sequence >= request.sequence;
+  if (is_settled) {
+    holders.insert(host_.view.get_local_node());
   }
   for (const auto& [node, peer] : peers_) {
-    if (const auto stored = peer.stored_sequences.find(request.origin);
-        stored != peer.stored_sequences.end() && stored->second >= request.sequence) {
-      holders.push_back(node);
+    const auto found = peer.confirmations.find(request.origin);
+    const Confirmation confirmation =
+        found == peer.confirmations.end() ? Confirmation{} : found->second;
+    is_settled &= confirmation.settled_sequence >= request.sequence;
+    if (!is_settled && now < request.deadline) {
+      return false;
+    }
+    if (confirmation.stored_sequence >= request.sequence) {
+      holders.insert(node);
+    }
+    if (confirmation.site_sequence >= request.sequence) {
+      covered_sites.insert(node.site);
     }
   }
-  if (holders.size() <= peers_.size() && now < request.deadline) {
+  if (!is_settled && now < request.deadline) {
     return false;
   }
   const std::vector<SiteSpec>& sites = host_.view.get_topology().sites;
   RevocationOutcome outcome;
+  size_t storing_site_count = 0;
   for (const SiteSpec& site : sites) {
-    if (std::ranges::count(holders, site.id, &NodeId::site) == 0) {
+    const std::vector<NodeId> nodes = site.list_nodes();
+    const size_t holder_count =
+        std::ranges::count_if(nodes, [&](NodeId node) { return holders.contains(node); });
+    storing_site_count += holder_count > 0 ? 1 : 0;
+    // The leader's topology may lack a node that the local one has.
+    const bool is_covered = covered_sites.contains(site.id) &&
+                            host_.view.get_live_nodes(site.id).size() >= nodes.size();
+    if (holder_count < nodes.size() && !is_covered) {
       outcome.pending_sites.push_back(site.id);
     }
   }
   outcome.is_durable = sites.size() > 1
-                           ? sites.size() - outcome.pending_sites.size() >= 2
+                           ? storing_site_count >= 2
                            : holders.size() >= std::min<size_t>(sites[0].list_nodes().size(), 2);
   request.callback(outcome);
   return true;

@@ -24,7 +24,7 @@ struct RevocationConfig {
 struct RevocationOutcome {
   /// It is on the disks of two sites; in a deployment of one site, of two nodes if there are two.
   bool is_durable = false;
-  /// The sites that have not confirmed it. They get it as soon as they can.
+  /// The sites with a node that has not confirmed it. That node gets it as soon as it can.
   std::vector<SiteId> pending_sites;
 };
 
@@ -32,7 +32,7 @@ struct RevocationOutcome {
 ///
 /// The lowest live node of a site is its leader, and the lowest leader is the root. A node pushes
 /// what its neighbors in that tree lack, and sends nothing while they lack nothing. A node with
-/// open requests also pushes to every leader.
+/// open requests also pushes to every leader, which confirms for the nodes of its site.
 ///
 /// After a boot, a node has caught up once a neighbor that has caught up has *completed* it. If all
 /// nodes boot, a node completes a neighbor once all its others have completed it, so that the
@@ -68,14 +68,23 @@ class RevocationService {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  /// A peer's highest confirmed sequence numbers of one origin.
+  struct Confirmation {
+    /// On its disk, and in force at its neighbors in its site.
+    uint64_t settled_sequence = 0;
+    uint64_t stored_sequence = 0;
+    /// In force at every node of its site.
+    uint64_t site_sequence = 0;
+  };
+
   struct Peer {
     BootId boot_id{};
     /// Acknowledgements of updates up to this one are outdated.
     uint64_t acknowledged_id = 0;
     /// The origins of which the peer may lack revocations, with its sequence number if known.
     std::map<uint64_t, std::optional<uint64_t>> pending_origins;
-    /// What it has stored of the origins of open requests.
-    std::map<uint64_t, uint64_t> stored_sequences;
+    /// For the origins of open requests.
+    std::map<uint64_t, Confirmation> confirmations;
     TimePoint send_time = TimePoint::min();
     TimePoint next_send_time = TimePoint::min();
     bool needs_completion = true;
@@ -103,6 +112,9 @@ class RevocationService {
   void announce_origin(uint64_t origin, uint64_t previous_sequence, NodeId source);
   void send_update(NodeId destination, Peer& peer, TimePoint now);
   void handle_update(NodeId source, const revocation_proto::Update& update, TimePoint now);
+  /// See `revocation_proto::Position::site_sequence`.
+  [[nodiscard]] uint64_t get_site_sequence(uint64_t origin) const;
+  [[nodiscard]] bool are_all_site_nodes_peers() const;
   /// Adds the keys of the new revocations to `keys`.
   void merge_range(const revocation_proto::Range& range, std::vector<RevocationKey>& keys);
   void handle_acknowledgement(Peer& peer, const revocation_proto::Acknowledgement& reply,

@@ -128,6 +128,32 @@ TEST_F(RevocationServiceTest, ReachesAnIsolatedSiteAfterItsOriginHasDied) {
   expect_count_everywhere(1);
 }
 
+TEST_F(RevocationServiceTest, SiteOfANodeThatIsCutOffFromItIsPending) {
+  size_t count = 0;
+  // Leaders and other nodes, in the site of the request and in another.
+  for (const auto [request_node, isolated_node] :
+       std::initializer_list<std::array<NodeId, 2>>{{origin, distant_node},
+                                                    {origin, NodeId{distant_node.site, 0}},
+                                                    {origin, NodeId{origin.site, 0}},
+                                                    {root, NodeId{root.site, 1}}}) {
+    // The request precedes or follows the site's detection of the fault.
+    for (const Duration request_delay : {0s, 3s}) {
+      SCOPED_TRACE(count);
+      simulation_.set_node_isolated(isolated_node, true);
+      simulation_.run_for(request_delay);
+      revoke_token(request_node, ++count);
+      simulation_.run_for(request_delay > 0s ? 1500ms : 2100ms);
+      EXPECT_EQ(count_revocations(isolated_node), count - 1);
+      EXPECT_TRUE(outcome_.value().is_durable);
+      EXPECT_THAT(std::exchange(outcome_, std::nullopt).value().pending_sites,
+                  testing::Contains(isolated_node.site));
+      simulation_.set_node_isolated(isolated_node, false);
+      simulation_.run_for(15s);
+      expect_count_everywhere(count);
+    }
+  }
+}
+
 TEST_F(RevocationServiceTest, IsNotDurableAtAnIsolatedNodeButSpreadsLater) {
   simulation_.set_node_isolated(origin, true);
   revoke_token(origin, 1);
