@@ -26,6 +26,7 @@ void to_proto(const RegistrarEntry& entry, session_proto::Entry* output) {
   output->set_reserved_generation(entry.reserved_generation);
   write_ban(entry.ban, *output);
   output->set_start_time_s(entry.start_time_s);
+  output->set_acceptance(entry.acceptance);
 }
 
 Result<RegistrarEntry> parse_entry(const session_proto::Entry& input) {
@@ -33,8 +34,9 @@ Result<RegistrarEntry> parse_entry(const session_proto::Entry& input) {
   if (!name) {
     return std::unexpected(name.error());
   }
-  return RegistrarEntry{std::move(*name), from_proto(input.record()), input.reserved_generation(),
-                        from_proto(input.ban()), input.start_time_s()};
+  return RegistrarEntry{
+      std::move(*name),        from_proto(input.record()), input.reserved_generation(),
+      from_proto(input.ban()), input.start_time_s(),       input.acceptance()};
 }
 
 std::string format_entry_key_prefix(std::string_view region) {

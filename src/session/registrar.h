@@ -149,6 +149,9 @@ class Registrar {
     return std::max({entry.get_generation(), entry.ban.generation, context_.generation_floor});
   }
   void merge_ban(RegistrarEntry& entry, const Ban& ban);
+  /// Does nothing unless `epoch` is that of `entry`.
+  void merge_acceptance(RegistrarEntry& entry, const Epoch& epoch,
+                        session_proto::Acceptance acceptance);
   void merge_bans(const google::protobuf::RepeatedPtrField<session_proto::Entry>& entries);
   [[nodiscard]] bool is_banned(const RegistrarEntry& entry) const;
   /// Revokes the holder if `record` supersedes or ends its epoch.

@@ -13,6 +13,14 @@ void Registrar::merge_ban(RegistrarEntry& entry, const Ban& ban) {
   }
 }
 
+void Registrar::merge_acceptance(RegistrarEntry& entry, const Epoch& epoch,
+                                 session_proto::Acceptance acceptance) {
+  if (epoch == entry.record.epoch && acceptance > entry.acceptance) {
+    entry.acceptance = acceptance;
+    table_.mark_changed(entry);
+  }
+}
+
 void Registrar::merge_bans(
     const google::protobuf::RepeatedPtrField<session_proto::Entry>& entries) {
   for (const session_proto::Entry& input : entries) {
@@ -43,7 +51,9 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   }
   const EntryKey key = entry.key;
   const bool is_new_epoch = record.epoch != entry.record.epoch;
-  if ((is_new_epoch || record.state == StreamState::ended) && orphans_.take_lost_report(key)) {
+  const bool may_be_accepted = entry.acceptance != session_proto::ACCEPTANCE_NONE;
+  if ((is_new_epoch || record.state == StreamState::ended) && orphans_.take_lost_report(key) &&
+      may_be_accepted) {
     context_.listener.handle_broadcast_fact(entry.name, {entry.record.epoch,
                                                          StreamState::claimed,
                                                          entry.record.ingest_node,
@@ -57,6 +67,11 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
     entry.previous_epoch = entry.record.epoch;
     entry.epoch_change_time = now;
     entry.is_previous_epoch_stopped = is_stop_epoch(record.epoch);
+  }
+  if (is_new_epoch) {
+    entry.acceptance = may_be_accepted && is_same_broadcast(record.epoch, entry.record.epoch)
+                           ? session_proto::ACCEPTANCE_OF_EARLIER_ATTEMPT
+                           : session_proto::ACCEPTANCE_UNKNOWN;
   }
   if (!is_same_broadcast(record.epoch, entry.record.epoch)) {
     entry.start_time_s = 0;
@@ -105,7 +120,10 @@ RegistrarEntry* Registrar::merge_entry(const session_proto::Entry& input, TimePo
   }
   entry->ticket_generation = std::max(entry->ticket_generation, remote->ticket_generation);
   merge_ban(*entry, remote->ban);
+  // The first call precedes the presumption of a start, and the second covers a new epoch.
+  merge_acceptance(*entry, remote->record.epoch, remote->acceptance);
   merge_record(*entry, remote->record, now);
+  merge_acceptance(*entry, remote->record.epoch, remote->acceptance);
   if (entry->start_time_s == 0 && is_same_broadcast(entry->record.epoch, remote->record.epoch)) {
     entry->start_time_s = remote->start_time_s;
   }

@@ -36,7 +36,7 @@ TimePoint read_packed_time(ByteReader& reader) {
 
 PackedEntry::PackedEntry(const RegistrarEntry& entry) {
   // The bindings do not compile if a field is missing.
-  const auto& [name, record, reserved_generation, ban, start_time_s, ticket_generation,
+  const auto& [name, record, reserved_generation, ban, start_time_s, acceptance, ticket_generation,
                last_start_nonce, last_request_time, contention_time, ticket_time, previous_epoch,
                epoch_change_time, is_previous_epoch_stopped, confirming_recovery, key] = entry;
   const auto& [epoch, state, ingest_node, end_sequence, stop_generation] = record;
@@ -49,7 +49,7 @@ PackedEntry::PackedEntry(const RegistrarEntry& entry) {
   for (const uint64_t value : std::initializer_list<uint64_t>{
            std::to_underlying(state), pack_node_id(ingest_node), end_sequence.value,
            stop_generation, reserved_generation ^ epoch.generation, ban.generation, ban.end_time_s,
-           start_time_s, ticket_generation ^ reserved_generation,
+           start_time_s, static_cast<uint64_t>(acceptance), ticket_generation ^ reserved_generation,
            last_start_nonce ^ epoch.start_nonce, is_previous_epoch_stopped, confirming_recovery}) {
     writer.write_varint(value);
   }
@@ -78,6 +78,7 @@ RegistrarEntry PackedEntry::unpack_entry(EntryKey key) const {
   entry.reserved_generation = reader.read_varint() ^ record.epoch.generation;
   entry.ban = {reader.read_varint(), reader.read_varint()};
   entry.start_time_s = reader.read_varint();
+  entry.acceptance = static_cast<proto::session::Acceptance>(reader.read_varint());
   entry.ticket_generation = reader.read_varint() ^ entry.reserved_generation;
   entry.last_start_nonce = reader.read_varint() ^ record.epoch.start_nonce;
   entry.is_previous_epoch_stopped = reader.read_varint() != 0;

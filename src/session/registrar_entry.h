@@ -4,6 +4,7 @@
 
 #include "session/entry_key.h"
 #include "session/moderation.h"
+#include "wire/session.pb.h"
 
 namespace zephyr {
 
@@ -16,6 +17,7 @@ struct RegistrarEntry {
   Ban ban;
   /// Of the broadcast of `record`, in seconds since 1970; 0 if unknown.
   uint64_t start_time_s = 0;
+  proto::session::Acceptance acceptance = proto::session::ACCEPTANCE_UNKNOWN;
   /// No ticket exceeds it with this registrar's answer. Not stored, so `reserved_generation` at
   /// first.
   uint64_t ticket_generation = reserved_generation;

@@ -181,6 +181,14 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
           {epoch, has_ended ? StreamState::ended : StreamState::live, ingest_node, end_sequence},
           now);
     }
+    if (!claim.was_accepted() && epoch == entry.record.epoch &&
+        entry.record.state == StreamState::claimed) {
+      merge_acceptance(entry, epoch, session_proto::ACCEPTANCE_NONE);
+      // The edge repeats the release, so a restart before the commit presumes no start either.
+      if (!table_.is_synced(key)) {
+        return;
+      }
+    }
     leases_.add_answer(requester.edge, requester.request_id, claim.phase());
     return;
   }

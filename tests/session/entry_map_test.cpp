@@ -9,10 +9,10 @@ namespace {
 
 auto tie_entry_fields(const RegistrarEntry& entry) {
   return std::tie(entry.name, entry.record, entry.record.stop_generation, entry.reserved_generation,
-                  entry.ban, entry.start_time_s, entry.ticket_generation, entry.last_start_nonce,
-                  entry.last_request_time, entry.contention_time, entry.ticket_time,
-                  entry.previous_epoch, entry.epoch_change_time, entry.is_previous_epoch_stopped,
-                  entry.confirming_recovery, entry.key);
+                  entry.ban, entry.start_time_s, entry.acceptance, entry.ticket_generation,
+                  entry.last_start_nonce, entry.last_request_time, entry.contention_time,
+                  entry.ticket_time, entry.previous_epoch, entry.epoch_change_time,
+                  entry.is_previous_epoch_stopped, entry.confirming_recovery, entry.key);
 }
 
 TEST(PackedEntryTest, KeepsEveryField) {
@@ -36,6 +36,7 @@ TEST(PackedEntryTest, KeepsEveryField) {
         draw_value(),
         {draw_value(), draw_value()},
         draw_value(),
+        static_cast<proto::session::Acceptance>(random() % proto::session::Acceptance_ARRAYSIZE),
         draw_value(),
         draw_value(),
         draw_time(),

@@ -316,16 +316,38 @@ TEST_F(BroadcastEventTest, RestartOfTheCellPresumesNoClaimThatItsEdgeReleases) {
   expect_all_events();
 }
 
-// The release of an unaccepted claim is not stored, so the disks are as after an acceptance.
-TEST_F(BroadcastEventTest, KnownIssueClaimThatIsReleasedJustBeforeARestartOfTheCellHasNoEvents) {
-  simulation_.submit_command(edge, ClosePublisher{send_claim("a")});
-  simulation_.run_for(1s);
+TEST_F(BroadcastEventTest, ClaimThatIsReleasedJustBeforeARestartOfTheCellHasNoEvents) {
+  for (const Duration restart_delay : {0ms, 20ms, 22ms, 24ms, 26ms, 30ms, 50ms, 1000ms, 9000ms}) {
+    simulation_.submit_command(edge, ClosePublisher{send_claim("a")});
+    simulation_.run_for(restart_delay);
+    for (const NodeId member : members) {
+      restart_node(member, DiskState::kept);
+    }
+    simulation_.run_for(20s);
+    ASSERT_THAT(expected_, IsEmpty());
+    ASSERT_THAT(receiver_.histories, IsEmpty()) << restart_delay / 1ms << " ms";
+  }
+}
+
+TEST_F(BroadcastEventTest, ReleaseOfAnUnacceptedAttemptHidesNoEarlierAcceptance) {
   for (const NodeId member : members) {
-    restart_node(member, DiskState::kept);
+    simulation_.pause_storage(member, 2s);
+  }
+  const PublisherId first = start_broadcast("a");
+  simulation_.run_for(500ms);
+  simulation_.submit_command(edge, ClosePublisher{first});
+  const PublisherId second{100};
+  simulation_.submit_command(
+      edge, ClaimStream{second, publishers_.at(first), last_ticket_, /*attempt=*/2});
+  simulation_.run_for(30ms);
+  simulation_.submit_command(edge, ClosePublisher{second});
+  simulation_.run_for(500ms);
+  for (const NodeId node : scenario_.list_nodes()) {
+    restart_node(node, DiskState::kept);
   }
   simulation_.run_for(20s);
-  ASSERT_THAT(expected_, IsEmpty());
-  expect_known_issue([&] { EXPECT_THAT(receiver_.histories, IsEmpty()); });
+  ASSERT_THAT(expected_.at("a"), ElementsAre("started 1", "ended 1"));
+  expect_all_events();
 }
 
 // The members get the same messages as from an edge that dies just after the acceptance.
