@@ -59,6 +59,21 @@ bool may_have_acknowledged_segments(const Configuration& current) {
   return current.topology.cells.size() > 1;
 }
 
+/// A node of release 0.4.0 neither reports the proofs that a removal needs, nor passes on those of
+/// its site's other nodes.
+Result<void> validate_store_releases(const Topology& topology, const NetworkView& view) {
+  for (const NodeId node : topology.list_nodes()) {
+    if (const std::optional<ProtocolVersion> version = view.find_protocol_version(node);
+        version && *version < ProtocolVersion::release_0_5) {
+      return make_error(
+          "{} runs release 0.4.0, which cannot show that a removal keeps a copy of every segment; "
+          "upgrade every running node first",
+          topology.format_node(node));
+    }
+  }
+  return {};
+}
+
 /// Fails unless the catalog shows that the stopped `node` has no last copy of a segment.
 Result<void> validate_stopped_store(const Topology& topology, NodeId node,
                                     const NetworkView& view) {
@@ -102,14 +117,12 @@ Result<void> validate_stopped_store(const Topology& topology, NodeId node,
 }
 
 /// The added node may be the only store that can take the region-limited recordings of `node`,
-/// which stays until it has copied them. A node of release 0.4.0 does not copy before it leaves.
-bool has_successor_in_region(const Topology& current, const Topology& target, NodeId node,
-                             const NetworkView& view) {
-  return view.supports_protocol_version(node, ProtocolVersion::release_0_5) &&
-         std::ranges::any_of(target.list_nodes(), [&](NodeId other) {
-           return !current.find_node(other) &&
-                  target.find_site(other.site)->region == current.find_site(node.site)->region;
-         });
+/// which stays until it has copied them.
+bool has_successor_in_region(const Topology& current, const Topology& target, NodeId node) {
+  return std::ranges::any_of(target.list_nodes(), [&](NodeId other) {
+    return !current.find_node(other) &&
+           target.find_site(other.site)->region == current.find_site(node.site)->region;
+  });
 }
 
 /// Refuses a removal that `validate_departure` would delay for the whole of a repair.
@@ -119,6 +132,9 @@ Result<void> validate_repair_progress(const Configuration& current, const Topolo
     if (target.find_node(node) || !may_have_acknowledged_segments(current)) {
       continue;
     }
+    if (const Result<void> result = validate_store_releases(current.topology, view); !result) {
+      return result;
+    }
     const std::optional<NodeStatus> status = view.find_node_status(node);
     const std::string label = current.target.format_node(node);
     if (!status) {
@@ -127,7 +143,7 @@ Result<void> validate_repair_progress(const Configuration& current, const Topolo
         return result;
       }
     } else if (status->is_repair_pending &&
-               !has_successor_in_region(current.target, target, node, view)) {
+               !has_successor_in_region(current.target, target, node)) {
       return make_error(
           "{} has segments without a copy in another region; remove it once its `zephyr status` "
           "shows `0 only in this region`, or to discard them, stop it and use `zephyr topology "
@@ -321,6 +337,9 @@ Result<void> validate_departure(const Configuration& current, const NetworkView&
     has_running_node |= status.has_value();
     if (!may_have_acknowledged_segments(current) || (!status && current.is_forced)) {
       continue;
+    }
+    if (const Result<void> result = validate_store_releases(topology, view); !result) {
+      return result;
     }
     if (!status) {
       if (const Result<void> result = validate_stopped_store(topology, node, view); !result) {

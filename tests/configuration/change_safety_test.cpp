@@ -122,6 +122,23 @@ TEST_F(ChangeSafetyTest, RemovesAStoppedNodeOnlyIfAReadQuorumOfEachShardHasCount
   EXPECT_EQ(commit_file(), "");
 }
 
+TEST_F(ChangeSafetyTest, RemovesNoStoreWhileANodeRunsAnEarlierRelease) {
+  remove_site(file_, 3);
+  statuses_[get_first_node(5)].protocol_version = ProtocolVersion::release_0_4;
+  EXPECT_THAT(commit_file(), HasSubstr("s5/0 runs release 0.4.0"));
+  stopped_nodes_ = {get_first_node(3)};
+  EXPECT_THAT(commit_file(), HasSubstr("s5/0 runs release 0.4.0"));
+  statuses_.clear();
+  ASSERT_EQ(commit_file(), "");
+  // A rollback during the change.
+  statuses_[get_first_node(5)].protocol_version = ProtocolVersion::release_0_4;
+  commit_steps();
+  EXPECT_TRUE(has_site(3));
+  statuses_.clear();
+  commit_steps();
+  EXPECT_FALSE(has_site(3));
+}
+
 TEST_F(ChangeSafetyTest, ReplacesANodeWithLastCopiesByOneOfItsRegionOnceThatHasThem) {
   statuses_[get_first_node(3)].is_repair_pending = true;
   remove_site(file_, 3);
