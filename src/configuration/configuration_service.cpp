@@ -60,6 +60,11 @@ ConfigurationService::ConfigurationService(const Config& config, LocalConfigurat
     if (!local_.awaits_confirmation()) {
       local_.confirm_document();
     }
+    // The site's id can change at a restart within the process.
+    if (const auto node = local_.find_document_node();
+        !node || node->site != view_.get_local_node().site) {
+      local_.set_document_node(view_.get_local_node());
+    }
     // The state may come from a migration, a restart within the process or a new file.
     next_store_retry_ = now;
   }
@@ -319,6 +324,7 @@ void ConfigurationService::activate_configuration(TimePoint now) {
   spdlog::info("using version {} of the configuration of deployment {:016x}",
                configuration.topology.version, configuration.deployment_id);
   activation_time_ = now;
+  local_.set_document_node(view_.get_local_node());
   exchange_.set_document(configuration, to_bytes(local_.get_document()));
   consensus_.set_configuration(configuration, {});
   if (try_apply_topology(now)) {

@@ -46,6 +46,7 @@ void LocalConfiguration::set_configuration(Configuration configuration, ByteSpan
   configuration_ = std::move(configuration);
   state_.set_document(std::string(to_string_view(document)));
   state_.clear_voter_state();
+  state_.clear_document_node();
   confirm_document();
   compare_file();
 }
@@ -53,6 +54,11 @@ void LocalConfiguration::set_configuration(Configuration configuration, ByteSpan
 void LocalConfiguration::set_configuration(Configuration configuration) {
   const Bytes document = encode_configuration(configuration);
   set_configuration(std::move(configuration), document);
+}
+
+std::optional<NodeId> LocalConfiguration::find_document_node() const {
+  return state_.has_document_node() ? std::optional(unpack_node_id(state_.document_node()))
+                                    : std::nullopt;
 }
 
 bool LocalConfiguration::awaits_confirmation() const {
@@ -149,6 +155,22 @@ Topology LocalConfiguration::build_topology() const {
   topology.leaving_nodes = list_leaving_nodes(*configuration_);
   if (!topology.is_site_change_announced) {
     topology.renamed_regions = configuration_->renamed_regions;
+  }
+  return topology;
+}
+
+Topology LocalConfiguration::build_listen_topology(NodeId node) const {
+  Topology topology = build_topology();
+  if (!configuration_ || (file_ && (has_local_addresses_ || requested_target_))) {
+    return topology;
+  }
+  std::vector<NodeSpec>& nodes = std::ranges::find(topology.sites, node.site, &SiteSpec::id)->nodes;
+  if (file_ && file_->version > configuration_->topology.version) {
+    copy_backbone_addresses(file_->topology, topology);
+  } else if (!is_restored() &&
+             find_document_node() == NodeId{node.site, static_cast<NodeIndex>(nodes.size() - 1)}) {
+    // The last node of a site takes the index of a removed one, and keeps its address.
+    nodes.at(node.index).backbone_address = nodes.back().backbone_address;
   }
   return topology;
 }

@@ -32,6 +32,10 @@ class LocalConfiguration {
   void set_configuration(Configuration configuration, ByteSpan document);
   void set_configuration(Configuration configuration);
 
+  /// The id with which the node has received the document; empty in a state of release 0.4.0.
+  [[nodiscard]] std::optional<NodeId> find_document_node() const;
+  void set_document_node(NodeId node) { state_.set_document_node(pack_node_id(node)); }
+
   /// The stored state is a copy, so the document may be one in which the node was a quorum alone.
   /// The mark is stored, and lasts until `confirm_document` or the next document.
   void mark_restored() { state_.set_is_restored(true); }
@@ -70,6 +74,9 @@ class LocalConfiguration {
   /// Backbone addresses and added links come from a file that asks for a change, because the quorum
   /// may be unreachable without them.
   [[nodiscard]] Topology build_topology() const;
+  /// `build_topology`, with the backbone address at which the peers expect the local `node`
+  /// if a later version has changed that. They send that version to no other address.
+  [[nodiscard]] Topology build_listen_topology(NodeId node) const;
 
  private:
   void compare_file();

@@ -302,8 +302,10 @@ void read_backbone(TomlTable table, RelayConfig& config) {
   if (listen) {
     address = resolve_backbone_address(*listen);
   } else {
-    address = config.join_request ? create_wildcard_address(default_backbone_port)
-                                  : select_backbone_address(config.topology, config.node);
+    address = config.join_request
+                  ? create_wildcard_address(default_backbone_port)
+                  : select_backbone_address(config.configuration.build_listen_topology(config.node),
+                                            config.node);
   }
   if (!address) {
     table.throw_key_error("listen", "is unusable: " + address.error().message);

@@ -259,6 +259,29 @@ def test_node_of_a_deployment_does_not_start_alone_or_under_another_id(deploymen
     assert "node.topology_file is not set" in error
 
 
+@pytest.mark.parametrize("has_new_file", [False, True])
+def test_renumbered_node_rejoins_at_its_own_address(deployment, tmp_path, has_new_file):
+    first, second, third = (find_free_backbone_address() for _ in range(3))
+    deployment.write_topology(format_topology({"sin": ("asia", [first, second, third])}, []))
+    for index in range(3):
+        deployment.start_node(f"sin/{index}")
+    deployment.wait_until_connected()
+    deployment.stop_node("sin/1")
+    deployment.stop_node("sin/2")
+    deployment.wait_until_connected()
+    # Only a new file can tell the node another address than its own.
+    address = find_free_backbone_address() if has_new_file else third
+    (tmp_path / "next.toml").write_text(format_topology({"sin": ("asia", [first, address])}, []))
+    result = deployment.run_command("sin/0", "topology", "apply", tmp_path / "next.toml")
+    assert result.returncode == 0, result.stderr
+    if has_new_file:
+        deployment.write_topology(deployment.run_command("sin/0", "topology", "show").stdout)
+    shutil.rmtree(deployment.get_data_directory("sin/1"))
+    deployment.get_data_directory("sin/2").rename(deployment.get_data_directory("sin/1"))
+    deployment.start_node("sin/1")
+    deployment.wait_until_connected()
+
+
 def test_removal_of_a_node_does_not_renumber_a_running_one(deployment):
     first, second, third = (find_free_backbone_address() for _ in range(3))
     deployment.write_topology(format_topology({"sin": ("asia", [first, second, third])}, []))
