@@ -137,4 +137,4 @@ A start is on the voters' disks before the acceptance, but in a synced log only 
 | --- | --- |
 | Sync the fact at once | Not built. It only shortens the interval. |
 | Presume every stored session at each boot | Not built. One restart would give events to each claim that was abandoned in the 12 s before it. |
-| **Presume it after a recovery without a running quorum, unless its edge speaks first** | Chosen. Those false events then need the restart of a quorum. |
+| **Presume it after a recovery without a running quorum, unless its edge speaks first** | Chosen. Those false events then needed the restart of a quorum, and ended when [the release was stored](bugs/bug-abandoned-claim-had-events-after-a-restart.md). |
