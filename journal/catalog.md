@@ -29,7 +29,7 @@ The first session owns the lowest, and pays nothing.
 | A member waits 2 s after its boot, so that its old votes expire, as the index did | Two end-to-end tests restart a site, wait for repair, and kill the next. Repair took under 2 s, so the quorum was gone for good. The index had hidden this by asking every store. | Votes name the recent boots of the other members, and a member catches up in one round trip. |
 | 16 shards for each region, on nodes chosen by hash in the cell's sites | Adding a node to two sites replaced two members at once. With one member that had missed the reload, acknowledgements stopped for 40 s. | A shard has its cell's members. Spreading needs a committed shard map that moves one member at a time. |
 | After a restart of all members, every store but one region's must answer | Two sites that were lost and repaired long before made every listing fail. | A quorum that has kept its disks and its members suffices. |
-| Only a member that had the history at its boot has kept its disk | `RandomLossSequenceTest`: one member returned with its disk and one without, while other sites were lost for good. The third had run since the founding, and did not count. When it failed, listings did too. | A settled member counts. Of 204 seeds two still fail, by the test's expectations: in 22 a quorum has lost its disks and the listing is refused, and in 80 an unacknowledged segment is stated as missing. |
+| Only a member that had the history at its boot has kept its disk | `RandomLossSequenceTest`: one member returned with its disk and one without, while other sites were lost for good. The third had run since the founding, and did not count. When it failed, listings did too. | A settled member counts. Of 204 seeds two still fail, by the test's expectations: in 22 a quorum has lost its disks and the listing is refused, and in 80 an unacknowledged segment is stated as missing. With the stricter listings of 0.5.0, 14 of 300 seeds failed by a refusal; in the six that we traced, a quorum of the members had been down at once. A copy that then used the partial option replayed every acknowledged segment in 1,195 of 1,200 seeds, and stopped at an unacknowledged missing segment in the other five. |
 | Healthy means that every shard votes | The first of two sites never became healthy. Then the opposite, "no pull is in progress", let a simulated site fail before a member had caught up, in 1 of 400 seeds. That cause is inferred, since the seed's trace had changed. | Unhealthy while enough members are reachable. |
 | A skipped index is only a discontinuity | An independent test: segment 2 of 5 was never uploaded, and the replay exited with 0. | Holes become gaps. |
 | A gap gets its position at once | A resumed publisher uploaded all of them again, and the playlist had gaps and a late part. | A gap is awaited like a hole. That also lets a spooled segment be stated as a gap. |

@@ -53,6 +53,10 @@ ShardRecovery::ShardRecovery(StorageContext& context, CatalogTable& table, BootI
                                        .is_intact = !is_restored_,
                                        .is_unverified = !is_restored_};
   }
+  for (const catalog_pb::Shard& shard : history.unproven_shards()) {
+    shards_[decode_shard_id(shard)] = {.members = decode_nodes(shard.members()),
+                                       .is_unverified = !is_restored_};
+  }
   // The next boot no longer detects the restore.
   if (is_restored_) {
     history.set_is_restored(true);
@@ -142,7 +146,10 @@ void ShardRecovery::start_pulls(TimePoint now) {
   std::set<NodeId> needed_members;
   for (auto& [id, shard] : shards_) {
     update_shard(id, shard);
-    shard.is_new_member = shard.is_new_member && !has_history(id, /*has_entries=*/false);
+    if (has_history(id, /*has_entries=*/false)) {
+      shard.is_intact = true;
+      shard.is_new_member = false;
+    }
     for (const NodeId member : shard.members) {
       const Shard* peer = find_peer_shard(member, id);
       if (!shard.is_recovered && (peer == nullptr || !peer->is_recovered)) {
@@ -309,6 +316,11 @@ void ShardRecovery::save_marker(TimePoint now) {
       return;
     }
     history.clear_shards();
+    for (const auto& [other_id, other] : shards_) {
+      if (!other.is_new_member) {
+        encode_shard(other_id, other.members, *history.add_unproven_shards());
+      }
+    }
     history.set_is_restored(is_restored_);
     break;
   }
@@ -370,7 +382,6 @@ bool ShardRecovery::has_history(const ShardId& id, bool has_entries) const {
   const auto is_intact = [&](NodeId member) {
     const Shard* state =
         member == context_.view.get_local_node() ? &shard : find_peer_shard(member, id);
-    // A settled member has the history even if it booted with an empty disk, as at the founding.
     return state != nullptr && ((state->is_intact && trusts_markers) || state->is_settled);
   };
   if (std::cmp_greater_equal(std::ranges::count_if(shard.members, is_intact), quorum_size)) {

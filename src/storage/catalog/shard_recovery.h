@@ -54,8 +54,8 @@ class ShardRecovery {
     HolderSet members;
     bool is_recovered = false;
     bool is_settled = false;
-    /// At the boot, the disk had the history of this shard with these members, and was not known to
-    /// be restored from a backup.
+    /// The disk has the history of this shard with these members: it has gained it since the boot,
+    /// or had it then and was not known to be restored from a backup.
     bool is_intact = false;
     bool is_unverified = false;
     /// The disk has never had the history of these streams, so its survival proves nothing.
