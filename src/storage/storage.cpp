@@ -320,7 +320,7 @@ void Storage::handle_network_change(TimePoint now) {
   }
   const PeerTracker::Changes changes = context.peers.update_peers(now);
   context.rpc.handle_departures(changes.departed_nodes, now);
-  components_->catalog.handle_network_change(now);
+  components_->catalog.handle_network_change(changes, now);
   components_->events.handle_network_change(now);
   components_->repairer.handle_peer_changes(changes, now);
   components_->policies.handle_arrivals(changes.arrived_nodes, now);

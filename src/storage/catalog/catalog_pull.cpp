@@ -75,15 +75,20 @@ void CatalogPull::handle_page(const Task& task, uint64_t last_stream, const Repl
     successors.back().cursor.set_stream(last_stream + 1);
   }
   for (const catalog_pb::PullCursor& cursor : page.long_records()) {
-    successors.push_back({cursor});
+    if (!skips_nameless_records_ || !cursor.name().empty()) {
+      successors.push_back({cursor});
+    }
   }
   if (page.records().empty()) {
     finish_task(successors, /*is_merged=*/true, /*is_synced=*/true, now);
     return;
   }
-  auto merge_page = [values = page.records()](RecordStore& records) {
+  auto merge_page = [values = page.records(),
+                     skips_nameless = skips_nameless_records_](RecordStore& records) {
     for (const catalog_pb::Record& record : values) {
-      records.merge_record({StreamId{record.stream()}, record.name()}, decode_record(record));
+      if (!skips_nameless || !record.name().empty()) {
+        records.merge_record({StreamId{record.stream()}, record.name()}, decode_record(record));
+      }
     }
     return true;
   };

@@ -24,6 +24,8 @@ class CatalogPull : public std::enable_shared_from_this<CatalogPull> {
         request_(std::move(request)),
         callback_(std::move(callback)) {}
 
+  /// Call it before `start_pull`.
+  void skip_nameless_records() { skips_nameless_records_ = true; }
   void start_pull(TimePoint now);
 
  private:
@@ -65,6 +67,7 @@ class CatalogPull : public std::enable_shared_from_this<CatalogPull> {
   /// A stack, so that the records of a page are read before the next page.
   std::vector<Task> tasks_;
   size_t active_task_count_ = 0;
+  bool skips_nameless_records_ = false;
 };
 
 }  // namespace zephyr::storage

@@ -102,6 +102,7 @@ CatalogReplica::CatalogReplica(StorageContext& context, CatalogDatabase& databas
                                             context.view.get_local_node())),
       table_(context, database, std::bind_front(&ShardRecovery::handle_loss, &recovery_), now),
       recovery_(context, table_, boot_id, migrate_extent_index(context, table_, now), now),
+      comparison_(context, table_, recovery_, boot_id, now),
       proposer_(context, table_) {
   context.timers.schedule_timer(
       now + foreign_record_interval,

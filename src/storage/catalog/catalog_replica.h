@@ -1,7 +1,7 @@
 #pragma once
 
 #include "storage/catalog/order_proposer.h"
-#include "storage/catalog/shard_recovery.h"
+#include "storage/catalog/shard_comparison.h"
 #include "storage/segment_store.h"
 
 namespace zephyr::storage {
@@ -17,7 +17,10 @@ class CatalogReplica {
   void handle_request(const Caller& caller, const catalog_pb::Request& request, TimePoint now);
   void reload_topology(TimePoint now);
   void handle_start(TimePoint now) { recovery_.handle_start(now); }
-  void handle_network_change(TimePoint now) { recovery_.handle_network_change(now); }
+  void handle_network_change(const PeerTracker::Changes& changes, TimePoint now) {
+    recovery_.handle_network_change(now);
+    comparison_.handle_peer_changes(changes, now);
+  }
 
   /// Runs `function(records, filter)` as a transaction; see record_scans.h. The filter selects this
   /// node's shards.
@@ -66,6 +69,7 @@ class CatalogReplica {
   std::shared_ptr<const ShardFilter> filter_;
   CatalogTable table_;
   ShardRecovery recovery_;
+  ShardComparison comparison_;
   OrderProposer proposer_;
   /// The size of each call that awaits its transaction.
   absl::btree_map<std::pair<NodeId, CallId>, size_t> pending_calls_;

@@ -110,6 +110,44 @@ TEST_F(CatchUpTest, MemberThatLosesItsDatabaseStopsVotingUntilItHasCaughtUp) {
   EXPECT_EQ(cluster.list_segments(0, name).value().size(), 1);
 }
 
+TEST_F(CatchUpTest, MemberThatWasCutOffCatchesUpWithoutARestart) {
+  cluster.set_isolated(0, true);
+  add_entries(1, 100, 0, 200);
+  cluster.run_for(4s);
+  cluster.set_isolated(0, false);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_metric(0, "storage_catalog_entries"), 100 * 200);
+  EXPECT_TRUE(read_digests(0) == read_digests(1));
+}
+
+TEST_F(CatchUpTest, MemberThatMissedCommitsWithoutAnOutageCatchesUpWithinAMinute) {
+  for (const uint32_t end_index : {2, 4}) {
+    add_entries(2, 100, 0, end_index);
+    cluster.run_for(61s);
+    EXPECT_EQ(cluster.get_metric(0, "storage_catalog_entries"), 100 * end_index);
+  }
+}
+
+TEST_F(CatchUpTest, ComparisonOfEqualRecordsSendsOnlyDigests) {
+  add_entries(0, 100, 0, 1800);
+  cluster.run_for(30s);
+  const uint64_t sent_bytes = cluster.sent_bytes;
+  cluster.run_for(60s);
+  // 8 bytes for each record and each of the 6 ordered pairs of members.
+  EXPECT_LT(cluster.sent_bytes - sent_bytes, 8000);
+}
+
+TEST_F(CatchUpTest, ComparisonRestoresNoNamelessRecord) {
+  const RecordKey key{get_key(0).stream};
+  for (const uint32_t entry_count : {2, 1000}) {
+    run_transaction(1, [&](RecordStore& records) {
+      records.merge_record(key, make_typical_record(key.stream, 0, entry_count));
+    });
+    cluster.run_for(61s);
+    EXPECT_TRUE(read_digests(0).empty());
+  }
+}
+
 /// Every node is a member and a store, and has polled the others' positions twice.
 class QuorumRestartTest : public testing::Test {
  protected:
