@@ -478,7 +478,7 @@ class ShortRetentionEventTest : public BroadcastEventTest {
                            {.storage = {.retention_age = 5s}}) {}
 };
 
-TEST_F(ShortRetentionEventTest, KnownIssueRecordingThatExpiresBeforeItsCheckCompletes) {
+TEST_F(ShortRetentionEventTest, RecordingThatExpiresBeforeItsCheckCompletes) {
   const PublisherId publisher = start_broadcast("a");
   for (uint32_t index = 0; index < 2; ++index) {
     simulation_.run_for(2s);
@@ -496,9 +496,9 @@ TEST_F(ShortRetentionEventTest, KnownIssueRecordingThatExpiresBeforeItsCheckComp
   simulation_.set_node_isolated(members[0], false);
   simulation_.set_node_isolated(members[1], false);
   simulation_.run_for(100s);
-  ASSERT_THAT(receiver_.histories["a"], testing::Contains("ended 1"));
-  expect_known_issue(
-      [&] { EXPECT_THAT(receiver_.histories["a"], testing::Contains("completed 1")); });
+  expected_["a"].emplace_back("completed 1");
+  expect_all_events();
+  EXPECT_EQ(receiver_.segment_count, 0);
 }
 
 TEST_F(BroadcastEventTest, EdgeThatReturnsWithoutFurtherSegmentsRepeatsNoCompletion) {

@@ -3,6 +3,7 @@
 #include "storage/broadcast_writer.h"
 #include "storage/catalog/catalog_codec.h"
 #include "storage/catalog/segment_order.h"
+#include "storage/deletion/recording_deleter.h"
 #include "storage/listing_result.h"
 #include "storage/node_loss.h"
 #include "storage/session_lookup.h"
@@ -90,6 +91,14 @@ RecordingScan scan_due_recordings(EventLog& log, const std::string& first_key, s
     log.write_value(EventLog::Table::pending_recordings, key, pending);
   }
   return scan;
+}
+
+/// Whether retention has deleted segments of `generation`. A trim of a later broadcast erases the
+/// evidence that it had none.
+bool has_expired_segments(const CatalogRecord& record, uint64_t generation) {
+  return record.trim_point > get_first_id(record.trim_point.stream, generation) &&
+         !find_requested_deletion(record, generation) &&
+         !record.trimmed_deletions.contains(generation);
 }
 
 }  // namespace
@@ -293,8 +302,10 @@ void BroadcastMonitor::complete_recording(const CheckedRecording& recording,
       duration += describe_entry(id, entry).duration;
     }
   }
-  if (event_pb::Event fact = pending.end();
-      segment_count > fact.segment_count() || duration.count() > fact.duration_us()) {
+  if (event_pb::Event fact = pending.end(); segment_count > fact.segment_count() ||
+                                            duration.count() > fact.duration_us() ||
+                                            (fact.type() != event_pb::RECORDING_COMPLETED &&
+                                             has_expired_segments(record, recording.generation))) {
     fact.set_revision(fact.type() == event_pb::RECORDING_COMPLETED ? fact.revision() + 1 : 0);
     fact.set_type(event_pb::RECORDING_COMPLETED);
     fact.set_time_us(get_wall_time_us(context_, now));

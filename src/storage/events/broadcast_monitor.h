@@ -44,7 +44,8 @@ class BroadcastMonitor {
   void limit_check_delay(const std::string& key, Duration delay, TimePoint now);
   /// Reads the entries of `recording`, seals it if necessary, and completes it.
   void seal_recording(const CheckedRecording& recording, TimePoint now);
-  /// A recording has an event only if it has segments that no earlier event has counted.
+  /// A recording has an event only if it has segments that no earlier event has counted, or if it
+  /// has expired before its first event.
   void complete_recording(const CheckedRecording& recording, const CatalogRecord& record,
                           TimePoint now);
 
