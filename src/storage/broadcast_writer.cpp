@@ -6,6 +6,18 @@
 #include "wire/segment_timeline.h"
 
 namespace zephyr::storage {
+namespace {
+
+void send_seal(StorageContext& context, const SegmentId& first_id, const HolderSet& stores,
+               TimePoint now) {
+  pb::Request request;
+  to_proto(first_id, request.mutable_apply_seal()->mutable_first());
+  for (const NodeId store : stores) {
+    context.rpc.start_call(store, request, {}, {}, [](const Reply&, TimePoint) {}, now);
+  }
+}
+
+}  // namespace
 
 CatalogEntry create_entry(const OutgoingSegment& segment) {
   CatalogEntry entry{.size_bytes = static_cast<uint32_t>(segment.bytes.size()),
@@ -24,11 +36,8 @@ void commit_seals(StorageContext& context, const StreamName& name, const Catalog
   auto tell_stores = [&context, stream = name.get_id(), callback = std::move(callback)](
                          const CatalogWrite& result, TimePoint time) {
     for (const auto& [generation, broadcast] : result.record.broadcasts) {
-      pb::Request request;
-      to_proto(get_first_id(stream, generation), request.mutable_apply_seal()->mutable_first());
-      for (const NodeId node : result.is_visible ? broadcast.nodes : HolderSet()) {
-        context.rpc.start_call(node, request, {}, {}, [](const Reply&, TimePoint) {}, time);
-      }
+      send_seal(context, get_first_id(stream, generation),
+                result.is_visible ? broadcast.nodes : HolderSet(), time);
     }
     callback(result, time);
   };
@@ -44,6 +53,7 @@ void BroadcastWriter::open_broadcast(const StreamName& name, uint64_t generation
 
 void BroadcastWriter::announce_nodes(const OutgoingSegment& segment, const FencePtr& fence,
                                      HolderSet stores, TimePoint now) {
+  fence->selected_stores.insert_all(stores);
   stores.insert(context_.view.get_local_node());
   if (std::ranges::includes(fence->announced_nodes, stores)) {
     return;
@@ -209,10 +219,27 @@ void BroadcastWriter::commit_gap(const StreamName& name, const SegmentId& id, Du
   context_.catalog.merge_record(name, delta, std::move(handle_result), now);
 }
 
-void BroadcastWriter::seal_broadcast(const StreamName& name, uint64_t generation, TimePoint now) {
+void BroadcastWriter::seal_broadcast(const StreamName& name, uint64_t generation,
+                                     const FencePtr& fence, TimePoint now) {
   const SegmentId id = get_first_id(name.get_id(), generation);
-  seals_[id] = {name, get_wall_time(now)};
+  seals_[id] = {name, get_wall_time(now), fence};
   try_commit_seal(id, now);
+  // A pending segment may wait for a quorum that never returns.
+  if (seals_.contains(id)) {
+    context_.timers.schedule_timer(
+        now + context_.config.replacement_delay, [this, id](TimePoint time) {
+          if (const auto seal = seals_.find(id); seal != seals_.end()) {
+            send_uncommitted_seal(id.stream, id.generation, *seal->second.fence, time);
+          }
+        });
+  }
+}
+
+void BroadcastWriter::send_uncommitted_seal(StreamId stream, uint64_t generation,
+                                            const SessionFence& fence, TimePoint now) {
+  HolderSet stores = fence.selected_stores;
+  stores.insert(context_.view.get_local_node());
+  send_seal(context_, get_first_id(stream, generation), stores, now);
 }
 
 void BroadcastWriter::try_commit_seal(const SegmentId& id, TimePoint now) {
@@ -223,8 +250,12 @@ void BroadcastWriter::try_commit_seal(const SegmentId& id, TimePoint now) {
   CatalogRecord delta;
   delta.broadcasts[id.generation] = {.end_time = seal->second.end_time, .is_sealed = true};
   ++active_seal_count_;
-  const auto handle_result = [this, name = seal->second.name, id](const CatalogWrite&, TimePoint) {
+  const auto handle_result = [this, name = seal->second.name, fence = seal->second.fence, id](
+                                 const CatalogWrite& result, TimePoint time) {
     --active_seal_count_;
+    if (!result.is_visible) {
+      send_uncommitted_seal(id.stream, id.generation, *fence, time);
+    }
     positions_.schedule_seal(name, id.generation);
   };
   commit_seals(context_, seal->second.name, delta, handle_result, now);

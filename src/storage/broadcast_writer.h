@@ -21,6 +21,8 @@ struct SessionFence {
   uint64_t first_unused_index = 0;
   /// The nodes that the session has added to its broadcast.
   HolderSet announced_nodes;
+  /// All that it has chosen, whether or not the catalog has them.
+  HolderSet selected_stores;
   /// An earlier session may have had a region limit or been deleted, and the catalog has not
   /// answered. No segment is admitted meanwhile.
   bool awaits_broadcast = false;
@@ -74,15 +76,21 @@ class BroadcastWriter {
   /// States that the segment `id` is lost, unless it has an entry with bytes.
   void commit_gap(const StreamName& name, const SegmentId& id, Duration duration,
                   CatalogClient::WriteCallback callback, TimePoint now);
-  /// Commits the seal once the generation has no pending segment. If that fails, the next listing
-  /// seals the broadcast.
-  void seal_broadcast(const StreamName& name, uint64_t generation, TimePoint now);
+  /// Commits the seal once the generation has no pending segment. If that fails or takes
+  /// `replacement_delay`, only the stores get it, and `BroadcastMonitor` seals the broadcast later.
+  void seal_broadcast(const StreamName& name, uint64_t generation, const FencePtr& fence,
+                      TimePoint now);
+  /// Gives the session's stores the seal of a broadcast that cannot resume, so that partial
+  /// listings end it while the catalog lacks that seal.
+  void send_uncommitted_seal(StreamId stream, uint64_t generation, const SessionFence& fence,
+                             TimePoint now);
   [[nodiscard]] bool has_pending_seals() const { return active_seal_count_ != 0; }
 
  private:
   struct Seal {
     StreamName name;
     Duration end_time{};
+    FencePtr fence;
   };
 
   void commit_nodes(const StreamName& name, uint64_t generation, const FencePtr& fence,

@@ -27,8 +27,12 @@ bool is_being_recorded(const ListingState& listing, uint64_t generation) {
     const CatalogEntry* entry = listing.catalog.record.find_entry(id);
     return id.generation == generation && (entry == nullptr || !entry->has_bytes());
   };
+  // The held frames of a sealed broadcast are pending until the cell returns, which may be never.
+  const bool awaits_cell = listing.is_partial && !listing.catalog.has_quorum &&
+                           !listing.session.has_quorum &&
+                           answers.sealed_generations.contains(generation);
   return answers.recording_generations.contains(generation) ||
-         std::ranges::any_of(answers.pending_ids, is_uncommitted);
+         (!awaits_cell && std::ranges::any_of(answers.pending_ids, is_uncommitted));
 }
 
 /// Whether a session runs whose broadcast the catalog does not know yet.

@@ -239,12 +239,11 @@ void Recorder::stop_recording(PublisherId publisher, bool ends_stream, bool has_
       return;
     }
     close_session(publisher);
-    // Only a publisher that keeps its ticket counts its attempts, and can resume.
-    if (ends_stream || session.epoch.attempt == 0) {
+    if (!recording->second.can_resume()) {
       // Follows the encoding of the last segment.
       context_.timers.schedule_timer(
           now, std::bind_front(&BroadcastWriter::seal_broadcast, &broadcasts_, session.name,
-                               session.epoch.generation));
+                               session.epoch.generation, session.placement));
     }
     if (const std::optional<SegmentId>& id = recording->second.first_unstored_id) {
       context_.timers.schedule_timer(now + context_.config.replacement_delay,
@@ -255,8 +254,16 @@ void Recorder::stop_recording(PublisherId publisher, bool ends_stream, bool has_
 }
 
 void Recorder::schedule_close(PublisherId publisher, TimePoint now) {
-  context_.timers.schedule_timer(now + context_.config.replacement_delay,
-                                 [this, publisher](TimePoint) { close_session(publisher); });
+  context_.timers.schedule_timer(
+      now + context_.config.replacement_delay, [this, publisher](TimePoint time) {
+        close_session(publisher);
+        if (const auto recording = recordings_.find(publisher);
+            recording != recordings_.end() && !recording->second.can_resume()) {
+          const Session& session = recording->second.session;
+          broadcasts_.send_uncommitted_seal(session.name.get_id(), session.epoch.generation,
+                                            *session.placement, time);
+        }
+      });
 }
 
 void Recorder::close_session(PublisherId publisher) {

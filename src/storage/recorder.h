@@ -79,6 +79,11 @@ class Recorder {
     bool is_closed = false;
     /// The publisher can upload no further segment.
     bool has_ended_stream = false;
+
+    /// Only a publisher that keeps its ticket counts its attempts.
+    [[nodiscard]] bool can_resume() const {
+      return !has_ended_stream && session.epoch.attempt != 0;
+    }
   };
 
   /// `first_id` has the start nonce and the first index of the session's segments.

@@ -13,7 +13,8 @@ class SealCache {
  public:
   explicit SealCache(KeyValueStore& metadata);
 
-  /// Each function applies to the broadcast of `id`. The catalog must have its seal.
+  /// Each function applies to the broadcast of `id`. The catalog must have its seal, or its ingest
+  /// node must know that it cannot resume.
   void insert_seal(const SegmentId& id);
   void erase_seal(const SegmentId& id);
   [[nodiscard]] bool has_seal(const SegmentId& id) const {
