@@ -8,6 +8,6 @@
 
 **Fix.** Nothing waits for an order at its limit, and a backlog shares one listing. Finished playlists and downloads need no positions. Letting a failed listing fail all of its extents made it worse: their commits then waited in the queue of retries.
 
-**Cost.** None. **Open:** a running playlist of such a name needs `partial=1`; see [long orders](../committed-positions.md#long-orders).
+**Cost.** None. Its running playlists [were fixed later](bug-long-order-refused-running-playlists.md).
 
-**Test.** `LongOrderTest.TwoSitesAcknowledgeBeyondTheLimitOfRuns`, `HlsListingTest.FinishedPlaylistNeedsNoCommittedOrder`.
+**Test.** `LongOrderTest.PositionsBeyondTheLimitOfRunsNeedThePartialOptionButAreAcknowledged`, `HlsListingTest.FinishedPlaylistNeedsNoCommittedOrder`.
