@@ -8,6 +8,6 @@
 
 **Fix.** A member counts only if its disk has had the history of those streams. The stored marker already lists its shards, so that outlasts a restart.
 
-**Cost.** While a node is down, the listings of a newly added region's cell fail until that node answers or is removed, even if the cell's members are older nodes.
+**Cost.** While a node is down, the listings of a newly added region's cell fail until that node answers or is removed, even if the cell's members are older nodes. [That was later lifted](bug-change-beside-an-absent-node-stopped-listings.md).
 
 **Test.** `RestoredHolderTest.SuccessorsOfRestoredMembersAwaitTheOtherHolder`.

@@ -1,6 +1,6 @@
 #include "storage/catalog/shard_recovery.h"
 
-#include <set>
+#include <ranges>
 
 #include "storage/catalog/declared_loss.h"
 #include "storage/catalog/quorum_read.h"
@@ -72,8 +72,10 @@ void ShardRecovery::reload_topology(TimePoint now) {
   const bool has_same_regions =
       std::exchange(region_digest_, map.get_region_digest()) == map.get_region_digest();
   const std::map<ShardId, Shard> previous_shards = std::exchange(shards_, {});
+  const std::set<std::string> previous_regions = std::exchange(regions_, {});
   bool needs_round = discovery_end_time_ == never;
   for (const auto& [id, members] : map.get_shards()) {
+    regions_.insert(id.region);
     if (!members.contains(context_.view.get_local_node())) {
       continue;
     }
@@ -83,13 +85,19 @@ void ShardRecovery::reload_topology(TimePoint now) {
       needs_round = true;
       positions_.clear_positions(now);
     }
-    shards_[id] = inherited.value_or(Shard());
-    shards_[id].members = members;
-    shards_[id].is_new_member =
-        marker_ && std::ranges::none_of(previous_shards, [&](const auto& previous) {
-          return previous.first.region == id.region && previous.first.contains(id.first_stream) &&
-                 previous.first.contains(id.last_stream) && !previous.second.is_new_member;
-        });
+    Shard& shard = shards_[id] = inherited.value_or(Shard());
+    shard.members = members;
+    shard.is_new_member = marker_.has_value();
+    shard.is_region_new =
+        marker_ && !previous_regions.empty() && !previous_regions.contains(id.region);
+    for (const auto& [previous_id, previous] : previous_shards) {
+      if (previous_id.region == id.region && previous_id.contains(id.first_stream) &&
+          previous_id.contains(id.last_stream)) {
+        shard.is_new_member &= previous.is_new_member;
+        shard.is_unverified |= previous.is_unverified;
+        shard.is_region_new |= previous.is_region_new;
+      }
+    }
   }
   if (needs_round) {
     start_round(now);
@@ -149,13 +157,9 @@ void ShardRecovery::start_pulls(TimePoint now) {
     if (has_history(id, /*has_entries=*/false)) {
       shard.is_intact = true;
       shard.is_new_member = false;
+      shard.is_region_new = false;
     }
-    for (const NodeId member : shard.members) {
-      const Shard* peer = find_peer_shard(member, id);
-      if (!shard.is_recovered && (peer == nullptr || !peer->is_recovered)) {
-        needed_members.insert(member);
-      }
-    }
+    add_awaited_sources(id, needed_members);
   }
   const bool lacks_history = needs_history();
   if (lacks_history || !needed_members.empty()) {
@@ -169,6 +173,25 @@ void ShardRecovery::start_pulls(TimePoint now) {
                                             std::bind_front(&ShardRecovery::start_pulls, this));
   }
   save_marker(now);
+}
+
+void ShardRecovery::add_awaited_sources(const ShardId& id, std::set<NodeId>& nodes) const {
+  const Shard& shard = shards_.at(id);
+  if (shard.is_recovered && (is_discovering_ || has_history(id, /*has_entries=*/true))) {
+    return;
+  }
+  for (const NodeId member : shard.members) {
+    const Shard* peer = find_peer_shard(member, id);
+    if (peer == nullptr ||
+        !(shard.is_recovered ? peer->is_intact || peer->is_settled : peer->is_recovered)) {
+      nodes.insert(member);
+    }
+  }
+  for (const auto& [node, source] : sources_) {
+    if (shard.is_region_new && source.may_be_rolled_back()) {
+      nodes.insert(node);
+    }
+  }
 }
 
 TimePoint ShardRecovery::continue_source(NodeId node, bool is_needed_member, bool needs_history,
@@ -224,7 +247,9 @@ void ShardRecovery::finish_pull(NodeId node, bool is_inventory,
   } else if (state) {
     recent_boots_.read_boots(*state, now);
     source.has_earlier_state = state->has_earlier_state();
+    source.has_marker = state->has_marker();
     source.is_restored = state->is_restored();
+    source.has_unverified_shard = state->has_unverified_shard();
     source.has_seen_restart = state->has_seen_restart();
     source.shards.clear();
     for (const catalog_pb::Shard& shard : state->shards()) {
@@ -255,6 +280,10 @@ bool ShardRecovery::can_change_shards(NodeId node) const {
     return source.second.is_answering() && !source.second.has_inventory;
   };
   return std::ranges::any_of(shards_, has_member) || std::ranges::none_of(sources_, is_awaited);
+}
+
+bool ShardRecovery::has_unverified_shard() const {
+  return std::ranges::any_of(shards_ | std::views::values, &Shard::is_unverified);
 }
 
 bool ShardRecovery::needs_history() const {
@@ -346,6 +375,10 @@ bool ShardRecovery::has_history(const ShardId& id, bool has_entries) const {
   std::set<std::string_view> answering_regions;
   size_t earlier_member_count = 0;
   bool is_new_deployment = true;
+  // A new region's streams come from every shard, so no member can have had their history.
+  const bool trusts_new_members =
+      shard.is_region_new && !is_restored_ && !has_unverified_shard() &&
+      std::ranges::none_of(sources_ | std::views::values, &Source::may_be_rolled_back);
   for (const SiteSpec& site : context_.view.get_topology().sites) {
     regions.insert(site.region);
     for (const NodeId node : site.list_nodes()) {
@@ -365,9 +398,12 @@ bool ShardRecovery::has_history(const ShardId& id, bool has_entries) const {
       const Shard* state = is_local ? &shard : find_peer_shard(node, id);
       // A node that has answered with an earlier topology has not described this shard.
       const bool is_new_member = state != nullptr ? state->is_new_member : !source.is_older_release;
+      const bool has_marker = is_local ? marker_.has_value() : source.has_marker;
+      const bool has_kept_disk = (has_earlier_state || has_marker) && !is_restored;
       earlier_member_count +=
-          has_earlier_state && !is_restored && !is_new_member && shard.members.contains(node) ? 1
-                                                                                              : 0;
+          has_kept_disk && (!is_new_member || trusts_new_members) && shard.members.contains(node)
+              ? 1
+              : 0;
       is_new_deployment &= !has_earlier_state && !source.has_seen_restart;
     }
   }
@@ -397,9 +433,10 @@ bool ShardRecovery::has_history(const ShardId& id, bool has_entries) const {
 
 bool ShardRecovery::is_starting(const ShardId& id) const {
   const Shard& shard = shards_.at(id);
-  // Before the recovery, the records of members that have not recovered are pulled repeatedly.
+  // The repeated pulls of `add_awaited_sources` may never end.
   const auto is_awaited = [&](const auto& source) {
-    return source.second.is_answering() && (shard.is_recovered || !source.second.has_records);
+    return source.second.is_answering() &&
+           !(shard.is_recovered ? source.second.has_inventory : source.second.has_records);
   };
   // A sole member's disk may be a backup from before its peers were added, which then find it.
   if (shard.members.size() == 1 && has_earlier_state_ && is_discovering_) {
@@ -437,7 +474,9 @@ void ShardRecovery::describe_state(NodeId caller, BootId caller_boot_id, catalog
                                    TimePoint now) {
   recent_boots_.add_boot(caller, caller_boot_id, now + RecentBoots::lifetime);
   page.set_has_earlier_state(has_earlier_state_);
+  page.set_has_marker(marker_.has_value());
   page.set_is_restored(is_restored_);
+  page.set_has_unverified_shard(has_unverified_shard());
   page.set_has_seen_restart(context_.peers.get_restart_time(caller) != TimePoint::min());
   HolderSet members;
   for (const auto& [id, shard] : shards_) {

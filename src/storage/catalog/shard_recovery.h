@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "storage/catalog/catalog_pull.h"
 #include "storage/catalog/recent_boots.h"
 #include "storage/catalog/store_positions.h"
@@ -60,6 +62,8 @@ class ShardRecovery {
     bool is_unverified = false;
     /// The disk has never had the history of these streams, so its survival proves nothing.
     bool is_new_member = false;
+    /// The shard's region was added during this boot, and the shard lacks its history.
+    bool is_region_new = false;
     /// Since the start of the recovery.
     bool is_loss_declared = false;
   };
@@ -72,7 +76,9 @@ class ShardRecovery {
     bool has_inventory = false;
     bool is_older_release = false;
     bool has_earlier_state = false;
+    bool has_marker = false;
     bool is_restored = false;
+    bool has_unverified_shard = false;
     bool has_seen_restart = false;
     /// The pull in progress.
     std::shared_ptr<CatalogPull> pull;
@@ -80,6 +86,7 @@ class ShardRecovery {
     TimePoint next_pull_time = TimePoint::min();
 
     [[nodiscard]] bool is_answering() const { return pull && !has_failed && !is_older_release; }
+    [[nodiscard]] bool may_be_rolled_back() const { return is_restored || has_unverified_shard; }
   };
 
   /// The state that shard `id` with `members` takes over from those of `previous_shards` that have
@@ -89,6 +96,8 @@ class ShardRecovery {
   /// Forgets the sources, and pulls again.
   void start_round(TimePoint now);
   void start_pulls(TimePoint now);
+  /// Adds the nodes whose later state can let shard `id` recover or gain its history.
+  void add_awaited_sources(const ShardId& id, std::set<NodeId>& nodes) const;
   /// Starts the pull that `node` needs next, if that is due. Otherwise returns its time, or
   /// `never`.
   TimePoint continue_source(NodeId node, bool is_needed_member, bool needs_history, TimePoint now);
@@ -101,6 +110,7 @@ class ShardRecovery {
   [[nodiscard]] const Shard* find_peer_shard(NodeId node, const ShardId& id) const;
   /// Whether a change of the source `node` can change the state of a shard.
   [[nodiscard]] bool can_change_shards(NodeId node) const;
+  [[nodiscard]] bool has_unverified_shard() const;
   [[nodiscard]] bool needs_history() const;
   [[nodiscard]] const Source& get_source(NodeId node) const;
 
@@ -109,6 +119,8 @@ class ShardRecovery {
   StorePositions positions_;
   std::map<ShardId, Shard> shards_;
   std::map<NodeId, Source> sources_;
+  /// Of all shards of the topology.
+  std::set<std::string> regions_;
   uint64_t region_digest_ = 0;
   /// After a loss of the table: the time at which the votes from before it have expired.
   TimePoint first_pull_time_ = TimePoint::min();

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/listing_fixture.h"
+#include "topology/cell_map.h"
 
 namespace zephyr::storage {
 namespace {
@@ -50,6 +51,111 @@ TEST_F(ShardHistoryTest, MemberThatHasRegainedTheHistoryVouchesForTheNextEmptyDi
   cluster.kill_node(member_sites[0]);
   start_with_empty_disk(member_sites[0]);
   expect_replay_after_loss(member_sites[2]);
+}
+
+/// Two regions of five sites. The last node is down, and is no member of any shard.
+class ChangedShardTest : public testing::Test {
+ protected:
+  ChangedShardTest() {
+    const CellMap cells(cluster.topology);
+    cluster.topology.cells.assign(cells.get_cells().begin(), cells.get_cells().end());
+    set_members(0, {0, 1, 2, 3, 4});
+    set_members(1, {5, 6, 7});
+    cluster.run_for(5s);
+  }
+
+  void set_members(size_t cell_index, const std::vector<size_t>& sites) {
+    CellSpec& cell = cluster.topology.cells.at(cell_index);
+    ++cell.version;
+    cell.members.clear();
+    for (const size_t site : sites) {
+      cell.members.push_back(StorageCluster::get_node_id(site));
+    }
+    cluster.announce_change();
+  }
+
+  void record_segment(const StreamName& name) {
+    const SegmentId id = cluster.upload_segment(0, name, 0, 100);
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
+  }
+
+  void restart_nodes_in_turn() {
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      cluster.kill_node(site);
+      cluster.start_node(site);
+      cluster.run_for(5s);
+    }
+  }
+
+  void add_region() {
+    cluster.topology.cells.push_back({.region = "added", .is_hash_target = false});
+    set_members(2, {2, 3, 4});
+    cluster.run_for(5s);
+  }
+
+  /// All members of the second shard restart with `config`.
+  void expect_added_region_to_await_the_absent_node(const StorageConfig& config) {
+    record_segment(added_name);
+    restart_nodes_in_turn();
+    cluster.kill_node(absent_site);
+    for (const size_t site : {5, 6, 7}) {
+      cluster.kill_node(site);
+      cluster.get_node(site).config = config;
+    }
+    for (const size_t site : {5, 6, 7}) {
+      cluster.start_node(site);
+    }
+    cluster.run_for(5s);
+    add_region();
+    EXPECT_FALSE(cluster.list_segments(1, added_name));
+    cluster.start_node(absent_site);
+    cluster.run_for(5s);
+    EXPECT_TRUE(cluster.check_replay(1, added_name));
+  }
+
+  static constexpr size_t absent_site = 9;
+  StorageCluster cluster{{}, /*region_count=*/2, /*sites_per_region=*/5};
+  const StreamName added_name = make_stream_name("added.show");
+};
+
+TEST_F(ChangedShardTest, ShrinksInTwoQuickStepsBesideAnAbsentNode) {
+  const StreamName name = make_stream_name("r0.show");
+  record_segment(name);
+  restart_nodes_in_turn();
+  cluster.kill_node(absent_site);
+  set_members(0, {0, 1, 2, 3});
+  cluster.run_for(1s);
+  set_members(0, {0, 1, 2});
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.check_replay(1, name));
+}
+
+TEST_F(ChangedShardTest, FoundersThatHaveNeverRestartedCountAsKeptDisks) {
+  const StreamName name = make_stream_name("r0.show");
+  record_segment(name);
+  cluster.kill_node(8);
+  cluster.start_node(8);
+  cluster.kill_node(absent_site);
+  set_members(0, {0, 1, 2});
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.check_replay(1, name));
+}
+
+TEST_F(ChangedShardTest, AddedRegionHasItsRecordingsBesideAnAbsentNode) {
+  record_segment(added_name);
+  restart_nodes_in_turn();
+  cluster.kill_node(absent_site);
+  add_region();
+  EXPECT_TRUE(cluster.check_replay(1, added_name));
+}
+
+TEST_F(ChangedShardTest, AddedRegionAwaitsTheAbsentNodeAfterTheRestoreOfAnotherShard) {
+  expect_added_region_to_await_the_absent_node({.is_disk_restored = true});
+}
+
+TEST_F(ChangedShardTest, AddedRegionAwaitsTheAbsentNodeAfterBlockSnapshotsOfAnotherShard) {
+  expect_added_region_to_await_the_absent_node({});
 }
 
 TEST(RepeatedDeclarationTest, RestoresTheListingsEachTimeWhileARegionIsDown) {
