@@ -79,6 +79,8 @@ struct PublishOptions {
   bool has_closed_earlier_attempts = false;
   /// The publisher handles `PublisherClosed::void_epoch`.
   bool uploads_with_void_ticket = false;
+  /// The publisher's end of the broadcast does not show that its last frames have arrived.
+  bool has_unconfirmed_end = false;
 };
 
 /// Answered by `ClaimAccepted` or `PublisherClosed`. The edge has verified the publish token.
@@ -209,6 +211,8 @@ struct StreamStateChanged {
   bool is_current = true;
   /// See `StreamRecord`.
   uint64_t stop_generation = 0;
+  /// See `StreamRecord`.
+  bool is_interrupted = false;
 };
 
 struct TicketIssued {
