@@ -149,6 +149,51 @@ import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
 }));
 setTimeout(() => done(changes), 2200 + outageMs);
 """
+# Each edge is [name, openMs, refusesUntilMs, isUnavailable, hangsAtMs]. It opens a WebSocket in
+# `openMs`, sends its status 50 ms later, and answers each message with a pong. Returns the viewer's
+# edges with their times.
+RUN_STATUS_SCRIPT = """
+const [edges, durationMs, done] = arguments;
+const changes = [];
+let startTimeMs;
+const getElapsedMs = () => performance.now() - startTimeMs;
+window.fetch = () => Promise.reject(new Error("no discovery"));
+const encodeVarint = (value) =>
+  value < 128 ? [value] : [(value % 128) + 128, ...encodeVarint(Math.floor(value / 128))];
+window.WebSocket = class {
+  constructor(url) {
+    const [, openMs, refusesUntilMs, isUnavailable, hangsAtMs] =
+      edges.find(([name]) => url.includes(name));
+    this.isHung = () => hangsAtMs !== null && getElapsedMs() >= hangsAtMs;
+    setTimeout(() => {
+      if (getElapsedMs() < refusesUntilMs) {
+        this.onclose?.();
+      } else if (!this.isHung()) {
+        this.onopen?.();
+        setTimeout(() => this.deliverField(2, [8, Number(isUnavailable)]), 50);
+      }
+    }, openMs);
+  }
+  deliverField(number, body) {
+    const message = [1, 0, 0, 0, 1, 0, 0, 0, body.length + 2, 8 * number + 2, body.length, ...body];
+    if (!this.isHung()) this.onmessage?.({ data: new Uint8Array(message).buffer });
+  }
+  send() {
+    const time = encodeVarint(2 * Math.round(1000 * performance.now()));
+    setTimeout(() => this.deliverField(1, [8, ...time, 16, ...time]));
+  }
+  close() {}
+};
+import("/web/zephyr.js").then(({ Viewer }) => {
+  startTimeMs = performance.now();
+  new Viewer({
+    edgeUrls: edges.map(([name]) => `${location.origin}/${name}`),
+    stream: "show",
+    onEdgeChange: (url) => changes.push([url.split("/").at(-1), getElapsedMs()]),
+  });
+  setTimeout(() => done(changes), durationMs);
+});
+"""
 CLIENT_TIME_MS = 1000
 EDGE_TIME_MS = 5000
 FRAME_MESSAGE = 2
@@ -330,6 +375,34 @@ def test_viewer_keeps_its_edge_after_an_outage_of_its_own_network(start_relay, b
     browser.get(start_relay().get_http_url())
     changes = browser.execute_async_script(RUN_OUTAGE_SCRIPT, ["near", "far"], outage_ms)
     assert changes[-1][0] == "near"
+
+
+def list_chosen_edges(browser, edges, duration_ms):
+    changes = browser.execute_async_script(RUN_STATUS_SCRIPT, edges, duration_ms)
+    return [name for name, _ in changes]
+
+
+def test_viewer_leaves_an_isolated_edge_once_another_has_returned(start_relay, browser):
+    browser.get(start_relay().get_http_url())
+    edges = [["isolated", 10, 0, True, None], ["healthy", 400, 1000, False, None]]
+    assert list_chosen_edges(browser, edges, 4500)[-1] == "healthy"
+
+
+def test_viewer_stays_at_one_of_two_isolated_edges(start_relay, browser):
+    browser.get(start_relay().get_http_url())
+    edges = [["first", 10, 0, True, None], ["second", 10, 0, True, None]]
+    assert list_chosen_edges(browser, edges, 3500) == ["first", "second"]
+
+
+def test_viewer_passes_a_draining_edge_that_opens_first_after_a_hang(start_relay, browser):
+    browser.get(start_relay().get_http_url())
+    edges = [
+        ["hung", 10, 0, False, 1000],
+        ["draining", 100, 0, True, None],
+        ["healthy", 40, 0, False, None],
+    ]
+    # The connection timeout would end the stall after 3 s.
+    assert list_chosen_edges(browser, edges, 3500)[-1] == "healthy"
 
 
 def test_viewer_resumes_in_its_rendition(start_relay, browser):

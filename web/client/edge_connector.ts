@@ -1,5 +1,5 @@
 import type { EdgeConnection, Liveness } from "./edge_connection";
-import { EdgeList } from "./edge_list";
+import { EdgeList, RETRY_DELAY_MS } from "./edge_list";
 import type { EdgeMessage } from "./messages";
 import { TransportSelector } from "./transport_selector";
 
@@ -10,6 +10,7 @@ const HANDSHAKE_PROBE_DELAY_MS = 500;
 /** An edge whose connection was lost sooner is not preferred, since it may fail each one. */
 const MIN_STABLE_DURATION_MS = 1000;
 const DISCOVERY_RETRY_DELAY_MS = 1000;
+const UNAVAILABLE_DETAIL = "it is isolated or draining";
 
 export interface EdgeConnectorListener {
   handleOpen(connection: EdgeConnection): void;
@@ -22,7 +23,8 @@ export interface EdgeConnectorListener {
  * Keeps one connection to a working edge. The next edges of the list may have failed together with
  * the current one, as the nodes of a site do, so it tries several and keeps the first that opens.
  * A silence may also be an outage of the viewer's own network, so it leaves a silent edge only for
- * a connection that has opened, and that edge is among those that it tries.
+ * a connection that has opened, and that edge is among those that it tries. It repeats the probes
+ * for as long as it lacks a responsive and available edge.
  */
 export class EdgeConnector {
   private readonly edges: EdgeList;
@@ -33,9 +35,10 @@ export class EdgeConnector {
     startTimeMs: number;
     liveness: Liveness;
     hasMessage?: boolean;
+    isUnavailable?: boolean;
   };
-  /** The first probe that has opened. It replaces `active` once that is silent. */
-  private standby?: { selector: TransportSelector; connection: EdgeConnection };
+  /** The probes that have opened, in that order. The first replaces `active` once that is silent. */
+  private readonly standbys = new Map<TransportSelector, EdgeConnection>();
   /** The edge of a stable connection that was lost. */
   private lostEdgeUrl?: string;
   private timer?: number;
@@ -71,7 +74,7 @@ export class EdgeConnector {
     connection.close();
     this.connections.delete(connection);
     this.active = this.active?.selector === connection ? undefined : this.active;
-    this.standby = this.standby?.selector === connection ? undefined : this.standby;
+    this.standbys.delete(connection);
   }
 
   private connectNextEdge(probeDelayMs: number): void {
@@ -86,13 +89,19 @@ export class EdgeConnector {
     for (const url of new Set(urls)) {
       this.openConnection(url);
     }
+    this.scheduleProbes(urls[1], probeDelayMs);
+  }
+
+  private scheduleProbes(currentUrl: string, delayMs: number): void {
+    clearTimeout(this.timer);
     this.timer = setTimeout(() => {
-      for (const url of this.edges.selectProbeUrls(urls[1], performance.now())) {
-        if (url !== urls[0]) {
+      for (const url of this.edges.selectProbeUrls(currentUrl, performance.now())) {
+        if (![...this.connections].some(({ edgeUrl }) => edgeUrl === url)) {
           this.openConnection(url);
         }
       }
-    }, probeDelayMs);
+      this.scheduleProbes(currentUrl, RETRY_DELAY_MS);
+    }, delayMs);
   }
 
   private openConnection(edgeUrl: string): void {
@@ -101,11 +110,9 @@ export class EdgeConnector {
         if (selector === this.active?.selector) {
           this.handleLiveness("responsive");
           this.listener.handleOpen(connection);
-        } else if (selector === (this.standby?.selector ?? selector)) {
-          this.standby = { selector, connection };
-          this.activateStandbyIfDue();
         } else {
-          this.closeConnection(selector);
+          this.standbys.set(selector, connection);
+          this.activateStandbyIfDue();
         }
       },
       handleMessage: (connection, message, nowMs) => {
@@ -120,7 +127,7 @@ export class EdgeConnector {
       handleLiveness: (liveness) => {
         if (selector === this.active?.selector) {
           this.handleLiveness(liveness);
-        } else if (selector === this.standby?.selector && liveness !== "responsive") {
+        } else if (this.standbys.has(selector) && liveness !== "responsive") {
           this.closeConnection(selector);
         }
       },
@@ -139,17 +146,20 @@ export class EdgeConnector {
     this.active.liveness = liveness;
     if (liveness === "responsive") {
       this.closeOtherConnections(selector);
+      if (this.active.isUnavailable) {
+        this.scheduleProbes(selector.edgeUrl, RETRY_DELAY_MS);
+      }
     } else if (this.connections.size === 1) {
       const { edgeUrl } = selector;
       const [nextUrl = edgeUrl] = this.edges.selectOtherUrls(edgeUrl, performance.now());
-      clearTimeout(this.timer);
       this.openConnections([edgeUrl, nextUrl], PROBE_DELAY_MS);
     }
     this.activateStandbyIfDue();
   }
 
   private activateStandbyIfDue(): void {
-    const { active, standby } = this;
+    const { active } = this;
+    const [standby] = this.standbys;
     if (!standby || (active && active.liveness !== "silent")) {
       return;
     }
@@ -157,8 +167,9 @@ export class EdgeConnector {
       this.leaveEdge(active.selector, "it does not reply", true);
       return;
     }
-    const { selector, connection } = standby;
-    this.standby = this.lostEdgeUrl = undefined;
+    const [selector, connection] = standby;
+    this.standbys.delete(selector);
+    this.lostEdgeUrl = undefined;
     this.active = { selector, startTimeMs: performance.now(), liveness: "responsive" };
     this.closeOtherConnections(selector);
     void this.discoverEdges(selector);
@@ -183,16 +194,37 @@ export class EdgeConnector {
   ): boolean {
     if (message.type === "closed" && !message.isRejected) {
       this.leaveEdge(connection, message.detail, false);
-    } else if (message.type === "edge_status" && message.isUnavailable) {
-      this.edges.recordFailure(connection.edgeUrl, nowMs);
-      // An isolated edge still serves its local streams, so it is left only for another one.
-      if (this.edges.selectEdge(nowMs).delayMs === 0) {
-        this.leaveEdge(connection, "it is isolated or draining", false);
-      }
+    } else if (message.type === "edge_status") {
+      this.handleStatus(connection, message.isUnavailable, nowMs);
+      return message.isUnavailable;
     } else {
       return false;
     }
     return true;
+  }
+
+  private handleStatus(connection: TransportSelector, isUnavailable: boolean, nowMs: number): void {
+    const { active } = this;
+    if (isUnavailable) {
+      this.edges.recordFailure(connection.edgeUrl, nowMs);
+    }
+    // An isolated edge still serves its local streams, so it is left only for another one.
+    if (
+      isUnavailable &&
+      (connection !== active?.selector || this.edges.selectEdge(nowMs).delayMs === 0)
+    ) {
+      this.leaveEdge(connection, UNAVAILABLE_DETAIL, false);
+    } else if (connection === active?.selector) {
+      active.isUnavailable = isUnavailable;
+      this.handleLiveness(active.liveness);
+    } else if (active?.isUnavailable) {
+      for (const other of this.standbys.keys()) {
+        if (other !== connection) {
+          this.closeConnection(other);
+        }
+      }
+      this.leaveEdge(active.selector, UNAVAILABLE_DETAIL, false);
+    }
   }
 
   private leaveEdge(

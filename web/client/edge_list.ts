@@ -1,5 +1,5 @@
 /** An edge that failed is retried after this delay, or later. */
-const RETRY_DELAY_MS = 1000;
+export const RETRY_DELAY_MS = 1000;
 const DISCOVERY_TIMEOUT_MS = 5000;
 
 /** Resolves to the edges that `edgeUrl` offers for `stream`, or to nothing if the request fails. */
