@@ -104,6 +104,13 @@ void Claimant::finish_start_copy(PublisherId publisher, TimePoint now) {
   }
 }
 
+std::optional<Epoch> Claimant::find_copied_start(PublisherId publisher) const {
+  const auto found = publishers_.find(publisher);
+  return found != publishers_.end() && found->second->awaits_start_copy
+             ? std::optional(found->second->epoch)
+             : std::nullopt;
+}
+
 void Claimant::query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                            TimePoint now) {
   if (Request* request = try_add_request(publisher, name, now)) {

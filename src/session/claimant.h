@@ -25,6 +25,7 @@ class Claimant {
   void query_epoch(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                    TimePoint now);
   void moderate_stream(const ModerateStream& command, ModerationCallback callback, TimePoint now);
+  [[nodiscard]] std::optional<Epoch> find_copied_start(PublisherId publisher) const;
   [[nodiscard]] uint64_t get_start_time_s(PublisherId publisher) const {
     return publishers_.at(publisher)->start_time_s;
   }

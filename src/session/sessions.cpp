@@ -48,11 +48,13 @@ Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster
       last_advance_(now),
       first_isolation_check_(now + config.boot_silence),
       boot_recovery_end_(first_isolation_check_ + boot_recovery_time) {
-  store.scan_prefix(metadata_loss_key,
-                    [this](std::string_view, ByteSpan) { context_->has_lost_metadata = true; });
+  store.scan_prefix(metadata_loss_key, [this](std::string_view, ByteSpan value) {
+    context_->has_lost_metadata = true;
+    context_->config.is_disk_restored |= !value.empty();
+  });
   if (config.is_disk_restored && !std::exchange(context_->has_lost_metadata, true)) {
     // The next boot does not recognize the copy, and may precede the recovery.
-    store.commit_writes({{std::string(metadata_loss_key), Bytes()}},
+    store.commit_writes({{std::string(metadata_loss_key), Bytes{1}}},
                         [](const Result<void>&, TimePoint) {});
   }
   erase_acceptance_log(store);
@@ -88,6 +90,10 @@ void Sessions::query_epoch(PublisherId publisher, const StreamName& name, const 
 void Sessions::moderate_stream(const ModerateStream& command, ModerationCallback callback,
                                TimePoint now) {
   claimant_->moderate_stream(command, std::move(callback), now);
+}
+
+std::optional<Epoch> Sessions::find_copied_start(PublisherId publisher) const {
+  return claimant_->find_copied_start(publisher);
 }
 
 uint64_t Sessions::get_start_time_s(PublisherId publisher) const {

@@ -55,6 +55,8 @@ class Sessions {
   /// `callback` follows within the quorum timeout, under the rules of `SessionListener`. After a
   /// successful stop, no earlier session has a lease.
   void moderate_stream(const ModerateStream& command, ModerationCallback callback, TimePoint now);
+  /// The epoch of `publisher` while its start is being copied, which makes that an event.
+  [[nodiscard]] std::optional<Epoch> find_copied_start(PublisherId publisher) const;
   /// When the broadcast of the accepted `publisher` started, in seconds since 1970.
   [[nodiscard]] uint64_t get_start_time_s(PublisherId publisher) const;
 

@@ -247,8 +247,9 @@ void Storage::spool_unclaimed_frame(const StreamName& name, const PublishFrame& 
   components_->unclaimed_media.add_frame(name, frame, now);
 }
 
-void Storage::finish_unclaimed_frames(PublisherId publisher, bool is_accepted, TimePoint now) {
-  components_->unclaimed_media.finish_publisher(publisher, is_accepted, now);
+void Storage::finish_unclaimed_frames(PublisherId publisher,
+                                      const std::optional<Epoch>& recovered_epoch, TimePoint now) {
+  components_->unclaimed_media.finish_publisher(publisher, recovered_epoch, now);
 }
 
 bool Storage::is_spooling() const {

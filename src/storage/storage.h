@@ -131,7 +131,8 @@ class Storage {
 
   /// See `UnclaimedMedia`.
   void spool_unclaimed_frame(const StreamName& name, const PublishFrame& frame, TimePoint now);
-  void finish_unclaimed_frames(PublisherId publisher, bool is_accepted, TimePoint now);
+  void finish_unclaimed_frames(PublisherId publisher, const std::optional<Epoch>& recovered_epoch,
+                               TimePoint now);
 
   /// Call it after a lease check. Fails if the bytes are not a valid segment with this publisher's
   /// generation, start nonce and `upload.index`; the caller then rejects the publisher.

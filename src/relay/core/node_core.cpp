@@ -249,7 +249,8 @@ void NodeCore::recover_unclaimed_frames(PublisherId id) {
   if (PublisherEntry* const publisher = publishers_.find_publisher(id);
       publisher != nullptr && publisher->state == PublisherEntryState::claiming &&
       std::exchange(publisher->has_unclaimed_frames, false)) {
-    storage_.finish_unclaimed_frames(id, /*is_accepted=*/false);
+    storage_.finish_unclaimed_frames(id, /*is_accepted=*/false,
+                                     sessions_.find_copied_start(id).value_or(Epoch{}));
   }
 }
 

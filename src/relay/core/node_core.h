@@ -238,7 +238,7 @@ class NodeCore final : BackboneListener,
     storage_.add_broadcast_fact(name, record);
   }
   [[nodiscard]] bool is_event_backlog_full() const override {
-    return storage_.get_status().is_event_backlog_full;
+    return storage_.is_event_backlog_full();
   }
   void handle_claim_revoked(PublisherId publisher) override { recover_unclaimed_frames(publisher); }
   void handle_orphan_end(const StreamName& name, const Epoch& epoch) override {

@@ -136,7 +136,7 @@ void StorageActor::execute_command(const SpoolUnclaimedFrame& command, TimePoint
 }
 
 void StorageActor::execute_command(const FinishUnclaimedFrames& command, TimePoint now) {
-  storage_.finish_unclaimed_frames(command.publisher, command.is_accepted, now);
+  storage_.finish_unclaimed_frames(command.publisher, command.recovered_epoch, now);
 }
 
 void StorageActor::execute_command(const UploadSegment& command, TimePoint now) {

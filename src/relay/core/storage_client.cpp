@@ -72,8 +72,10 @@ void StorageClient::spool_unclaimed_frame(const StreamName& name, PublishFrame f
   }
 }
 
-void StorageClient::finish_unclaimed_frames(PublisherId publisher, bool is_accepted) {
-  queue_recording_command(FinishUnclaimedFrames{publisher, is_accepted});
+void StorageClient::finish_unclaimed_frames(PublisherId publisher, bool is_accepted,
+                                            const Epoch& epoch) {
+  queue_recording_command(
+      FinishUnclaimedFrames{publisher, is_accepted ? std::nullopt : std::optional(epoch)});
 }
 
 void StorageClient::upload_segment(const UploadSegment& upload) {
@@ -201,6 +203,8 @@ void StorageClient::close_publisher(PublisherId publisher) {
 void StorageClient::deliver_event(StorageEvent& event, TimePoint now) {
   if (const auto* const state = std::get_if<StorageState>(&event)) {
     state_ = *state;
+    fact_positions_.erase(fact_positions_.begin(),
+                          std::ranges::upper_bound(fact_positions_, state_.received_position));
   } else if (const auto* const acknowledged = std::get_if<SegmentAcknowledged>(&event)) {
     listener_.handle_segment_acknowledged(*acknowledged);
   } else if (const auto* const report = std::get_if<SegmentOutcomeReported>(&event)) {

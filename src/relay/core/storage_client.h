@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
+
 #include "forwarding/backbone.h"
 #include "relay/core/storage_actor.h"
 #include "storage/recording_mode.h"
@@ -48,7 +50,8 @@ class StorageClient {
   void stop_recording(PublisherId publisher, bool ends_stream, bool has_held_frames = false);
 
   void spool_unclaimed_frame(const StreamName& name, PublishFrame frame, TimePoint now);
-  void finish_unclaimed_frames(PublisherId publisher, bool is_accepted);
+  /// Unless `is_accepted`, the frames become a recovered recording of `epoch`.
+  void finish_unclaimed_frames(PublisherId publisher, bool is_accepted, const Epoch& epoch = {});
   void recover_upload(RecoverUpload command);
   void abandon_pending_segments();
 
@@ -73,6 +76,12 @@ class StorageClient {
   }
   void add_broadcast_fact(const StreamName& name, const StreamRecord& record) {
     queue_command(BroadcastFact{name, record});
+    fact_positions_.push_back(queue_position_);
+  }
+  /// See `StorageConfig::max_event_backlog_count`. A stalled actor reports no backlog itself.
+  [[nodiscard]] bool is_event_backlog_full() const {
+    return state_.status.is_event_backlog_full ||
+           fact_positions_.size() >= 2 * config_.max_event_backlog_count;
   }
   /// See `EventService::copy_start`.
   void copy_start(PublisherId publisher, const StreamName& name, const Epoch& epoch) {
@@ -120,6 +129,8 @@ class StorageClient {
   /// The `QueuePosition` after the last command, and after the last one of a recording.
   uint64_t queue_position_ = 0;
   uint64_t recording_position_ = 0;
+  /// The `QueuePosition` after each `BroadcastFact` that the actor has not received.
+  std::deque<uint64_t> fact_positions_;
   std::vector<PublisherId> overflowed_publishers_;
   /// What each publisher has queued since the queue became half full, and the maximum of that.
   absl::flat_hash_map<PublisherId, uint64_t> backlog_bytes_;

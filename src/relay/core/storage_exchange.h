@@ -32,7 +32,7 @@ struct SpoolUnclaimedFrame {
 
 struct FinishUnclaimedFrames {
   PublisherId publisher{};
-  bool is_accepted = false;
+  std::optional<Epoch> recovered_epoch;
 };
 
 struct RecoverUpload {
