@@ -37,6 +37,10 @@ uint64_t create_start_nonce(uint64_t random_bits, bool has_long_tags) {
   return has_long_tags ? marker | (random_bits & ~marker_mask) : random_bits;
 }
 
+bool has_long_tags(uint64_t start_nonce) {
+  return has_marker(start_nonce);
+}
+
 uint64_t create_connection_id(const StreamName& name, uint64_t start_nonce, uint64_t random_bits) {
   return append_tag(name, start_nonce, random_bits, /*is_long=*/has_marker(start_nonce));
 }

@@ -13,6 +13,8 @@
 namespace zephyr {
 
 uint64_t create_start_nonce(uint64_t random_bits, bool has_long_tags);
+/// False if the broadcast has started while a node ran release 0.3.1.
+bool has_long_tags(uint64_t start_nonce);
 uint64_t create_connection_id(const StreamName& name, uint64_t start_nonce, uint64_t random_bits);
 
 /// True if `epoch` has the tag of another broadcast's name than `name`, which may be a rendition's.

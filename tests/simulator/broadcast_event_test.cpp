@@ -671,13 +671,12 @@ TEST_F(EventBacklogTest, FullBacklogOfOneMemberStopsNoBroadcast) {
   expect_all_events();
 }
 
-// A stalled storage thread reports no backlog.
-TEST_F(EventBacklogTest, KnownIssueStalledMembersLoseNoEventBeyondTwiceTheLimit) {
+TEST_F(EventBacklogTest, StalledMembersLoseNoEventBeyondTwiceTheLimit) {
   simulation_.pause_storage(members[1], 15s);
   simulation_.pause_storage(members[2], 15s);
   run_broadcasts(10);
   simulation_.run_for(20s);
-  expect_known_issue([&] { EXPECT_EQ(receiver_.histories, expected_); });
+  EXPECT_EQ(receiver_.histories, expected_);
 }
 
 class TwoSiteEventTest : public BroadcastEventTest {
@@ -801,8 +800,10 @@ TEST_F(TwoSiteEventTest, StartThatIsSupersededDuringItsCopyKeepsItsFrames) {
   ASSERT_THAT(expected_, IsEmpty());
   run_broadcast("a", members[0]);
   simulation_.run_for(5s);
+  // A deletion finds them by the generation of the events.
+  ASSERT_EQ(expected_.at("a").front(), "started 1");
   EXPECT_THAT(simulation_.get_spool_disk(members[0]).get_snapshot().recovered_segments,
-              testing::SizeIs(1));
+              ElementsAre(testing::Key(testing::Field(&SegmentId::generation, 1))));
 }
 
 // The member cannot tell a partition from the loss of the other site, which it must survive.

@@ -52,6 +52,26 @@ bool is_next_page(EventLog& log, const event_pb::Page& page) {
              page.position().sequence();
 }
 
+/// Returns false unless both facts are acceptances of one broadcast. `fact` then implies the events
+/// of both.
+bool try_absorb_earlier_session(event_pb::Event& fact, const event_pb::Event& earlier) {
+  if (fact.type() != event_pb::BROADCAST_STARTED || earlier.type() != event_pb::BROADCAST_STARTED ||
+      fact.stream() != earlier.stream() ||
+      fact.epoch().generation() != earlier.epoch().generation() ||
+      fact.epoch().start_nonce() != earlier.epoch().start_nonce()) {
+    return false;
+  }
+  fact.set_time_us(earlier.time_us());
+  fact.set_is_presumed(fact.is_presumed() && earlier.is_presumed());
+  fact.set_is_adopted(fact.is_adopted() || earlier.is_adopted());
+  for (const uint32_t node : earlier.ingest_nodes()) {
+    if (std::ranges::count(fact.ingest_nodes(), node) == 0) {
+      fact.add_ingest_nodes(node);
+    }
+  }
+  return true;
+}
+
 std::string format_copied_start_key(const event_pb::Event& fact) {
   return fmt::format("{}/{}", fact.stream(), fact.epoch().SerializeAsString());
 }
@@ -128,11 +148,14 @@ void EventReplica::set_webhook(std::optional<WebhookTarget> target, TimePoint no
 }
 
 void EventReplica::add_fact(const event_pb::Event& fact, TimePoint now) {
-  if (facts_.size() >= 2 * context_.config.max_event_backlog_count) {
+  const auto [added, is_new] = facts_.try_emplace(get_fact_key(fact), fact);
+  // Without tickets, only failovers can add more facts than there are running broadcasts.
+  if (is_new && added != facts_.begin() &&
+      facts_.size() > 2 * context_.config.max_event_backlog_count &&
+      try_absorb_earlier_session(added->second, std::prev(added)->second)) {
+    facts_.erase(std::prev(added));
     ++overflow_count_;
-    return;
   }
-  facts_.try_emplace(get_fact_key(fact), fact);
   activity_time_ = now;
   if (phase_ == Phase::idle) {
     schedule_tick(now + fact_batch_delay);

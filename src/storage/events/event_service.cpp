@@ -220,7 +220,7 @@ void EventService::collect_metrics(MetricsSink& sink) const {
   }
   sink.add_gauge("event_unlogged_facts", "Starts and ends of broadcasts that wait for a quorum.",
                  static_cast<double>(fact_count));
-  sink.add_counter("event_overflows_total", "Such facts that were dropped at their limit.",
+  sink.add_counter("event_overflows_total", "Such facts that were merged at their limit.",
                    overflow_count);
   sink.add_gauge("webhook_backlog_events", "Logged events that the webhook has not taken.",
                  static_cast<double>(backlog_count));

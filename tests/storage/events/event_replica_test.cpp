@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/session_tag.h"
 #include "storage/events/event_service.h"
 #include "storage/storage_cluster.h"
 
@@ -55,6 +56,59 @@ TEST(EventReplicaTest, ReportsAFullBacklogAndKeepsTheFactsOfRunningBroadcasts) {
   cluster.set_isolated(6, false);
   cluster.run_for(5s);
   EXPECT_FALSE(storage.get_status().is_event_backlog_full);
+}
+
+std::vector<std::pair<event_pb::Type, uint64_t>> read_history(StorageCluster& cluster,
+                                                              size_t site) {
+  std::vector<std::pair<event_pb::Type, uint64_t>> history;
+  const auto add_events = [&](const EventList& list) {
+    for (const event_pb::Event& event : list.events) {
+      if (event.type() != event_pb::RECORDING_COMPLETED) {
+        history.emplace_back(event.type(), event.epoch().generation());
+      }
+    }
+  };
+  cluster.get_node(site).storage->get_events().read_events({}, 100, add_events, cluster.now);
+  cluster.run_for(1s);
+  return history;
+}
+
+TEST(EventReplicaTest, FailoversBeyondTwiceTheLimitDisplaceNoEvent) {
+  StorageCluster cluster({.max_event_backlog_count = 2});
+  EventService& events = cluster.get_node(6).storage->get_events();
+  const StreamName name = make_stream_name("r2.show");
+  cluster.set_isolated(6, true);
+  for (uint64_t generation = 1; generation <= 2; ++generation) {
+    for (uint32_t attempt = 1; attempt <= 50; ++attempt) {
+      events.add_broadcast_fact(name, {{generation, 0, attempt}, StreamState::live}, cluster.now);
+    }
+    events.add_broadcast_fact(name, {{generation, 0, 50}, StreamState::ended}, cluster.now);
+  }
+  EXPECT_EQ(cluster.get_metric(6, "event_unlogged_facts"), 7);
+  cluster.set_isolated(6, false);
+  cluster.run_for(5s);
+  EXPECT_THAT(read_history(cluster, 7),
+              testing::ElementsAre(std::pair(event_pb::BROADCAST_STARTED, 1),
+                                   std::pair(event_pb::BROADCAST_ENDED, 1),
+                                   std::pair(event_pb::BROADCAST_STARTED, 2),
+                                   std::pair(event_pb::BROADCAST_ENDED, 2)));
+}
+
+// The other voters of that broadcast ran release 0.3.1.
+TEST(EventReplicaTest, LateFactFromBeforeTheUpgradeFollowsNoLaterBroadcast) {
+  StorageCluster cluster;
+  const StreamName name = make_stream_name("r2.show");
+  cluster.set_isolated(6, true);
+  for (const auto& [site, generation] : {std::pair<size_t, uint64_t>{6, 2}, {7, 3}}) {
+    const Epoch epoch{generation, create_start_nonce(1, /*has_long_tags=*/generation == 3)};
+    cluster.get_node(site).storage->get_events().add_broadcast_fact(
+        name, {epoch, StreamState::live}, cluster.now);
+  }
+  cluster.run_for(5s);
+  cluster.set_isolated(6, false);
+  cluster.run_for(5s);
+  EXPECT_THAT(read_history(cluster, 6),
+              testing::ElementsAre(std::pair(event_pb::BROADCAST_STARTED, 3)));
 }
 
 }  // namespace
