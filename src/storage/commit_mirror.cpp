@@ -24,6 +24,17 @@ bool is_timestamp_later(const statx_timestamp& first, const statx_timestamp& sec
   return std::pair(first.tv_sec, first.tv_nsec) > std::pair(second.tv_sec, second.tv_nsec);
 }
 
+bool is_overwritten(const std::filesystem::path& write_once_path) {
+  constexpr int64_t max_creation_duration_s = 1;
+  struct statx status{};
+  if (statx(AT_FDCWD, write_once_path.c_str(), 0, STATX_MTIME | STATX_BTIME, &status) != 0 ||
+      (status.stx_mask & STATX_BTIME) == 0) {
+    return false;
+  }
+  status.stx_btime.tv_sec += max_creation_duration_s;
+  return is_timestamp_later(status.stx_mtime, status.stx_btime);
+}
+
 }  // namespace
 
 uint64_t CommitMirror::read_count(DamageReport& damage_report) const {
@@ -41,7 +52,8 @@ void CommitMirror::remove_files() const {
   unlink(path_.c_str());
 }
 
-bool CommitMirror::is_copied(bool is_mode_constant, DamageReport& damage_report) const {
+bool CommitMirror::is_copied(bool is_mode_constant, DamageReport& damage_report,
+                             const std::filesystem::path& write_once_path) const {
   const uint64_t count = read_count_file(damage_report);
   if (const std::optional<Identity> recorded = read_identity(damage_report)) {
     const Result<Bytes> actual = read_file_identity(identity_path_);
@@ -51,6 +63,9 @@ bool CommitMirror::is_copied(bool is_mode_constant, DamageReport& damage_report)
     if (recorded->count >= count) {
       return false;
     }
+  }
+  if (is_overwritten(write_once_path)) {
+    return true;
   }
   // A write sets the modification time and the change time, and a restore then turns back only the
   // first. The rename that creates the file for commit 1 also advances only the change time.

@@ -26,8 +26,10 @@ class CommitMirror {
 
   /// Whether the files come from a backup. Without a current identity, as after release 0.4.0 or a
   /// power failure, the times of `PATH` decide. They cannot tell `chmod` from a restore in place,
-  /// so the latter is only detected if `is_mode_constant`.
-  [[nodiscard]] bool is_copied(bool is_mode_constant, DamageReport& damage_report) const;
+  /// so the latter is only detected if `is_mode_constant`. A restore in place without the times
+  /// shows in `write_once_path`, a file that each start of the database creates and never changes.
+  [[nodiscard]] bool is_copied(bool is_mode_constant, DamageReport& damage_report,
+                               const std::filesystem::path& write_once_path = {}) const;
   /// The present files no longer count as copies.
   void renew_identity(DamageReport& damage_report) const;
 

@@ -3,7 +3,6 @@
 #include <fstream>
 
 #include "base/file_io.h"
-#include "known_issue.h"
 #include "storage/disk_fixture.h"
 #include "storage/mirror_file.h"
 
@@ -104,11 +103,17 @@ TEST_F(CommitMirrorTest, RestoredCountOfAnEarlierReleaseIsACopy) {
   EXPECT_TRUE(is_copied(/*is_mode_constant=*/false));
 }
 
-TEST_F(CommitMirrorTest, KnownIssueCountOfAnEarlierReleaseWithoutItsTimesIsACopy) {
+TEST_F(CommitMirrorTest, CountOfAnEarlierReleaseWithoutItsTimesIsACopy) {
+  const std::filesystem::path write_once_path = directory / "CURRENT";
+  write_file_atomically(write_once_path, "MANIFEST-000005");
   mirror.write_count(3);
   std::filesystem::remove(identity_path);
+  EXPECT_FALSE(mirror.is_copied(/*is_mode_constant=*/true, damage_report, write_once_path));
   std::ofstream(count_path) << count_backup;
-  expect_known_issue([&] { EXPECT_TRUE(is_copied()); });
+  last_write_time(write_once_path, last_write_time(write_once_path) + 1min);
+  EXPECT_TRUE(mirror.is_copied(/*is_mode_constant=*/true, damage_report, write_once_path));
+  mirror.renew_identity(damage_report);
+  EXPECT_FALSE(mirror.is_copied(/*is_mode_constant=*/true, damage_report, write_once_path));
 }
 
 TEST_F(CommitMirrorTest, IdentityFromBeforeARollbackToAnEarlierReleaseHidesNoRestore) {
