@@ -195,6 +195,11 @@ CellStep plan_cell_step(const Configuration& current, size_t index, const CellMa
   if (recovering_count > 1 || (recovering_member && is_cell_member(next, *recovering_member))) {
     return {.awaited_node = recovering_member};
   }
+  // A cell of two stops with either member, so it must not wait in that state for the third.
+  if (const auto absent_member = std::ranges::find_if_not(target.members, has_current_version);
+      cell.members.size() == 1 && absent_member != target.members.end()) {
+    return {.awaited_node = *absent_member};
+  }
   // A member that may have lost its disk recovers while the one that leaves can still serve it.
   // That one is awaited too, unless it has never voted, so that the cell can grow first.
   if (const auto leaving_member = std::ranges::find_if(
@@ -267,6 +272,7 @@ std::vector<NodeId> select_first_members(const Configuration& next, const CellSp
 Result<Configuration> begin_change(Configuration next, bool is_forced, const NetworkView& view) {
   const Topology& target = next.target;
   next.topology.is_site_change_announced = false;
+  const CellMap cells(next.topology);
   for (size_t index = 0; index < target.cells.size(); ++index) {
     const CellSpec& target_cell = target.cells[index];
     if (index == next.topology.cells.size()) {
@@ -278,12 +284,19 @@ Result<Configuration> begin_change(Configuration next, bool is_forced, const Net
       continue;
     }
     CellSpec& cell = next.topology.cells[index];
-    const size_t available_count = std::ranges::count_if(cell.members, [&](NodeId member) {
+    const auto is_available = [&](NodeId member) {
       return target.find_node(member) || view.find_node_status(member);
+    };
+    const size_t available_count = std::ranges::count_if(cell.members, is_available);
+    // A newcomer recovers only from a running quorum, or from all other members.
+    const size_t source_count = std::ranges::count_if(cell.members, [&](NodeId member) {
+      return is_available(member) && (!next.recovering_members.contains({cell.region, member}) ||
+                                      cells.is_member_recovered(cell, member, view));
     });
     // The first members of a cell recover only together.
     const bool is_start_blocked =
-        is_forced && cell.phase != CellPhase::active && available_count < cell.members.size();
+        is_forced && available_count < cell.members.size() &&
+        (cell.phase != CellPhase::active || source_count < get_recovery_quorum_size(cell));
     if (available_count >= get_recovery_quorum_size(cell) && !is_start_blocked) {
       continue;
     }
@@ -446,6 +459,13 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
           return is_member_ready(current, cell, member, cells, view);
         });
     if (step.awaited_node && !has_started) {
+      // A newcomer that has voted must not pass for one without entries after its next restart.
+      if (cell.phase == CellPhase::active) {
+        std::erase_if(next.recovering_members, [&](const auto& item) {
+          return item.first == cell.region &&
+                 is_member_ready(current, cell, item.second, cells, view);
+        });
+      }
       continue;
     }
     // The quorum of two needs the newcomer, whose registrar is silent after its boot.

@@ -101,6 +101,49 @@ class ChangeSafetyTest : public testing::Test, protected NetworkView {
   bool has_stalled_recovery_ = false;
 };
 
+class ThirdSiteTest : public ChangeSafetyTest {
+ protected:
+  void SetUp() override {
+    found_deployment({"east", "west"});
+    add_site(file_, 2, "west");
+    stopped_nodes_ = {get_first_node(2)};
+    ASSERT_EQ(commit_file(), "");
+    ASSERT_THAT(commit_steps(), Contains(HasSubstr("waits until s2/0 is running")));
+  }
+
+  /// Starts site 2, and commits the step to two members.
+  void grow_cells() {
+    stopped_nodes_.clear();
+    while (current_.topology.cells.at(1).members.size() == 1) {
+      current_ = plan_next_step(current_, *this, /*have_leases_expired=*/true).value();
+    }
+  }
+};
+
+TEST_F(ThirdSiteTest, GrowsNoCellToTwoMembersBeforeTheThirdRuns) {
+  for (const CellSpec& cell : current_.topology.cells) {
+    EXPECT_EQ(cell.members.size(), 1) << cell.region;
+  }
+}
+
+TEST_F(ThirdSiteTest, ForceRebuildsACellOfARemovedMemberAndItsUnrecoveredNewcomer) {
+  grow_cells();
+  stopped_nodes_ = {get_first_node(1)};
+  has_stalled_recovery_ = true;
+  remove_site(file_, 1);
+  ASSERT_EQ(commit_file(/*is_forced=*/true), "");
+  EXPECT_EQ(current_.topology.cells.at(1).phase, CellPhase::rebuilding);
+  has_stalled_recovery_ = false;
+  EXPECT_THAT(commit_steps(), IsEmpty());
+}
+
+TEST_F(ThirdSiteTest, NewcomerThatHasVotedIsAMemberWhileTheNextStepWaits) {
+  grow_cells();
+  stopped_nodes_ = {get_first_node(2)};
+  commit_steps();
+  EXPECT_FALSE(current_.recovering_members.contains({"east", get_first_node(1)}));
+}
+
 TEST_F(ChangeSafetyTest, RefusesAnotherSiteUnderAKnownIdButAcceptsARename) {
   stopped_nodes_ = {get_first_node(3)};
   file_.sites[3].name = "other";
