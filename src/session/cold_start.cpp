@@ -27,13 +27,52 @@ ColdStart::ColdStart(SessionContext& context, GenerationFloor& floor, const Node
       floor_(floor),
       survey_(survey),
       cell_(std::move(cell)),
-      disk_(disk),
+      disk_(std::move(disk)),
       declared_incarnation_(declared_incarnation) {}
 
 bool ColdStart::has_lost_local_disk() const {
   return disk_.is_damaged ||
-         disk_.counter < survey_.get_witnessed_counter(cell_.region, context_.view.get_local_node(),
-                                                       context_.boot_id);
+         std::max(disk_.counter, disk_.former_counter) <
+             survey_.get_witnessed_counter(cell_.region, context_.view.get_local_node(),
+                                           context_.boot_id);
+}
+
+bool ColdStart::is_behind_witnesses(const Recovery::Peer& peer) const {
+  return peer.status && std::max(peer.status->disk_counter(), peer.status->former_counter()) <
+                            survey_.get_witnessed_counter(cell_.region, peer.node, peer.boot_id);
+}
+
+void ColdStart::fetch_replaced_member(const Recovery& recovery, TimePoint now) {
+  std::optional<session_proto::ReplacedMember> member = disk_.replaced_member;
+  for (const Recovery::Peer& peer : recovery.get_peers()) {
+    member = member ? member : peer.replaced_member;
+  }
+  if (!replaced_member_fetch_ && member && member->cell_version() == cell_.version &&
+      !is_cell_member(cell_, unpack_node_id(member->node())) && has_lost_quorum(recovery)) {
+    replaced_member_fetch_.emplace(
+        Recovery::create_replaced_member_fetch(context_, cell_, *member, now));
+  }
+  if (replaced_member_fetch_) {
+    replaced_member_fetch_->advance_time(now);
+  }
+}
+
+bool ColdStart::awaits_replaced_member() const {
+  if (!replaced_member_fetch_) {
+    return false;
+  }
+  const Recovery::Peer& peer = replaced_member_fetch_->get_peers().front();
+  return !peer.has_sent_state && context_.view.get_topology().find_node(peer.node) != nullptr &&
+         context_.view.find_protocol_version(peer.node).value_or(ProtocolVersion::current) >=
+             ProtocolVersion::release_0_5;
+}
+
+bool ColdStart::has_entries_of_replaced_member() const {
+  if (!replaced_member_fetch_) {
+    return false;
+  }
+  const Recovery::Peer& peer = replaced_member_fetch_->get_peers().front();
+  return peer.status && peer.status->former_counter() > 0 && !is_behind_witnesses(peer);
 }
 
 bool ColdStart::awaits_first_answer() const {
@@ -42,6 +81,7 @@ bool ColdStart::awaits_first_answer() const {
 
 void ColdStart::write_status(session_proto::ColdStartStatus& status) const {
   status.set_disk_counter(disk_.counter);
+  status.set_former_counter(disk_.former_counter);
   status.set_has_lost_disk(has_lost_local_disk());
   status.set_has_missed_merge(disk_.has_missed_merge);
   status.set_declared_incarnation(declared_incarnation_);
@@ -53,9 +93,7 @@ std::vector<NodeId> ColdStart::list_lost_members(const Recovery& recovery) const
     members.push_back(context_.view.get_local_node());
   }
   for (const Recovery::Peer& peer : recovery.get_peers()) {
-    if (peer.status && (peer.status->has_lost_disk() ||
-                        peer.status->disk_counter() <
-                            survey_.get_witnessed_counter(cell_.region, peer.node, peer.boot_id))) {
+    if (peer.status && (peer.status->has_lost_disk() || is_behind_witnesses(peer))) {
       members.push_back(peer.node);
     }
   }
@@ -70,6 +108,7 @@ std::vector<NodeId> ColdStart::list_lost_members(const Recovery& recovery) const
       std::ranges::any_of(recovery.get_peers(), has_former_entries)) {
     return members;
   }
+  const size_t lost_disk_count = members.size();
   const auto add_newcomer = [&](NodeId node, uint64_t counter) {
     if (counter == 0 && std::ranges::count(members, node) == 0) {
       members.push_back(node);
@@ -80,6 +119,10 @@ std::vector<NodeId> ColdStart::list_lost_members(const Recovery& recovery) const
     if (peer.status) {
       add_newcomer(peer.node, peer.status->disk_counter());
     }
+  }
+  // The replaced member's disk stands in for that of its successor.
+  if (members.size() == lost_disk_count + 1 && has_entries_of_replaced_member()) {
+    members.pop_back();
   }
   return members;
 }
@@ -110,7 +153,7 @@ uint64_t ColdStart::get_declared_incarnation(const Recovery& recovery) const {
   return std::min(incarnation, max_incarnation);
 }
 
-bool ColdStart::try_reset_cell(const Recovery& recovery) {
+bool ColdStart::try_reset_cell(const Recovery& recovery, uint64_t time_s) {
   // A reachable member that has not replied may complete a recovered quorum.
   const bool has_heard_members = recovery.has_started() && recovery.has_heard_reachable_peers();
   const size_t reply_count =
@@ -135,6 +178,14 @@ bool ColdStart::try_reset_cell(const Recovery& recovery) {
       }
       return false;
     }
+    if (awaits_replaced_member()) {
+      return false;
+    }
+  }
+  // If every node is restored, only the clock or a declaration exceeds the later incarnations.
+  if (disk_.is_damaged && context_.config.is_disk_restored &&
+      declared_incarnation_ <= get_next_incarnation(survey_.get_highest_generation())) {
+    floor_.raise_floor(get_clock_floor(time_s));
   }
   reset_cell();
   return true;

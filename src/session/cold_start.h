@@ -21,6 +21,8 @@ class ColdStart {
     bool has_missed_merge = false;
     /// See `session_proto::StateReply`.
     bool has_merged_former_cell = false;
+    uint64_t former_counter = 0;
+    std::optional<session_proto::ReplacedMember> replaced_member;
   };
 
   /// `declared_incarnation` is 0 unless the operator has declared the quorum lost.
@@ -30,9 +32,20 @@ class ColdStart {
   /// Describes the local disk and the declaration to another member.
   void write_status(session_proto::ColdStartStatus& status) const;
 
+  /// Fetches the entries of the member that a newcomer has replaced, if the quorum is lost without
+  /// them. A reset would need the answer of that node too.
+  void fetch_replaced_member(const Recovery& recovery, TimePoint now);
+  /// As `Recovery::accept_reply`, for that transfer.
+  bool accept_reply(NodeId source, const session_proto::StateReply& reply, TimePoint now) {
+    return replaced_member_fetch_ && replaced_member_fetch_->accept_reply(source, reply, now);
+  }
+  [[nodiscard]] TimePoint get_next_wakeup() const {
+    return replaced_member_fetch_ ? replaced_member_fetch_->get_next_wakeup() : never;
+  }
+
   /// Returns true if the tickets have just become void. The caller then repeats `recovery`, whose
   /// replies show that the members know it.
-  bool try_reset_cell(const Recovery& recovery);
+  bool try_reset_cell(const Recovery& recovery, uint64_t time_s);
   /// The quorum is lost or may be, and only a silent node or a declaration can end the recovery.
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
 
@@ -48,6 +61,10 @@ class ColdStart {
   /// A sole member cannot tell its disk from a snapshot, after which its cell may have had other
   /// tickets or other members. Any other node can.
   [[nodiscard]] bool awaits_first_answer() const;
+  /// The counter of `peer` is lower than a node has witnessed.
+  [[nodiscard]] bool is_behind_witnesses(const Recovery::Peer& peer) const;
+  [[nodiscard]] bool awaits_replaced_member() const;
+  [[nodiscard]] bool has_entries_of_replaced_member() const;
   [[nodiscard]] std::vector<NodeId> list_lost_members(const Recovery& recovery) const;
   /// The lost disks and the member that the last step has removed can be a former quorum, whose
   /// entries no other member has merged.
@@ -65,6 +82,7 @@ class ColdStart {
   LocalDisk disk_;
   /// The lowest incarnation that a reset may open; 0 while no reset is needed.
   uint64_t declared_incarnation_;
+  std::optional<Recovery> replaced_member_fetch_;
   bool is_blocked_ = false;
   bool has_reset_cell_ = false;
 };

@@ -37,10 +37,10 @@ void DiskWitness::write_records(NodeId member, session_proto::SurveyReply& reply
     if (!is_cell_member(cell, member)) {
       continue;
     }
-    for (const NodeId node : cell.members) {
-      if (const auto record = records_.find({cell.region, node}); record != records_.end()) {
-        *reply.add_disk_records() = record->second;
-      }
+    // Also those of former members, which a cold start may ask for their entries.
+    for (auto record = records_.lower_bound({cell.region, NodeId{}});
+         record != records_.end() && record->first.first == cell.region; ++record) {
+      *reply.add_disk_records() = record->second;
     }
   }
 }

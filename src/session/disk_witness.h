@@ -16,7 +16,7 @@ class DiskWitness {
   void handle_announcement(NodeId source, const std::string& region,
                            const session_proto::DiskCounter& counter);
 
-  /// Appends the records of the cells that `member` belongs to.
+  /// Appends the records of the present and former members of the cells that `member` belongs to.
   void write_records(NodeId member, session_proto::SurveyReply& reply) const;
 
   /// Commits changed records, at most once per second.

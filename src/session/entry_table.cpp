@@ -70,7 +70,11 @@ EntryTable::EntryTable(SessionContext& context, KeyValueStore& store, const std:
       key_prefix_(format_entry_key_prefix(region)),
       counter_key_(fmt::format("session/counter/1/{}/", region)),
       replacement_key_(fmt::format("session/replacement/1/{}/", region)),
+      replaced_member_key_(fmt::format("session/replaced/1/{}/", region)),
       handle_sync_(std::move(handle_sync)) {
+  store.scan_prefix(replaced_member_key_, [this](std::string_view, ByteSpan value) {
+    replaced_member_ = parse_message<session_proto::ReplacedMember>(value);
+  });
   store.scan_prefix(replacement_key_, [this](std::string_view, ByteSpan value) {
     if (const auto record = parse_message<session_proto::DiskRecord>(value);
         record && record->node() == pack_node_id(context_.view.get_local_node())) {
@@ -146,6 +150,13 @@ void EntryTable::store_replacement_version(uint64_t version) {
                        [](const Result<void>&, TimePoint) {});
 }
 
+void EntryTable::store_replaced_member(const session_proto::ReplacedMember& member) {
+  replaced_member_ = member;
+  // If this fails, a later cold start cannot ask that member.
+  store_.commit_writes({{replaced_member_key_, serialize_message(member)}},
+                       [](const Result<void>&, TimePoint) {});
+}
+
 void EntryTable::erase_counter() {
   if (disk_counter_ == 0) {
     return;
@@ -154,6 +165,12 @@ void EntryTable::erase_counter() {
   session_proto::DiskRecord record;
   record.set_node(pack_node_id(context_.view.get_local_node()));
   record.set_former_counter(former_counter_);
+  // A node that is no member forgets that it has lost its metadata.
+  if (context_.has_lost_metadata) {
+    merged_cell_version_.reset();
+  } else if (merged_cell_version_) {
+    record.set_merged_cell_version(*merged_cell_version_);
+  }
   store_.commit_writes({{counter_key_, serialize_message(record)}},
                        [](const Result<void>&, TimePoint) {});
 }

@@ -72,6 +72,7 @@ class EntryTable {
   /// A member that leaves its cell misses later entries, so it is a newcomer if it returns. Its
   /// next counter still exceeds the erased one, which the witnesses keep.
   void erase_counter();
+  [[nodiscard]] uint64_t get_former_counter() const { return former_counter_; }
   /// See `session_proto::DiskRecord`. The value is stored with the next counter.
   void set_merged_cell_version(uint64_t version);
   [[nodiscard]] std::optional<uint64_t> get_merged_cell_version() const {
@@ -83,6 +84,12 @@ class EntryTable {
     return replacement_version_;
   }
   void store_replacement_version(uint64_t version);
+  [[nodiscard]] std::optional<session_proto::ReplacedMember> find_replaced_member(
+      uint64_t cell_version) const {
+    return replaced_member_ && replaced_member_->cell_version() == cell_version ? replaced_member_
+                                                                                : std::nullopt;
+  }
+  void store_replaced_member(const session_proto::ReplacedMember& member);
 
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const {
@@ -98,6 +105,7 @@ class EntryTable {
   std::string key_prefix_;
   std::string counter_key_;
   std::string replacement_key_;
+  std::string replaced_member_key_;
   SyncCallback handle_sync_;
   /// A lookup unpacks its entry.
   mutable EntryMap entries_;
@@ -111,6 +119,7 @@ class EntryTable {
   bool is_counter_due_ = false;
   std::optional<uint64_t> merged_cell_version_;
   std::optional<uint64_t> replacement_version_;
+  std::optional<session_proto::ReplacedMember> replaced_member_;
   bool is_committing_ = false;
   TimePoint next_commit_ = immediately;
   bool has_failed_commit_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 /// An incarnation is a range of generations, so every ticket and every epoch carries one.
@@ -24,6 +25,17 @@ inline constexpr uint64_t max_declared_incarnation = 1'000'000;
 /// Every generation of `incarnation` exceeds the result, and no earlier one does.
 constexpr uint64_t get_incarnation_floor(uint64_t incarnation) {
   return incarnation == 0 ? 0 : first_incarnation_floor + ((incarnation - 1) << incarnation_shift);
+}
+
+/// A generation that rises by one incarnation per 2,048 s of the wall time `time_s`, from 2026 on.
+/// A wrong clock leaves half of the incarnations that can be declared.
+constexpr uint64_t get_clock_floor(uint64_t time_s) {
+  constexpr uint64_t origin_s = 1'767'225'600;
+  constexpr int shift = incarnation_shift - 11;
+  constexpr uint64_t max_age_s = (max_declared_incarnation / 2) << (incarnation_shift - shift);
+  return time_s <= origin_s
+             ? 0
+             : first_incarnation_floor + (std::min(time_s - origin_s, max_age_s) << shift);
 }
 
 /// The incarnation that follows that of `generation`, or the last one.

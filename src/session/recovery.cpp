@@ -31,6 +31,15 @@ Recovery Recovery::create_merge(SessionContext& context, const CellSpec& cell,
   return merge;
 }
 
+Recovery Recovery::create_replaced_member_fetch(SessionContext& context, const CellSpec& cell,
+                                                const session_proto::ReplacedMember& member,
+                                                TimePoint now) {
+  Recovery fetch(context, {.members = {unpack_node_id(member.node())}}, now);
+  fetch.cell_ = cell;
+  fetch.replaced_cell_version_ = member.previous_cell_version();
+  return fetch;
+}
+
 Recovery Recovery::create_ban_restore(SessionContext& context, const CellSpec& cell,
                                       std::span<const NodeId> silent_nodes, TimePoint now) {
   CellSpec sources{.members = context.view.get_topology().list_nodes()};
@@ -45,7 +54,7 @@ Recovery Recovery::create_ban_restore(SessionContext& context, const CellSpec& c
 bool Recovery::accept_reply(NodeId source, const session_proto::StateReply& reply, TimePoint now) {
   const auto peer = std::ranges::find(peers_, source, &Peer::node);
   if (peer == peers_.end() || reply.request().nonce() != nonce_ ||
-      reply.request().first_stream() != peer->next_stream || peer->has_sent_recovered_state) {
+      reply.request().first_stream() != peer->next_stream || peer->next_request == never) {
     return false;
   }
   peer->next_request = now;
@@ -53,6 +62,9 @@ bool Recovery::accept_reply(NodeId source, const session_proto::StateReply& repl
     peer->boot_id = BootId{reply.boot_id()};
     peer->is_recovered = reply.is_recovered();
     peer->has_merged_former_cell = reply.has_merged_former_cell();
+    if (reply.has_replaced_member()) {
+      peer->replaced_member = reply.replaced_member();
+    }
   } else if (peer->boot_id != BootId{reply.boot_id()} ||
              (peer->is_recovered && !reply.is_recovered())) {
     peer->next_stream = 0;
@@ -63,7 +75,7 @@ bool Recovery::accept_reply(NodeId source, const session_proto::StateReply& repl
     peer->next_stream = 0;
     peer->status = reply.has_cold_start() ? std::optional(reply.cold_start()) : std::nullopt;
     peer->has_sent_state = true;
-    peer->has_sent_recovered_state = peer->is_recovered;
+    peer->has_sent_recovered_state |= peer->is_recovered;
     peer->next_request = peer->is_recovered ? never : now + refetch_delay;
   }
   return true;
@@ -114,6 +126,16 @@ bool Recovery::discard_pending_epochs(size_t max_count) {
   return pending_epochs_.empty();
 }
 
+void Recovery::refetch_restarted_peers(TimePoint now) {
+  for (Peer& peer : peers_) {
+    if (const std::optional<NodeStatus> status = context_.view.find_node_status(peer.node);
+        peer.next_request == never && status && status->boot_id != peer.boot_id &&
+        std::exchange(peer.advertised_boot_id, status->boot_id) != status->boot_id) {
+      peer.next_request = now;
+    }
+  }
+}
+
 void Recovery::advance_time(TimePoint now) {
   has_started_ = now >= start_time_;
   for (Peer& peer : peers_) {
@@ -132,6 +154,9 @@ void Recovery::advance_time(TimePoint now) {
     message.mutable_state_request()->set_importing_region(importing_region_);
     message.mutable_state_request()->set_is_merge(is_merge_);
     message.mutable_state_request()->set_is_ban_restore(is_ban_restore_);
+    if (replaced_cell_version_) {
+      message.mutable_state_request()->set_replaced_cell_version(*replaced_cell_version_);
+    }
     context_.send_message(peer.node, cell_, message, now);
   }
 }

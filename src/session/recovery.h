@@ -21,10 +21,13 @@ class Recovery {
     BootId boot_id{};
     bool is_recovered = false;
     bool has_merged_former_cell = false;
+    std::optional<session_proto::ReplacedMember> replaced_member;
     /// From the last complete transfer.
     std::optional<session_proto::ColdStartStatus> status;
     bool has_sent_state = false;
     bool has_sent_recovered_state = false;
+    /// The last one that `refetch_restarted_peers` has seen.
+    BootId advertised_boot_id{};
   };
 
   /// Sends nothing before `start_time`, the end of the registrar's silence.
@@ -35,6 +38,11 @@ class Recovery {
   /// For a member that keeps voting in `cell`: fetches from the other members of `previous_cell`.
   static Recovery create_merge(SessionContext& context, const CellSpec& cell,
                                const CellSpec& previous_cell, TimePoint now);
+
+  /// For a member of `cell` that starts cold: fetches from `member` only.
+  static Recovery create_replaced_member_fetch(SessionContext& context, const CellSpec& cell,
+                                               const session_proto::ReplacedMember& member,
+                                               TimePoint now);
 
   /// For the sole member of `cell`: fetches from every node but `silent_nodes`; see
   /// `BanBackup`.
@@ -75,6 +83,9 @@ class Recovery {
   /// Frees up to `max_count` of the epochs without a quorum. Returns true if none is left.
   bool discard_pending_epochs(size_t max_count);
 
+  /// Asks a peer that has sent a recovered state again after its next boot, in which it may take
+  /// part in a cold start.
+  void refetch_restarted_peers(TimePoint now);
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
@@ -91,6 +102,7 @@ class Recovery {
   std::string importing_region_;
   bool is_merge_ = false;
   bool is_ban_restore_ = false;
+  std::optional<uint64_t> replaced_cell_version_;
   bool has_started_ = false;
   uint64_t nonce_;
   std::vector<Peer> peers_;

@@ -59,6 +59,16 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
     merge_.emplace(context_, table_, cell, previous_cell, now);
   }
   replacement_merge_.reset();
+  // A node with an old disk can skip several steps.
+  if (is_single_step && cell.version == previous_cell.version + 1 && !has_same_members &&
+      cell.members.size() == 3 && previous_cell.members.size() == 3 && is_member_) {
+    session_proto::ReplacedMember replaced;
+    replaced.set_node(pack_node_id(*std::ranges::find_if(
+        previous_cell.members, [&](NodeId node) { return !is_cell_member(cell, node); })));
+    replaced.set_previous_cell_version(previous_cell.version);
+    replaced.set_cell_version(cell.version);
+    table_.store_replaced_member(replaced);
+  }
   if (is_member_ && keeps_voting && !merge_) {
     table_.set_merged_cell_version(cell.version);
     // With four members or more, a newcomer and one lost disk are no quorum.
@@ -71,12 +81,13 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
         table_.get_merged_cell_version().value_or(cell.version) != cell.version;
     recovery_.emplace(context_, cell_, silence_end_);
     // `CellPhase::rebuilding` is a declaration without a number.
-    cold_start_.emplace(
-        context_, floor_, survey_, cell_,
-        ColdStart::LocalDisk{table_.get_disk_counter(), context_.has_lost_metadata,
-                             has_missed_merge, table_.get_replacement_version() == cell.version},
-        std::max<uint64_t>(context_.config.declared_incarnation,
-                           cell.phase == CellPhase::rebuilding ? 1 : 0));
+    cold_start_.emplace(context_, floor_, survey_, cell_,
+                        ColdStart::LocalDisk{
+                            table_.get_disk_counter(), context_.has_lost_metadata, has_missed_merge,
+                            table_.get_replacement_version() == cell.version,
+                            table_.get_former_counter(), table_.find_replaced_member(cell.version)},
+                        std::max<uint64_t>(context_.config.declared_incarnation,
+                                           cell.phase == CellPhase::rebuilding ? 1 : 0));
     if (cell.phase == CellPhase::importing) {
       import_.emplace(context_, cell.region, silence_end_);
     }
@@ -118,6 +129,9 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
     handle_ban_message(source, message, now);
   } else if (!message.state_request().importing_region().empty()) {
     send_moved_entries(source, message.state_request(), now);
+  } else if (message.state_request().has_replaced_cell_version() ||
+             message.state_reply().request().has_replaced_cell_version()) {
+    handle_replaced_member_message(source, message, now);
   } else if (message.state_request().is_merge() || message.state_reply().request().is_merge()) {
     handle_merge_message(source, message, now);
   } else if (!is_member_ || !is_cell_member(cell_, source)) {
@@ -205,7 +219,8 @@ TimePoint Registrar::get_next_wakeup() const {
     wakeup = std::min(wakeup, table_.is_fully_synced() ? next_cleanup_ : never);
   } else if (recovery_) {
     wakeup = std::min({wakeup, can_finish_recovery() ? immediately : recovery_->get_next_wakeup(),
-                       import_ ? import_->get_next_wakeup() : never});
+                       import_ ? import_->get_next_wakeup() : never,
+                       cold_start_ ? cold_start_->get_next_wakeup() : never});
   } else if (is_member_) {
     wakeup = std::min({wakeup, orphans_.get_next_wakeup(), deleter_.get_next_wakeup(),
                        releases_.get_next_wakeup(), announcer_.get_next_wakeup(),

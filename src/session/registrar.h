@@ -115,6 +115,9 @@ class Registrar {
 
   /// Handles the state requests and replies of an `EntryMerge`.
   void handle_merge_message(NodeId source, const session_proto::Message& message, TimePoint now);
+  /// The same for `ColdStart::fetch_replaced_member`.
+  void handle_replaced_member_message(NodeId source, const session_proto::Message& message,
+                                      TimePoint now);
   void advance_merges(TimePoint now);
   /// Handles the messages of a `BanBackup`, at either end.
   void handle_ban_message(NodeId source, const session_proto::Message& message, TimePoint now);

@@ -60,6 +60,20 @@ void Registrar::handle_merge_message(NodeId source, const session_proto::Message
   }
 }
 
+void Registrar::handle_replaced_member_message(NodeId source, const session_proto::Message& message,
+                                               TimePoint now) {
+  if (message.has_state_request()) {
+    if (!is_member_ && is_cell_committed()) {
+      send_state(source, message.state_request(), now);
+    }
+  } else if (recovery_ && !cleanup_position_ && cold_start_ &&
+             cold_start_->accept_reply(source, message.state_reply(), now)) {
+    for (const session_proto::Entry& entry : message.state_reply().entries()) {
+      merge_undeleted_entry(entry, now);
+    }
+  }
+}
+
 void Registrar::advance_merges(TimePoint now) {
   if (replacement_merge_ && replacement_merge_->try_finish(now)) {
     if (replacement_merge_->has_quorum()) {
@@ -132,8 +146,14 @@ session_proto::StateReply& Registrar::start_state_reply(
   reply.set_boot_id(std::to_underlying(context_.boot_id));
   reply.set_is_recovered(is_recovered());
   reply.set_has_merged_former_cell(table_.get_replacement_version() == cell_.version);
+  if (const auto member = table_.find_replaced_member(cell_.version)) {
+    *reply.mutable_replaced_member() = *member;
+  }
   if (recovery_ && cold_start_) {
     cold_start_->write_status(*reply.mutable_cold_start());
+  } else if (request.has_replaced_cell_version() && !context_.has_lost_metadata &&
+             table_.get_merged_cell_version() == request.replaced_cell_version()) {
+    reply.mutable_cold_start()->set_former_counter(table_.get_former_counter());
   }
   return reply;
 }
@@ -213,11 +233,13 @@ void Registrar::send_moved_entries(NodeId destination, const session_proto::Stat
 
 void Registrar::advance_recovery(TimePoint now) {
   if (!cleanup_position_) {
+    recovery_.value().refetch_restarted_peers(now);
     recovery_.value().advance_time(now);
     if (import_) {
       import_->advance_time(now);
     }
-    if (is_cell_committed() && cold_start_.value().try_reset_cell(*recovery_)) {
+    cold_start_.value().fetch_replaced_member(*recovery_, now);
+    if (is_cell_committed() && cold_start_.value().try_reset_cell(*recovery_, time_s_)) {
       recovery_.emplace(context_, cell_, now);
       if (cell_.members.size() == 1) {
         ban_restore_.emplace(

@@ -54,7 +54,8 @@ LmdbKeyValueStore::LmdbKeyValueStore(std::filesystem::path directory,
   detect_restore();
   if (is_copy) {
     spdlog::warn("{} is a copy, which may lack later commits", mirror_directory_.string());
-    get_value_or_throw(commit_with_count({{std::string(metadata_loss_key), Bytes()}}));
+    // A value that is not empty says that nothing outside the database is newer either.
+    get_value_or_throw(commit_with_count({{std::string(metadata_loss_key), Bytes{1}}}));
   }
   if (const std::filesystem::path path = mirror_directory_ / floor_mirror_name;
       !storage::read_mirror_file(path, damage_report_)) {

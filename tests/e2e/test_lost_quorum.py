@@ -105,7 +105,7 @@ def test_lone_relay_repeats_no_generation_after_a_restore(deployment, clip, tmp_
 @pytest.mark.parametrize("subdirectory", ["metadata", ""], ids=["metadata", "data_directory"])
 @pytest.mark.parametrize("sites", [["a"], ["a", "b", "c"]], ids=["lone_relay", "cell_of_three"])
 def test_superseded_ticket_is_refused_after_an_undeclared_restore(
-    deployment, clip, tmp_path, request, sites, subdirectory  # noqa: F811
+    deployment, clip, tmp_path, sites, subdirectory  # noqa: F811
 ):
     deployment.write_topology({"europe": sites})
     deployment.start_relays()
@@ -127,9 +127,33 @@ def test_superseded_ticket_is_refused_after_an_undeclared_restore(
     with pytest.raises(ConnectionError, match="rejected: the registrars no longer know the ticket"):
         claim_stream(deployment, ticket, attempt=3)
     generation = deployment.publish_clip("a", [STREAM], clip, "--no-record")[STREAM]
-    # The backup precedes the last cold start, which only files outside `metadata` remember.
-    if not subdirectory:
-        request.applymarker(pytest.mark.xfail(reason="known issue: generations repeat"))
+    assert generation > later_generation
+
+
+def test_generation_rises_after_a_prompt_second_restore(
+    deployment, clip, tmp_path, request  # noqa: F811
+):
+    def restore_relay():
+        deployment.kill_relays()
+        shutil.copytree(tmp_path / "a.old", tmp_path / "a.copy")
+        restore_directory(deployment.get_data_directory("a"), tmp_path / "a.copy")
+        deployment.start_relays()
+
+    deployment.write_topology({"europe": ["a"]})
+    deployment.start_relays()
+    deployment.publish_clip("a", [STREAM], clip, "--no-record")
+    deployment.kill_relays()
+    shutil.copytree(deployment.get_data_directory("a"), tmp_path / "a.old")
+    restore_relay()
+    # The next incarnation is up to 2,048 s ahead of the clock.
+    deployment.kill_relays()
+    deployment.start_relays()
+    deployment.kill_relays()
+    deployment.start_relays()
+    later_generation = deployment.publish_clip("a", [STREAM], clip, "--no-record")[STREAM]
+    restore_relay()
+    generation = deployment.publish_clip("a", [STREAM], clip, "--no-record")[STREAM]
+    request.applymarker(pytest.mark.xfail(reason="known issue: generations repeat"))
     assert generation > later_generation
 
 
@@ -152,6 +176,26 @@ def test_superseded_ticket_is_refused_after_an_incremental_restore(
     for site in deployment.sites:
         directory = deployment.get_data_directory(site)
         restore_changed_files(directory, tmp_path / f"{site}.old", in_place)
+    deployment.start_relays()
+    with pytest.raises(ConnectionError, match="rejected: the registrars no longer know the ticket"):
+        claim_stream(deployment, ticket, attempt=2)
+
+
+def test_superseded_ticket_is_refused_after_a_restore_of_0_4_0_without_times(
+    deployment, clip, tmp_path  # noqa: F811
+):
+    deployment.write_topology({"europe": ["a"]})
+    deployment.start_relays(binary=find_release("0.4.0"))
+    reply = send_publish_request(deployment, native.REQUEST_TICKET, b"", native.TICKET)
+    ticket = reply.get_bytes(1)
+    claim_stream(deployment, ticket, attempt=1)
+    directory = deployment.get_data_directory("a")
+    deployment.processes["a"].send_signal(signal.SIGSTOP)
+    shutil.copytree(directory, tmp_path / "a.old")
+    deployment.processes["a"].send_signal(signal.SIGCONT)
+    deployment.publish_clip("a", [STREAM], clip, "--no-record")
+    deployment.kill_relays()
+    subprocess.check_call(["cp", "-r", f"{tmp_path}/a.old/.", directory])
     deployment.start_relays()
     with pytest.raises(ConnectionError, match="rejected: the registrars no longer know the ticket"):
         claim_stream(deployment, ticket, attempt=2)

@@ -285,6 +285,7 @@ class LostDiskDuringReplacementTest : public CellChangeTest {
   void SetUp() override {
     CellChangeTest::SetUp();
     backup_ = cluster_.get_disk(registrar_a).get_snapshot();
+    replaced_backup_ = cluster_.get_disk(registrar_b).get_snapshot();
     cluster_.set_delay_function([](size_t, size_t destination, const auto& message) {
       return destination == registrar_c || message.has_state_reply() ? std::nullopt
                                                                      : std::optional(10ms);
@@ -309,12 +310,35 @@ class LostDiskDuringReplacementTest : public CellChangeTest {
 
   const std::vector<size_t> members_{registrar_a, third_edge, registrar_c};
   MemoryKeyValueStore::Entries backup_;
+  MemoryKeyValueStore::Entries replaced_backup_;
 };
 
-TEST_F(LostDiskDuringReplacementTest, CountsTheSuccessorOfAStoppedMemberAsALostDisk) {
+TEST_F(LostDiskDuringReplacementTest, KeepsTheNewestTicketIfTheReplacedMemberReturns) {
+  const Bytes newest_ticket = cluster_.obtain_ticket(first_edge, stream);
   cluster_.stop_node(registrar_b);
   start_replacement();
   expect_members(members_);
+  restart_with_stale_disk();
+  EXPECT_EQ(claim_with_old_ticket(), CloseReason::superseded);
+  ticket_ = newest_ticket;
+  establish_session(second_edge, 1);
+}
+
+TEST_F(LostDiskDuringReplacementTest, ResetsTheCellIfTheReplacedMemberIsRolledBackToo) {
+  cluster_.stop_node(registrar_b);
+  start_replacement();
+  expect_members(members_);
+  cluster_.get_disk(registrar_b).restore_snapshot(replaced_backup_);
+  restart_with_stale_disk();
+  EXPECT_EQ(claim_with_old_ticket(), CloseReason::rejected);
+  expect_takeover(second_edge);
+}
+
+TEST_F(LostDiskDuringReplacementTest, CountsTheSuccessorOfAnErasedMemberAsALostDisk) {
+  cluster_.stop_node(registrar_b);
+  start_replacement();
+  expect_members(members_);
+  erase_disk(registrar_b);
   restart_with_stale_disk();
   EXPECT_EQ(claim_with_old_ticket(), CloseReason::rejected);
   expect_takeover(second_edge);

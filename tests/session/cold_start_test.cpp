@@ -181,6 +181,15 @@ TEST_F(ColdStartTest, ContinuesWithoutAMemberOnceTheLossIsDeclared) {
   EXPECT_EQ(start_broadcast(), get_incarnation_floor(1) + 1);
 }
 
+TEST_F(ColdStartTest, FollowsTheDeclarationOfAMemberThatHasSentItsRecoveredState) {
+  cluster_.stop_node(registrar_c);
+  cluster_.restart_node(registrar_b);
+  ASSERT_FALSE(cluster_.run_until_ready());
+  cluster_.restart_node(registrar_a, 5);
+  ASSERT_TRUE(cluster_.run_until_ready());
+  EXPECT_EQ(start_broadcast(), get_incarnation_floor(5) + 1);
+}
+
 TEST_F(ColdStartTest, GenerationRisesWhileNoReachableNodeKnowsThePreviousOne) {
   const auto lose_quorum_and_declare = [&](uint64_t incarnation) {
     for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
