@@ -246,6 +246,12 @@ bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& exclude
 void PacketForwarder::replay_packet(const Hop& failed_hop, const OutgoingPacket& pending,
                                     TimePoint now) {
   auto [header, packet] = parse_pending_packet(pending);
+  if (config_.enable_local_repair && pending.is_duplicate &&
+      header.mode == ForwardingMode::site_owner && failed_hop.status.state != ChannelState::up) {
+    packet.is_duplicate = true;
+    replay_to_next_successor(failed_hop.lane.neighbor.index, packet, now);
+    return;
+  }
   if (!config_.enable_local_repair || pending.is_duplicate || !try_charge_replay(packet, now)) {
     return;
   }
@@ -298,11 +304,45 @@ bool PacketForwarder::send_around_owner(NodeId owner, const std::optional<Hop>& 
   } else if (!hop || hop->status.state != ChannelState::up) {
     relay_around_failed_lane(owner, hop, packet);
   }
-  const std::optional<NodeId> successor = routes_->find_successor(owner.index, packet.get_stream());
-  if (successor && *successor != local_node_) {
-    send_to_owner(select_hop(*successor, packet), packet);
+  const Successors successors = routes_->list_successors(owner.index, packet.get_stream());
+  const std::optional<NodeIndex> successor = send_to_successor(successors, packet);
+  // The suspicion of the successors may prove false.
+  if (!successor && !successors.empty()) {
+    send_to_owner(select_hop({local_node_.site, successors.front()}, packet), packet);
   }
-  return successor == local_node_;
+  return successor == local_node_.index;
+}
+
+std::optional<NodeIndex> PacketForwarder::send_to_successor(std::span<const NodeIndex> successors,
+                                                            const Packet& packet) {
+  for (const NodeIndex index : successors) {
+    if (index == local_node_.index) {
+      return index;
+    }
+    const std::optional<Hop> hop = select_hop({local_node_.site, index}, packet);
+    if (hop && (hop->status.state == ChannelState::up || !hop->status.had_session)) {
+      send_to_owner(hop, packet);
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+void PacketForwarder::replay_to_next_successor(NodeIndex failed_successor, const Packet& packet,
+                                               TimePoint now) {
+  const NodeId owner = find_preferred_node(local_node_.site, packet).value_or(local_node_);
+  Successors nodes = routes_->list_successors(owner.index, packet.get_stream());
+  // The site may have replaced the owner since the copy was sent.
+  nodes.insert(nodes.begin(), owner.index);
+  // Each replay skips the earlier nodes, so that alternating suspicions cannot repeat it.
+  if (const auto failed = std::ranges::find(nodes, failed_successor); failed != nodes.end()) {
+    nodes.erase(nodes.begin(), std::next(failed));
+  }
+  if (!nodes.empty() && try_charge_replay(packet, now) &&
+      send_to_successor(nodes, packet) == local_node_.index) {
+    deliver_locally(packet,
+                    {.is_for_site = true, .previous_hop = local_node_, .replaces_owner = true});
+  }
 }
 
 Duration PacketForwarder::compute_retention(SiteId next_site, SiteId later_site) const {

@@ -118,9 +118,14 @@ class PacketForwarder {
   bool try_charge_replay(const Packet& packet, TimePoint now);
   void deliver_to_site(const Packet& packet, Arrival arrival, TimePoint now);
   void deliver_locally(const Packet& packet, Arrival arrival);
-  /// Sends a copy to the successor of `owner`, whose `hop` does not work, and to `owner` through a
+  /// Sends a copy to a successor of `owner`, whose `hop` does not work, and to `owner` through a
   /// relay. Returns true if the local node is that successor.
   bool send_around_owner(NodeId owner, const std::optional<Hop>& hop, Packet packet);
+  /// Sends `packet` to the first of `successors` whose lane has not failed, and returns its index.
+  std::optional<NodeIndex> send_to_successor(std::span<const NodeIndex> successors,
+                                             const Packet& packet);
+  /// Passes the copy for a successor that has failed too on to a later one.
+  void replay_to_next_successor(NodeIndex failed_successor, const Packet& packet, TimePoint now);
   void send_to_owner(const std::optional<Hop>& hop, const Packet& packet);
 
   void send_subtree(const Hop& hop, RouteSpan subtree, const ExcludedLinks& excluded_links,

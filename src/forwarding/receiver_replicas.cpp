@@ -19,7 +19,7 @@ void ReceiverReplicas::set_receivers(StreamId stream, NodeList receivers) {
   Original& original = entry->second;
   if (original.receivers != receivers) {
     if (is_new) {
-      original.successor = context_.routes->find_successor(context_.local_node.index, stream);
+      original.successors = context_.routes->list_successors(context_.local_node.index, stream);
     }
     original.receivers = std::move(receivers);
     queue_update(stream, original);
@@ -36,16 +36,19 @@ void ReceiverReplicas::update_successors() {
   }
   owners_.assign(owners.begin(), owners.end());
   for (auto& [stream, original] : originals_) {
-    const auto successor = context_.routes->find_successor(context_.local_node.index, stream);
-    if (std::exchange(original.successor, successor) != successor) {
-      queue_update(stream, original);
+    const Successors previous = std::exchange(
+        original.successors, context_.routes->list_successors(context_.local_node.index, stream));
+    for (const NodeIndex successor : original.successors) {
+      if (std::ranges::count(previous, successor) == 0) {
+        updates_[successor][stream] = original.receivers;
+      }
     }
   }
 }
 
 void ReceiverReplicas::queue_update(StreamId stream, const Original& original) {
-  if (original.successor) {
-    updates_[*original.successor][stream] = original.receivers;
+  for (const NodeIndex successor : original.successors) {
+    updates_[successor][stream] = original.receivers;
   }
 }
 
@@ -58,8 +61,9 @@ void ReceiverReplicas::send_updates() {
         replica.set_stream(std::to_underlying(list->first));
         replica.mutable_nodes()->assign(list->second.begin(), list->second.end());
       }
-      context_.outbox.post_to_control(
-          OutgoingMessage{successor, Service::media_repair, serialize_message(request)});
+      context_.outbox.post_to_control(OutgoingMessage{NodeId{context_.local_node.site, successor},
+                                                      Service::media_repair,
+                                                      serialize_message(request)});
     }
   }
 }

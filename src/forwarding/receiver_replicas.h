@@ -8,9 +8,10 @@
 
 namespace zephyr {
 
-/// A stream's owner replicates its list of receivers to the node that would succeed it. While the
-/// owner does not respond, that node serves the receivers from one copy of each packet. The lists
-/// are soft state: a lost update costs at most the frames of a failure before the next refresh.
+/// A stream's owner replicates its list of receivers to the nodes that would succeed it. While the
+/// owner does not respond, the first that does serves the receivers from one copy of each packet.
+/// The lists are soft state: a lost update costs at most the frames of a failure before the next
+/// refresh.
 class ReceiverReplicas {
  public:
   /// `context` must outlive the object.
@@ -21,7 +22,7 @@ class ReceiverReplicas {
   /// Call it when the view has changed.
   void update_successors();
 
-  /// At the successor.
+  /// At a successor.
   void store_replica(StreamId stream, NodeList receivers, TimePoint now);
   /// The result is valid until the next call of a function that is not const.
   [[nodiscard]] std::span<const NodeIndex> get_replica(StreamId stream) const;
@@ -32,7 +33,7 @@ class ReceiverReplicas {
  private:
   struct Original {
     NodeList receivers;
-    std::optional<NodeId> successor;
+    Successors successors;
   };
 
   void queue_update(StreamId stream, const Original& original);
@@ -43,7 +44,7 @@ class ReceiverReplicas {
   /// The owners of the local site from which the successors were selected.
   std::vector<NodeIndex> owners_;
   /// By successor.
-  std::map<NodeId, std::map<StreamId, NodeList>> updates_;
+  std::map<NodeIndex, std::map<StreamId, NodeList>> updates_;
   TimePoint refresh_time_ = never;
 
   /// `previous_replicas_` holds the lists that have not been stored since the last rotation.

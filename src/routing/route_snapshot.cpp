@@ -93,12 +93,16 @@ std::optional<NodeId> RouteSnapshot::find_stream_owner(SiteId site, StreamId str
   return owner ? std::optional(NodeId{site, *owner}) : std::nullopt;
 }
 
-std::optional<NodeId> RouteSnapshot::find_successor(NodeIndex index, StreamId stream) const {
+Successors RouteSnapshot::list_successors(NodeIndex index, StreamId stream) const {
   const SiteNodes& nodes = get_site(local_node_.site);
   absl::InlinedVector<NodeIndex, max_nodes_per_site> others;
   std::ranges::remove_copy(nodes.owner_nodes, std::back_inserter(others), index);
-  const std::optional<NodeIndex> owner = select_owner(others, nodes.configured_node_count, stream);
-  return owner ? std::optional(NodeId{local_node_.site, *owner}) : std::nullopt;
+  Successors successors;
+  while (!others.empty() && successors.size() < max_successor_count) {
+    successors.push_back(*select_owner(others, nodes.configured_node_count, stream));
+    others.erase(std::ranges::find(others, successors.back()));
+  }
+  return successors;
 }
 
 std::optional<Duration> RouteSnapshot::find_path_delay(SiteId site) const {

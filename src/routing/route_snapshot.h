@@ -11,6 +11,10 @@
 
 namespace zephyr {
 
+/// A site loses no frame if up to this many of its nodes fail together.
+inline constexpr size_t max_successor_count = 3;
+using Successors = absl::InlinedVector<NodeIndex, max_successor_count>;
+
 /// What forwarding needs to know of the overlay. The router updates its own instance, and shards
 /// read immutable copies, which share the parts that change rarely.
 class RouteSnapshot {
@@ -74,8 +78,8 @@ class RouteSnapshot {
   [[nodiscard]] std::span<const NodeIndex> get_site_owners() const {
     return get_site(local_node_.site).owner_nodes;
   }
-  /// The owner of `stream` in the local site if the node `index` were gone.
-  [[nodiscard]] std::optional<NodeId> find_successor(NodeIndex index, StreamId stream) const;
+  /// The next owners of `stream` in the local site if the node `index` were gone, in order.
+  [[nodiscard]] Successors list_successors(NodeIndex index, StreamId stream) const;
   /// The stream's owner in the local site has just failed or been bypassed, so the receivers may
   /// not yet have moved to its successor.
   [[nodiscard]] bool is_owner_failing_over(StreamId stream, TimePoint now) const;

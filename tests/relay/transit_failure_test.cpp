@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -52,8 +51,8 @@ TEST(TransitFailureTest, LosesNoFrameBesideAnIdlePath) {
 }
 
 /// Returns the viewer-frames that the other nodes of a site miss when `failed_node_count` die.
-uint64_t count_frames_missed_at_node_failure(NodeIndex failed_node_count) {
-  SimulatedWorkload workload({.step_interval = 1ms}, parse_scenario(R"(
+uint64_t count_frames_missed_at_node_failure(NodeIndex failed_node_count, uint64_t seed = 1) {
+  Scenario scenario = parse_scenario(R"(
 duration_s = 20
 sites = [{name = "src", region = "r", latitude = 0, longitude = 0},
          {name = "dst", region = "r", latitude = 0, longitude = 1, nodes = 7}]
@@ -61,7 +60,9 @@ links = [{sites = ["src", "dst"], delay_ms = 20, capacity_mbps = 1000}]
 publishers = [{group = "s", count = 100, sites = ["src"], bitrate_kbps = 100, ramp_s = 1, record = false}]
 viewers = [{group = "s", count = 400, sites = ["dst"], zipf_exponent = 0, start_s = 1, ramp_s = 0.2}]
 )",
-                                                                    "node-failure"));
+                                     "node-failure");
+  scenario.seed = seed;
+  SimulatedWorkload workload({.step_interval = 1ms}, scenario);
   workload.run_until(4s);
   const uint64_t initial_count = workload.get_counts().missed_count;
   for (NodeIndex index = 1; index <= failed_node_count; ++index) {
@@ -72,10 +73,13 @@ viewers = [{group = "s", count = 400, sites = ["dst"], zipf_exponent = 0, start_
   return workload.get_counts().missed_count - initial_count;
 }
 
-TEST(OwnerFailureTest, KnownIssueLosesNoFrameIfAnOwnerAndItsSuccessorFail) {
-  ASSERT_EQ(count_frames_missed_at_node_failure(1), 0);
-  const uint64_t missed_count = count_frames_missed_at_node_failure(3);
-  expect_known_issue([&] { EXPECT_EQ(missed_count, 0); });
+TEST(OwnerFailureTest, LosesNoFrameIfAnOwnerAndItsSuccessorFail) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    for (const NodeIndex failed_node_count : {1, 2, 3}) {
+      EXPECT_EQ(count_frames_missed_at_node_failure(failed_node_count, seed), 0)
+          << int{failed_node_count} << " nodes, seed " << seed;
+    }
+  }
 }
 
 /// Returns false if the streams have left the slow link before its capacity was estimated.
