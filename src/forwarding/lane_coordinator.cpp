@@ -25,6 +25,10 @@ constexpr size_t stalled_channel_divisor = 8;
 constexpr Duration max_queue_peak_age = 250ms;
 /// Between two channels' peaks of one stall, whose start each misses by up to its report interval.
 constexpr int max_peak_ratio = 3;
+/// A queue that delivers under this share overflows. However short it is, its datagrams then take
+/// at least the second time, with their retransmissions.
+constexpr double max_overflow_delivery_ratio = 0.85;
+constexpr Duration overflow_wait = 100ms;
 constexpr Duration dormancy_delay = 3s;
 
 /// The lanes to a neighbor are halved when the remaining ones would be filled to this share.
@@ -37,6 +41,14 @@ double get_demand_bps(const ChannelMeasurements& measurements) {
 
 double get_load_bps(const ChannelMeasurements& measurements) {
   return measurements.offered_bps + measurements.repair_bps + measurements.report_bps;
+}
+
+DelayPeak estimate_queue_wait(const ChannelMeasurements& measurements) {
+  const DeliveryMeter::Rates& rates = measurements.delivery;
+  const bool overflows =
+      rates.is_queued && rates.delivered_bps < max_overflow_delivery_ratio * rates.sent_bps;
+  return {std::max(measurements.queue_peak.delay, overflows ? overflow_wait : 0us),
+          measurements.queue_peak.end_time};
 }
 
 bool is_link_idle(const Router& router, SiteId neighbor) {
@@ -339,7 +351,7 @@ DelayPeak LaneCoordinator::estimate_host_queue(TimePoint now) const {
     if (report != nullptr && now < report->measurements.queue_peak.end_time + max_queue_peak_age &&
         context_.neighbors.get_status(report->lane).state != ChannelState::down) {
       (node.site == context_.local_node.site ? site_peaks : link_peaks)
-          .push_back(report->measurements.queue_peak);
+          .push_back(estimate_queue_wait(report->measurements));
     }
   }
   std::ranges::sort(site_peaks);

@@ -18,6 +18,8 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
   LinkSample result;
   double total_weight = 0;
   double queued_weight = 0;
+  size_t active_count = 0;
+  size_t queued_count = 0;
   double bursty_weight = 0;
   double delay_s = 0;
   double jitter_s = 0;
@@ -42,6 +44,10 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
     result.demand_ratio += sample.demand_ratio;
     bursty_weight += sample.burst_duration > 0us ? weight : 0;
     queued_weight += sample.is_queued ? weight : 0;
+    if (sample.sent_bps > idle_weight_bps || sample.is_queued) {
+      ++active_count;
+      queued_count += sample.is_queued ? 1 : 0;
+    }
     result.is_up = true;
   }
   if (result.is_up) {
@@ -50,7 +56,8 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
     result.queue_delay = from_seconds(queue_delay_s / total_weight);
     result.loss_ratio /= total_weight;
     // All channels share the link, so a queue or bursts that only a few of them see are a node's.
-    result.is_queued = queued_weight > total_weight / 2;
+    // One node's retransmissions can be most of the load, so the active channels count too.
+    result.is_queued = queued_weight > total_weight / 2 && 2 * queued_count > active_count;
     if (bursty_weight <= total_weight / 2) {
       result.burst_duration = {};
       result.burst_loss_ratio = 0;
