@@ -3,14 +3,17 @@
 namespace zephyr {
 namespace {
 
-/// The base rate plus the padding grows by a factor of e in this time. The queue that builds until
-/// the first report of it is then under 100 ms at a round trip of 250 ms.
+/// After a fast train, the base rate plus the padding grows by a factor of e in this time. The
+/// queue that builds until the first report of it is then under 100 ms at a round trip of 250 ms.
 constexpr Duration growth_time_constant = 1s;
+/// Without one the link is probably still slow. The padding then grows by the pacing rate in the
+/// square of the feedback delay divided by this, which leaves a queue of about 45 ms.
+constexpr Duration cautious_growth_delay = 17ms;
 /// From the end of a queue to padding without a fast train, which jitter or a slow interface can
 /// prevent. On a link that is still slow, the growth of the estimate causes a queue before that.
 constexpr Duration probe_pause = 10s;
-/// The same for a link that withholds no traffic. Its padding can only cost its streams frames, but
-/// its estimate does not grow without a load.
+/// The same for a link that withholds no traffic, and whose jitter hides no train. Its padding can
+/// only cost its streams frames, but its estimate does not grow without a load.
 constexpr Duration idle_probe_pause = 60s;
 /// The padding starts at this share of the base rate, which fits below the shed target's headroom.
 constexpr double initial_padding_ratio = 0.05;
@@ -57,7 +60,8 @@ void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint no
   const bool has_paused =
       now >= (conditions.is_withholding_traffic
                   ? queue_time_ + probe_pause
-                  : std::max(queue_time_, degradation_time_) + idle_probe_pause);
+                  : std::max(queue_time_, degradation_time_) +
+                        (train_.has_high_jitter() ? probe_pause : idle_probe_pause));
   const bool is_enabled =
       conditions.is_needed && (conditions.is_withholding_traffic || has_paused ||
                                (has_measured_queue_ && !are_trains_unreliable_));
@@ -82,14 +86,24 @@ void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint no
                           : 0;
     pacer_ = Pacer(now);
   }
-  pacer_.refill_tokens(compute_padding_bps(now, conditions.capacity_bps), now);
+  pacer_.refill_tokens(compute_padding_bps(conditions, now), now);
 }
 
 TimePoint CapacityProbe::get_next_send_time() const {
   return start_time_ ? pacer_.get_next_send_time() : never;
 }
 
-double CapacityProbe::compute_padding_bps(TimePoint now, double capacity_bps) const {
+double CapacityProbe::compute_padding_bps(const Conditions& conditions, TimePoint now) const {
+  const double capacity_bps = conditions.capacity_bps;
+  if (!has_fast_train_) {
+    const double feedback_s = to_seconds(conditions.round_trip_time + queue_detection_time);
+    const double growth_time_s =
+        std::max(feedback_s * feedback_s / to_seconds(cautious_growth_delay),
+                 to_seconds(growth_time_constant));
+    return capacity_bps *
+           std::min(initial_padding_ratio + to_seconds(now - *start_time_) / growth_time_s,
+                    max_padding_ratio);
+  }
   const double exponent = to_seconds(now - *start_time_) / to_seconds(growth_time_constant);
   return step_bps_ + std::min(base_bps_ * (initial_padding_ratio + std::expm1(exponent)),
                               max_padding_ratio * capacity_bps);

@@ -45,7 +45,7 @@ class CapacityProbe {
   [[nodiscard]] TimePoint get_next_send_time() const;
 
  private:
-  [[nodiscard]] double compute_padding_bps(TimePoint now, double capacity_bps) const;
+  [[nodiscard]] double compute_padding_bps(const Conditions& conditions, TimePoint now) const;
 
   PacketTrain train_;
   Pacer pacer_;

@@ -380,11 +380,15 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
                        {retransmission_delay, is_overloaded, has_overflow_loss,
                         is_overloaded && now >= overload_end_},
                        embed_report, now);
+  // The few datagrams of an idle link can all be delayed by its jitter, which a train outlasts.
+  const bool has_queue_beyond_jitter =
+      delivery_.has_standing_queue() &&
+      delivery_.get_queue_delay() > capacity_probe_.get_train().get_duration();
   capacity_probe_.update_conditions(
       {.is_needed = probed_capacity_bps_ > 0 && get_state() == ChannelState::up && !is_host_late,
        .is_withholding_traffic = is_withholding_traffic_,
        .has_backlog = sender_.is_queue_overloaded(),
-       .has_standing_queue = delivery_.has_standing_queue(),
+       .has_standing_queue = has_queue_beyond_jitter,
        .link_bps = probed_capacity_bps_,
        .capacity_bps = measurements.capacity_bps,
        .round_trip_time = delay_.get_round_trip_time()},

@@ -132,6 +132,24 @@ TEST_F(SheddingChannelTest, DisprovesTheEstimateOfAnIdleLinkAlthoughJitterHidesP
   EXPECT_FALSE(find_estimate_bps());
 }
 
+TEST_F(SheddingChannelTest, PaddingWithoutAFastTrainOverflowsNoQueue) {
+  start_link({.delay_ms = 140, .capacity_mbps = 200});
+  run_site(15, 1s);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 12; });
+  run_site(15, 3s);
+  ASSERT_TRUE(find_estimate_bps());
+  run_site(0.4, 2s, /*is_shedding=*/true);
+  const LinkCounters& counters = link->ends[0].outgoing_model.get_counters();
+  const uint64_t initial_drop_count = counters.queue_drop_count;
+  Duration max_queue_delay{};
+  for (Duration elapsed{}; elapsed < 30s; elapsed += 50ms) {
+    run_site(0.4, 50ms, /*is_shedding=*/true);
+    max_queue_delay = std::max(max_queue_delay, get_sender().get_measurements().queue_peak.delay);
+  }
+  EXPECT_GT(to_milliseconds(max_queue_delay), 20);
+  EXPECT_EQ(counters.queue_drop_count, initial_drop_count);
+}
+
 class LightlyLoadedChannelTest : public SheddingChannelTest {
  protected:
   /// Offers 30% of the reduced capacity, and sheds nothing.
@@ -152,6 +170,13 @@ TEST_F(LightlyLoadedChannelTest, OverflowsNoQueueUntilTheRecoveryDisprovesTheEst
   ASSERT_TRUE(find_estimate_bps());
   set_link_capacity(1000);
   run_light_traffic(3s);
+  EXPECT_FALSE(find_estimate_bps());
+}
+
+TEST_F(LightlyLoadedChannelTest, NoticesTheRecoverySoonAlthoughJitterHidesPacketTrains) {
+  confirm_bottleneck(25);
+  set_link_capacity(200);
+  run_light_traffic(18s);
   EXPECT_FALSE(find_estimate_bps());
 }
 
