@@ -277,9 +277,9 @@ ChannelMeasurements Channel::get_measurements() const {
                                    .storage_bps = self.storage_bps_.get_mean()};
   if (self.session_) {
     const DelayEstimator& delay = self.session_->get_delay_estimator();
-    measurements.round_trip_time = delay.get_round_trip_time();
+    measurements.round_trip_time = delay.get_recent_round_trip_time();
     measurements.base_delay = delay.get_base_delay();
-    measurements.delay = delay.get_delay();
+    measurements.delay = delay.get_recent_delay();
     measurements.datagram_bytes = self.session_->get_datagram_bytes();
     measurements.delivery = self.session_->get_delivery_rates();
     measurements.jitter = delay.get_jitter();

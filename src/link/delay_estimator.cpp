@@ -1,5 +1,6 @@
 #include "link/delay_estimator.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -12,6 +13,8 @@ constexpr Duration round_trip_minimum_period = 15s;
 /// Clock drift during a standby channel's report interval stays below this.
 constexpr Duration negative_round_trip_tolerance = 5ms;
 constexpr double sample_weight = 1.0 / 8;
+/// Of one direction. A shorter queue, as at a stall of a host, only raises the smoothed delay.
+constexpr Duration max_smoothing_lag = 100ms;
 /// Covers the interval of a lane's reports and that of the control thread's samples.
 constexpr Duration queue_peak_lifetime = 150ms;
 
@@ -21,6 +24,7 @@ void DelayEstimator::MovingAverage::add_sample(Duration sample, double weight) {
   const auto sample_us = static_cast<double>(std::max(sample, Duration::zero()).count());
   deviation_us.add_sample(std::abs(sample_us - value_us.get_mean()), weight == 1 ? 0 : weight);
   value_us.add_sample(sample_us, weight);
+  last_samples = {last_samples.back(), sample};
 }
 
 DelayEstimator::DelayEstimator(double max_drift_ppm, const DelaySample& first_sample,
@@ -54,6 +58,15 @@ void DelayEstimator::add_sample(const DelaySample& sample, TimePoint now) {
   if (queue_delay >= queue_peak_.delay || now >= queue_peak_.end_time + queue_peak_lifetime) {
     queue_peak_ = {queue_delay, now};
   }
+}
+
+Duration DelayEstimator::get_recent_round_trip_time() const {
+  return std::max(get_round_trip_time(),
+                  std::ranges::min(round_trip_.last_samples) - 2 * max_smoothing_lag);
+}
+
+Duration DelayEstimator::get_recent_delay() const {
+  return std::max(get_delay(), std::ranges::min(delay_.last_samples) - max_smoothing_lag);
 }
 
 void DelayEstimator::add_incoming_sample(Duration incoming, Duration elapsed) {

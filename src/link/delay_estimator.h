@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/ewma.h"
 #include "base/loop_load.h"
 #include "link/clock_offset_estimator.h"
@@ -25,6 +27,10 @@ class DelayEstimator {
     return to_duration(round_trip_.deviation_us);
   }
   [[nodiscard]] Duration get_delay() const { return to_duration(delay_.value_us); }
+  /// The same two values, but within a bounded distance of the last two samples. Behind a growing
+  /// queue samples are rare, so the smoothed values alone would lag by a second.
+  [[nodiscard]] Duration get_recent_round_trip_time() const;
+  [[nodiscard]] Duration get_recent_delay() const;
   [[nodiscard]] Duration get_jitter() const { return to_duration(delay_.deviation_us); }
   [[nodiscard]] Duration get_minimum_delay() const {
     return std::max(recent_delays_.get_minimum(), Duration::zero());
@@ -48,6 +54,7 @@ class DelayEstimator {
   struct MovingAverage {
     Ewma value_us;
     Ewma deviation_us;
+    std::array<Duration, 2> last_samples{};
 
     void add_sample(Duration sample, double weight);
   };

@@ -1,4 +1,4 @@
-// A channel's estimates of loss.
+// A channel's estimates of loss and delay.
 
 #include "link/channel_fixture.h"
 
@@ -30,6 +30,19 @@ TEST_F(ChannelTest, FollowsLossChangesOnIdleLink) {
   link->run_for(5s);
   EXPECT_LT(get_sender().get_measurements().loss_ratio, 0.02);
   EXPECT_EQ(get_sender().get_counters().failures, 0);
+}
+
+TEST_F(ChannelTest, FollowsAFastGrowingDelayAndItsEnd) {
+  start_link({.delay_ms = 10});
+  for (int step = 1; step <= 80; ++step) {
+    change_conditions([&](LinkConditions& conditions) { conditions.delay_ms = 10 + 10 * step; });
+    link->run_for(10ms);
+  }
+  // The newest datagram that has arrived took 400 ms.
+  EXPECT_GT(get_sender().get_measurements().delay, 200ms);
+  change_conditions([](LinkConditions& conditions) { conditions.delay_ms = 10; });
+  link->run_for(5s);
+  EXPECT_LT(get_sender().get_measurements().delay, 20ms);
 }
 
 TEST_F(ChannelTest, DoesNotMistakeReorderingForLoss) {
