@@ -18,8 +18,12 @@ constexpr Duration max_impairment = 1s;
 
 /// Parity repairs a loss up to the first ratio without a round trip, and none from the second. The
 /// transition is gradual, so that the noise of an estimate decides nothing.
-constexpr double max_parity_loss_ratio = 0.35;
+constexpr double max_parity_loss_ratio = 0.45;
 constexpr double unprotected_loss_ratio = 0.6;
+/// The estimate of a thin channel's loss varies by more than `return_margin` covers. A delayed node
+/// therefore adds the first value to it, and returns the second time after it was last too high.
+constexpr double loss_return_margin = 0.08;
+constexpr Duration loss_hold_time = 3s;
 /// A datagram counts as repaired when all its transmissions are lost with this probability.
 constexpr double residual_loss_ratio = 1e-3;
 /// Beyond a round trip, until a sender notices a loss.
@@ -168,6 +172,15 @@ Duration estimate_shorter_queue_delay(const ChannelReport& channel, Duration que
 
 std::optional<LinkFault> PathAssessor::assess_paths(const Observations& observations,
                                                     TimePoint now) {
+  const std::optional<LinkFault> fault = find_fault(observations, now);
+  if (fault && fault->cause == NodeFault::link_loss) {
+    loss_hold_end_ = now + loss_hold_time;
+  }
+  return !fault && observations.is_delayed && now < loss_hold_end_ ? LinkFault{NodeFault::link_loss}
+                                                                   : fault;
+}
+
+std::optional<LinkFault> PathAssessor::find_fault(const Observations& observations, TimePoint now) {
   const SiteId local_site = graph_.get_local_site();
   if (!observations.is_delayed) {
     peak_loads_bps_ = {};
@@ -215,9 +228,10 @@ std::optional<LinkFault> PathAssessor::assess_paths(const Observations& observat
             : channel.base_round_trip;
     const Duration queue_delay =
         std::max(channel.queue_delay + channel.base_round_trip - base_round_trip, 0us);
+    const double loss_margin = observations.is_delayed ? loss_return_margin : 0;
     const Impairment loss_impairment =
-        host_impairment + estimate_repair_time(channel.loss_ratio, base_round_trip) +
-        estimate_repair_time(channel.incoming_loss_ratio, base_round_trip) +
+        host_impairment + estimate_repair_time(channel.loss_ratio + loss_margin, base_round_trip) +
+        estimate_repair_time(channel.incoming_loss_ratio + loss_margin, base_round_trip) +
         estimate_overflow(*outgoing_edge, loads_bps[0]) +
         estimate_overflow(incoming_edge, loads_bps[1]);
     const Duration reverse_queue_delay =

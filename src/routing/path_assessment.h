@@ -41,6 +41,8 @@ class PathAssessor {
   std::optional<LinkFault> assess_paths(const Observations& observations, TimePoint now);
 
  private:
+  /// Returns the fault that the current measurements show.
+  std::optional<LinkFault> find_fault(const Observations& observations, TimePoint now);
   /// Returns how much `impairment` will have grown when clients that are told now have moved.
   Duration predict_growth(Duration impairment, TimePoint now);
 
@@ -49,6 +51,8 @@ class PathAssessor {
   std::deque<std::pair<TimePoint, Duration>> impairment_samples_;
   /// The site's highest load in the outgoing and the incoming direction since the node is delayed.
   std::array<double, 2> peak_loads_bps_{};
+  /// Until when a delayed node keeps the fault `NodeFault::link_loss` without new evidence.
+  TimePoint loss_hold_end_ = TimePoint::min();
 };
 
 }  // namespace zephyr

@@ -39,6 +39,7 @@ class DegradedLinkTest : public testing::Test {
     workload_->set_event_observer([this](const CoreEvent& event) {
       if (const auto* change = std::get_if<ConnectivityChanged>(&event)) {
         has_moved_clients_ |= change->is_isolated;
+        move_count_ += change->is_isolated ? 1 : 0;
       } else if (const auto* delivery = std::get_if<FrameDelivered>(&event)) {
         const Frame& frame = *delivery->frame;
         latencies_[frame.stream] = workload_->get_simulation().get_time() - frame.media.decode_time;
@@ -48,6 +49,7 @@ class DegradedLinkTest : public testing::Test {
     });
     workload_->run_until(5s);
     has_moved_clients_ = false;
+    move_count_ = 0;
   }
 
   void run_for(Duration duration) { workload_->get_simulation().run_for(duration); }
@@ -82,6 +84,7 @@ class DegradedLinkTest : public testing::Test {
 
   std::unique_ptr<SimulatedWorkload> workload_;
   bool has_moved_clients_ = false;
+  int move_count_ = 0;
   /// Of each stream's latest frame.
   std::map<StreamId, Duration> latencies_;
   std::set<StreamId> damaged_streams_;
@@ -123,6 +126,31 @@ TEST_F(DegradedLinkTest, SiteWithHeavyLossDeliversOrMovesItsClients) {
   run_for(5s);
   const double on_time_ratio = measure_on_time_ratio(5s);
   EXPECT_TRUE(has_moved_clients_ || on_time_ratio > 0.99) << on_time_ratio;
+}
+
+TEST_F(DegradedLinkTest, NoSteadyLossMakesASiteOscillate) {
+  for (int loss_percent = 34; loss_percent <= 62; loss_percent += 2) {
+    start_workload(R"(
+sites = [
+  {name = "src", region = "r", latitude = 0, longitude = 0},
+  {name = "a", region = "r", latitude = 0, longitude = 10},
+  {name = "b", region = "r", latitude = 0, longitude = 20},
+  {name = "dst", region = "r", latitude = 0, longitude = 30},
+]
+links = [
+  {sites = ["src", "a"], delay_ms = 30, jitter_ms = 1, capacity_mbps = 200},
+  {sites = ["a", "b"], delay_ms = 10, capacity_mbps = 200},
+  {sites = ["b", "dst"], delay_ms = 30, capacity_mbps = 200},
+  {sites = ["a", "dst"], delay_ms = 35, capacity_mbps = 200},
+]
+publishers = [{group = "s", count = 1, sites = ["src"], bitrate_kbps = 300, ramp_s = 1, record = false}]
+viewers = [{group = "s", count = 1, sites = ["dst"], start_s = 2}]
+)");
+    set_link("src", "a", "loss_percent", loss_percent);
+    set_link("a", "src", "loss_percent", loss_percent);
+    run_for(40s);
+    EXPECT_LE(move_count_, 2) << loss_percent << "% loss";
+  }
 }
 
 TEST_F(DegradedLinkTest, SiteBehindAQueueDeliversOrMovesItsClients) {
