@@ -19,7 +19,10 @@ bool KeyframePacer::try_admit_keyframe(RouteSpan tree, double rate_bps, TimePoin
   absl::InlinedVector<const GraphEdge*, 4> edges;
   visit_tree_edges(tree, [&](SiteId parent, size_t index) {
     const GraphEdge* edge = graph_.find_edge(parent, tree[index].site);
-    if (edge != nullptr && edge->is_usable) {
+    // The viewers that leave a delayed site need keyframes at their next edges.
+    const bool is_abandoned = graph_.get_delayed_sites().contains(tree[index].site) &&
+                              get_subtree(tree, index).size() == 1;
+    if (edge != nullptr && edge->is_usable && !is_abandoned) {
       edges.push_back(edge);
     }
     return true;

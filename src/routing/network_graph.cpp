@@ -15,6 +15,9 @@ constexpr Duration hop_cost = 2ms;
 /// Exceeds the delay of any path that fits the deadline.
 constexpr Duration withheld_cost = 1s;
 
+/// See `GraphEdge::has_lost_most_capacity`. A still longer path would make frames late.
+constexpr Duration lost_capacity_cost = 100ms;
+
 constexpr Duration peak_load_time_constant = 1s;
 constexpr double min_displaced_load_bps = 1e3;
 
@@ -126,6 +129,9 @@ void NetworkGraph::apply_advertisements(const AdvertisementMap& advertisements,
         statuses, [](const NodeStatus& status) { return status.shed_level > 0; });
     is_changed |= is_saturated != saturated_sites_.contains(site);
     is_saturated ? saturated_sites_.insert(site) : saturated_sites_.erase(site);
+    const bool is_delayed =
+        !statuses.empty() && std::ranges::all_of(statuses, &NodeStatus::is_delayed);
+    is_delayed ? delayed_sites_.insert(site) : delayed_sites_.erase(site);
     const bool is_site_draining = site != local_site_ && !statuses.empty() &&
                                   std::ranges::all_of(statuses, &NodeStatus::is_draining);
     for (size_t index = first_edges_[slot]; index < first_edges_[slot + 1]; ++index) {
@@ -208,6 +214,7 @@ Duration NetworkGraph::compute_cost(const GraphEdge& edge) const {
   const double repair_count = relative_loss * std::min(std::sqrt(relative_loss), 1.0);
   const Duration repair_cost = from_seconds(repair_count * to_seconds(2 * edge.state.base_delay));
   return edge.state.delay + hop_cost + repair_cost +
+         (edge.has_lost_most_capacity() ? lost_capacity_cost : Duration{}) +
          (edge.state.is_withheld || edge.is_draining ? withheld_cost : Duration{});
 }
 

@@ -50,12 +50,19 @@ struct GraphEdge {
   [[nodiscard]] bool has_lost_capacity() const {
     return state.capacity_bps > 0 && state.capacity_bps < configured_capacity_bps;
   }
+  /// The link has under a fifth of its capacity left, which is not worth the frames that each error
+  /// of the estimate costs.
+  [[nodiscard]] bool has_lost_most_capacity() const {
+    return state.capacity_bps > 0 && 5 * state.capacity_bps < configured_capacity_bps;
+  }
   /// The link makes frames late, by its loss or its queue.
   [[nodiscard]] bool is_impaired() const {
     return state.is_lossy || get_queue_delay() > max_responsive_queue_delay;
   }
   /// Streams leave the link as far as other paths have spare capacity.
-  [[nodiscard]] bool is_avoided() const { return is_impaired() || is_draining; }
+  [[nodiscard]] bool is_avoided() const {
+    return is_impaired() || has_lost_most_capacity() || is_draining;
+  }
   [[nodiscard]] double get_utilization() const {
     return state.capacity_bps > 0 ? state.load_bps / state.capacity_bps : 0;
   }
@@ -127,6 +134,8 @@ class NetworkGraph {
 
   /// The sites in which a node advertises a shed level.
   [[nodiscard]] const SiteSet& get_saturated_sites() const { return saturated_sites_; }
+  /// The sites whose nodes all advertise `NodeStatus::is_delayed`.
+  [[nodiscard]] const SiteSet& get_delayed_sites() const { return delayed_sites_; }
 
   /// Returns the search that holds the best path to a reachable `site`: the cheapest path if it
   /// fits the deadline, and otherwise the fastest.
@@ -167,6 +176,7 @@ class NetworkGraph {
   std::shared_ptr<const std::vector<uint16_t>> edge_indexes_;
   bool has_new_topology_ = false;
   SiteSet saturated_sites_;
+  SiteSet delayed_sites_;
   ShortestPaths cheapest_paths_;
   ShortestPaths fastest_paths_;
   std::optional<TimePoint> last_update_;

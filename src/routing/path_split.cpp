@@ -22,7 +22,9 @@ std::vector<WeightedPath> split_spare_capacity(
   while (split.size() < max_path_count) {
     const ShortestPaths paths = graph.compute_shortest_paths([&](const GraphEdge& edge) {
       const bool has_spare = residual_bps[edge.index] > 0;
-      const bool is_healthy = !edge.is_avoided() && (allows_withheld || !edge.state.is_withheld);
+      // A link that has lost capacity still offers the rest, at its higher cost.
+      const bool is_healthy =
+          !edge.is_impaired() && !edge.is_draining && (allows_withheld || !edge.state.is_withheld);
       return has_spare && is_healthy && is_allowed(edge) ? std::optional(edge.cost) : std::nullopt;
     });
     if (!paths.is_reachable(target)) {

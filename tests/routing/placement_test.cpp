@@ -218,6 +218,42 @@ TEST(PlacementTest, MovesOnlyTheExcessAfterASilentCapacityDrop) {
   EXPECT_NEAR(network.get_direction(0, 1).load_bps, 600e6, 1);
 }
 
+/// The triangle, with the ingest site 3 far enough that its moves follow the reports of a queue.
+RouterNetwork make_triangle_with_distant_ingest(double alternate_mbps) {
+  return {
+      {1, 1, 1, 1},
+      {{0, 1, 50ms}, {0, 2, 40ms, alternate_mbps}, {2, 1, 40ms, alternate_mbps}, {3, 0, 150ms}}};
+}
+
+TEST(PlacementTest, LeavesALinkThatHasLostMostOfItsCapacity) {
+  RouterNetwork network = make_triangle_with_distant_ingest(1000);
+  network.add_streams(200, to_node(3), {to_site(1)}, 1e6);
+  network.run_for(3s);
+  network.get_direction(0, 1).bottleneck_bps = 100e6;
+  network.run_for(1500ms);
+  EXPECT_EQ(network.get_direction(0, 1).load_bps, 0);
+  network.run_for(15s);
+  EXPECT_EQ(network.get_direction(0, 1).load_bps, 0);
+}
+
+TEST(PlacementTest, UsesTheRestOfALinksCapacityOnceTheAlternateIsFull) {
+  RouterNetwork network = make_triangle_with_distant_ingest(300);
+  network.add_streams(200, to_node(3), {to_site(1)}, 1e6);
+  network.run_for(3s);
+  network.get_direction(0, 1).bottleneck_bps = 100e6;
+  network.run_for(5s);
+  network.add_streams(130, to_node(3), {to_site(1)}, 1e6);
+  network.run_for(10s);
+  const double mean_path_changes = network.get_mean_path_changes();
+  network.run_for(20s);
+  EXPECT_LT(network.get_mean_path_changes(), mean_path_changes + 0.05);
+  EXPECT_GT(network.get_direction(0, 1).load_bps, 30e6);
+  EXPECT_LT(network.get_direction(0, 1).load_bps, 100e6);
+  for (const RouterNetwork::Stream& stream : network.streams) {
+    EXPECT_TRUE(stream.placement.shed_destinations.empty());
+  }
+}
+
 TEST(PlacementTest, ShedsSmallAudiencesOfAllSourcesFirstAndRestoresThem) {
   RouterNetwork network({1, 1, 1, 1}, {{0, 1, 50ms, 500}, {2, 0}, {3, 0}});
   network.add_streams(300, to_node(3), {to_site(1)}, 1e6, 1000);

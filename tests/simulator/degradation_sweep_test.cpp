@@ -39,7 +39,9 @@ INSTANTIATE_TEST_SUITE_P(Cells, DegradationSweepTest,
                                          Degradation{node, delay, outgoing, 390, 1s},
                                          Degradation{node, delay, both, 1000, 4s},
                                          Degradation{node, loss, both, 80, 1s, 3},
-                                         Degradation{node, capacity, outgoing, 70, 4s}));
+                                         Degradation{node, capacity, outgoing, 70, 4s},
+                                         Degradation{edge_site, capacity, incoming, 60},
+                                         Degradation{short_link, capacity, both, 60, 4s}));
 
 class MildDegradationTest : public testing::TestWithParam<Degradation> {};
 
@@ -54,6 +56,15 @@ INSTANTIATE_TEST_SUITE_P(Cells, MildDegradationTest,
                                          Degradation{edge_site, delay, incoming, 150, 4s, 3},
                                          Degradation{edge_site, loss, both, 20, 1s},
                                          Degradation{short_link, delay, both, 2000, 1s}));
+
+TEST(HostCapacityTest, MovesOnlyTheClientsOfThatHost) {
+  for (const double lost_percent : {50, 70, 90}) {
+    const DegradationOutcome outcome =
+        simulate_degradation({node, capacity, outgoing, lost_percent, 1s, 3});
+    EXPECT_GT(outcome.degraded_move_count, 0) << lost_percent;
+    EXPECT_EQ(outcome.healthy_move_count, 0) << lost_percent;
+  }
+}
 
 class OpenDegradationTest : public testing::TestWithParam<Degradation> {};
 
