@@ -18,6 +18,8 @@ constexpr Duration default_frame_duration = 20ms;
 constexpr Duration max_frame_duration = 400ms;
 /// Keeps sums of timestamps from overflowing.
 constexpr Duration max_start_time{int64_t{1} << 52};
+/// A pyramid of 16 B-frames.
+constexpr int max_reordered_frame_count = 18;
 /// In place of the audio's keyframe position, which nothing reads. Every release stores that byte.
 constexpr KeyframePosition mixed_audio_marker{3};
 
@@ -60,8 +62,6 @@ std::optional<Duration> find_median_interval(std::span<const MediaFrame> frames,
 /// Of the video frame that follows `frames`; `Duration::max()` if a pause precedes it. At a low
 /// frame rate, B-frames alone give the last frame a composition offset of seconds.
 Duration estimate_next_decode_time(std::span<const MediaFrame> frames) {
-  // A pyramid of 16 B-frames.
-  constexpr int max_reordered_frame_count = 18;
   Duration last_offset{};
   Duration end_time = Duration::min();
   for (const MediaFrame& frame : frames) {
@@ -93,6 +93,31 @@ void delay_early_decode_times(std::vector<MediaFrame>& frames) {
     }
     next_decode_time = frame.decode_time;
   }
+}
+
+Duration compute_presentation_time(const MediaFrame* frame) {
+  return frame->decode_time + frame->composition_offset;
+}
+
+/// Returns the decode times of `video`, from `first_index` on and within the reordering span, at
+/// which no picture is presented. An encoder takes its decode times from the sorted presentation
+/// times, so each of them belongs to a picture with a wrong time.
+std::vector<Duration> list_unused_decode_times(std::span<MediaFrame* const> video,
+                                               size_t first_index, Duration tolerance) {
+  const size_t start = first_index - std::min<size_t>(first_index, max_reordered_frame_count);
+  const size_t end = std::min(video.size(), first_index + max_reordered_frame_count + 1);
+  std::vector<Duration> times;
+  for (size_t index = first_index; index < end; ++index) {
+    const Duration time = video[index]->decode_time;
+    // The first decode times of a segment belong to pictures of the previous one.
+    if ((first_index == 0 || time > compute_presentation_time(video.front())) &&
+        std::ranges::none_of(video.subspan(start, end - start), [&](const MediaFrame* frame) {
+          return std::chrono::abs(compute_presentation_time(frame) - time) <= tolerance;
+        })) {
+      times.push_back(time);
+    }
+  }
+  return times;
 }
 
 /// Of what an initialization segment takes from `keyframe` beside its record; 0 for nothing.
@@ -143,6 +168,45 @@ TrackInfo compute_track_info(std::span<const MediaFrame> frames, Track track) {
 
 }  // namespace
 
+void remove_presentation_jumps(std::span<MediaFrame> frames) {
+  const Duration interval = find_median_interval(frames, Track::video).value_or(0s);
+  const auto has_jump = [&](const MediaFrame* frame) {
+    return frame->composition_offset < -1s ||
+           frame->composition_offset > std::max<Duration>(1s, max_reordered_frame_count * interval);
+  };
+  std::vector<MediaFrame*> video;
+  for (MediaFrame& frame : frames) {
+    if (frame.track == Track::video) {
+      video.push_back(&frame);
+    }
+  }
+  for (size_t index = 0; index < video.size(); ++index) {
+    if (!has_jump(video[index])) {
+      continue;
+    }
+    const auto window = std::span(video).subspan(
+        index, std::min<size_t>(video.size() - index, max_reordered_frame_count + 1));
+    const std::vector<Duration> times = list_unused_decode_times(video, index, interval / 2);
+    const bool is_pause =
+        std::ranges::adjacent_find(window, [&](const MediaFrame* frame, const MediaFrame* next) {
+          return 2 * (next->decode_time - frame->decode_time) >
+                 std::chrono::abs(window.front()->composition_offset);
+        }) != window.end();
+    // If the first picture has the jump, `times` starts with those of the previous segment.
+    const bool is_at_start = index == 0;
+    auto jumped_frames = window | std::views::filter(has_jump);
+    if (!is_pause && std::ssize(times) > (is_at_start ? std::ranges::distance(jumped_frames) : 0)) {
+      const auto [first_time, last_time] =
+          std::ranges::minmax(jumped_frames | std::views::transform(compute_presentation_time));
+      const Duration jump = is_at_start ? last_time - times.back() : first_time - times.front();
+      for (MediaFrame* frame : jumped_frames) {
+        frame->composition_offset = std::max<Duration>(frame->composition_offset - jump, 0s);
+      }
+    }
+    index += window.size() - 1;
+  }
+}
+
 std::vector<MediaFrame> normalize_segment_frames(std::vector<MediaFrame> frames) {
   TimelineNormalizer timeline(max_recorded_pause);
   std::shared_ptr<const CodecConfiguration> configuration;
@@ -154,6 +218,7 @@ std::vector<MediaFrame> normalize_segment_frames(std::vector<MediaFrame> frames)
       frame.configuration = configuration;
     }
   }
+  remove_presentation_jumps(frames);
   delay_early_decode_times(frames);
   return frames;
 }

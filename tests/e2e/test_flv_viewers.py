@@ -91,6 +91,29 @@ def test_timestamp_jump_is_removed_from_presentation_times_of_b_frames(
     assert max(tag.time_ms + int.from_bytes(tag.body[2:5], "big") for tag in frames) < 5000
 
 
+def test_replay_removes_timestamp_jump_that_outlasts_the_hold(
+    zephyr_binary, start_relay, wait_until, tmp_path
+):
+    tags = load_tags(encode_jump(tmp_path / "source.flv", 10))
+    relay = start_relay()
+    with open_publisher(relay) as publisher:
+        publisher.send_tags([tag for tag in tags if tag.time_ms < 10_000])
+        time.sleep(0.5)
+        publisher.send_tags([tag for tag in tags if tag.time_ms >= 10_000])
+    path = tmp_path / "replay.flv"
+    command = [zephyr_binary, "replay", "show", "-o", path, "--edge", relay.get_address("native")]
+    command += ["--token", relay.create_token("show", "replay")]
+
+    def replay_all_frames():
+        if subprocess.run(command, timeout=60).returncode != 0:
+            return None
+        frames = [tag for tag in load_tags(path) if tag.kind == VIDEO and tag.is_frame()]
+        return len(frames) == 50 and frames
+
+    frames = wait_until(replay_all_frames)
+    assert max(tag.time_ms + int.from_bytes(tag.body[2:5], "big") for tag in frames) < 5000
+
+
 @pytest.mark.parametrize("is_pipe", [False, True])
 def test_publish_command_removes_timestamp_jump_from_b_frames(
     zephyr_binary, start_relay, tmp_path, is_pipe
