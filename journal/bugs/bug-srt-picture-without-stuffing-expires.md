@@ -8,8 +8,11 @@ Found by independent testing of the clients and connectors.
 
 **Fix.** A short SRT message that ends with the picture's packet shows it too, unless the sender has ever sent one within a picture.
 
-**Still open** for a picture that also fills its last message, one in 1,288: its bytes are those of a picture whose rest an outage holds back. Emitting it would then deliver and record a damaged picture, and dating it by its successor would present it late. It is a gap for viewers, and is recorded.
+So do 300 ms of audio without a video packet, whatever the picture's size; that once required stuffing too.
+
+**Still open** for a picture that also fills its last message, one in 1,288, if no audio follows in time: its bytes are those of a picture whose rest an outage holds back. Emitting it would then deliver and record a damaged picture, and dating it by its successor would present it late. It is a gap for viewers, and is recorded.
+The edge cannot ask the sender either. An answer to its acknowledgement names no data packet, so it follows a lost last packet alike, and a loss report for a packet that was never sent is a protocol error.
 
 **Cost.** If a sender pauses for 100 ms at its first short message within a picture, that picture is truncated, and a gap follows it.
 
-**Test.** `CompletesIdleVideoWithoutStuffingAfterFlush`, `ReportsLossAndDistrustsFlushesIfFrameContinuesAfterOne`, `KnownIssueCompletesIdleVideoWithoutStuffingOrFlush`.
+**Test.** `CompletesIdleVideoWithoutStuffingAfterFlush`, `ReportsLossAndDistrustsFlushesIfFrameContinuesAfterOne`, `CompletesPictureOfAnySizeWhileOnlyAudioContinues`, `ReportsLossIfPictureContinuesAfterAPauseOfTheVideo`, `KnownIssueCompletesIdleVideoWithoutStuffingOrFlush`.

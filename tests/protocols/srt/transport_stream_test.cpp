@@ -219,6 +219,38 @@ TEST(TransportStreamTest, KnownIssueCompletesIdleVideoWithoutStuffingOrFlush) {
   expect_known_issue([&] { EXPECT_EQ(demuxer.complete_idle_video(TimePoint(1400ms))->size(), 1); });
 }
 
+/// Returns a transport stream of a picture with `frame_size` bytes, and then 640 ms of audio.
+Bytes mux_picture_before_audio(size_t frame_size) {
+  std::vector<MediaFrame> frames{make_h264_frame(true, frame_size, 0)};
+  CodecConfiguration configuration = *frames[0].configuration;
+  configuration.audio_codec = Codec::aac;
+  configuration.audio_record = {0x14, 0x08};
+  frames[0].configuration = std::make_shared<CodecConfiguration>(configuration);
+  for (int index = 1; index <= 10; ++index) {
+    frames.push_back({.track = Track::audio,
+                      .decode_time = 64ms * index,
+                      .configuration = frames[0].configuration,
+                      .payload = SharedBytes(Bytes(2000, 1))});
+  }
+  return *mux_transport_stream(frames);
+}
+
+TEST(TransportStreamTest, CompletesPictureOfAnySizeWhileOnlyAudioContinues) {
+  for (size_t frame_size = 1000; frame_size < 1000 + packet_size; ++frame_size) {
+    const std::vector<MediaFrame> frames = demux_frames(mux_picture_before_audio(frame_size));
+    EXPECT_EQ(std::ranges::count(frames, Track::video, &MediaFrame::track), 1) << frame_size;
+  }
+}
+
+TEST(TransportStreamTest, ReportsLossIfPictureContinuesAfterAPauseOfTheVideo) {
+  Bytes stream = mux_picture_before_audio(20 * packet_size);
+  // Moves the picture's end behind the audio.
+  std::rotate(stream.begin() + 14 * packet_size, stream.begin() + 25 * packet_size, stream.end());
+  BufferingDemuxer demuxer;
+  ASSERT_TRUE(demuxer.parse_data(stream, {}));
+  EXPECT_GT(demuxer.take_lost_frame_count(), 0);
+}
+
 TEST(TransportStreamTest, ReportsLossAndDistrustsFlushesIfFrameContinuesAfterOne) {
   const Bytes stream = mux_video_frames(0, 0s, 20 * packet_size);
   BufferingDemuxer demuxer;
