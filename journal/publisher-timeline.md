@@ -52,7 +52,7 @@ Three more rows of the known issues have two publishers with equal packets and a
 | --- | --- | --- | --- |
 | `RemovesJumpOfEncoderThatHasFallenBehind` | It is 5 s behind, and discards its queue. The step of 5 s is real time, and must stay. | It is 5 s behind, and its clock jumps by 5 s. The step must go. | 1, because the timestamps then match the elapsed time. |
 | `KnownIssueRestoresAudioPauseWithinVideoPause` | It does not offer `abs-send-time`, and its audio pauses for 2 s while its RTP clock stands still. The pause must be inserted. | Its uplink holds the audio for 2 s, and then keeps that delay. Nothing may be inserted. | 2, until a sender report tells them apart. |
-| `KnownIssueCountsFramesAfterLastReceivedPacket` | It sends one more frame, which is lost, and no later sender report arrives. | It sends no further frame. | 2. RTP does not number frames, and has no end marker. |
+| `KnownIssueCountsFramesAfterLastReceivedPacket` | It sends one more frame, which is lost, and no later sender report arrives. | It sends no further frame. | Neither, [since](bugs/bug-whip-end-has-no-gap.md) both end with a gap of unknown length. RTP does not number frames, and has no end marker. |
 
 The second row once covered every publisher. But `abs-send-time` tells the two apart: it advances during a pause, and not while packets queue behind the sender.
 The edge now negotiates it for audio. While the video is off, it inserts the time by which the audio clock has fallen behind the send times, once that lag has been

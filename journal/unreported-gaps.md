@@ -74,9 +74,9 @@ sequence number, and a sender report covers only the packets before it.
 
 | Option | Assessment |
 | --- | --- |
-| A gap of unknown length after every WHIP broadcast | It would be false on every healthy path, and so tell a viewer nothing. |
+| A gap of unknown length after every WHIP broadcast ([chosen later](bugs/bug-whip-end-has-no-gap.md)) | It is empty on every healthy path, but no loss is unreported. |
 | A gap after a silence of one audio interval | The `DELETE` takes another connection, often a new one, so that silence precedes clean ends too. |
-| A gap after a silence of 475 ms (kept) | It misses shorter losses. |
+| A gap after a silence of 475 ms (the first choice) | It misses shorter losses. |
 
 ## A gap before the first frame
 

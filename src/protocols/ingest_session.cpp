@@ -88,7 +88,8 @@ void IngestSession::claim_stream() {
       std::move(ticket_), 0,
       {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr,
        .has_timeline = true,
-       .accepts_metadata = true});
+       .accepts_metadata = true,
+       .has_unconfirmed_end = callbacks_.has_unconfirmed_end});
   if (!result) {
     publication_->close_publisher(/*ends_stream=*/false);
     handle_closed({.reason = get_refusal_reason(result.error()), .detail = result.error().message});

@@ -37,6 +37,8 @@ class IngestSession final : private PublicationListener,
     /// Optional. Returns a time after which the client has sent a packet, if it still waits for
     /// `confirm_start`.
     std::function<std::optional<TimePoint>()> get_connection_time;
+    /// See `PublishOptions`.
+    bool has_unconfirmed_end = false;
   };
 
   static std::expected<std::shared_ptr<IngestSession>, PublisherClosed> start_session(

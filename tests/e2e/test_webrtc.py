@@ -143,9 +143,9 @@ def test_whep_says_what_it_cannot_play(start_relay, start_process, open_page):
     assert page.publish_stream("publisher", http_url, relay.create_token("other"))["status"] == 401
 
 
-@pytest.mark.parametrize("has_outage", [False, True])
-def test_end_after_an_uplink_outage_is_a_gap(
-    start_relay, start_process, open_page, zephyr_binary, has_outage
+@pytest.mark.parametrize("lost_packet_count", [0, 5, 50])
+def test_end_of_a_broadcast_is_a_gap_of_unknown_length(
+    start_relay, start_process, open_page, zephyr_binary, lost_packet_count
 ):
     relay = start_relay()
     http_url = relay.get_http_url()
@@ -156,10 +156,10 @@ def test_end_after_an_uplink_outage_is_a_gap(
     with urllib.request.urlopen(f"{http_url}/live/{STREAM}.flv", timeout=30) as viewer:
         session = page.publish_stream("publisher", http_url, relay.create_token(STREAM), port)
         page.wait_for_increase("publisher", OUTBOUND_VIDEO, "framesSent", 25)
-        if has_outage:
+        if lost_packet_count:
             proxy.kill()
-            page.wait_for_increase("publisher", OUTBOUND_AUDIO, "packetsSent", 50)
+            page.wait_for_increase("publisher", OUTBOUND_AUDIO, "packetsSent", lost_packet_count)
         assert page.call_function("sendRequest", session["location"], "DELETE")["status"] == 200
         viewer.read(FLV_HEADER_BYTES)
         gaps = [tag.body for tag in read_tags(viewer) if b"onGap" in tag.body]
-    assert any(b"first" not in body for body in gaps) == has_outage, gaps
+    assert [b"first" in body for body in gaps].count(False) == 1, gaps

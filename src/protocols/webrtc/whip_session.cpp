@@ -22,7 +22,9 @@ class WhipSession final : public WebrtcSession {
                                                ? HttpStatus::forbidden
                                                : HttpStatus::service_unavailable);
              },
-         .request_keyframe = [this] { request_keyframe(); }});
+         .request_keyframe = [this] { request_keyframe(); },
+         // Neither the DELETE request nor the DTLS alert names the last packet.
+         .has_unconfirmed_end = true});
     if (!ingest) {
       return std::unexpected(ingest.error());
     }
@@ -82,7 +84,7 @@ class WhipSession final : public WebrtcSession {
 
   void close_ingest(bool ends_stream) {
     if (ingest_) {
-      // WHIP names no last packet, and a silence before the end may have been an outage.
+      // A silence before the end may have been an outage.
       const bool has_unknown_end =
           last_packet_time_ < get_worker().get_time() - (ends_stream ? relay_frame_deadline : 0ms);
       ingest_->close_session(ends_stream, receiver_ ? receiver_->count_unpublished_frames() : 0,

@@ -351,7 +351,8 @@ void NodeCore::complete_pending_closes(TimePoint now) {
       for (const StreamId stream : publisher.list_streams()) {
         backbone_.finish_sending(
             stream,
-            {publisher.epoch, publisher.end_sequence, publisher.close_command.ends_stream,
+            {publisher.epoch, publisher.end_sequence,
+             publisher.close_command.ends_stream && !publisher.options.has_unconfirmed_end,
              publisher.is_end_unknown(now)},
             now);
       }
@@ -472,7 +473,8 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
   if (publisher->options.record) {
     storage_.stop_recording(id, ends_stream, keeps_frames);
   }
-  const bool is_final = cause == PublicationEventType::ended;
+  const bool is_final =
+      cause == PublicationEventType::ended && !publisher->options.has_unconfirmed_end;
   for (const StreamId stream : publisher->list_streams()) {
     backbone_.finish_sending(
         stream,

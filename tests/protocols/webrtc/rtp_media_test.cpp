@@ -715,13 +715,6 @@ TEST_F(RtpMediaTest, ReportsLossOfVideoWithoutAudioBeforeNextKeyframe) {
   EXPECT_THAT(lost_frame_counts_, ElementsAre(0, 0));
 }
 
-TEST_F(RtpMediaTest, KnownIssueCountsFramesAfterLastReceivedPacket) {
-  receive_packets(send_video(true));
-  send_video(false);
-  ASSERT_TRUE(receiver_.finish_stream());
-  expect_known_issue([&] { EXPECT_EQ(receiver_.count_unpublished_frames(), 1U); });
-}
-
 TEST_F(RtpMediaTest, RealignsAudioBySenderReportsAfterBothTracksPaused) {
   receive_packets(send_video(true));
   receive_audio(0ms);
