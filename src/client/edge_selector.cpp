@@ -41,7 +41,9 @@ void EdgeSelector::connect_after_refusal(TimePoint now) {
 }
 
 bool EdgeSelector::select_next_edge(Duration retry_delay, TimePoint now) {
-  if (has_nearer_edge(now)) {
+  // An edge that refuses a return keeps answering the probes.
+  has_lost_connection_ &= !std::exchange(is_returning_, has_nearer_edge(now));
+  if (is_returning_) {
     return_hold_down_ =
         std::clamp(2 * return_hold_down_, min_return_hold_down, max_return_hold_down);
     last_return_time_ = now;
@@ -77,6 +79,12 @@ void EdgeSelector::return_to_edge(const std::string& address) {
   cancel_retry();
   // `add_alternate_edge` can have removed it from a full list.
   index_ = (std::ranges::find(*edges_, address) - edges_->begin()) % edges_->size();
+}
+
+void EdgeSelector::cancel_return(const std::string& address) {
+  return_to_edge(address);
+  record_success();
+  is_returning_ = has_lost_connection_ = false;
 }
 
 void EdgeSelector::cancel_retry() {
@@ -231,6 +239,7 @@ void EdgeSelector::set_edges(EdgeList edges) {
   cancel_retry();
   edges_ = std::move(edges);
   index_ = 0;
+  is_returning_ = false;
   record_success();
 }
 

@@ -35,6 +35,9 @@ class EdgeSelector {
   /// Abandons the current attempt for the earlier one at `address`, which still runs.
   void return_to_edge(const std::string& address);
 
+  /// The same for a return to a nearer edge, which is not tried again.
+  void cancel_return(const std::string& address);
+
   /// The current attempt works, so the next failure is retried without a delay.
   void record_success() { failure_count_ = refusal_count_ = 0; }
   /// Starts the probes for `has_nearer_edge` if the current attempt, which works, has followed a
@@ -60,6 +63,7 @@ class EdgeSelector {
   void cancel_retry();
 
   [[nodiscard]] const EdgeList& get_edges() const { return edges_; }
+  [[nodiscard]] bool is_returning() const { return is_returning_; }
   [[nodiscard]] bool has_healthy_alternative(TimePoint now) const;
 
  private:
@@ -89,6 +93,8 @@ class EdgeSelector {
   TimePoint last_return_time_ = TimePoint::min();
   /// A connection has failed since the last success.
   bool has_lost_connection_ = false;
+  /// The current attempt is a return to a nearer edge.
+  bool is_returning_ = false;
   /// When the attempt started, and later when its probes did.
   TimePoint probe_time_;
   /// The attempt follows a failed connection, so a completed handshake does not end the probing.

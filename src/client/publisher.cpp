@@ -150,7 +150,8 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
   } else if (message.has_closed()) {
     const uint32_t reason = message.closed().reason();
     const std::string& detail = message.closed().detail();
-    if (&session != current_ || session.has_sent_end ||
+    // A later attempt that has failed may still have superseded `session`.
+    if (&session != current_ || session.attempt != last_attempt_ || session.has_sent_end ||
         reason == std::to_underlying(CloseReason::unavailable)) {
       selector_.add_alternate_edge(message.closed().alternate_address());
       handle_session_failure(session, {detail}, now);
@@ -212,9 +213,10 @@ void Publisher::handle_session_failure(Session& session, const Error& error, Tim
                                       lost_count, name_.get_text()));
     return;
   }
+  const bool was_claiming = !session.epoch;
   remove_session(session, error);
   update_state(now);
-  if (is_current) {
+  if (is_current && !(was_claiming && try_cancel_return(now))) {
     selector_.connect_next_edge(now);
   }
 }
@@ -228,6 +230,7 @@ void Publisher::retire_current_session(HandoverMode mode) {
     remove_session(*current_, {"replaced by a session at another edge"});
     return;
   }
+  record_last_contact(*current_);
   std::exchange(current_, nullptr)->is_abandoned = mode == HandoverMode::abandon;
   accept_timer_.cancel_expiry();
   if (sessions_.size() > max_retired_session_count) {
@@ -236,7 +239,14 @@ void Publisher::retire_current_session(HandoverMode mode) {
   }
 }
 
+void Publisher::record_last_contact(Session& session) {
+  if (&session == find_sending_session()) {
+    last_contact_time_ = session.channel.get_connection().get_last_receive_time();
+  }
+}
+
 void Publisher::remove_session(Session& session, const Error& cause) {
+  record_last_contact(session);
   if (&session == current_) {
     current_ = nullptr;
     accept_timer_.cancel_expiry();

@@ -69,6 +69,8 @@ class PublisherListener {
 
   /// The remaining calls are for logs and histories.
   virtual void handle_attempt_start(Attempt, const std::string& /*address*/, TimePoint /*now*/) {}
+  /// The return to a nearer edge has failed, so the publisher stays in its session at `address`.
+  virtual void handle_return_cancel(const std::string& /*address*/) {}
   virtual void handle_attempt_end(Attempt, const Error& /*cause*/) {}
   /// The frame of the running `send_frame` has a sequence number, even if it is dropped later. For
   /// a frame that was held for a handover or a timestamp jump, the call follows the `send_frame`.
@@ -182,9 +184,13 @@ class Publisher {
   [[nodiscard]] bool is_handover_point(const MediaFrame& frame, TimePoint now) const;
   /// Asks for the keyframe of a scheduled handover, once the next edge has answered.
   void request_handover_keyframe(TimePoint now);
+  /// After the failure of the current attempt. If that was a return to a nearer edge, makes the
+  /// session that still sends the current one again.
+  bool try_cancel_return(TimePoint now);
   void handle_hold_timeout(TimePoint now);
   void release_held_frames(TimePoint now);
   void retire_current_session(HandoverMode mode);
+  void record_last_contact(Session& session);
   void remove_session(Session& session, const Error& cause);
   void finish_broadcast(const Result<void>& result);
 
@@ -244,7 +250,7 @@ class Publisher {
   MetadataWriter metadata_;
   SendPolicy policy_;
   PublisherStatus status_;
-  /// When the edge of the sending session was last heard, as of the latest frame.
+  /// When the edge of the previous accepted session was last heard before the publisher left it.
   TimePoint last_contact_time_;
   TimePoint last_drop_time_ = TimePoint::min();
   /// Counts the video keyframes, and so numbers the groups of pictures.

@@ -248,7 +248,6 @@ void Publisher::handle_frame_drop(Session& session, const MessageTraits& traits,
 
 void Publisher::adapt_to_uplink(Session& session, TimePoint now) {
   Uplink& uplink = session.get_uplink(now);
-  last_contact_time_ = session.channel.get_connection().get_last_receive_time();
   const PathEstimate& path = status_.uplink = uplink.estimate_path(now);
   UplinkAllocator& allocator = session.channel.get_connection().get_uplink_allocator();
   allocator.record_demand(session.channel.get_id(),

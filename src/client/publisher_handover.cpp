@@ -101,6 +101,21 @@ void Publisher::start_handover(TimePoint now) {
   }
 }
 
+bool Publisher::try_cancel_return(TimePoint now) {
+  Session* const session = find_sending_session();
+  if (!selector_.is_returning() || session == nullptr || session->is_edge_unavailable) {
+    return false;
+  }
+  current_ = session;
+  session->handover_time.reset();
+  session->handover_schedule_time = never;
+  session->has_requested_handover_keyframe = false;
+  selector_.cancel_return(session->edge_address);
+  listener_.handle_return_cancel(session->edge_address);
+  release_held_frames(now);
+  return true;
+}
+
 void Publisher::handle_hold_timeout(TimePoint now) {
   // Only the next session can carry the frames, which include any keyframe that starts it.
   if (const TimePoint deadline = *hold_start_time_ + config_.accept_timeout;

@@ -666,6 +666,51 @@ TEST_F(PublisherTest, ReturnsAtAKeyframeToANearerEdgeThatAnswersAgain) {
   EXPECT_TRUE(edges["a"].frames.front().media.is_keyframe);
 }
 
+/// A publisher at "b" whose return to the nearer "a" has been refused.
+class RefusedReturnTest : public PublisherTest {
+ protected:
+  void SetUp() override {
+    edges["a"].round_trip_time = 30ms;
+    edges["b"].round_trip_time = 180ms;
+    start_live_publisher({.accepts_keyframe_requests = false});
+    send_frames(frames_per_segment);
+    reset_connection("a");
+    accept_claim("b");
+    edges["a"].requests.clear();
+    edges["a"].channel = {};
+    send_frames(frames_per_segment);
+    edges["b"].frames.clear();
+    send_frames(2);
+    ASSERT_FALSE(edges["a"].requests.empty());
+    send_closed("a", CloseReason::unavailable);
+    edges["a"].requests.clear();
+  }
+};
+
+TEST_F(RefusedReturnTest, KeepsItsSessionAndEveryFrame) {
+  EXPECT_EQ(edges["b"].frames.size(), 2);
+  send_frames(10 * frames_per_segment);
+  EXPECT_EQ(edges["b"].frames.size(), 2 + 10 * frames_per_segment);
+  EXPECT_EQ(edges["b"].requests.size(), 1);
+  EXPECT_FALSE(std::ranges::any_of(edges["a"].requests, &proto::native::ClientMessage::has_claim));
+}
+
+TEST_F(RefusedReturnTest, ClaimsAgainIfTheRefusedAttemptHasSupersededItsSession) {
+  send_closed("b", CloseReason::superseded);
+  EXPECT_FALSE(result);
+  EXPECT_EQ(edges["a"].requests.back().claim().attempt(), 4);
+}
+
+TEST_F(PublisherTest, RepeatsTheGroupOfAStillPicture) {
+  start_live_publisher({.accepts_keyframe_requests = false});
+  send_frames(3);
+  advance_time(2s);
+  reset_connection("a");
+  accept_claim("b");
+  advance_time();
+  EXPECT_EQ(edges["b"].frames.size(), 3);
+}
+
 TEST_F(PublisherTest, StaysIfTheNearerEdgeFailsBeforeTheKeyframe) {
   edges["a"].round_trip_time = 30ms;
   edges["b"].round_trip_time = 180ms;

@@ -242,6 +242,22 @@ TEST_F(NearerEdgeTest, ViewerReturnsWithoutAGapIfOnlyItsConnectionHasFailed) {
   EXPECT_THAT(events, testing::Not(testing::Contains(HasSubstr("-"))));
 }
 
+TEST_F(NearerEdgeTest, ViewerDoesNotReturnAgainToAnEdgeThatRefusesIt) {
+  start_at_first_edge();
+  lose_first_connection();
+  while (!is_subscribed_at("a") && now < TimePoint(20s)) {
+    deliver_for(40ms);
+  }
+  send_closed("a", CloseReason::unavailable);
+  advance_time(300ms);
+  edges["a"].requests.clear();
+  deliver_for(40ms);
+  // This closes only the earlier of two subscriptions.
+  std::erase_if(edges["b"].requests, [](const auto& request) { return request.has_close(); });
+  deliver_for(10s);
+  EXPECT_THAT(edges["a"].requests, IsEmpty());
+}
+
 TEST_F(NearerEdgeTest, ViewerStaysAtAnEdgeThatIsAlmostAsNear) {
   start_at_first_edge(60ms);
   lose_first_connection();

@@ -20,7 +20,6 @@ TERMINATION_TIMEOUT_S = 10
 INTERMITTENT_SCRIPTS = {
     "early_reload_ends_relay",
     "flv_viewer_gets_late_frames_after_short_outage",
-    "network_change_selects_distant_edge",
     "replay_damages_live_on_degraded_link",
     "srt_repair_expires_for_distant_viewer",
     "viewer_yields_to_bbr_download",
@@ -36,6 +35,7 @@ FIXED_SCRIPTS = {
     "flv_viewer_gets_late_frames",
     "gap_tag_crashes_ffprobe",
     "lease_lapses_on_longer_path",
+    "network_change_selects_distant_edge",
     "parity_sustains_congestion",
     "partition_of_two_sites_ends_running_playlist",
     "rate_limited_udp_stalls_viewer",

@@ -74,6 +74,10 @@ class PublisherAdapter final : public CallbackAdapter<ZephyrPublisherConfig>,
     invoke_callback(&Config::handle_edge_change, address.c_str());
   }
 
+  void handle_return_cancel(const std::string& address) override {
+    invoke_callback(&Config::handle_edge_change, address.c_str());
+  }
+
   void handle_attempt_end(Attempt /*attempt*/, const Error& cause) override {
     invoke_callback(&Config::handle_edge_error, cause.message.c_str());
   }
