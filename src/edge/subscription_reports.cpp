@@ -66,6 +66,13 @@ void Subscription::skip_missing_frames(OutputBatch& output, TimePoint now) {
   if (const auto& silence = flow.get_silence(); silence && !has_reported_end(silence->end.epoch)) {
     detect_late_join(silence->end, silence->last_frame_time, output);
     skip_to(silence->end);
+    // A request at the next picture would make that one a gap too, however long it lasts.
+    if (accepts_decode_only_frames_ && next_ == silence->end && next_->sequence.value > 0 &&
+        is_all_video_lost_ && awaited_frame_ != AwaitedFrame::none && !is_video_withheld_ &&
+        !is_shed_) {
+      stream_->request_reference_frames({.epoch = next_->epoch, .sequence = next_->sequence - 1},
+                                        now);
+    }
   }
 }
 

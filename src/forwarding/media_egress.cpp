@@ -189,7 +189,8 @@ void MediaEgress::handle_local_watermark(StreamId stream, const Watermark& water
 }
 
 void MediaEgress::record_source(StreamId id, Stream& stream, const StreamSource& source) {
-  if (source.arrival_time >= stream.next_source_report_time ||
+  if (std::exchange(stream.idle_ingest_node, std::nullopt) ||
+      source.arrival_time >= stream.next_source_report_time ||
       source.ingest_node != stream.source->ingest_node) {
     stream.next_source_report_time = source.arrival_time + source_report_interval;
     context_.outbox.post_to_control(StreamSourceChange{id, source}, Urgency::deferred);
@@ -344,10 +345,14 @@ void MediaEgress::order_packet(Stream& stream, const Packet& packet, const Arriv
       if (!stream.accepts_session(watermark->epoch)) {
         return;
       }
-      // A preview of a still picture needs the ingest node. The age of this source admits no graft.
+      // The fetches of a still picture need the ingest node. The age of this source admits no
+      // graft.
       if (const NodeId node = packet.prefix.source;
-          watermark->state == SessionState::idle && !stream.source &&
-          std::exchange(stream.idle_ingest_node, node) != node) {
+          watermark->state == SessionState::idle &&
+          watermark->epoch >= stream.orderer->get_epoch() &&
+          (stream.idle_ingest_node ? stream.idle_ingest_node != node
+                                   : !stream.source || stream.source->ingest_node != node)) {
+        stream.idle_ingest_node = node;
         context_.outbox.post_to_control(
             StreamSourceChange{packet.get_stream(), StreamSource{node, now, relay_frame_deadline}},
             Urgency::deferred);

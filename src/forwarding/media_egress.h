@@ -74,7 +74,7 @@ class MediaEgress {
     bool is_draining = false;
     /// Of the latest fragment; empty before the first.
     std::optional<StreamSource> source;
-    /// Of the latest idle watermark before the first fragment.
+    /// Set if an idle watermark has named another node than `source` since the latest fragment.
     std::optional<NodeId> idle_ingest_node;
     TimePoint next_source_report_time = TimePoint::min();
     /// The earliest entry for this stream in `timers_`.

@@ -103,6 +103,14 @@ void ReferenceFrameCache::handle_delivered_frame(const FramePtr& frame, TimePoin
   advance_fetch(*stream, now);
 }
 
+void ReferenceFrameCache::handle_delivered_gap(const Gap& gap) {
+  if (ReceivedStream* const stream = received_streams_.find_by_session(gap.stream, gap.epoch);
+      stream != nullptr && !stream->group.get_frames().empty() &&
+      stream->group.get_frames().front()->epoch < gap.epoch) {
+    release_frames(stream->group);
+  }
+}
+
 std::span<const FramePtr> ReferenceFrameCache::request_frames(const StreamName& name,
                                                               bool is_urgent, TimePoint now) {
   ReceivedStream* const stream = received_streams_.find_by_name(name);
@@ -110,7 +118,18 @@ std::span<const FramePtr> ReferenceFrameCache::request_frames(const StreamName& 
     return {};
   }
   if (stream->group.get_frames().empty()) {
-    start_fetch(*stream, is_urgent, now);
+    Fetch& fetch = start_fetch(*stream, is_urgent, now);
+    // At a low frame rate, the reply then precedes the first live frame.
+    if (const std::optional<NodeId> ingest_node = ingested_groups_.contains(name.get_id())
+                                                      ? local_node_
+                                                      : host_.find_ingest_node(name.get_id());
+        is_urgent && ingest_node && !fetch.content.has_live_frame() &&
+        now >= fetch.next_request_time) {
+      fetch.next_request_time = now + request_interval;
+      Message request;
+      request.set_stream(std::to_underlying(name.get_id()));
+      send_request(*ingest_node, request, now);
+    }
   }
   return stream->group.get_frames();
 }

@@ -60,6 +60,8 @@ class ReferenceFrameCache {
   void stop_receiving(const StreamName& name);
   /// Call it after the workers have got `frame`.
   void handle_delivered_frame(const FramePtr& frame, TimePoint now);
+  /// Releases the group of an earlier session.
+  void handle_delivered_gap(const Gap& gap);
 
   /// Returns the frames from the latest keyframe through the last delivered one. If one is missing,
   /// returns none and fetches them: along the watch tree or, if `is_urgent`, from the ingest node.

@@ -194,6 +194,16 @@ TEST(SubscriptionTest, SendsReferenceFramesToViewerThatStartsWithGap) {
               ElementsAre("1:6-6 expired", "1:7-7 expired", "decode 6", "decode 7", "1:8"));
 }
 
+TEST(SubscriptionTest, FetchesTheLostStartOfASessionWhileItsPublisherIsSilent) {
+  for (const bool accepts_decode_only_frames : {false, true}) {
+    VirtualWorker worker;
+    worker.add_viewer({.accepts_decode_only_frames = accepts_decode_only_frames});
+    worker.deliver_frame(1, 0, keyframe);
+    worker.deliver_watermark(2, 3, SessionState::idle);
+    EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), accepts_decode_only_frames ? 1 : 0);
+  }
+}
+
 TEST(SubscriptionTest, ReportsUnknownGapBeforeReferenceFramesThatPrecedeTheFirstGap) {
   VirtualWorker worker;
   const RecordingViewer& viewer = worker.add_viewer({.accepts_decode_only_frames = true});

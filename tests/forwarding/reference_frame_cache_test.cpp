@@ -7,6 +7,7 @@
 #include <random>
 
 #include "forwarding/test_frames.h"
+#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -214,12 +215,35 @@ TEST_F(ReferenceFrameCacheTest, AsksIngestNodeIfTheWatchGetsNoReply) {
   EXPECT_THAT(transfer_messages(), ElementsAre(0, 1, 2, 3));
 }
 
-TEST_F(ReferenceFrameCacheTest, UrgentFetchAsksIngestNodeAtItsFirstFrame) {
+TEST_F(ReferenceFrameCacheTest, UrgentFetchAsksIngestNodeOnce) {
   start_fetch(true);
   publish_frame(2, {&egress});
   publish_frame(3, {&egress});
   EXPECT_EQ(network.size(), 1);
   EXPECT_THAT(transfer_messages(), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(ReferenceFrameCacheTest, UrgentFetchIsCompleteAtTheFirstFrameAfterASilence) {
+  start_fetch(true);
+  transfer_messages();
+  now += 1s;
+  publish_frame(2, {&egress});
+  EXPECT_THAT(egress.fetched_sequences, ElementsAre(0, 1, 2));
+}
+
+TEST_F(ReferenceFrameCacheTest, KnownIssueFetchesOnlyTheLostFrameOfAGroup) {
+  publish_frame(0, {&egress}, {.size_bytes = 50'000, .is_keyframe = true});
+  publish_frame(1, {});
+  publish_frame(2, {&egress});
+  egress.cache.request_frames(name, /*is_urgent=*/true, now);
+  publish_frame(3, {&egress});
+  transfer_message();
+  size_t reply_bytes = 0;
+  for (const ReferenceDatagram& message : network) {
+    reply_bytes += message.payload.size();
+  }
+  EXPECT_THAT(transfer_messages(), ElementsAre(0, 1, 2, 3));
+  expect_known_issue([&] { EXPECT_LT(reply_bytes, 50'000); });
 }
 
 TEST_F(ReferenceFrameCacheTest, RepeatsRequestAfterLossOfReplyFragment) {
