@@ -19,7 +19,7 @@ and after one of 2 s behind a Linux NAT. With 0.4.0 they resumed in both cases, 
 
 **Fix.** The edge sets the socket's hop limit to 1, so the first router discards the retransmissions and the mapping stays. It sends the reset when the peer is heard again, or after 5 s.
 A peer whose handshake has passed no router has no NAT, and would get those retransmissions, so it is reset at once.
-A drain waits for such a connection until its timeout, and the exit resets a muted one. Independent testing had found players that hung because the relay exited first.
+A stop [waits](bug-exit-loses-the-outage-reset.md) for such a connection within its timeouts, and the exit resets a muted one. Independent testing had found players that hung because the relay exited first.
 
 | Option | Result |
 | --- | --- |

@@ -547,6 +547,7 @@ void Connection::check_for_outage() {
     spdlog::debug("resetting the connection of {}: it has acknowledged nothing for {} ms",
                   get_peer_address(), outage_timeout / 1ms);
     state_ = State::muted;
+    worker_.statistics_.pending_resets.add();
     start_timer(worker_.config_.unresponsive_peer_timeout, true);
     if (try_mute_tcp_connection(socket_.get_value())) {
       await_outage_end(now - outage_timeout);
@@ -582,10 +583,7 @@ void Connection::await_outage_end(TimePoint silence_start) {
 void Connection::reset_socket() {
   const int descriptor = socket_.get_value();
   const bool is_repetition = std::exchange(state_, State::resetting) == State::resetting;
-  // The handler counts as a viewer, for which a drain waits, so that the repetitions continue.
-  if (!worker_.get_status().is_draining) {
-    boost::asio::post(worker_.io_context_, [self = shared_from_this()] { self->handler_.reset(); });
-  }
+  boost::asio::post(worker_.io_context_, [self = shared_from_this()] { self->handler_.reset(); });
   if (!(is_repetition ? repeat_tcp_reset(descriptor) : reset_tcp_connection(descriptor))) {
     close_socket();
     return;
@@ -601,6 +599,9 @@ void Connection::reset_socket() {
 void Connection::close_socket() {
   if (state_ == State::closed) {
     return;
+  }
+  if (state_ == State::muted || state_ == State::resetting) {
+    worker_.statistics_.pending_resets.add(-1);
   }
   if (std::exchange(state_, State::closed) == State::muted) {
     std::ignore = reset_tcp_connection(socket_.get_value());

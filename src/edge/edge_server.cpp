@@ -197,6 +197,10 @@ size_t EdgeServer::get_viewer_count() const {
   return sum_statistic(workers_, &EdgeStatistics::viewers);
 }
 
+size_t EdgeServer::get_pending_reset_count() const {
+  return sum_statistic(workers_, &EdgeStatistics::pending_resets);
+}
+
 size_t EdgeServer::get_publisher_count() const {
   return sum_statistic(workers_, &EdgeStatistics::publishers);
 }

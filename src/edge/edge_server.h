@@ -97,6 +97,7 @@ class EdgeServer {
   [[nodiscard]] uint64_t get_message_count() const { return message_count_; }
   [[nodiscard]] size_t get_connection_count() const;
   [[nodiscard]] size_t get_viewer_count() const;
+  [[nodiscard]] size_t get_pending_reset_count() const;
   [[nodiscard]] size_t get_publisher_count() const;
   /// The workers' mean busy share, from 0 to 1.
   [[nodiscard]] double get_utilization() const;

@@ -24,6 +24,8 @@ struct EdgeStatistics {
   Statistic connections;
   Statistic quic_connections;
   Statistic viewers;
+  /// Connections that an outage has ended, whose peers have yet to get the reset. It is no metric.
+  Statistic pending_resets;
   Statistic publishers;
   Statistic streams;
   Statistic waiting_streams;

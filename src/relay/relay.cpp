@@ -304,12 +304,13 @@ void Relay::update_status(TimePoint now) {
 }
 
 void Relay::advance_stop_sequence(TimePoint now) {
-  stop_sequence_.advance_time({.has_publishers = core_.has_publishers(),
-                               .has_viewers = edge_.get_viewer_count() > 0,
-                               .has_pending_segments = core_.has_pending_segments(),
-                               .has_pending_webhooks = event_api_.has_undelivered_events() ||
-                                                       core_.has_queued_recordings()},
-                              now);
+  stop_sequence_.advance_time(
+      {.has_publishers = core_.has_publishers(),
+       .has_viewers = edge_.get_viewer_count() > 0,
+       .has_pending_segments = core_.has_pending_segments(),
+       .has_pending_webhooks = event_api_.has_undelivered_events() || core_.has_queued_recordings(),
+       .has_pending_resets = edge_.get_pending_reset_count() > 0},
+      now);
   if (stop_sequence_.get_phase() == StopPhase::closing) {
     core_.close_all_publishers(now);
   } else if (stop_sequence_.get_phase() == StopPhase::reporting) {

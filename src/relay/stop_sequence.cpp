@@ -50,10 +50,12 @@ bool StopSequence::is_phase_complete(const Activity& activity, TimePoint now) co
   const bool is_handed_over = now >= handover_end_;
   switch (phase_) {
     case StopPhase::draining:
-      return is_request_repeated_ || (is_handed_over && !activity.has_viewers);
+      return is_request_repeated_ ||
+             (is_handed_over && !activity.has_viewers && !activity.has_pending_resets);
     case StopPhase::closing:
       return (is_request_repeated_ || is_handed_over) && !activity.has_publishers &&
-             !activity.has_pending_segments;
+             !activity.has_pending_segments &&
+             (is_request_repeated_ || !activity.has_pending_resets);
     case StopPhase::reporting:
       return !activity.has_pending_webhooks;
     case StopPhase::running:

@@ -25,6 +25,8 @@ class StopSequence {
     bool has_viewers = false;
     bool has_pending_segments = false;
     bool has_pending_webhooks = false;
+    /// A player in an outage has yet to get its reset, which no kernel repeats after the exit.
+    bool has_pending_resets = false;
   };
 
   /// A repeated request ends the drain and shortens the later phases. `has_site_peers` is true if

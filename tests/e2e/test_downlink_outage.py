@@ -25,7 +25,10 @@ def read_tcp_bytes(host):
 
 @pytest.fixture
 def start_viewer(network, start_lone_relay, noise_clip, wait_until):
-    """start_viewer(url) returns the viewer's host and its player, once that receives media."""
+    """start_viewer(url) returns the viewer's host and its player, once that receives media.
+
+    `start_viewer.relay` is then its edge.
+    """
 
     def start(url, has_nat=False, options=()):
         edge, host = network.add_host(), network.add_host()
@@ -38,7 +41,7 @@ def start_viewer(network, start_lone_relay, noise_clip, wait_until):
         network.connect_hosts(gateway, host)
         # A paused player then closes its receive window within a second.
         host.write_sysctl("net/ipv4/tcp_rmem", "4096 65536 131072")
-        start_lone_relay(edge, "http.listen=[::]:8080")
+        start.relay = start_lone_relay(edge, "http.listen=[::]:8080")
         publish_clip(edge, noise_clip)
         player = host.start_process(
             [*FFMPEG, *options, "-analyzeduration", "1", "-i", url, "-c", "copy", "-f", "flv", "-"],
@@ -84,6 +87,16 @@ def test_outage_beyond_the_syn_backoff_closes_the_viewer(start_viewer, wait_unti
 def test_outage_closes_the_viewer_behind_a_nat(start_viewer, wait_until, protocol):
     host, player = start_viewer(URLS[protocol], has_nat=True)
     byte_count = run_outage(host, 2.5)
+    wait_until(lambda: is_closed_after(host, byte_count), timeout_s=5)
+    player.wait(timeout=5)
+
+
+@pytest.mark.parametrize("has_nat", [False, True])
+def test_outage_beyond_the_end_of_a_drain_closes_the_viewer(start_viewer, wait_until, has_nat):
+    host, player = start_viewer(URLS["http-flv"], has_nat=has_nat)
+    start_viewer.relay.process.terminate()
+    time.sleep(1)
+    byte_count = run_outage(host, 3.5)
     wait_until(lambda: is_closed_after(host, byte_count), timeout_s=5)
     player.wait(timeout=5)
 

@@ -2,9 +2,12 @@
 
 import re
 import subprocess
+import time
 
 import pytest
+from background_viewer import BackgroundViewer
 from http_tools import read_metrics
+from known_issue import check_promise, expect_known_issue
 from restartable_deployment import encode_short_clip
 
 STREAM = "show"
@@ -84,3 +87,30 @@ def test_removal_of_a_site_costs_its_publisher_no_frame(
     assert publisher.poll() is None
     assert (publisher.wait(30), viewer.wait(30)) == (0, 0)
     assert count_video_frames(output) == count_video_frames(clip)
+
+
+@expect_known_issue("HTTP-FLV has no message that moves a player")
+def test_removal_of_a_site_costs_its_flv_viewer_no_frame(
+    start_cluster, start_process, wait_until, zephyr_binary, tmp_path
+):
+    (scenario_path := tmp_path / "scenario.toml").write_text(THREE_SITE_SCENARIO)
+    clip = encode_short_clip(tmp_path / "clip.flv", 60)
+    cluster = start_cluster(scenario_path)
+    fra = cluster.get_node("fra")
+
+    def run_topology_command(*arguments):
+        command = [zephyr_binary, "topology", *arguments, "--admin-url", fra["admin_url"]]
+        return subprocess.check_output(command, text=True)
+
+    options = ["--edge", fra["native_address"], "--token", cluster.create_token(STREAM)]
+    publisher = start_process([zephyr_binary, "publish", STREAM, clip, "--no-record", *options])
+    viewer = BackgroundViewer(cluster, "lon", STREAM)
+    wait_until(lambda: viewer.arrival_times_s)
+    tables = re.split(r"(?m)^(?=\[\[)", run_topology_command("show"))
+    text = "".join(table for table in tables if "'lon" not in table)
+    (topology_path := tmp_path / "next.toml").write_text(text)
+    assert "remove site lon" in run_topology_command("apply", topology_path)
+    time.sleep(5)
+    assert publisher.poll() is None
+    stall_s = time.monotonic() - viewer.arrival_times_s[-1]
+    check_promise(stall_s < 1, f"the last frame arrived {stall_s:.1f} s ago")
