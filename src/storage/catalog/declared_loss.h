@@ -16,8 +16,16 @@ inline bool is_loss_declared(const StorageContext& context, const std::string& r
       });
 }
 
-/// After such a declaration, a member recovers once `answer_count` other `members` have answered:
-/// all that are reachable, and with it a majority.
+/// The cell `region` has just been added, and has its first members.
+inline bool is_cell_starting(const StorageContext& context, const std::string& region) {
+  return std::ranges::any_of(
+      context.catalog.get_shard_map().get_cells().get_cells(), [&](const CellSpec& cell) {
+        return cell.region == region && cell.phase == CellPhase::importing && cell.term == 0;
+      });
+}
+
+/// After such a declaration or start, a member recovers once `answer_count` other `members` have
+/// answered: all that are reachable, and with it a majority.
 inline bool has_surviving_majority(const StorageContext& context, const HolderSet& members,
                                    size_t answer_count) {
   const auto reachable_count = std::ranges::count_if(

@@ -90,12 +90,15 @@ void ShardRecovery::reload_topology(TimePoint now) {
     shard.is_new_member = marker_.has_value();
     shard.is_region_new =
         marker_ && !previous_regions.empty() && !previous_regions.contains(id.region);
+    shard.is_first_member =
+        shard.is_region_new && !is_restored_ && is_cell_starting(context_, id.region);
     for (const auto& [previous_id, previous] : previous_shards) {
       if (previous_id.region == id.region && previous_id.contains(id.first_stream) &&
           previous_id.contains(id.last_stream)) {
         shard.is_new_member &= previous.is_new_member;
         shard.is_unverified |= previous.is_unverified;
         shard.is_region_new |= previous.is_region_new;
+        shard.is_first_member = previous.is_first_member && previous.members == members;
       }
     }
   }
@@ -314,7 +317,7 @@ void ShardRecovery::update_shard(const ShardId& id, Shard& shard) {
   const size_t quorum_size = get_read_quorum_size(shard.members.size());
   shard.is_recovered |= recovered_count >= quorum_size || answer_count + 1 == shard.members.size();
   shard.is_loss_declared |= is_loss_declared(context_, id.region);
-  shard.is_recovered |= shard.is_loss_declared && !is_discovering_ &&
+  shard.is_recovered |= (shard.is_first_member || (shard.is_loss_declared && !is_discovering_)) &&
                         has_surviving_majority(context_, shard.members, answer_count);
   shard.is_settled =
       shard.is_recovered &&
@@ -374,7 +377,7 @@ bool ShardRecovery::has_history(const ShardId& id, bool has_entries) const {
   std::set<std::string_view> regions;
   std::set<std::string_view> answering_regions;
   size_t earlier_member_count = 0;
-  bool is_new_deployment = true;
+  bool is_new_deployment = !shard.is_loss_declared;
   // A new region's streams come from every shard, so no member can have had their history.
   const bool trusts_new_members =
       shard.is_region_new && !is_restored_ && !has_unverified_shard() &&
@@ -508,8 +511,10 @@ uint64_t ShardRecovery::get_unrecovered_cell_mask() const {
 }
 
 bool ShardRecovery::lacks_records() const {
-  return std::ranges::any_of(shards_, [](const auto& shard) {
-    return !shard.second.is_recovered && !shard.second.is_intact;
+  return std::ranges::any_of(shards_ | std::views::values, [this](const Shard& shard) {
+    // A declaration lets empty disks recover from each other.
+    return !shard.is_intact &&
+           (!shard.is_recovered || (shard.is_loss_declared && !has_earlier_state_ && !marker_));
   });
 }
 

@@ -12,11 +12,11 @@ namespace zephyr::storage {
 /// a change of their members.
 ///
 /// A shard is *recovered*, and votes, once it has the records of a read quorum of recovered other
-/// members, or of all other members, or after `zephyr recover` of a majority. It is *settled* once
-/// it also has the catalog's history: from a read quorum of settled members, or else from the
-/// records and the store of every node. A disk can be a snapshot from before later commits, so its
-/// shards are *unverified* until they have the records of a verified member or the answer of every
-/// node, or the operator has run `zephyr recover`.
+/// members, or of all other members, or of a majority after `zephyr recover` or at the start of an
+/// added cell. It is *settled* once it also has the catalog's history: from a read quorum of
+/// settled members, or else from the records and the store of every node. A disk can be a snapshot
+/// from before later commits, so its shards are *unverified* until they have the records of a
+/// verified member or the answer of every node, or the operator has run `zephyr recover`.
 class ShardRecovery {
  public:
   /// `has_index` is the result of `migrate_extent_index`.
@@ -47,7 +47,7 @@ class ShardRecovery {
   void describe_vote(const ShardId& id, catalog_pb::Response& response, TimePoint now);
   [[nodiscard]] size_t count_unrecovered_shards() const;
   [[nodiscard]] uint64_t get_unrecovered_cell_mask() const;
-  /// A shard has neither recovered nor kept its disk.
+  /// A shard has neither kept its disk nor recovered, other than by a declaration.
   [[nodiscard]] bool lacks_records() const;
   [[nodiscard]] size_t count_unsettled_shards() const;
 
@@ -64,6 +64,8 @@ class ShardRecovery {
     bool is_new_member = false;
     /// The shard's region was added during this boot, and the shard lacks its history.
     bool is_region_new = false;
+    /// The running node has seen the shard's creation with these members, so it has lost no vote.
+    bool is_first_member = false;
     /// Since the start of the recovery.
     bool is_loss_declared = false;
   };

@@ -163,8 +163,9 @@ void EventReplica::add_fact(const event_pb::Event& fact, TimePoint now) {
 }
 
 void EventReplica::handle_network_change(TimePoint now) {
-  is_loss_declared_ =
-      !is_recovered() && (is_loss_declared_ || is_loss_declared(context_, table_.get_name()));
+  recovers_from_majority_ = !is_recovered() && (recovers_from_majority_ ||
+                                                is_loss_declared(context_, table_.get_name()) ||
+                                                is_cell_starting(context_, table_.get_name()));
   std::vector<BootId> boot_ids;
   for (const NodeId node : get_members()) {
     boot_ids.push_back(context_.view.find_node_status(node).value_or(NodeStatus{}).boot_id);
@@ -419,7 +420,7 @@ void EventReplica::try_finish_round(TimePoint now) {
     }
   }
   if (vote_count < get_read_quorum_size(members.size()) && answer_count + 1 < members.size() &&
-      !(is_loss_declared_ && has_surviving_majority(context_, members, answer_count))) {
+      !(recovers_from_majority_ && has_surviving_majority(context_, members, answer_count))) {
     return;
   }
   // One of two members is a quorum, but an adopted fact can follow events that only the other has.
@@ -437,7 +438,7 @@ void EventReplica::try_finish_round(TimePoint now) {
     schedule_tick(all_peer_deadline_);
     return;
   }
-  is_loss_declared_ = false;
+  recovers_from_majority_ = false;
   if (!std::exchange(is_recovered_, true)) {
     all_peer_deadline_ = now + all_peer_wait_time;
     import_.advance_import(!facts_.empty(), now);

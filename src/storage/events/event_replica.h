@@ -82,8 +82,8 @@ class EventReplica {
   /// `is_recovered_` and `peers_` are of this run of the log.
   uint64_t run_id_ = table_.get_run_id();
   bool is_recovered_ = false;
-  /// During the recovery.
-  bool is_loss_declared_ = false;
+  /// A loss was declared, or the cell was starting, during the recovery.
+  bool recovers_from_majority_ = false;
   /// Of the members, as of the last network change.
   std::vector<BootId> boot_ids_;
   /// Of the last fact, copied event, failed pull or change of a member.

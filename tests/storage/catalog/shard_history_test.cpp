@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "storage/events/event_service.h"
 #include "storage/listing_fixture.h"
 #include "topology/cell_map.h"
 
@@ -156,6 +157,85 @@ TEST_F(ChangedShardTest, AddedRegionAwaitsTheAbsentNodeAfterTheRestoreOfAnotherS
 
 TEST_F(ChangedShardTest, AddedRegionAwaitsTheAbsentNodeAfterBlockSnapshotsOfAnotherShard) {
   expect_added_region_to_await_the_absent_node({});
+}
+
+/// Site 2 is down, so the catalog widens the added cell of two with that site.
+class WidenedCellTest : public testing::Test {
+ protected:
+  WidenedCellTest() {
+    const CellMap cells(cluster.topology);
+    cluster.topology.cells.assign(cells.get_cells().begin(), cells.get_cells().end());
+    cluster.upload_segment(0, name, 0, 100);
+    cluster.run_for(1s);
+    cluster.kill_node(2);
+  }
+
+  void add_cell(CellPhase phase) {
+    cluster.topology.cells.push_back(
+        {.region = "added",
+         .members = {StorageCluster::get_node_id(0), StorageCluster::get_node_id(1)},
+         .is_hash_target = false,
+         .phase = phase});
+    cluster.announce_change();
+  }
+
+  StorageCluster cluster{{}, /*region_count=*/3, /*sites_per_region=*/1};
+  const StreamName name = make_stream_name("added.show");
+};
+
+TEST_F(WidenedCellTest, FirstMembersStartWithoutTheAbsentOne) {
+  add_cell(CellPhase::importing);
+  cluster.topology.cells.back().phase = CellPhase::active;
+  cluster.announce_change();
+  cluster.run_for(500ms);
+  EXPECT_TRUE(cluster.get_node(0).storage->is_recovered());
+  cluster.run_for(3s);
+  const SegmentId id = cluster.upload_segment(0, name, 1, 100);
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
+  EXPECT_TRUE(cluster.check_replay(1, name));
+  std::optional<size_t> unreachable_cell_count;
+  cluster.get_node(0).storage->get_events().read_events(
+      {}, 10, [&](const auto& list) { unreachable_cell_count = list.unreachable_regions.size(); },
+      cluster.now);
+  cluster.run_for(10s);
+  EXPECT_EQ(unreachable_cell_count, 0);
+  cluster.start_node(2);
+  cluster.run_for(5s);
+  cluster.kill_node(0);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
+// The absent member may have voted.
+TEST_F(WidenedCellTest, MembersThatHaveMissedTheStartOfTheCellAwaitTheAbsentOne) {
+  add_cell(CellPhase::active);
+  cluster.run_for(5s);
+  EXPECT_FALSE(cluster.get_node(0).storage->is_recovered());
+}
+
+TEST(DeclaredEmptyMajorityTest, IsNoNewDeployment) {
+  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/2);
+  const StreamName name = make_stream_name("r0.show");
+  cluster.upload_segment(2, name, 0, 100);
+  cluster.run_for(1s);
+  // The shard's members are the sites 0 to 2.
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.kill_node(site);
+  }
+  cluster.get_node(0).has_declared_loss = true;
+  for (const size_t site : {0, 1, 3}) {
+    cluster.get_node(site).metadata.restore_snapshot({});
+    cluster.get_node(site).disk.restore_snapshot({});
+    cluster.start_node(site);
+  }
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.get_node(0).storage->is_recovered());
+  EXPECT_FALSE(cluster.list_segments(0, name));
+  EXPECT_TRUE(cluster.get_node(0).storage->get_status().lacks_catalog_records);
+  cluster.start_node(2);
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.check_replay(0, name));
+  EXPECT_FALSE(cluster.get_node(0).storage->get_status().lacks_catalog_records);
 }
 
 TEST(RepeatedDeclarationTest, RestoresTheListingsEachTimeWhileARegionIsDown) {
