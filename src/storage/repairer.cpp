@@ -1,6 +1,7 @@
 #include "storage/repairer.h"
 
 #include "storage/position_assigner.h"
+#include "storage/retention_policies.h"
 #include "storage/table_sweep.h"
 
 namespace zephyr::storage {
@@ -19,11 +20,12 @@ constexpr uint32_t max_retry_doubling_count = 4;
 }  // namespace
 
 Repairer::Repairer(StorageContext& context, SegmentStore& store, StoreSelector& selector,
-                   PositionAssigner& positions, TimePoint now)
+                   PositionAssigner& positions, const RetentionPolicies& policies, TimePoint now)
     : context_(context),
       store_(store),
       selector_(selector),
       positions_(positions),
+      policies_(policies),
       scheduler_(context.timers, max_active_passes, std::bind_front(&Repairer::start_pass, this)) {
   for (const auto& [id, extent] : store_.get_extents()) {
     schedule_verification(id, now + startup_delay);
@@ -320,12 +322,55 @@ void Repairer::start_repair(Pass pass, const ExtentStatus& status,
                       status.entries};
   request.can_reset_age =
       store_.get_age(*store_.find_extent(pass.id), now).minimum < context_.config.retention_age;
-  copy_extent(context_, store_, selector_, std::move(request),
-              std::bind_front(&Repairer::record_copies, this, pass, segments), now);
+  CopyRequest fallback{pass.id, segments, std::nullopt, status.copies, {}, status.entries};
+  auto handle_result = [this, pass, fallback = std::move(fallback)](const CopyResult& result,
+                                                                    TimePoint time) mutable {
+    if (result.outcome == CopyOutcome::refused) {
+      pass.refused_segments = fallback.segments;
+      states_.at(pass.id).failed_targets = {};
+      copy_within_region(pass, std::move(fallback), time);
+    } else {
+      record_copies(pass, result, time);
+    }
+  };
+  copy_extent(context_, store_, selector_, std::move(request), std::move(handle_result), now);
 }
 
-void Repairer::record_copies(Pass pass, const SegmentSet& segments, const CopyResult& result,
-                             TimePoint now) {
+void Repairer::copy_within_region(const Pass& pass, CopyRequest request, TimePoint now) {
+  const NodeId local_node = context_.view.get_local_node();
+  for (const HolderCopies& copies : request.holders) {
+    if (copies.holder.site != local_node.site) {
+      request.segments &= ~copies.segments;
+    }
+  }
+  const StoredExtent* extent = store_.find_extent(pass.id);
+  if (extent == nullptr || request.segments.none()) {
+    finish_pass(pass, now);
+    return;
+  }
+  // A store that fills up could neither move nor trim this copy, and would then refuse writes.
+  HolderSet targets;
+  targets.insert_all(policies_.list_unlimited_stores(store_.get_age(*extent, now).minimum));
+  for (const NodeId node : context_.view.get_topology().list_nodes()) {
+    if (!targets.contains(node) || node.site == local_node.site ||
+        context_.are_in_different_regions(node, local_node)) {
+      request.failed_stores.insert(node);
+    }
+  }
+  const auto handle_result = [this, pass = pass, excluded_count = request.failed_stores.size()](
+                                 const CopyResult& result, TimePoint time) mutable {
+    if (result.target) {
+      states_.at(pass.id).holders.insert(*result.target);
+    }
+    repaired_segment_count_ += result.copied_count;
+    pass.is_unfinished |= result.copied_count != 0;
+    pass.is_blocked |= result.failed_stores.size() > excluded_count;
+    finish_pass(pass, time);
+  };
+  copy_extent(context_, store_, selector_, std::move(request), handle_result, now);
+}
+
+void Repairer::record_copies(Pass pass, const CopyResult& result, TimePoint now) {
   ExtentState& state = states_.at(pass.id);
   if (result.target) {
     state.holders.insert(*result.target);
@@ -334,7 +379,6 @@ void Repairer::record_copies(Pass pass, const SegmentSet& segments, const CopyRe
   pass.is_unfinished |= result.copied_count != 0;
   pass.needs_retry |= !result.failed_stores.empty();
   pass.is_blocked |= result.outcome == CopyOutcome::no_store && result.failed_stores.empty();
-  pass.refused_segments = result.outcome == CopyOutcome::refused ? segments : SegmentSet();
   state.failed_targets = result.target ? result.failed_stores : HolderSet();
   finish_pass(pass, now);
 }

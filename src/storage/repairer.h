@@ -6,6 +6,7 @@
 namespace zephyr::storage {
 
 class PositionAssigner;
+class RetentionPolicies;
 
 /// Keeps a copy of each local segment in another region, and its holders in the catalog. Every
 /// store does this for its own segments, so a store that lost its disk is refilled without knowing
@@ -15,7 +16,7 @@ class Repairer {
   using DurableCallback = std::function<void(uint32_t segment_index)>;
 
   Repairer(StorageContext& context, SegmentStore& store, StoreSelector& selector,
-           PositionAssigner& positions, TimePoint now);
+           PositionAssigner& positions, const RetentionPolicies& policies, TimePoint now);
 
   void handle_extent_change(const ExtentId& id, ExtentChange change, TimePoint now);
   void handle_peer_changes(const PeerTracker::Changes& changes, TimePoint now);
@@ -115,8 +116,9 @@ class Repairer {
   bool try_acknowledge_segments(const Pass& pass, const ExtentStatus& status, TimePoint now);
   void start_repair(Pass pass, const ExtentStatus& status, const SegmentSet& missing_segments,
                     TimePoint now);
-  void record_copies(Pass pass, const SegmentSet& segments, const CopyResult& result,
-                     TimePoint now);
+  void record_copies(Pass pass, const CopyResult& result, TimePoint now);
+  /// Every other region has refused `request`. A copy at another site still outlasts this one.
+  void copy_within_region(const Pass& pass, CopyRequest request, TimePoint now);
   void finish_pass(const Pass& pass, TimePoint now);
 
   /// No store counts the segments whose other holder is absent, so the catalog must.
@@ -127,6 +129,7 @@ class Repairer {
   SegmentStore& store_;
   StoreSelector& selector_;
   PositionAssigner& positions_;
+  const RetentionPolicies& policies_;
   /// The state of an erased extent stays until its pass has finished.
   absl::btree_map<ExtentId, ExtentState> states_;
   ExtentScheduler scheduler_;

@@ -43,7 +43,7 @@ struct Storage::Components {
         service(context, store, now),
         media_info_loader(context, store),
         page_scheduler(context, store, std::bind_front(&Components::handle_list, this)),
-        repairer(context, store, selector, positions, now),
+        repairer(context, store, selector, positions, policies, now),
         policies(context, now),
         trimmer(context, store, policies),
         evictor(context, store, selector, trimmer, now),

@@ -396,7 +396,7 @@ TEST_F(RepairTest, SkipsStoresWhoseRetentionRefusesTheCopy) {
 TEST_F(RepairTest, StopsCopyingWhenEveryStoreRefusesTheExtentAndResumesWhenOneHasRoom) {
   start_cluster();
   cluster->get_node(record_segments(0, 3)).disk.restore_snapshot({});
-  for (size_t site = 3; site < 9; ++site) {
+  for (size_t site = 1; site < 9; ++site) {
     restart_node(site, {.retention_bytes = 1000});
   }
   cluster->run_for(60s);
@@ -411,6 +411,29 @@ TEST_F(RepairTest, StopsCopyingWhenEveryStoreRefusesTheExtentAndResumesWhenOneHa
   EXPECT_EQ(cluster->get_metric(0, "storage_unrepairable_segments"), 0);
   EXPECT_EQ(count_copies(), 6);
   EXPECT_EQ(get_single_region_count(), 0);
+}
+
+TEST_F(RepairTest, CopiesToAnotherSiteOfItsRegionIfNoOtherRegionHasRoom) {
+  start_cluster({.verification_interval = 60s});
+  cluster->get_node(record_segments(0, 3)).disk.restore_snapshot({});
+  restart_node(1, {.retention_bytes = 1'000'000});
+  for (size_t site = 3; site < 9; ++site) {
+    restart_node(site, {.retention_bytes = 1000});
+  }
+  cluster->run_for(60s);
+  for (const SegmentId& id : ids) {
+    EXPECT_EQ(cluster->find_holders(id), (std::vector<size_t>{0, 2}));
+  }
+  EXPECT_EQ(cluster->get_metric(0, "storage_unrepairable_segments"), 3);
+  const double repaired_count = cluster->get_metric(0, "storage_repaired_segments_total");
+  cluster->run_for(130s);
+  EXPECT_EQ(count_copies(), 6);
+  EXPECT_EQ(cluster->get_metric(0, "storage_repaired_segments_total"), repaired_count);
+  cluster->kill_node(0);
+  EXPECT_TRUE(cluster->check_replay(1, name));
+  restart_node(8, {});
+  cluster->run_for(60s);
+  EXPECT_EQ(cluster->count_regions(ids[0]), 2);
 }
 
 TEST_F(RepairTest, KnownIssueRestoresTheSecondCopyIfNoStoreHasRoomForIt) {
