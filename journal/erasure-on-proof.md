@@ -20,7 +20,7 @@ An absent holder's policy was dropped once two others were reachable. The catalo
 | Not while a store without a limit could ever take the copy | Built. One dead or full node [stopped all acknowledgements](bugs/bug-unavailable-store-stopped-size-retention.md). |
 | **Not while a store without a limit could take the copy. For an absent holder, or such a store that is down or full, wait 30 s above the limit, and keep accepting writes.** | Chosen. Only stated policies count: a node that has never answered must not stop all size retention. |
 
-The other options for a second copy that no store has room for are to exceed `retention_bytes` without a bound, or to delete newer recordings. Both are worse, so that case stays open.
+The other options for a second copy that no store has room for are to exceed `retention_bytes` without a bound, or to delete newer recordings. Both are worse. [Another site of its own region](bugs/bug-refused-segment-kept-one-copy.md) takes it if one has no limit; otherwise that case stays open.
 
 ## What a deletion covers
 
@@ -44,4 +44,4 @@ A child process, as for LMDB, would also contain an abort of RocksDB. It was not
 
 ## A database of 0.2.0
 
-Its values have no checksum. Rebuilding them from peers would discard them at every node in an upgrade that stops all relays, so that issue stays open.
+Its values have no checksum. Rebuilding them from peers would discard them at every node in an upgrade that stops all relays, so damage stays undetected. The [index](bugs/bug-damaged-index-closed-later-broadcasts.md) is checked against the stores.

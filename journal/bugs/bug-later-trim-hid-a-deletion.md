@@ -6,8 +6,11 @@
 
 **Cause.** The only evidence of a request was its trim point or its broadcast's flag. A later trim replaces the first and erases the second, and retention must spare recovered recordings.
 
-**Fix.** The merge that replaces either moves it into the record's head: a generation below which all are deleted, and up to 128 single ones. Beyond those, the oldest is forgotten. The first version raised the bound instead; an independent review found that this erased recovered recordings that nobody had deleted. A record without such a trim keeps the bytes and the digest of release 0.4.0.
+**Fix.** The merge that replaces a trim point moves it into the record's head, as a generation below which all are deleted. A trim keeps the flag of a deleted broadcast in that broadcast's own part, which only a read of its generation gets.
+The first version kept 128 flags in the head, which every commit rewrites, and raised the bound beyond them; an independent review found that this erased recovered recordings that nobody had deleted. The second forgot the oldest. A record without such a trim keeps the bytes and the digest of release 0.4.0.
 
-**Cost.** Up to 1 KB in the head of such a record, and a trim reads the broadcasts that it erases. A trim under 0.4.0 has left no evidence.
+**Cost.** One small part for each single deletion, for ever, and a trim reads the broadcasts that it erases.
 
-**Tests.** `TrimmedDeletionTest`, `TrimmedDeletionLimitTest`.
+**No fix is possible** for a trim under 0.4.0. It has left the same record as a trim of a broadcast that nobody has deleted, whose recovered recording must stay.
+
+**Tests.** `TrimmedDeletionTest`.

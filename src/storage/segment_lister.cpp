@@ -298,6 +298,7 @@ void SegmentLister::handle_answers(const ListingPtr& listing, StoreAnswers answe
     finish_provisional_listing(*listing, now);
     return;
   }
+  record.erase_index_only_broadcasts();
   listing->hints = derive_order_hints(context_, *listing);
   if (const std::optional<NodeId> proposer = context_.find_sole_proposer(name);
       proposer && !listing->catalog.voters.contains(*proposer)) {
@@ -338,6 +339,7 @@ void SegmentLister::finish_provisional_listing(Listing& listing, TimePoint now) 
     }
   }
   record.merge_record(values);
+  record.erase_index_only_broadcasts();
   listing.hints = derive_order_hints(context_, listing);
   finish_without_commit(listing, now);
 }
@@ -406,6 +408,7 @@ void SegmentLister::reread_catalog(const ListingPtr& listing, TimePoint now) {
     CatalogRecord values = read.record;
     values.compaction_point = {};
     catalog.record.merge_record(values);
+    catalog.record.erase_index_only_broadcasts();
     const CatalogRecord copies = list_unregistered_copies(*current);
     if (read.has_quorum && copies.entries.empty()) {
       await_uncommitted_copies(*current);

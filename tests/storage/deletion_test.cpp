@@ -1,6 +1,7 @@
 // Deletions of single broadcasts, and of media outside the stores. See also retention_test.cpp.
 
 #include "known_issue.h"
+#include "storage/catalog/record_store.h"
 #include "storage/deletion/recording_deleter.h"
 #include "storage/retention_fixture.h"
 
@@ -165,8 +166,12 @@ class TrimmedDeletionTest : public DeletionTest {
   }
 
   void trim_and_restore() {
-    record_broadcast(4);
+    record_broadcast(1000);
     cluster->run_for(30s);
+    restore_node();
+  }
+
+  void restore_node() {
     restore_backup(1, backup);
     cluster->get_node(1).spool.restore_snapshot(
         {.recovered_segments = {{ids[0], {}}, {ids[1], {}}, {ids[2], {}}},
@@ -193,23 +198,50 @@ TEST_F(TrimmedDeletionTest, RestoredNodeErasesTheRecoveredRecordingOfOneDeletedB
               ElementsAre(Key(ids[0]), Key(ids[2])));
 }
 
-/// Deletes the even generations from 2 on, one more than the limit.
-storage::TrimmedDeletions create_overflowed_deletions() {
-  storage::TrimmedDeletions deletions;
-  for (uint64_t count = 1; count <= storage::TrimmedDeletions::max_generation_count + 1; ++count) {
-    deletions.merge_deletions({.generations = {2 * count}});
+TEST_F(TrimmedDeletionTest, RestoredNodeErasesTheRecoveredRecordingAfterManyLaterDeletions) {
+  ASSERT_THAT(delete_broadcast(2), IsEmpty());
+  for (uint64_t generation = 4; generation < 400; generation += 2) {
+    run_deletion({.first_generation = generation,
+                  .last_generation = generation,
+                  .issued_generation = generation});
   }
-  return deletions;
+  trim_and_restore();
+  EXPECT_THAT(cluster->get_node(1).spool.get_snapshot().recovered_segments,
+              ElementsAre(Key(ids[0]), Key(ids[2])));
 }
 
-TEST(TrimmedDeletionLimitTest, CoversNoGenerationThatWasNotDeleted) {
-  const storage::TrimmedDeletions deletions = create_overflowed_deletions();
-  EXPECT_FALSE(deletions.contains(1));
-  EXPECT_TRUE(deletions.contains(4));
+TEST_F(TrimmedDeletionTest, MembersThatHaveLostTheirDisksRegainATrimmedDeletion) {
+  ASSERT_THAT(delete_broadcast(2), IsEmpty());
+  record_broadcast(4);
+  cluster->run_for(30s);
+  for (const size_t site : {6, 7, 8}) {
+    cluster->wipe_node(site);
+    cluster->run_for(5s);
+  }
+  restore_node();
+  EXPECT_THAT(cluster->get_node(1).spool.get_snapshot().recovered_segments,
+              ElementsAre(Key(ids[0]), Key(ids[2])));
 }
 
-TEST(TrimmedDeletionLimitTest, KnownIssueRemembersEverySingleDeletion) {
-  expect_known_issue([] { EXPECT_TRUE(create_overflowed_deletions().contains(2)); });
+TEST_F(TrimmedDeletionTest, KnownIssueRemembersADeletionThatRelease040HasTrimmed) {
+  ASSERT_THAT(delete_broadcast(2), IsEmpty());
+  record_broadcast(4);
+  cluster->run_for(30s);
+  // A trim of that release leaves only its points.
+  for (const size_t site : {6, 7, 8}) {
+    cluster->get_node(site).catalog.run_transaction([&](storage::WriteBuffer& buffer) {
+      storage::RecordStore records(buffer, 0s);
+      const storage::RecordKey key = storage::get_record_key(name);
+      const storage::CatalogHead head = records.find_summary(key).value().head;
+      records.erase_record(key);
+      records.merge_record(
+          key, {{.trim_point = head.trim_point, .compaction_point = head.compaction_point}});
+    });
+  }
+  restore_node();
+  expect_known_issue([&] {
+    EXPECT_FALSE(cluster->get_node(1).spool.get_snapshot().recovered_segments.contains(ids[1]));
+  });
 }
 
 /// The tables of trim points and of fences are full after this many further streams.

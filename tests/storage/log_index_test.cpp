@@ -126,6 +126,19 @@ TEST_F(LogIndexTest, ReplacesTheSummariesOfItsGroup) {
   EXPECT_FALSE(fs::exists(get_summary_path(get_log_path(directory, 5))));
 }
 
+// Release 0.3.1 has written no indexes, so the first start after it is slower.
+TEST_F(LogIndexTest, StartWithoutIndexesReadsEveryRecordAndWritesThemForTheNextStart) {
+  EXPECT_EQ(scan_without_indexes(), written_records);
+  wait_for_index(0, true);
+  wait_for_index(4, true);
+  log.reset();
+  for (uint64_t number = 1; number <= 7; ++number) {
+    fs::remove(get_summary_path(get_log_path(directory, number)));
+  }
+  EXPECT_EQ(reopen_log(), written_records);
+  EXPECT_FALSE(fs::exists(get_summary_path(get_log_path(directory, 5))));
+}
+
 TEST_F(LogIndexTest, OmitsErasedRecordsAlsoInACopyThatFillsHoles) {
   reopen_log();
   erase_segments(1, 2);

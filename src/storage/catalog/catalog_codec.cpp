@@ -105,10 +105,7 @@ void encode_record(StreamId stream, const CatalogRecord& record, catalog_pb::Rec
     encode_key(record.trim_point, output->mutable_trim_point());
     encode_key(record.compaction_point, output->mutable_compaction_point());
   }
-  const TrimmedDeletions& deletions = record.trimmed_deletions;
-  output->set_deleted_generation_end(deletions.generation_end);
-  output->mutable_deleted_generations()->Add(deletions.generations.begin(),
-                                             deletions.generations.end());
+  output->set_deleted_generation_end(record.deleted_generation_end);
   output->set_order_promise(std::to_underlying(record.order_promise));
   if (record.order_ballot != Ballot::none) {
     output->set_order_ballot(std::to_underlying(record.order_ballot));
@@ -134,9 +131,7 @@ CatalogRecord decode_record(const catalog_pb::Record& record, Duration age_offse
   decoded.trim_point = decode_point(stream, record.trim_point());
   decoded.compaction_point =
       std::min(decoded.trim_point, decode_point(stream, record.compaction_point()));
-  decoded.trimmed_deletions = {
-      record.deleted_generation_end(),
-      {record.deleted_generations().begin(), record.deleted_generations().end()}};
+  decoded.deleted_generation_end = record.deleted_generation_end();
   decoded.order_promise = Ballot{record.order_promise()};
   decoded.order_ballot = Ballot{record.order_ballot()};
   decoded.order = decode_order(stream, record.order());

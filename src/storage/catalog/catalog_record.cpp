@@ -62,20 +62,11 @@ void Broadcast::merge_broadcast(const Broadcast& other) {
   sealed_id = std::max(sealed_id, other.sealed_id);
 }
 
-void TrimmedDeletions::merge_deletions(const TrimmedDeletions& other) {
-  generation_end = std::max(generation_end, other.generation_end);
-  generations.insert(other.generations.begin(), other.generations.end());
-  generations.erase(generations.begin(), generations.lower_bound(generation_end));
-  while (generations.size() > max_generation_count) {
-    generations.erase(generations.begin());
-  }
-}
-
 void CatalogHead::merge_head(const CatalogHead& other) {
-  trimmed_deletions.merge_deletions(other.trimmed_deletions);
+  deleted_generation_end = std::max(deleted_generation_end, other.deleted_generation_end);
   if (const Deletions replaced{std::min(trim_point, other.trim_point)};
       trim_point != other.trim_point && replaced.is_requested()) {
-    trimmed_deletions.merge_deletions({.generation_end = replaced.trim_point.generation});
+    deleted_generation_end = std::max(deleted_generation_end, replaced.trim_point.generation);
   }
   trim_point = std::max(trim_point, other.trim_point);
   compaction_point = std::max(compaction_point, other.compaction_point);
@@ -96,7 +87,7 @@ void CatalogRecord::merge_record(const CatalogRecord& other) {
     if (generation >= compaction_point.generation) {
       broadcasts[generation].merge_broadcast(broadcast);
     } else if (broadcast.is_deleted) {
-      trimmed_deletions.merge_deletions({.generations = {generation}});
+      broadcasts[generation].is_deleted = true;
     }
   }
   auto hint = entries.end();
@@ -129,13 +120,14 @@ void CatalogRecord::merge_record(const CatalogRecord& other) {
 void CatalogRecord::erase_compacted_values() {
   erase_ids_below(entries, compaction_point);
   erase_ids_below(promises, compaction_point);
-  const auto end = broadcasts.lower_bound(compaction_point.generation);
-  for (auto broadcast = broadcasts.begin(); broadcast != end; ++broadcast) {
+  for (auto broadcast = broadcasts.begin();
+       broadcast != broadcasts.end() && broadcast->first < compaction_point.generation;) {
     if (broadcast->second.is_deleted) {
-      trimmed_deletions.merge_deletions({.generations = {broadcast->first}});
+      (broadcast++)->second = {.is_deleted = true};
+    } else {
+      broadcast = broadcasts.erase(broadcast);
     }
   }
-  broadcasts.erase(broadcasts.begin(), end);
 }
 
 void CatalogRecord::merge_deletions(const Deletions& deletions) {
@@ -145,6 +137,20 @@ void CatalogRecord::merge_deletions(const Deletions& deletions) {
       broadcasts[generation].is_deleted = true;
     }
   }
+}
+
+void CatalogRecord::erase_index_only_broadcasts() {
+  absl::erase_if(broadcasts, [this](const auto& item) {
+    const auto& [generation, broadcast] = item;
+    if (broadcast.unverified_holders.empty() ||
+        broadcast != Broadcast{.unverified_holders = broadcast.unverified_holders}) {
+      return false;
+    }
+    // `Broadcast::last_id` omits incomplete ids.
+    const StreamId stream = entries.empty() ? StreamId() : entries.begin()->first.stream;
+    const auto entry = entries.lower_bound(get_first_id(stream, generation));
+    return entry == entries.end() || entry->first.generation != generation;
+  });
 }
 
 const RegionLimit& CatalogRecord::get_region_limit(uint64_t generation) const {

@@ -61,7 +61,8 @@ struct Broadcast {
   /// The broadcast has ended. The ingest node seals one that cannot resume, with `end_time`.
   /// `BroadcastMonitor` seals any other without, and a native publisher can still resume that.
   bool is_sealed = false;
-  /// On request, with all its segments, also later ones. Its entries stay until a trim.
+  /// On request, with all its segments, also later ones. Its entries stay until a trim, which keeps
+  /// only this flag.
   bool is_deleted = false;
   /// The highest id of an entry, apart from incomplete ids.
   SegmentId last_id;
@@ -107,31 +108,15 @@ struct SegmentOrder {
   bool operator==(const SegmentOrder&) const = default;
 };
 
-/// The deletions on request whose trim points or broadcasts a later trim has replaced. Retention
-/// spares recovered recordings, and a request does not.
-struct TrimmedDeletions {
-  /// Beyond it, the lowest of `generations` is forgotten.
-  static constexpr size_t max_generation_count = 128;
-
-  /// All lower generations are deleted.
-  uint64_t generation_end = 0;
-  absl::btree_set<uint64_t> generations;
-
-  [[nodiscard]] bool contains(uint64_t generation) const {
-    return generation < generation_end || generations.contains(generation);
-  }
-  void merge_deletions(const TrimmedDeletions& other);
-
-  bool operator==(const TrimmedDeletions&) const = default;
-};
-
 /// The values of a record that exist once.
 struct CatalogHead {
   /// The segments below this id are deleted.
   SegmentId trim_point;
   /// At most `trim_point`. No position needs the entries below this id, so they are erased.
   SegmentId compaction_point;
-  TrimmedDeletions trimmed_deletions;
+  /// A request has deleted all lower generations, and a later trim has replaced its trim point.
+  /// Retention spares recovered recordings, and a request does not.
+  uint64_t deleted_generation_end = 0;
   /// The Paxos state of `order`.
   Ballot order_promise{};
   Ballot order_ballot{};
@@ -154,6 +139,9 @@ struct CatalogRecord : CatalogHead {
 
   void merge_record(const CatalogRecord& other);
   void merge_deletions(const Deletions& deletions);
+  /// Erases the broadcasts of which only an extent index knows, and no store. That of release 0.2.0
+  /// has no checksum, and a damaged generation would close or delete the stream's next broadcasts.
+  void erase_index_only_broadcasts();
 
   [[nodiscard]] const RegionLimit& get_region_limit(uint64_t generation) const;
   [[nodiscard]] bool is_broadcast_deleted(uint64_t generation) const;

@@ -206,7 +206,7 @@ void RecordStore::erase_compacted_parts(const RecordKey& key, const SegmentId& p
   const ExtentId start{point};
   scan_extents(start.get_segment_id(incomplete_index_bits),
                start.get_segment_id(find_incomplete_index(point.index).value_or(UINT32_MAX)));
-  // The merge reads these, because the head keeps their deletions.
+  // The merge reads these, because it keeps their deletions.
   scan_parts(key, get_broadcast_part(key.stream, previous_point.generation),
              [&](const PartId& id, const PartSummary&) {
                if (id >= get_broadcast_part(key.stream, point.generation)) {
@@ -361,6 +361,10 @@ RecordPage RecordStore::read_page(const RecordKey& key, const CatalogHead& head,
   const SegmentId start = std::max(first, head.compaction_point);
   add_parts(get_extent_part(start));
   add_parts(get_broadcast_part(key.stream, start.generation));
+  // Only a read of that generation gets the deletion of a compacted broadcast.
+  if (first.generation != 0 && first.generation < start.generation) {
+    read_part(key, get_broadcast_part(key.stream, first.generation), page.record);
+  }
   erase_ids_outside(page.record.entries, first, page.next ? page.next : end);
   erase_ids_outside(page.record.promises, first, page.next ? page.next : end);
   return page;

@@ -46,7 +46,7 @@ class RecordingDeletion : public std::enable_shared_from_this<RecordingDeletion>
 
  private:
   /// A trim point beyond the last broadcast would delete the stream's future ones.
-  void find_last_generation(const CatalogRead& read, TimePoint now) {
+  void find_last_generation(CatalogRead read, TimePoint now) {
     if (!read.has_quorum) {
       report_missing_quorum();
       return;
@@ -54,6 +54,7 @@ class RecordingDeletion : public std::enable_shared_from_this<RecordingDeletion>
     if (const uint64_t trimmed_end = read.record.trim_point.generation; trimmed_end > 0) {
       add_generation(std::min(trimmed_end - 1, request_.last_generation));
     }
+    read.record.erase_index_only_broadcasts();
     for (const auto& [generation, broadcast] : read.record.broadcasts) {
       add_generation(generation);
     }

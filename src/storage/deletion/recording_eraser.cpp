@@ -123,7 +123,7 @@ void RecordingEraser::review_recovered(RecoveredList recovered, TimePoint now) {
     if (context_.deletion_fence.contains(name.get_text(),
                                          get_first_id(name.get_id(), generation)) ||
         (read.has_quorum && (find_requested_deletion(read.record, generation) ||
-                             read.record.trimmed_deletions.contains(generation)))) {
+                             generation < read.record.deleted_generation_end))) {
       spool_disk_.erase_broadcasts(name, generation, generation,
                                    [](const Result<void>&, TimePoint) {});
     }

@@ -98,7 +98,7 @@ RecordingScan scan_due_recordings(EventLog& log, const std::string& first_key, s
 bool has_expired_segments(const CatalogRecord& record, uint64_t generation) {
   return record.trim_point > get_first_id(record.trim_point.stream, generation) &&
          !find_requested_deletion(record, generation) &&
-         !record.trimmed_deletions.contains(generation);
+         generation >= record.deleted_generation_end;
 }
 
 }  // namespace

@@ -162,6 +162,60 @@ TEST_F(MigrationTest, KnownIssueStatesNoLossOfAStoreThatWasRenumberedBeforeTheUp
   expect_known_issue([&] { EXPECT_TRUE(segments) << segments.error().message; });
 }
 
+/// A database of release 0.2.0 has no checksum.
+class DamagedIndexTest : public MigrationTest, public testing::WithParamInterface<size_t> {
+ protected:
+  /// `offset` is into the entry's extent id, which its time and its holders follow.
+  void start_with_damaged_entry(size_t offset) {
+    constexpr size_t id_bytes = 28;
+    record_segment(3, 0);
+    record_segment(4, 1);
+    stop_as_older_release(/*has_marks=*/false);
+    MemoryKeyValueStore::Entries entries = cluster.get_node(0).metadata.get_snapshot();
+    auto entry = entries.extract(entries.lower_bound("storage/1/extent/"));
+    if (offset < id_bytes) {
+      entry.key()[entry.key().size() - id_bytes + offset] ^= 0x10;
+    } else {
+      entry.mapped().at(offset - id_bytes) ^= 0x10;
+    }
+    entries.insert(std::move(entry));
+    cluster.get_node(0).metadata.restore_snapshot(entries);
+    start_nodes(6);
+  }
+};
+
+TEST_F(DamagedIndexTest, UnknownHolderNeedsThePartialOptionWithOneRegion) {
+  start_with_damaged_entry(30);
+  EXPECT_FALSE(request_listing().segments);
+  EXPECT_EQ(request_listing(/*allows_partial=*/true).segments.value().size(), 2);
+}
+
+TEST_P(DamagedIndexTest, IdOrTimeChangesNoRecording) {
+  start_with_damaged_entry(GetParam());
+  EXPECT_EQ(request_listing().segments.value().size(), 2);
+  Storage& storage = *cluster.get_node(3).storage;
+  storage.start_recording({}, name, {2, 1}, {});
+  for (const Duration time : {0s, 2s}) {
+    storage.record_frame({.media = make_keyframe(time, 50, 0)}, cluster.now);
+  }
+  cluster.run_for(1s);
+  const SegmentsListed listing = request_listing();
+  ASSERT_EQ(listing.timeline.size(), 3);
+  EXPECT_FALSE(listing.timeline.back().is_late);
+  EXPECT_FALSE(listing.is_finished);
+  uint64_t deleted_generation = 0;
+  storage.delete_recordings({.name = name,
+                             .callback =
+                                 [&](const Result<RecordingsDeleted>& result) {
+                                   deleted_generation = result.value().last_generation;
+                                 }},
+                            cluster.now);
+  cluster.run_for(1s);
+  EXPECT_EQ(deleted_generation, 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, DamagedIndexTest, testing::Range<size_t>(0, 29));
+
 TEST_F(MigrationTest, PartialListingEndsAnImportedBroadcastWithoutAQuorum) {
   record_segment(3, 0);
   stop_as_older_release(/*has_marks=*/false);
