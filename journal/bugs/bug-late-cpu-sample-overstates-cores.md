@@ -6,5 +6,6 @@ Found while [measuring 360 relays](../speed-figures-0.5.0.md#360-relays), whose 
 held the work of several, and the following ones too little. A late last sample also added time after the run's end to `relay_cpu_s`. `relay_wait_s` and the links' `mbps_by_second` had the same fault.
 
 **Fix.** `CounterSeries` keeps the time of each sample, and interpolates the counter at whole seconds. A peak between two distant samples is spread evenly over them. No relay changes.
+A first version had one series for all relays, and still reported 67 cores: one pass over 360 relays can itself take seconds. So each relay has its own series.
 
 **Test.** `CounterSeriesTest.LateSamplesDoNotChangeConstantRate`, which fails if each sample counts as one second.

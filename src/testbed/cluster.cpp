@@ -243,12 +243,11 @@ void Cluster::write_description() {
   has_description_ = true;
 }
 
-ProcessUsage Cluster::measure_usage() {
-  ProcessUsage usage = ended_usage_;
-  for (auto& [id, node] : nodes_) {
-    if (node.process) {
-      usage.add_usage(node.process->measure_usage());
-    }
+ProcessUsage Cluster::measure_usage(NodeId id) {
+  const Node& node = nodes_.at(id);
+  ProcessUsage usage = node.ended_usage;
+  if (node.process) {
+    usage.add_usage(node.process->measure_usage());
   }
   return usage;
 }

@@ -59,8 +59,8 @@ class Cluster {
   /// Ends pauses, copies disks and notices exits. Call it every few milliseconds.
   void update_nodes();
 
-  /// The sum over all relay processes so far, ended ones included.
-  ProcessUsage measure_usage();
+  /// The sum over the local node's processes so far, ended ones included.
+  ProcessUsage measure_usage(NodeId id);
 
   /// The local nodes that are neither dead nor paused.
   [[nodiscard]] std::vector<NodeId> list_running_nodes() const;
@@ -87,6 +87,7 @@ class Cluster {
     NodeDisk disk;
     /// Null while the node is dead.
     std::unique_ptr<ChildProcess> process;
+    ProcessUsage ended_usage;
     pid_t last_pid = 0;
     TimePoint death_time;
     std::optional<TimePoint> resume_time;
@@ -110,7 +111,6 @@ class Cluster {
   Clock clock_;
   std::unique_ptr<EmulatorProcess> emulator_;
   std::map<NodeId, Node> nodes_;
-  ProcessUsage ended_usage_;
   std::vector<std::string> crashes_;
   bool has_description_ = false;
 };

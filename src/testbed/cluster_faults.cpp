@@ -91,7 +91,7 @@ void Cluster::update_nodes() {
 void Cluster::reap_node(Node& node) {
   node.restart_disk.reset();
   if (node.process) {
-    ended_usage_.add_usage(node.process->measure_usage());
+    node.ended_usage.add_usage(node.process->measure_usage());
     node.process.reset();
     node.resume_time.reset();
     node.death_time = clock_.get_time();

@@ -4,6 +4,7 @@
 
 #include "auth/publish_token.h"
 #include "testbed/counter_series.h"
+#include "testbed/element_sums.h"
 #include "testbed/hosts/host_probe.h"
 #include "testbed/load/load_generator.h"
 #include "testbed/relay_statistics.h"
@@ -61,6 +62,11 @@ class ScenarioRunner {
   }
 
  private:
+  struct UsageSeries {
+    CounterSeries cpu_s;
+    CounterSeries wait_s;
+  };
+
   [[nodiscard]] Duration get_run_time() const { return clock_.get_time() - start_time_; }
 
   void schedule_actions() {
@@ -103,14 +109,15 @@ class ScenarioRunner {
     }
   }
 
+  /// On a saturated machine this loop can take seconds, so each relay's sample has its own time.
   void sample_relay_usage() {
-    const Duration start_time = get_run_time();
-    const ProcessUsage usage = cluster_.measure_usage();
-    // On a saturated machine, reading the counters of every relay can take seconds.
-    const Duration time = start_time + (get_run_time() - start_time) / 2;
-    relay_cpu_s_.add_sample(time, usage.cpu_s);
-    relay_wait_s_.add_sample(time, usage.run_queue_wait_s);
-    measurements_.relay_max_rss_mb = usage.max_rss_mb;
+    for (const NodeId node : cluster_.get_layout().local_nodes) {
+      const Duration time = get_run_time();
+      const ProcessUsage usage = cluster_.measure_usage(node);
+      relay_usage_[node].cpu_s.add_sample(time, usage.cpu_s);
+      relay_usage_[node].wait_s.add_sample(time, usage.run_queue_wait_s);
+      measurements_.relay_max_rss_mb = std::max(measurements_.relay_max_rss_mb, usage.max_rss_mb);
+    }
   }
 
   void sample_links() {
@@ -127,8 +134,12 @@ class ScenarioRunner {
     const std::chrono::seconds duration =
         std::chrono::ceil<std::chrono::seconds>(scenario_.duration);
     const auto second_count = static_cast<size_t>(duration.count());
-    measurements_.relay_cpu_s_by_second = relay_cpu_s_.list_increases(second_count);
-    measurements_.relay_wait_s_by_second = relay_wait_s_.list_increases(second_count);
+    measurements_.relay_cpu_s_by_second.resize(second_count);
+    measurements_.relay_wait_s_by_second.resize(second_count);
+    for (const auto& [node, usage] : relay_usage_) {
+      add_elements(measurements_.relay_cpu_s_by_second, usage.cpu_s.list_increases(second_count));
+      add_elements(measurements_.relay_wait_s_by_second, usage.wait_s.list_increases(second_count));
+    }
     for (const CounterSeries& series : link_bytes_) {
       const std::vector<double> increases =
           series.list_increases(static_cast<size_t>(scenario_.duration / 1s));
@@ -176,8 +187,7 @@ class ScenarioRunner {
   RelayStatisticsCollector relay_statistics_;
   RunMeasurements measurements_;
   std::vector<std::string> late_events_;
-  CounterSeries relay_cpu_s_;
-  CounterSeries relay_wait_s_;
+  std::map<NodeId, UsageSeries> relay_usage_;
   /// By `DirectionIndex`.
   std::vector<CounterSeries> link_bytes_;
   uint64_t last_received_bytes_ = 0;
