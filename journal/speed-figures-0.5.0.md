@@ -120,3 +120,44 @@ All runs kept every promise, and no frame was late or unreported.
 
 Every admitted viewer was on time, and transit lost nothing. The 2,000 TLS viewers take the worker's whole core, which leaves it no reserve. The recordings kept every promise, and no segment stayed unacknowledged.
 We did not examine why the emulator fell behind more often, or the longer delay of transit.
+
+## After the last large fixes: `0d127c44`
+
+About 10,000 lines of fixes followed `76a8e61a`, among them a new path assessment, shedding and client failover. We repeated five workloads beside 0.4.0 to find regressions. The host took much time in the first two turns, and none in the third.
+
+| | 0.4.0 | `0d127c44` |
+| --- | --- | --- |
+| Trunk failure: relay CPU, s | 230; 243; 172 | 208; 206; 166 |
+| Decodable, % | 94.96; 94.80; 99.905 | 94.33; **87.64**; 100.000 |
+| Longest stall, ms | 1,118; 1,059; 581 | 1,314; **2,335**; 474 |
+| Violations of `deadline` | 240; 253; 0 | 216; **570**; 0 |
+| Violations of `stall` | 1; 9; 0 | **588; 14,112**; 0 |
+| Path changes per stream | 1.11; 1.12; 1.10 | 1.13; **1.56**; 1.11 |
+| Steal, % | 0.8; 4.1; 0.0 | 1.2; 2.5; 0.0 |
+| 360 relays: on time before the pause, % | 0.5; 0.4; 49.2 | 29.8; 18.5; 100.0 |
+| On time from 16 to 25 s, % | 0.3; 0.0; 1.5 | 0.3; 0.0; 20.1 |
+| Steal, % | 1.1; 7.7; 0.0 | 3.9; 3.9; 0.0 |
+| Phones: Gbit/s per relay core | 3.21; 3.11; 3.43 | 3.20; 3.58; 3.63 |
+| Steal, % | 0.1; 1.0; 0.0 | 0.3; 0.1; 0.0 |
+| Hung site: longest stall, ms | 652; 861; 522 | 550; 515; 509 |
+| Recording: relay CPU, s | 73; 65; 67 | 61; 56; 61 |
+| `ack_ms_p99`, s | 3.9; 11.6; 3.2 | 5.5; 4.8; 4.7 |
+
+### Was the trunk's failure a regression?
+
+The second run was the worst that we had seen, and its streams had moved twice. We suspected the new path assessment. Steal cannot be ordered, so we confined the whole run to fewer cores with `taskset`, and alternated the builds before and after the fixes with seeds 1 to 4.
+The wait is that of the relays' threads for a core in the two seconds after the failure.
+
+| | `76a8e61a` | `e7649c63` |
+| --- | --- | --- |
+| 18 cores: decodable, % | 99.4; 93.6; 91.8; 89.2 | 99.5; 92.4; 93.5; 89.7 |
+| Wait, s | 7; 16; 15; 19 | 7; 17; 14; 18 |
+| Violations of `stall` | 0; 2,755; 4,675; 10,100 | 0; 516; 557; 13,169 |
+| Longest stall, ms | 631; 1,525; 2,068; 2,245 | 541; 1,664; 1,570; 3,587 |
+| 14 cores: decodable, % | 92.5; 86.4; 79.8; 86.6 | 90.0; 91.2; 88.1; 78.6 |
+| Wait, s | 19; 23; 32; 26 | 26; 15; 25; 36 |
+| Violations of `stall` | 81; 41,694; 67,171; 30,394 | 9,282; 8,301; 17,256; 66,869 |
+| Longest stall, ms | 1,829; 6,295; 6,147; 6,183 | 3,624; 1,779; 2,948; 6,145 |
+| Path changes per stream, all runs | 1.07-1.28 | 1.06-1.25 |
+
+**These runs show no regression.** In both builds the loss follows the wait. Packets expire in the channels' queues, and from a wait of about 20 s the relays also shed. The 1.56 path changes did not recur, so their cause is unknown; a paused VM may act otherwise than a shortage of cores.
