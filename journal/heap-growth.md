@@ -106,3 +106,17 @@ One run of 90 minutes with 28,721 streams, on three cores of a busy machine, did
 | The relay without a registrar | 48.3 | 51.7 | 54.0 | 54.3 |
 
 The relay without a registrar kept the bound, and levelled off. The others grew by 6.5 to 9.8 MiB in the second half, in which about 14,000 names were added.
+
+## Returning free memory sooner
+
+One run of an hour, on three cores of a busy machine, gave four of the six relays other settings of mimalloc, all without huge pages.
+
+| Setting | MiB in the second and the last quarter | The bound |
+| --- | --- | --- |
+| The defaults, with and without a registrar | 59.9 to 64.8; 49.7 to 53.8 | Kept, by 0.1 and 0.4 MiB |
+| No other change | 57.9 to 64.2 | Broken |
+| Free pages are reset | 56.3 to 61.9 | Broken |
+| Decommit after 25 ms | 50.2 to 54.8 | Broken |
+| Decommit at once | 40.4 to 43.1 | Kept |
+
+The settings change the level, by up to a third, but all grew by 7 to 11%. Decommitting at once was not chosen: it brings back [the page faults of every segment](phone-cost.md), and one relay does not show that it ends the growth.

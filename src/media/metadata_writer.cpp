@@ -14,6 +14,10 @@ constexpr size_t metadata_entry_overhead_bytes = 100;
 /// Leaves room for all entries in every rendition.
 constexpr size_t max_metadata_carrier_bytes = max_frame_payload_bytes - (size_t{1} << 20);
 
+std::string format_item(const MetadataItem& item) {
+  return item.name + ' ' + absl::Base64Escape(item.data);
+}
+
 }  // namespace
 
 Result<void> check_metadata_item(const MetadataItem& item) {
@@ -43,6 +47,10 @@ Result<void> MetadataRateLimit::admit_item(TimePoint now) {
   return {};
 }
 
+size_t MetadataWriter::compute_item_bytes(const MetadataItem& item) {
+  return metadata_entry_overhead_bytes + format_item(item).size();
+}
+
 Result<void> MetadataWriter::add_item(const MetadataItem& item, TimePoint now) {
   Result<void> result = check_metadata_item(item);
   result = result ? rate_limit_.admit_item(now) : result;
@@ -54,7 +62,7 @@ Result<void> MetadataWriter::add_admitted_item(const MetadataItem& item) {
       !result || std::ranges::count(ids_, item.id) > 0) {
     return result;
   }
-  std::string text = item.name + ' ' + absl::Base64Escape(item.data);
+  std::string text = format_item(item);
   if (pending_bytes_ + text.size() > max_pending_bytes) {
     return make_error("{} metadata items wait for a frame of H.264, HEVC or AV1 video",
                       entries_.size() - written_count_);

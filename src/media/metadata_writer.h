@@ -37,6 +37,9 @@ class MetadataWriter {
   static constexpr size_t max_repetition_credit_bytes = 4 * max_repeated_bytes;
   static constexpr size_t max_id_count = 1024;
 
+  /// What `item` counts toward `max_pending_bytes`.
+  static size_t compute_item_bytes(const MetadataItem& item);
+
   /// Checks `item` and the rate, and queues it.
   Result<void> add_item(const MetadataItem& item, TimePoint now);
   /// For an item whose rate another `MetadataRateLimit` has admitted.

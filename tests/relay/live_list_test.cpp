@@ -139,6 +139,24 @@ TEST_F(LiveListTest, WaitsForAnAbsentNodeOnlyUntilItsLeasesHaveEnded) {
   }
 }
 
+TEST_F(LiveListTest, QueriesANodeThatMayHaveReturnedDuringThePauseOfTheCollector) {
+  constexpr NodeId edge{SiteId{3}, 0};
+  isolate_until_absent(edge);
+  run_for(2s);
+  // The tracker misses this time, and the view is outdated after it.
+  simulation_.run_for(3s);
+  for (int index = 0; index < 2; ++index) {
+    const json list = collect_list([&](NodeId node, const auto&, proto::live_list::Page& page) {
+      if (node == edge) {
+        page.add_streams()->set_name("show");
+      }
+      return true;
+    });
+    EXPECT_EQ(list["stream_count"], 1);
+    run_for(100ms);
+  }
+}
+
 TEST_F(LiveListTest, AbsentNodeThatHasAnsweredMustSendEveryPage) {
   constexpr NodeId edge{SiteId{3}, 0};
   isolate_until_absent(edge);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "simulator/simulation.h"
 
 namespace zephyr {
@@ -53,6 +54,43 @@ TEST_F(MetadataSubmissionTest, RefusalIsFinalOnlyOnceTheSessionHasHadAKeyframe) 
   EXPECT_EQ(submit_after_frame(std::nullopt), MetadataRefusal::Cause::no_session);
   EXPECT_EQ(submit_after_frame(Codec::h264), std::nullopt);
   EXPECT_EQ(submit_after_frame(Codec::opaque), MetadataRefusal::Cause::unsupported);
+}
+
+TEST_F(MetadataSubmissionTest, ConfirmsNoItemThatTheWriterDropsDuringAPauseOfTheVideo) {
+  simulation_.run_for(4s);
+  simulation_.submit_command(edge, RequestTicket{publisher_id, name_});
+  simulation_.run_for(2s);
+  ASSERT_EQ(submit_after_frame(Codec::h264), std::nullopt);
+  const MetadataItem item{"gift", std::string(MetadataItem::max_data_bytes, 'x')};
+  MetadataWriter writer;
+  int confirmed_count = 0;
+  const auto submit_item = [&](NodeCore& core, TimePoint now) {
+    if (const auto result = core.submit_metadata(name_, item, now)) {
+      ++confirmed_count;
+      EXPECT_TRUE(writer.add_admitted_item(item));
+    } else {
+      EXPECT_EQ(result.error().cause, MetadataRefusal::Cause::excess_rate);
+    }
+  };
+  for (int index = 0; index < 50; ++index) {
+    simulation_.run_core_task(edge, submit_item);
+    simulation_.run_for(50ms);
+  }
+  EXPECT_EQ(confirmed_count, 47);
+  writer = {};
+  ASSERT_EQ(submit_after_frame(Codec::h264), std::nullopt);
+  simulation_.run_core_task(edge, submit_item);
+  simulation_.run_for(50ms);
+  EXPECT_EQ(confirmed_count, 48);
+}
+
+TEST_F(MetadataSubmissionTest, KnownIssueConfirmsNoItemThatNoPictureCarries) {
+  simulation_.run_for(4s);
+  simulation_.submit_command(edge, RequestTicket{publisher_id, name_});
+  simulation_.run_for(2s);
+  // No picture follows the item, so the publisher's failure would lose it.
+  const auto refusal = submit_after_frame(Codec::h264);
+  expect_known_issue([&] { EXPECT_TRUE(refusal.has_value()); });
 }
 
 }  // namespace

@@ -16,7 +16,8 @@ class DepartureTracker {
     std::optional<ProtocolVersion> version;
   };
 
-  /// Call it after each change of `view`.
+  /// Call it after each change of `view`, and at least every 100 ms. After a longer pause, an
+  /// absent node may have returned unnoticed, so it counts as having just left.
   void update_nodes(const NetworkView& view, TimePoint now);
 
   /// For a node that is absent from the view. A departure that no update has seen is of `now`.
@@ -28,6 +29,10 @@ class DepartureTracker {
     std::optional<ProtocolVersion> version;
   };
 
+  [[nodiscard]] TimePoint get_observation_start_time(TimePoint now) const;
+
+  TimePoint update_time_ = TimePoint::min();
+  TimePoint observation_start_time_;
   std::optional<uint64_t> view_version_;
   std::map<NodeId, Node> nodes_;
 };

@@ -16,6 +16,7 @@ class IngestMeter {
       window_bytes_ = 0;
     }
     window_bytes_ += frame.payload.size();
+    reference_picture_count_ += frame.track == Track::video && !frame.is_disposable ? 1 : 0;
     knows_codecs_ |= frame.configuration || frame.is_keyframe;
     if (frame.configuration) {
       video_codec_ = frame.configuration->video_codec;
@@ -33,6 +34,7 @@ class IngestMeter {
   }
   /// False until the first keyframe of a session that continues its broadcast between two.
   [[nodiscard]] bool knows_codecs() const { return knows_codecs_; }
+  [[nodiscard]] uint64_t get_reference_picture_count() const { return reference_picture_count_; }
   [[nodiscard]] Codec get_video_codec() const { return video_codec_; }
   [[nodiscard]] Codec get_audio_codec() const { return audio_codec_; }
 
@@ -44,6 +46,7 @@ class IngestMeter {
   TimePoint window_start_ = TimePoint::min();
   uint64_t previous_bytes_ = 0;
   uint64_t window_bytes_ = 0;
+  uint64_t reference_picture_count_ = 0;
   bool knows_codecs_ = false;
   Codec video_codec_ = Codec::none;
   Codec audio_codec_ = Codec::none;

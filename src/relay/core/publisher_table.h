@@ -66,6 +66,9 @@ struct PublisherEntry {
   IngestMeter meter;
   /// Of the control API's items.
   MetadataRateLimit metadata_rate;
+  /// Of those items that were submitted after `metadata_picture_count` reference pictures.
+  size_t pending_metadata_bytes = 0;
+  uint64_t metadata_picture_count = 0;
   /// Null until a frame has had lower renditions.
   std::unique_ptr<RenditionSplitter> splitter;
 
