@@ -142,6 +142,51 @@ TEST_P(ReferenceFrameFetchTest, JoinJustAfterTheEndOfAWatchHasNoGap) {
   EXPECT_EQ(gap_count, 0);
 }
 
+class StillPictureFetchTest : public ReferenceFrameFetchTest {
+ protected:
+  void handle_core_event(NodeId node, const CoreEvent& event) override {
+    if (const auto* issued = std::get_if<TicketIssued>(&event)) {
+      ticket = issued->ticket;
+    } else if (!holds_alternative<ClaimAccepted>(event)) {
+      ReferenceFrameFetchTest::handle_core_event(node, event);
+    }
+  }
+
+  void publish_picture(NodeId node, uint32_t attempt, uint64_t sequence, Duration age) {
+    simulation.submit_command(
+        node, PublishFrame{PublisherId{attempt},
+                           {sequence},
+                           simulation.get_node_time(node) - age,
+                           {.is_keyframe = sequence == 0, .payload = SharedBytes(Bytes(100))}});
+    simulation.run_for(1s);
+  }
+
+  Bytes ticket;
+};
+
+TEST_P(StillPictureFetchTest, FetchesTheRepeatedGroupOfTheNextSessionBeforeItsFirstLivePicture) {
+  const NodeId viewer_node{*scenario.find_site(GetParam().first), GetParam().second};
+  const NodeId next_ingest_node{*scenario.find_site("hub"), 1};
+  simulation.run_until(5s);
+  simulation.submit_command(viewer_node, SetViewerCount{name, 1});
+  simulation.submit_command(ingest_node, RequestTicket{publisher, name});
+  simulation.run_for(1s);
+  simulation.submit_command(ingest_node, ClaimStream{publisher, name, ticket, 1});
+  simulation.run_for(1s);
+  publish_picture(ingest_node, 1, 0, 0s);
+  ASSERT_NE(last_delivered_frame, nullptr);
+  simulation.submit_command(next_ingest_node, ClaimStream{PublisherId{2}, name, ticket, 2});
+  simulation.run_for(1500ms);
+  publish_picture(next_ingest_node, 2, 0, 1s);
+  simulation.submit_command(viewer_node, FetchReferenceFrames{name, true});
+  simulation.run_for(1s);
+  publish_picture(next_ingest_node, 2, 1, 0s);
+  ASSERT_EQ(fetched_frames.size(), 2);
+  EXPECT_EQ(fetched_frames.front()->epoch.attempt, 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(ViewerNodes, StillPictureFetchTest, testing::Values(std::pair{"dst", 5}));
+
 INSTANTIATE_TEST_SUITE_P(ViewerNodes, ReferenceFrameFetchTest,
                          testing::Values(std::pair{"src", 0}, std::pair{"src", 1},
                                          std::pair{"hub", 0}, std::pair{"dst", 0},

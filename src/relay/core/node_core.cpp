@@ -218,6 +218,7 @@ void NodeCore::handle_frame(const FramePtr& frame, TimePoint now) {
 
 void NodeCore::handle_gap(const Gap& gap, TimePoint /*now*/) {
   fan_out_.deliver_gap(gap);
+  reference_frames_.handle_delivered_gap(gap);
 }
 
 void NodeCore::handle_network_change(TimePoint now) {
