@@ -76,8 +76,8 @@ struct Viewer::Source final : ChannelListener {
     viewer.handle_source_failure(*this, error, now);
   }
 
-  void handle_edge_silence(TimePoint /*start_time*/, TimePoint now) override {
-    if (this == viewer.source_.get()) {
+  void handle_edge_silence(TimePoint start_time, TimePoint now) override {
+    if (this == viewer.source_.get() && is_delivering(start_time)) {
       viewer.start_standby(now);
     }
   }
@@ -241,7 +241,12 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
                                parse_gap_reason(message.unknown_gap().reason()), now);
   } else if (message.has_flow_status() && &source == source_.get()) {
     const bool is_idle = message.flow_status().state() == std::to_underlying(FlowState::idle);
-    flow_.record_edge_state(is_idle ? FlowState::idle : FlowState::overdue, now);
+    if (!is_idle && draining_source_ && draining_source_->is_delivering(now)) {
+      // The frames are overdue only at the next edge, so the timer of `flow_` decides.
+      flow_.record_edge_frame();
+    } else {
+      flow_.record_edge_state(is_idle ? FlowState::idle : FlowState::overdue, now);
+    }
   } else if (message.has_stream_status()) {
     const proto::native::StreamStatus& status = message.stream_status();
     if (status.state() == std::to_underlying(StreamState::ended) &&
@@ -392,7 +397,7 @@ void Viewer::handle_source_failure(Source& source, const Error& error, TimePoint
 }
 
 void Viewer::start_standby(TimePoint now) {
-  if (!draining_source_ && source_->is_delivering(now) && selector_.has_healthy_alternative(now)) {
+  if (!draining_source_ && selector_.has_healthy_alternative(now)) {
     source_->is_suspected = true;
     start_handover({fmt::format("edge {}: silent while another edge replies", source_->address)},
                    now);

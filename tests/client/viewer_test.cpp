@@ -873,6 +873,29 @@ TEST_F(ViewerTest, ReportsOverdueFramesWithoutItsEdge) {
   EXPECT_THAT(flow_states, ElementsAre(FlowState::flowing, FlowState::overdue));
 }
 
+TEST_F(ViewerTest, SubscribesAtTheProbedEdgeIfALossHasPrecededTheSilence) {
+  edges["a"].round_trip_time = edges["b"].handshake_duration = 150ms;
+  start_viewer({"a", "b"});
+  advance_time(1s);
+  send_frame("a", {0, true});
+  advance_time(150ms);
+  edges["a"].is_paused = true;
+  advance_time(130ms);
+  edges["a"].listener->handle_silence(now);
+  advance_time(170ms);
+  EXPECT_EQ(edges["b"].requests.size(), 1);
+}
+
+TEST_F(ViewerTest, NextEdgeReportsNoOverdueFramesWhileThePreviousOneDelivers) {
+  start_handover();
+  send_flow_state("b", FlowState::overdue);
+  send_frame("a", {1});
+  advance_time(frame_deadline - 20ms);
+  EXPECT_THAT(flow_states, ElementsAre(FlowState::flowing));
+  advance_time(40ms);
+  EXPECT_THAT(flow_states, ElementsAre(FlowState::flowing, FlowState::overdue));
+}
+
 TEST_F(ViewerTest, ReportsAJoinThatWaitsForAPausedEdge) {
   edges["a"].is_paused = true;
   start_viewer({"a"});
