@@ -28,6 +28,24 @@ void erase_acceptance_log(KeyValueStore& store) {
   }
 }
 
+/// A cell's sole member is its own quorum even while no other node talks to it. A delayed node
+/// still votes and grants claims, but its clients should move too.
+bool can_serve_clients(const NetworkView& view) {
+  return !view.is_excluded() && !view.is_delayed() && !view.get_topology().is_provisional();
+}
+
+/// Both members of `cell` run, and one has the entries, as after the addition of the other.
+bool is_second_member_recovering(const CellSpec& cell, const CellMap& cells,
+                                 const NetworkView& view) {
+  return cell.members.size() == 2 &&
+         std::ranges::all_of(
+             cell.members,
+             [&](NodeId member) { return view.find_node_status(member).has_value(); }) &&
+         std::ranges::any_of(cell.members, [&](NodeId member) {
+           return cells.is_member_recovered(cell, member, view);
+         });
+}
+
 }  // namespace
 
 Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster_secret,
@@ -255,7 +273,13 @@ void Sessions::handle_network_change(TimePoint now) {
   if (first_isolation_check_ == boot_recovery_end_ && can_reach_quorum()) {
     first_isolation_check_ = never;
   }
-  if (first_isolation_check_ == never) {
+  // Such a cell lacks its quorum at every edge, and only briefly, so a move would gain nothing.
+  const bool awaits_second_member =
+      !is_isolated_ && can_serve_clients(context_->view) &&
+      std::ranges::any_of(registrars_, [&](const auto& registrar) {
+        return is_second_member_recovering(registrar->get_cell(), cell_map_, context_->view);
+      });
+  if (first_isolation_check_ == never && !awaits_second_member) {
     update_isolation(now);
   }
 }
@@ -267,11 +291,7 @@ bool Sessions::can_reach_quorum() const {
 }
 
 bool Sessions::can_reach_cell_quorum(const CellSpec& cell) const {
-  // A cell's sole member is its own quorum even while no other node talks to it. A delayed node
-  // still votes and grants claims, but its clients should move too.
-  return !context_->view.is_excluded() && !context_->view.is_delayed() &&
-         !context_->view.get_topology().is_provisional() &&
-         cell_map_.has_quorum(cell, context_->view);
+  return can_serve_clients(context_->view) && cell_map_.has_quorum(cell, context_->view);
 }
 
 void Sessions::update_isolation(TimePoint now) {
