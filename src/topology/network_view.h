@@ -52,7 +52,7 @@ struct NodeStatus {
   bool has_unreachable_segments = false;
   /// `has_unreachable_segments` does not reflect the last arrival or departure of a node yet.
   bool is_counting_segments = false;
-  /// A catalog shard or an event log of the node lacks records that reachable members have.
+  /// A catalog shard, an event log or the revocation list lacks records that reachable nodes have.
   bool is_catalog_catching_up = false;
   /// The node has just applied `zephyr recover`, so the catalog shards and event logs of its cells
   /// recover from a majority of their members.

@@ -91,7 +91,9 @@ void NodeCore::advance_time(TimePoint now) {
   status_.is_counting_segments = storage.is_counting_segments;
   status_.unrecovered_catalog_mask = storage.unrecovered_catalog_mask;
   status_.lacks_catalog_records = storage.lacks_catalog_records;
-  status_.is_catalog_catching_up = !storage_.is_recovered();
+  // Version 1 has no step that could wait for the revocations.
+  status_.is_catalog_catching_up =
+      !storage_.is_recovered() || (version > 1 && revocations_.is_catching_up());
   status_.configuration_version = version;
   status_.founding_digest = configuration_.get_founding_digest();
   NodeStatus status = status_;
