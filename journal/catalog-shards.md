@@ -66,3 +66,22 @@ An edge fell back from the dead proposer to a voter of its own read, and those d
 
 Seed 2362 of `zephyr simulate` listed a segment again that two listings had omitted. A trim commits the order and then writes its trim point; a partition let that write reach a minority, which only some reads include.
 A listing now also applies the trim point of the committed order, which every quorum has. That needs no write by the reader. `RetentionTest.TrimPointThatReachesOneMemberBringsNoSegmentBack` is the case.
+
+## A site that fails during a step
+
+Independent testing found two steps after which one site's failure stopped every listing: the replacement of a member when a site crosses eight nodes, and the widening from two sites to a third that had not started.
+In both, a shard of three had a member that could not vote yet, and that needs both others to recover. Only the chosen options were built.
+
+| Option for the replacement | Verdict |
+| --- | --- |
+| Return to the predecessor after the failure | It has dropped the shard by then, and is a newcomer like its successor. |
+| **Add the successor as a fourth member, and remove the predecessor once it votes** | **Chosen**, as for a cell. Two of the four are in one site, so that site's failure leaves a read quorum but no write quorum. The planner then removes the successors, which the two other sites can commit. |
+
+A shard of four or five tolerates the failure anyway. Beside an absent predecessor or a node of 0.4.0, the step stays direct: the first would stop commits until the successor has recovered, and the second ignores the new field.
+
+| Option for the third site | Verdict |
+| --- | --- |
+| Let one old member answer while the third has never voted | A member that is cut off cannot know that. |
+| **Widen once the third runs, after a second announcement** | **Chosen.** If an old site stops during that announcement, the next version withdraws it. |
+
+What remains is the third member's catch-up. If an old site fails within it, the survivor has every entry, but the newcomer cannot tell its first boot from a lost disk, and waits for both.

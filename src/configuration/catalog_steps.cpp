@@ -71,6 +71,68 @@ std::optional<NodeId> find_absent_member(const std::vector<NodeId>& shard,
   return member == next_shard.end() ? std::nullopt : std::optional(*member);
 }
 
+/// Release 0.4.0 ignores `SiteSpec::next_catalog_width` and `SiteSpec::is_outside_catalog`.
+bool has_older_release(const Topology& topology, const NetworkView& view) {
+  return std::ranges::any_of(topology.list_nodes(), [&](NodeId node) {
+    return view.find_protocol_version(node).value_or(ProtocolVersion::current) <
+           ProtocolVersion::release_0_5;
+  });
+}
+
+/// Whether a shard of three has a member at `site`, all of which run. Beside an absent predecessor,
+/// a fourth member would stop the shard's commits until it has recovered.
+bool can_add_successors(const Topology& topology, SiteId site, const NetworkView& view) {
+  bool has_shard = false;
+  for (const CellSpec& cell : topology.cells) {
+    if (cell.members.size() != 3 || !has_member_at(cell, site)) {
+      continue;
+    }
+    has_shard = true;
+    for (const NodeId node : list_catalog_nodes(topology, cell)) {
+      if (node.site == site && !view.find_node_status(node)) {
+        return false;
+      }
+    }
+  }
+  return has_shard && !has_older_release(topology, view);
+}
+
+/// The step that follows `add_successors` at `site`. It waits for no absent node.
+CatalogStep plan_handover(const Configuration& current, SiteId site, const NetworkView& view) {
+  Topology next = current.topology;
+  set_catalog_widths(list_retained_widths(current, site), next);
+  const CellMap cells(next);
+  CatalogStep step{site};
+  for (const CellSpec& cell : next.cells) {
+    if (!has_member_at(cell, site)) {
+      continue;
+    }
+    for (const NodeId node : list_catalog_nodes(next, cell)) {
+      const std::optional<NodeStatus> status = view.find_node_status(node);
+      if (!status && node.site == site) {
+        return {site, CatalogStep::Kind::remove_successors};
+      }
+      if (status && (!has_caught_up(*status, next) ||
+                     (node.site == site &&
+                      (status->unrecovered_catalog_mask & cells.get_cell_mask(cell)) != 0))) {
+        step.awaited_node = node;
+      }
+    }
+  }
+  return step;
+}
+
+/// The first site of `target` that is not among `catalog_sites`, to which a shard would widen.
+std::optional<SiteId> find_first_added_site(const std::vector<SiteId>& catalog_sites,
+                                            const Topology& target) {
+  for (const SiteId site : list_catalog_sites(target)) {
+    if (std::ranges::count(catalog_sites, site) == 0) {
+      return site;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<CatalogStep> plan_catalog_step(const Configuration& current,
@@ -82,11 +144,19 @@ std::optional<CatalogStep> plan_catalog_step(const Configuration& current,
       !std::ranges::equal(current.topology.cells, current.target.cells, has_same_members)) {
     return std::nullopt;
   }
+  for (const SiteSpec& site : current.topology.sites) {
+    if (site.next_catalog_width != 0) {
+      return plan_handover(current, site.id, view);
+    }
+  }
   std::optional<CatalogStep> step;
   for (const auto& [site, width] : list_retained_widths(current, std::nullopt)) {
     if (width != get_catalog_width(*current.target.find_site(site)) &&
         (!step || step->awaited_node)) {
-      step = {site, find_unready_node(current, site, view)};
+      step = {site,
+              can_add_successors(current.topology, site, view) ? CatalogStep::Kind::add_successors
+                                                               : CatalogStep::Kind::set_width,
+              find_unready_node(current, site, view)};
     }
   }
   return step;
@@ -94,6 +164,11 @@ std::optional<CatalogStep> plan_catalog_step(const Configuration& current,
 
 std::optional<NodeId> find_busy_catalog_node(const Topology& topology, const CellSpec& cell,
                                              const CellSpec& next, const NetworkView& view) {
+  for (const NodeId member : next.members) {
+    if (topology.find_site(member.site)->is_outside_catalog) {
+      return member;
+    }
+  }
   const std::set<NodeId> next_nodes = list_catalog_nodes(topology, next);
   for (const NodeId node : list_catalog_nodes(topology, cell)) {
     // The cell's own steps decide about a registrar with an earlier version.
@@ -136,6 +211,34 @@ void set_catalog_widths(const CatalogWidths& widths, Topology& topology) {
     const bool is_default =
         width == widths.end() || width->second == get_default_catalog_width(site.nodes.size());
     site.catalog_width = is_default ? 0 : width->second;
+    site.next_catalog_width = 0;
+  }
+}
+
+std::optional<NodeId> find_joining_node(const Configuration& current) {
+  const std::optional<SiteId> site =
+      find_first_added_site(list_catalog_sites(current.topology), current.target);
+  return site ? std::optional(NodeId{*site, 0}) : std::nullopt;
+}
+
+void select_catalog_sites(const Topology& previous, bool is_announced, const NetworkView& view,
+                          Configuration& next) {
+  const std::vector<SiteId> sites = list_catalog_sites(previous);
+  const auto is_added = [&](SiteId site) { return std::ranges::count(sites, site) == 0; };
+  const auto is_retained = [&](SiteId site) { return next.target.find_site(site) != nullptr; };
+  const auto has_added_member = [&](const CellSpec& cell) {
+    return std::ranges::any_of(cell.members, is_added, &NodeId::site);
+  };
+  const std::optional<SiteId> added_site = find_first_added_site(sites, next.target);
+  const bool is_joining =
+      is_announced && added_site &&
+      (view.find_node_status({*added_site, 0}).has_value() || has_older_release(previous, view));
+  // A forced change can rebuild a cell at an added site.
+  const bool keeps_two_sites = sites.size() == 2 && std::ranges::all_of(sites, is_retained) &&
+                               !is_joining &&
+                               std::ranges::none_of(next.topology.cells, has_added_member);
+  for (SiteSpec& site : next.topology.sites) {
+    site.is_outside_catalog = is_added(site.id) && (keeps_two_sites || !is_retained(site.id));
   }
 }
 

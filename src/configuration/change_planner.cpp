@@ -125,6 +125,10 @@ void apply_target_network(Configuration& next, bool keeps_nodes,
     keep_leaving_nodes(previous, next);
   }
   set_catalog_widths(widths, topology);
+  for (SiteSpec& site : topology.sites) {
+    const SiteSpec* former = previous.find_site(site.id);
+    site.is_outside_catalog = former != nullptr && former->is_outside_catalog;
+  }
 }
 
 bool has_recovering_member(const Configuration& configuration, const CellSpec& cell) {
@@ -244,7 +248,9 @@ CellStep plan_cell_step(const Configuration& current, size_t index, const CellMa
 std::vector<NodeId> select_first_members(const Configuration& next, const CellSpec& cell,
                                          const NetworkView& view) {
   const auto is_running = [&](NodeId node) {
-    return next.target.find_node(node) != nullptr && view.find_node_status(node).has_value();
+    const SiteSpec* site = next.topology.find_site(node.site);
+    return next.target.find_node(node) != nullptr && view.find_node_status(node).has_value() &&
+           (site == nullptr || !site->is_outside_catalog);
   };
   std::vector<NodeId> members;
   const std::vector<std::vector<NodeId>> shards = place_catalog_shards(next.target, cell);
@@ -268,8 +274,10 @@ std::vector<NodeId> select_first_members(const Configuration& next, const CellSp
   return members;
 }
 
-/// Applies the parts of `next.target` that need no further step.
-Result<Configuration> begin_change(Configuration next, bool is_forced, const NetworkView& view) {
+/// Applies the parts of `next.target` that need no further step. With `is_announced`, every member
+/// of a catalog of two sites has applied the announcement.
+Result<Configuration> begin_change(Configuration next, bool is_forced, bool is_announced,
+                                   const NetworkView& view) {
   const Topology& target = next.target;
   next.topology.is_site_change_announced = false;
   const CellMap cells(next.topology);
@@ -317,6 +325,7 @@ Result<Configuration> begin_change(Configuration next, bool is_forced, const Net
   }
   const Topology previous = next.topology;
   apply_target_network(next, /*keeps_nodes=*/!is_forced);
+  select_catalog_sites(previous, is_announced, view, next);
   if (const Result<void> result = validate_running_paths(previous, next.topology, view); !result) {
     return std::unexpected(result.error());
   }
@@ -333,14 +342,30 @@ std::optional<NodeId> find_unaware_member(const Topology& topology, const Networ
       members.insert(members.end(), cell.members.begin(), cell.members.end());
     }
   }
-  for (const SiteSpec& site : topology.sites) {
-    members.push_back({site.id, 0});
+  for (const SiteId site : list_catalog_sites(topology)) {
+    members.push_back({site, 0});
   }
   const auto member = std::ranges::find_if(members, [&](NodeId node) {
     return view.find_node_status(node).value_or(NodeStatus{}).configuration_version !=
            topology.version;
   });
   return member == members.end() ? std::nullopt : std::optional(*member);
+}
+
+/// The node without which the catalog of two sites cannot widen to `joining_node`.
+std::optional<NodeId> find_unready_catalog_member(const Topology& topology, NodeId joining_node,
+                                                  const NetworkView& view) {
+  return view.find_node_status(joining_node).value_or(NodeStatus{}).configuration_version !=
+                 topology.version
+             ? joining_node
+             : find_unaware_member(topology, view);
+}
+
+std::string describe_awaited_node(const Topology& topology, std::optional<NodeId> node,
+                                  const NetworkView& view) {
+  return node ? fmt::format("until {} {}", topology.format_node(*node),
+                            view.find_node_status(*node) ? "has caught up" : "is running")
+              : "for the next commit";
 }
 
 }  // namespace
@@ -396,12 +421,12 @@ Result<Configuration> start_change(const Configuration& current, const Topology&
   if (next.deployment_id == 0) {
     next.deployment_id = compute_founding_digest(current.topology);
   }
-  Result<Configuration> begun = begin_change(next, is_forced, view);
-  const auto is_reachable = [&](const SiteSpec& site) {
-    return view.find_node_status({site.id, 0}).has_value();
+  Result<Configuration> begun = begin_change(next, is_forced, /*is_announced=*/false, view);
+  const auto is_reachable = [&](SiteId site) {
+    return view.find_node_status({site, 0}).has_value();
   };
   if (!begun || !changes_two_sites(current.topology, target) ||
-      !std::ranges::all_of(current.topology.sites, is_reachable)) {
+      !std::ranges::all_of(list_catalog_sites(current.topology), is_reachable)) {
     return begun;
   }
   // A site that seems reachable may have been cut off just now.
@@ -445,10 +470,23 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
   const CellMap cells(current.topology);
   Configuration next = current;
   if (current.topology.is_site_change_announced) {
+    // If a member has stopped before a site could join, the other must list alone again.
+    const std::optional<NodeId> member = find_unaware_member(current.topology, view);
+    if (member &&
+        (view.find_node_status(*member) || changes_two_sites(current.topology, current.target))) {
+      return std::nullopt;
+    }
     ++next.topology.version;
-    Result<Configuration> begun = begin_change(std::move(next), /*is_forced=*/false, view);
-    return begun && !find_unaware_member(current.topology, view) ? std::optional(std::move(*begun))
-                                                                 : std::nullopt;
+    Result<Configuration> begun =
+        begin_change(std::move(next), /*is_forced=*/false, /*is_announced=*/!member, view);
+    return begun ? std::optional(std::move(*begun)) : std::nullopt;
+  }
+  if (const std::optional<NodeId> node = find_joining_node(current);
+      node && !find_unready_catalog_member(current.topology, *node, view)) {
+    ++next.topology.version;
+    next.topology.is_site_change_announced = true;
+    next.voters = select_voters(current, &view);
+    return next;
   }
   for (size_t index = 0; index < current.topology.cells.size(); ++index) {
     CellStep step = plan_cell_step(current, index, cells, view);
@@ -504,9 +542,10 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
   const bool has_member_step = next.topology != current.topology ||
                                next.recovering_members != current.recovering_members ||
                                next.voters.size() > current.voters.size();
+  const auto step = has_member_step ? std::nullopt : plan_catalog_step(current, view);
+  const bool has_catalog_step = step && !step->awaited_node;
   std::optional<SiteId> resized_site;
-  if (const auto step = has_member_step ? std::nullopt : plan_catalog_step(current, view);
-      step && !step->awaited_node) {
+  if (has_catalog_step && step->kind == CatalogStep::Kind::set_width) {
     resized_site = step->site;
   }
   // The catalog's counts follow the stop of a node only once every member has detected it.
@@ -514,7 +553,11 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
                            std::ranges::any_of(list_leaving_nodes(current), is_unsettled) ||
                            !validate_departure(current, view);
   apply_target_network(next, keeps_nodes, resized_site);
-  if (!has_member_step && !resized_site &&
+  if (has_catalog_step && step->kind == CatalogStep::Kind::add_successors) {
+    std::ranges::find(next.topology.sites, step->site, &SiteSpec::id)->next_catalog_width =
+        get_catalog_width(*current.target.find_site(step->site));
+  }
+  if (!has_member_step && !has_catalog_step &&
       next.topology.list_nodes().size() == current.topology.list_nodes().size()) {
     return std::nullopt;
   }
@@ -525,6 +568,14 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
 std::vector<std::string> describe_pending_steps(const Configuration& current,
                                                 const NetworkView& view) {
   const Topology& topology = current.topology;
+  // The version that drops a node does not reach it, and the others then ignore it.
+  if (current.target.find_node(view.get_local_node()) == nullptr &&
+      std::ranges::none_of(current.target.list_nodes(),
+                           [&](NodeId node) { return view.find_node_status(node).has_value(); })) {
+    return {
+        "the change removes this node, which reaches no remaining node; stop it once `zephyr "
+        "status` at one of those shows that the change is complete"};
+  }
   if (topology.is_site_change_announced) {
     const std::optional<NodeId> member = find_unaware_member(topology, view);
     return {member ? fmt::format("the change of the two sites waits until {} has received it",
@@ -547,13 +598,14 @@ std::vector<std::string> describe_pending_steps(const Configuration& current,
     }
   }
   if (const std::optional<CatalogStep> step = plan_catalog_step(current, view)) {
-    const std::optional<NodeId> node = step->awaited_node;
+    lines.push_back(fmt::format(R"(the catalog at site "{}" moves to other nodes, and waits {})",
+                                topology.find_site(step->site)->name,
+                                describe_awaited_node(topology, step->awaited_node, view)));
+  }
+  if (const std::optional<NodeId> node = find_joining_node(current)) {
     lines.push_back(fmt::format(
-        R"(the catalog at site "{}" moves to other nodes, and waits {})",
-        topology.find_site(step->site)->name,
-        node ? fmt::format("until {} {}", topology.format_node(*node),
-                           view.find_node_status(*node) ? "has caught up" : "is running")
-             : "for the next commit"));
+        R"(the catalog widens to site "{}", and waits {})", topology.find_site(node->site)->name,
+        describe_awaited_node(topology, find_unready_catalog_member(topology, *node, view), view)));
   }
   if (lines.empty() && !list_leaving_nodes(current).empty()) {
     const Result<void> result = validate_departure(current, view);

@@ -282,13 +282,13 @@ Result<void> validate_second_site(const Topology& current, const Topology& targe
   if (!changes_two_sites(current, target)) {
     return {};
   }
-  for (const SiteSpec& site : current.sites) {
-    if (!view.find_node_status({site.id, 0}) && (!is_forced || target.find_site(site.id))) {
+  for (const SiteId site : list_catalog_sites(current)) {
+    if (!view.find_node_status({site, 0}) && (!is_forced || target.find_site(site))) {
       return make_error(
           "{} is not running or is cut off, and would list incomplete recordings if it missed this "
           "change; start it, or if it will never run again, remove its site with `zephyr topology "
           "apply --force`",
-          current.format_node({site.id, 0}));
+          current.format_node({site, 0}));
     }
   }
   return {};
@@ -297,8 +297,9 @@ Result<void> validate_second_site(const Topology& current, const Topology& targe
 }  // namespace
 
 bool changes_two_sites(const Topology& current, const Topology& target) {
-  return current.sites.size() == 2 && !std::ranges::is_permutation(current.sites, target.sites, {},
-                                                                   &SiteSpec::id, &SiteSpec::id);
+  return list_catalog_sites(current).size() == 2 &&
+         !std::ranges::is_permutation(current.sites, target.sites, {}, &SiteSpec::id,
+                                      &SiteSpec::id);
 }
 
 Result<void> validate_change(const Configuration& current, const Topology& target, bool is_forced,

@@ -6,7 +6,7 @@
 /// The conditions under which a topology change may start, and its removed nodes may leave.
 namespace zephyr {
 
-/// `current` has two sites, and `target` has others.
+/// The catalog of `current` is at two sites, and `target` has other sites than `current`.
 bool changes_two_sites(const Topology& current, const Topology& target);
 
 /// Fails if `view` shows that the change to `target` is unsafe or cannot finish. With `is_forced`,

@@ -27,6 +27,8 @@ void to_proto(const Topology& topology, configuration_proto::Topology* output) {
     encoded.set_longitude(site.longitude);
     encoded.set_is_drained(site.is_drained);
     encoded.set_catalog_width(site.catalog_width);
+    encoded.set_next_catalog_width(site.next_catalog_width);
+    encoded.set_is_outside_catalog(site.is_outside_catalog);
     for (const NodeSpec& node : site.nodes) {
       configuration_proto::Node& encoded_node = *encoded.add_nodes();
       encoded_node.set_backbone_address(node.backbone_address);
@@ -68,7 +70,9 @@ Topology from_proto(const configuration_proto::Topology& input,
                               site.longitude(),
                               {},
                               site.is_drained(),
-                              static_cast<NodeIndex>(site.catalog_width())});
+                              static_cast<NodeIndex>(site.catalog_width()),
+                              static_cast<NodeIndex>(site.next_catalog_width()),
+                              site.is_outside_catalog()});
     for (const configuration_proto::Node& node : site.nodes()) {
       topology.sites.back().nodes.push_back(
           {node.backbone_address(), node.native_address(), node.rtmp_url(), node.http_url()});
@@ -93,12 +97,15 @@ Topology from_proto(const configuration_proto::Topology& input,
 
 bool is_valid_topology(const Topology& topology) {
   const auto is_valid_site = [&](const SiteSpec& site) {
+    const auto is_valid_width = [&](NodeIndex width) {
+      return width <= site.nodes.size() &&
+             (width == 0 || width == get_default_catalog_width(width));
+    };
     return std::to_underlying(site.id) < max_site_count && topology.find_site(site.id) == &site &&
            topology.find_site(site.name) == &site && !site.nodes.empty() &&
-           site.nodes.size() <= max_nodes_per_site && site.catalog_width <= site.nodes.size() &&
-           (site.catalog_width == 0 ||
-            site.catalog_width == get_default_catalog_width(site.catalog_width)) &&
-           std::abs(site.latitude) <= 90 && std::abs(site.longitude) <= 180 &&
+           site.nodes.size() <= max_nodes_per_site && is_valid_width(site.catalog_width) &&
+           is_valid_width(site.next_catalog_width) && std::abs(site.latitude) <= 90 &&
+           std::abs(site.longitude) <= 180 &&
            std::ranges::count(topology.cells, site.region, &CellSpec::region) != 0;
   };
   const auto is_valid_link = [&](const LinkSpec& link) {

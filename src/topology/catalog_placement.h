@@ -12,8 +12,12 @@ NodeIndex get_catalog_width(const SiteSpec& site);
 
 /// The members of each shard, parallel to `cell.members`. The shards divide the stream ids evenly,
 /// in ascending order. A change of one member, or of one site's width, replaces at most one member
-/// of each shard.
+/// of each shard. In a cell of three, the node of a `next_catalog_width` follows as a fourth
+/// member.
 std::vector<std::vector<NodeId>> place_catalog_shards(const Topology& topology,
                                                       const CellSpec& cell);
+
+/// The sites that can have a member of a shard, ascending.
+std::vector<SiteId> list_catalog_sites(const Topology& topology);
 
 }  // namespace zephyr

@@ -33,6 +33,10 @@ struct SiteSpec {
   bool is_drained = false;
   /// Only during a change: replaces `get_default_catalog_width` unless it is 0.
   NodeIndex catalog_width = 0;
+  /// Only during a change, unless 0: a shard of three members also has its node of this width.
+  NodeIndex next_catalog_width = 0;
+  /// Only during a change: the site is added to two, whose catalog shards do not widen to it yet.
+  bool is_outside_catalog = false;
 
   [[nodiscard]] std::vector<NodeId> list_nodes() const;
 

@@ -4,6 +4,7 @@
 
 #include "configuration/change_planner.h"
 #include "configuration/local_configuration.h"
+#include "topology/catalog_placement.h"
 #include "topology/cell_map.h"
 
 namespace zephyr {
@@ -257,6 +258,67 @@ TEST_F(ChangeSafetyTest, KeepsARunningNodeWhileAnotherCopiesRecords) {
   statuses_[get_first_node(1)].is_catalog_catching_up = true;
   EXPECT_THAT(commit_steps(), Contains(HasSubstr("s1/0 has caught up")));
   EXPECT_TRUE(has_site(3));
+}
+
+TEST_F(ChangeSafetyTest, RemovedNodeThatReachesNoPeerDoesNotAdviseForce) {
+  remove_site(current_.target, 0);
+  for (CellSpec& cell : current_.topology.cells) {
+    cell.members = {get_first_node(1)};
+  }
+  current_.target.cells = current_.topology.cells;
+  statuses_[get_first_node(0)].is_repair_pending = true;
+  EXPECT_THAT(describe_pending_steps(current_, *this), Contains(HasSubstr("--force")));
+  const std::vector<NodeId> remaining_nodes = current_.target.list_nodes();
+  stopped_nodes_ = {remaining_nodes.begin(), remaining_nodes.end()};
+  EXPECT_THAT(describe_pending_steps(current_, *this),
+              UnorderedElementsAre(HasSubstr("the change removes this node")));
+}
+
+/// Site 1 of the eastern cell has grown to eight nodes, and is about to spread its replica.
+class CatalogGrowthTest : public ChangeSafetyTest {
+ protected:
+  static constexpr NodeId successor{SiteId{1}, 7};
+
+  void SetUp() override {
+    for (size_t index = 1; index < 8; ++index) {
+      file_.sites[1].nodes.push_back({fmt::format("s1-{}.test:7400", index)});
+    }
+    ASSERT_EQ(commit_file(), "");
+  }
+
+  void commit_step() {
+    current_ = plan_next_step(current_, *this, /*have_leases_expired=*/true).value();
+  }
+
+  [[nodiscard]] std::vector<NodeId> list_last_shard_members() const {
+    return place_catalog_shards(current_.topology, current_.topology.cells.at(0)).back();
+  }
+};
+
+TEST_F(CatalogGrowthTest, PredecessorLeavesOnceItsSuccessorVotes) {
+  commit_step();
+  statuses_[successor].unrecovered_catalog_mask = 1;
+  EXPECT_THAT(commit_steps(), Contains(HasSubstr("until s1/7 has caught up")));
+  EXPECT_EQ(list_last_shard_members().size(), 4);
+  statuses_.clear();
+  stopped_nodes_ = {get_first_node(2)};
+  EXPECT_THAT(commit_steps(), IsEmpty());
+  EXPECT_THAT(list_last_shard_members(),
+              UnorderedElementsAre(get_first_node(0), successor, get_first_node(2)));
+}
+
+TEST_F(CatalogGrowthTest, SuccessorThatStopsLeavesItsShard) {
+  commit_step();
+  stopped_nodes_ = {successor};
+  EXPECT_THAT(commit_steps(), Contains(HasSubstr("until s1/7 is running")));
+  EXPECT_EQ(list_last_shard_members(), current_.topology.cells.at(0).members);
+}
+
+TEST_F(CatalogGrowthTest, NoShardGetsAFourthMemberBesideAnEarlierRelease) {
+  statuses_[get_first_node(5)].protocol_version = ProtocolVersion::release_0_4;
+  commit_step();
+  EXPECT_THAT(list_last_shard_members(),
+              UnorderedElementsAre(get_first_node(0), successor, get_first_node(2)));
 }
 
 TEST_F(ChangeSafetyTest, CellStepWaitsForEveryNodeThatGetsACatalogShard) {

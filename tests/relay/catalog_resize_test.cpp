@@ -89,8 +89,27 @@ class CatalogResizeTest : public testing::Test {
                                          .get_local()
                                          .find_configuration();
     EXPECT_TRUE(has_same_content(document.topology, document.target));
-    // The change itself, and one step for each site, and the end of the drain.
-    EXPECT_EQ(document.topology.version, removes_nodes ? 6 : 5);
+    // The change itself, and two steps for each site, and the end of the drain.
+    EXPECT_EQ(document.topology.version, removes_nodes ? 9 : 8);
+  }
+
+  /// Shrinks site `a`, and kills the site `failed_index` once `a/0` has begun to take the shards.
+  void fail_site_during_move(size_t failed_index) {
+    start_workload(8);
+    list_streams_for(2s);
+    Topology topology = create_topology(8);
+    topology.sites[0].nodes.pop_back();
+    get_simulation().apply_topology(ingest_node, topology);
+    const NetworkView& view =
+        get_simulation().find_core({SiteId{0}, 0})->get_backbone().get_network_view();
+    while (view.get_topology().version < 3) {
+      ASSERT_LT(get_simulation().get_time(), 20s);
+      get_simulation().run_for(1ms);
+    }
+    for (const NodeId node : scenario_.make_topology().sites[failed_index].list_nodes()) {
+      get_simulation().kill_node(node);
+    }
+    get_simulation().run_for(4s);
   }
 
   Simulation& get_simulation() { return workload_->get_simulation(); }
@@ -150,6 +169,18 @@ TEST_F(CatalogResizeTest, ShardsSurviveTheLossOfASite) {
   // Until then, each listing waits for the absent registrar.
   get_simulation().run_for(3s);
   list_streams_for(6s);
+}
+
+TEST_F(CatalogResizeTest, MovingShardsSurviveTheLossOfAnotherSite) {
+  fail_site_during_move(2);
+  list_streams_for(6s);
+  EXPECT_TRUE(get_simulation().find_core(ingest_node)->has_every_quorum());
+}
+
+TEST_F(CatalogResizeTest, MovingShardsSurviveTheLossOfTheirOwnSite) {
+  fail_site_during_move(0);
+  list_streams_for(6s);
+  EXPECT_TRUE(get_simulation().find_core(ingest_node)->has_every_quorum());
 }
 
 TEST_F(CatalogResizeTest, ThreeSitesGrowAtOnce) {

@@ -77,6 +77,102 @@ TEST_F(TwoSiteChangeTest, ForceEndsTheWaitForALostSite) {
   EXPECT_FALSE(get_document().topology.is_site_change_announced);
 }
 
+class ThirdSiteAdditionTest : public TwoSiteChangeTest {
+ protected:
+  static constexpr NodeId third_node{SiteId{2}, 0};
+
+  /// Adds site `c`, whose node does not start. Both cells are to get all three sites.
+  void SetUp() override {
+    workload_.set_event_observer([this](const CoreEvent& event) {
+      if (const auto* change = std::get_if<ConnectivityChanged>(&event)) {
+        isolation_count_ += change->is_isolated ? 1 : 0;
+      } else if (const auto* listed = std::get_if<SegmentsListed>(&event)) {
+        listed_count_ = listed->segments ? listed->segments->size() : 0;
+      }
+    });
+    topology_.sites[2].region = "west";
+    topology_.cells.clear();
+    simulation_.apply_topology(first_node, topology_);
+    simulation_.run_for(5s);
+    ASSERT_EQ(get_document().topology.sites.size(), 3);
+  }
+
+  void start_third_node() {
+    ASSERT_TRUE(simulation_.reload_topology(third_node, topology_));
+    simulation_.restart_node(third_node);
+  }
+
+  /// Returns 0 if the listing fails.
+  size_t count_listed_segments(NodeId node) {
+    listed_count_ = 0;
+    simulation_.submit_command(node, ListSegments{RequestId{1}, workload_.get_stream_name(0)});
+    simulation_.run_for(6s);
+    return listed_count_;
+  }
+
+  Topology topology_ = scenario_.make_topology();
+  size_t isolation_count_ = 0;
+  size_t listed_count_ = 0;
+};
+
+TEST_F(ThirdSiteAdditionTest, IsolatesNoEdgeWhileEveryCellGainsItsSecondMember) {
+  start_third_node();
+  simulation_.run_for(10s);
+  EXPECT_TRUE(has_same_content(get_document().topology, get_document().target));
+  EXPECT_EQ(isolation_count_, 0);
+}
+
+TEST_F(ThirdSiteAdditionTest, OneSiteListsAloneUntilTheThirdHasJoined) {
+  simulation_.kill_node(second_node);
+  simulation_.run_for(2s);
+  EXPECT_GE(count_listed_segments(first_node), 4);
+  start_third_node();
+  simulation_.run_for(5s);
+  EXPECT_GE(count_listed_segments(first_node), 4);
+  simulation_.restart_node(second_node);
+  simulation_.run_for(10s);
+  EXPECT_TRUE(has_same_content(get_document().topology, get_document().target));
+}
+
+TEST_F(ThirdSiteAdditionTest, OneSiteListsAloneIfTheOtherFailsAtTheAnnouncement) {
+  start_third_node();
+  while (!get_document().topology.is_site_change_announced) {
+    ASSERT_LT(simulation_.get_time(), 30s);
+    simulation_.run_for(1ms);
+  }
+  simulation_.kill_node(second_node);
+  simulation_.run_for(3s);
+  EXPECT_GE(count_listed_segments(first_node), 4);
+}
+
+TEST_F(ThirdSiteAdditionTest, KnownIssueListsIfASiteFailsWhileTheThirdCatchesUp) {
+  start_third_node();
+  while (get_document().topology.sites.at(2).is_outside_catalog) {
+    ASSERT_LT(simulation_.get_time(), 30s);
+    simulation_.run_for(1ms);
+  }
+  simulation_.kill_node(second_node);
+  simulation_.run_for(5s);
+  const size_t listed_count = count_listed_segments(first_node);
+  expect_known_issue([&] { EXPECT_GE(listed_count, 4); });
+}
+
+TEST_F(ThirdSiteAdditionTest, CutOffSiteListsNothingOnceTheThirdHasJoined) {
+  start_third_node();
+  simulation_.run_for(10s);
+  simulation_.set_node_isolated(second_node, true);
+  EXPECT_GE(count_listed_segments(third_node), 4);
+  EXPECT_EQ(count_listed_segments(second_node), 0);
+}
+
+TEST_F(ThirdSiteAdditionTest, RevertingTheAdditionRestoresTwoSites) {
+  simulation_.apply_topology(first_node, create_topology(1));
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_document().topology.sites, create_topology(1).sites);
+  simulation_.kill_node(second_node);
+  EXPECT_GE(count_listed_segments(first_node), 4);
+}
+
 /// Site `b` keeps running, although `--force` has declared that it never runs again.
 class ForcedSiteReplacementTest : public TwoSiteChangeTest {
  protected:

@@ -1,7 +1,5 @@
 #include "storage/catalog/shard_map.h"
 
-#include <set>
-
 #include "topology/catalog_placement.h"
 
 namespace zephyr::storage {
@@ -21,10 +19,7 @@ ShardId decode_shard_id(const catalog_pb::Shard& shard) {
 ShardMap::ShardMap(const Topology& topology) : cells_(topology) {
   // With fewer, one member is a read quorum, and would answer after the others have replaced it.
   constexpr size_t min_member_count = 3;
-  std::set<SiteId> sites;
-  for (const SiteSpec& site : topology.sites) {
-    sites.insert(site.id);
-  }
+  const std::vector<SiteId> sites = list_catalog_sites(topology);
   const auto widen_members = [&](const std::vector<NodeId>& nodes) {
     HolderSet members;
     members.insert_all(nodes);
