@@ -41,11 +41,14 @@ void Publication::request_ticket() {
 Result<void> Publication::claim_stream(Bytes ticket, uint32_t attempt, PublishOptions options,
                                        std::string_view new_token) {
   if (state_ == State::ticket_requested) {
-    if (Result<void> authorization = verify_token_again(new_token); !authorization) {
+    Result<void> authorization = verify_token_again(new_token);
+    if (authorization) {
+      authorization = add_new_token(new_token);
+    }
+    if (!authorization) {
       worker_.statistics_.refused_publishers.add();
       return authorization;
     }
-    add_new_token(new_token);
   } else if (state_ != State::idle) {
     return {};
   }
@@ -72,18 +75,29 @@ Result<void> Publication::verify_token_again(std::string_view new_token) const {
   return authorization;
 }
 
-void Publication::add_new_token(std::string_view new_token) {
+Result<void> Publication::add_new_token(std::string_view new_token) {
   if (new_token.empty() || new_token == token_) {
-    return;
+    return {};
   }
   new_token_watch_ = worker_.get_authorizer().get_revocations().watch_credential(
       new_token, [this] { handle_revocation(); });
   RecordingClaims claims = read_recording_claims(new_token);
   recording_claims_.is_recorded &= claims.is_recorded;
   // `new_token` may be unverified, so it widens no limit.
-  if (recording_claims_.regions.empty()) {
-    recording_claims_.regions = std::move(claims.regions);
+  if (!recording_claims_.regions.empty()) {
+    if (claims.regions.empty()) {
+      return {};
+    }
+    std::erase_if(claims.regions, [&](const std::string& region) {
+      return std::ranges::count(recording_claims_.regions, region) == 0;
+    });
+    if (claims.regions.empty() && recording_claims_.is_recorded) {
+      return make_error(
+          R"(the "record_regions" of the tokens for the ticket and for the claim have no region in common)");
+    }
   }
+  recording_claims_.regions = std::move(claims.regions);
+  return {};
 }
 
 Result<void> Publication::charge_frame(const MediaFrame& frame, size_t input_bytes,

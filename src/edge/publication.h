@@ -79,7 +79,7 @@ class Publication {
   enum class State : uint8_t { idle, ticket_requested, claiming, accepted, void_ticket, closed };
 
   [[nodiscard]] Result<void> verify_token_again(std::string_view new_token) const;
-  void add_new_token(std::string_view new_token);
+  Result<void> add_new_token(std::string_view new_token);
   void handle_revocation();
 
   Worker& worker_;

@@ -188,6 +188,30 @@ TEST_F(NativeSessionTest, AppliesTheClaimsAndTheRevocationOfAReplacementToken) {
   EXPECT_EQ(read_closed(1).detail(), revoked_token_message);
 }
 
+TEST_F(NativeSessionTest, RecordsOnlyInTheRegionsThatBothTokensAllow) {
+  send_hello();
+  const auto claim_with_regions = [&](uint32_t channel, std::vector<std::string> regions) {
+    TokenClaims claims{.subject = "show", .expiry = core_.get_clock().get_wall_time() + 1h};
+    claims.recording.regions = {"east", "west"};
+    send_control(channel, [&](ClientMessage& message) {
+      message.mutable_request_ticket()->set_stream("show");
+      message.mutable_request_ticket()->set_token(create_token(key_, claims));
+    });
+    read_control(channel, &EdgeMessage::has_ticket);
+    claims.recording.regions = std::move(regions);
+    send_control(channel, [&](ClientMessage& message) {
+      message.mutable_claim()->set_stream("show");
+      message.mutable_claim()->set_token(create_token(key_, claims));
+    });
+  };
+  claim_with_regions(1, {"east", "south"});
+  read_control(1, &EdgeMessage::has_accepted);
+  EXPECT_THAT(core_.get_commands<ClaimStream>().at(0).options.regions,
+              testing::ElementsAre("east"));
+  claim_with_regions(2, {"south"});
+  EXPECT_THAT(read_closed(2).detail(), HasSubstr("no region in common"));
+}
+
 TEST_F(NativeSessionTest, ClosesOnlyTheChannelThatExceedsItsIngestBudget) {
   send_hello();
   for (const uint32_t channel : {1, 2}) {
