@@ -1,7 +1,6 @@
 #include "storage/events/broadcast_ledger.h"
 
 #include "base/digest.h"
-#include "base/session_tag.h"
 #include "base/stop_epoch.h"
 #include "base/stream_name.h"
 
@@ -126,10 +125,8 @@ void add_opening_event(EventLog& log, const Event& opening, const Event& cause) 
 
 void apply_acceptance(EventLog& log, const Event& fact) {
   std::optional<Event> last = find_last_event(log, fact.stream());
-  // A voter of an accepted session reports it before its vote for the successor. One of release
-  // 0.3.1 reports nothing, so no quorum orders a broadcast that has started beside that release.
-  if ((fact.is_presumed() || !has_long_tags(fact.epoch().start_nonce())) && last &&
-      get_broadcast_key(*last) > get_broadcast_key(fact)) {
+  // A voter of an accepted session reports it before its vote for the successor.
+  if (fact.is_presumed() && last && get_broadcast_key(*last) > get_broadcast_key(fact)) {
     return;
   }
   if (!last || get_broadcast_key(*last) != get_broadcast_key(fact)) {
