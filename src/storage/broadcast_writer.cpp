@@ -1,5 +1,6 @@
 #include "storage/broadcast_writer.h"
 
+#include "base/session_tag.h"
 #include "storage/deletion/recording_deleter.h"
 #include "storage/position_assigner.h"
 #include "wire/segment_format.h"
@@ -44,11 +45,13 @@ void commit_seals(StorageContext& context, const StreamName& name, const Catalog
   context.catalog.merge_record(name, delta, std::move(tell_stores), now);
 }
 
-void BroadcastWriter::open_broadcast(const StreamName& name, uint64_t generation,
+void BroadcastWriter::open_broadcast(const StreamName& name, const Epoch& epoch,
                                      const FencePtr& fence, TimePoint now) {
-  fence->start_time = get_wall_time(now);
+  if (epoch.attempt <= 1 || has_long_tags(epoch.start_nonce)) {
+    fence->start_time = get_wall_time(now);
+  }
   fence->announced_nodes.insert(context_.view.get_local_node());
-  commit_nodes(name, generation, fence, fence->start_time, now);
+  commit_nodes(name, epoch.generation, fence, fence->start_time, now);
 }
 
 void BroadcastWriter::announce_nodes(const OutgoingSegment& segment, const FencePtr& fence,
@@ -59,11 +62,12 @@ void BroadcastWriter::announce_nodes(const OutgoingSegment& segment, const Fence
     return;
   }
   fence->announced_nodes.insert_all(stores);
-  commit_nodes(segment.name, segment.id.generation, fence,
-               fence->start_time != 0s
-                   ? fence->start_time
-                   : get_wall_time(now) - segment.age.estimate - create_entry(segment).duration,
-               now);
+  commit_nodes(
+      segment.name, segment.id.generation, fence,
+      fence->start_time != 0s || (segment.id.index > 0 && !has_long_tags(segment.id.start_nonce))
+          ? fence->start_time
+          : get_wall_time(now) - segment.age.estimate - create_entry(segment).duration,
+      now);
 }
 
 void BroadcastWriter::commit_nodes(const StreamName& name, uint64_t generation,

@@ -26,7 +26,8 @@ struct SessionFence {
   /// An earlier session may have had a region limit or been deleted, and the catalog has not
   /// answered. No segment is admitted meanwhile.
   bool awaits_broadcast = false;
-  /// The wall time of the session's acceptance; 0 for a session of an earlier boot.
+  /// The wall time of the session's acceptance; 0 for a session of an earlier boot, and for one
+  /// that may continue a session of release 0.3.1, which stored no time.
   Duration start_time{};
 
   [[nodiscard]] bool awaits_catalog() const {
@@ -52,7 +53,7 @@ class BroadcastWriter {
 
   /// Commits the start time and the region limit of a session that has just been accepted, so that
   /// they survive a failure of this node before the first segment.
-  void open_broadcast(const StreamName& name, uint64_t generation, const FencePtr& fence,
+  void open_broadcast(const StreamName& name, const Epoch& epoch, const FencePtr& fence,
                       TimePoint now);
   /// Adds this node and `stores` to the broadcast of `segment`, so that listings ask them.
   void announce_nodes(const OutgoingSegment& segment, const FencePtr& fence, HolderSet stores,

@@ -94,8 +94,8 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
                         mode.confirms_stored_segments()};
   session.placement->awaits_broadcast = epoch.attempt > 1;
   context_.timers.schedule_timer(
-      TimePoint::min(), std::bind_front(&BroadcastWriter::open_broadcast, &broadcasts_, name,
-                                        epoch.generation, session.placement));
+      TimePoint::min(), std::bind_front(&BroadcastWriter::open_broadcast, &broadcasts_, name, epoch,
+                                        session.placement));
   if (mode.has_client_segments) {
     // Clients count attempts from 1. An earlier attempt may have used any index.
     session.placement->first_unused_index = epoch.attempt > 1 ? UINT64_MAX : 0;

@@ -2,6 +2,7 @@
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "base/session_tag.h"
 #include "storage/storage_cluster.h"
 
 namespace zephyr {
@@ -350,6 +351,22 @@ TEST_F(ReplicationTest, BroadcastStartsAtItsAcceptanceAlthoughItsEdgeFailsBefore
   const SegmentsListed listing = cluster.request_listing(5, {.name = name});
   ASSERT_EQ(listing.segments.value().size(), 1);
   EXPECT_LT(std::chrono::abs(listing.broadcasts.at(0).start_time - start_time), 100ms);
+}
+
+TEST_F(ReplicationTest, ResumedBroadcastThatMayHaveStartedUnderAnEarlierReleaseHasNoStartTime) {
+  Storage& storage = *cluster.get_node(0).storage;
+  for (const uint64_t generation : {1, 2}) {
+    const PublisherId publisher{generation};
+    const uint64_t start_nonce = create_start_nonce(7, /*has_long_tags=*/generation == 2);
+    storage.start_recording(publisher, name, {generation, start_nonce, /*attempt=*/2}, {});
+    storage.record_frame({.publisher = publisher, .media = make_keyframe(0s, 100, 0)}, cluster.now);
+    storage.stop_recording(publisher, cluster.now, /*ends_stream=*/true);
+    cluster.run_for(5s);
+  }
+  const SegmentsListed listing = cluster.request_listing(5, {.name = name});
+  ASSERT_EQ(listing.segments.value().size(), 2);
+  EXPECT_EQ(listing.broadcasts.at(0).start_time, 0s);
+  EXPECT_GT(listing.broadcasts.at(1).start_time, 0s);
 }
 
 TEST_F(ReplicationTest, PacesChunksOfSegment) {
