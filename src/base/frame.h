@@ -146,6 +146,8 @@ struct StreamRecord {
   /// Of the name's latest stop; 0 for none. It outlasts the stop's epoch, so that the next
   /// broadcast cannot hide the stop. It merges by its own maximum, and is no part of the order.
   uint64_t stop_generation = 0;
+  /// With `end_sequence`: the publisher did not end the session, so it may have sent later frames.
+  bool is_interrupted = false;
 
   auto operator<=>(const StreamRecord& other) const {
     return std::tie(epoch, state, ingest_node, end_sequence) <=>

@@ -257,6 +257,8 @@ void Directory::merge_record(WatchEntry& entry, StreamRecord record, bool has_lo
   }
   entry.record.stop_generation = std::max(entry.record.stop_generation, stop_generation);
   record.stop_generation = entry.record.stop_generation;
+  // Release 0.4.0 passes a record on without it.
+  record.is_interrupted |= entry.record.is_interrupted && record.epoch == entry.record.epoch;
   for (Watcher& watcher : entry.watchers) {
     if (has_changed || (has_location && watcher.interest.needs_location)) {
       send_record(entry, watcher, record, has_location, now);
@@ -267,6 +269,7 @@ void Directory::merge_record(WatchEntry& entry, StreamRecord record, bool has_lo
   entry.record.epoch = record.epoch;
   entry.record.state = record.state;
   entry.record.end_sequence = record.end_sequence;
+  entry.record.is_interrupted = record.is_interrupted;
   if (has_location) {
     entry.is_ingest_site = record.ingest_node.site == view_.get_local_node().site;
     entry.may_report_to_ingest_site =

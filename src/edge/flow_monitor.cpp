@@ -53,6 +53,9 @@ void FlowMonitor::record_stream_state(const StreamStateChanged& state, TimePoint
     newest_epoch_ = state.epoch;
   }
   is_state_current_ = state.is_current;
+  if (state.is_interrupted) {
+    interrupted_epoch_ = std::max(interrupted_epoch_, {state.epoch});
+  }
   if (state.end_sequence.value > 0) {
     close_session({{state.epoch, state.end_sequence}, now + relay_frame_deadline, now});
   }

@@ -40,6 +40,7 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   if (record.epoch == entry.record.epoch) {
     record.state = std::max(record.state, entry.record.state);
     record.end_sequence = std::max(record.end_sequence, entry.record.end_sequence);
+    record.is_interrupted |= entry.record.is_interrupted;
   }
   record.stop_generation = std::max(get_stop_generation(record), entry.record.stop_generation);
   if (record <= entry.record) {

@@ -39,7 +39,7 @@ PackedEntry::PackedEntry(const RegistrarEntry& entry) {
   const auto& [name, record, reserved_generation, ban, start_time_s, acceptance, ticket_generation,
                last_start_nonce, last_request_time, contention_time, ticket_time, previous_epoch,
                epoch_change_time, is_previous_epoch_stopped, confirming_recovery, key] = entry;
-  const auto& [epoch, state, ingest_node, end_sequence, stop_generation] = record;
+  const auto& [epoch, state, ingest_node, end_sequence, stop_generation, is_interrupted] = record;
   thread_local Bytes buffer;
   buffer.assign(packed_size_bytes, 0);
   ByteWriter writer(buffer);
@@ -48,9 +48,10 @@ PackedEntry::PackedEntry(const RegistrarEntry& entry) {
   write_packed_epoch(writer, previous_epoch);
   for (const uint64_t value : std::initializer_list<uint64_t>{
            std::to_underlying(state), pack_node_id(ingest_node), end_sequence.value,
-           stop_generation, reserved_generation ^ epoch.generation, ban.generation, ban.end_time_s,
-           start_time_s, static_cast<uint64_t>(acceptance), ticket_generation ^ reserved_generation,
-           last_start_nonce ^ epoch.start_nonce, is_previous_epoch_stopped, confirming_recovery}) {
+           stop_generation, is_interrupted, reserved_generation ^ epoch.generation, ban.generation,
+           ban.end_time_s, start_time_s, static_cast<uint64_t>(acceptance),
+           ticket_generation ^ reserved_generation, last_start_nonce ^ epoch.start_nonce,
+           is_previous_epoch_stopped, confirming_recovery}) {
     writer.write_varint(value);
   }
   for (const TimePoint time :
@@ -75,6 +76,7 @@ RegistrarEntry PackedEntry::unpack_entry(EntryKey key) const {
   record.ingest_node = unpack_node_id(reader.read_varint());
   record.end_sequence = {reader.read_varint()};
   record.stop_generation = reader.read_varint();
+  record.is_interrupted = reader.read_varint() != 0;
   entry.reserved_generation = reader.read_varint() ^ record.epoch.generation;
   entry.ban = {reader.read_varint(), reader.read_varint()};
   entry.start_time_s = reader.read_varint();

@@ -176,10 +176,10 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
       if (has_ended && epoch > entry.record.epoch) {
         context_.listener.handle_broadcast_fact(entry.name, {epoch, StreamState::ended});
       }
-      merge_record(
-          entry,
-          {epoch, has_ended ? StreamState::ended : StreamState::live, ingest_node, end_sequence},
-          now);
+      merge_record(entry,
+                   {epoch, has_ended ? StreamState::ended : StreamState::live, ingest_node,
+                    end_sequence, /*stop_generation=*/0, /*is_interrupted=*/!has_ended},
+                   now);
     }
     if (!claim.was_accepted() && epoch == entry.record.epoch &&
         entry.record.state == StreamState::claimed) {

@@ -42,14 +42,17 @@ inline void to_proto(const StreamRecord& record, proto::StreamRecord* output) {
   output->set_ingest_node(pack_node_id(record.ingest_node));
   output->set_end_sequence(record.end_sequence.value);
   output->set_stop_generation(record.stop_generation);
+  output->set_is_interrupted(record.is_interrupted);
 }
 
 inline StreamRecord from_proto(const proto::StreamRecord& record) {
   const bool is_known_state = record.state() <= std::to_underlying(StreamState::ended);
   return {from_proto(record.epoch()),
           is_known_state ? static_cast<StreamState>(record.state()) : StreamState::unknown,
-          unpack_node_id(record.ingest_node()), FrameSequence{record.end_sequence()},
-          record.stop_generation()};
+          unpack_node_id(record.ingest_node()),
+          FrameSequence{record.end_sequence()},
+          record.stop_generation(),
+          record.is_interrupted()};
 }
 
 }  // namespace zephyr

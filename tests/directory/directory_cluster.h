@@ -47,6 +47,7 @@ class DirectoryNode final : NetworkView, MessageSender, DirectoryHost {
   Directory directory;
   bool is_receiving = false;
   StreamState state = StreamState::unknown;
+  bool is_interrupted = false;
   bool has_home_quorum = true;
   std::vector<NodeIndex> receivers;
   SiteSet grafts;
@@ -108,6 +109,7 @@ class DirectoryNode final : NetworkView, MessageSender, DirectoryHost {
   }
   void handle_stream_record(const StreamName& /*name*/, const StreamRecord& value) override {
     state = value.state;
+    is_interrupted = value.is_interrupted;
   }
   void handle_home_quorum_change(const StreamName& /*name*/, bool has_quorum) override {
     has_home_quorum = has_quorum;
@@ -199,6 +201,13 @@ class DirectoryCluster {
   void publish_stream(int site, uint64_t generation) {
     network_.record = {{generation}, StreamState::live, {static_cast<SiteId>(site), 0}};
     get_node(0).directory.handle_registrar_record(name_, *network_.record, now_);
+  }
+  void end_interrupted_session() {
+    StreamRecord& record = network_.record.value();
+    record.state = StreamState::ended;
+    record.end_sequence = {1};
+    record.is_interrupted = true;
+    get_node(0).directory.handle_registrar_record(name_, record, now_);
   }
   void fail_site(int site) {
     network_.failed_sites.insert(static_cast<SiteId>(site));

@@ -170,6 +170,18 @@ TEST_F(DirectoryTest, ExpiresTheWatchOfAFailedSite) {
   EXPECT_TRUE(ingest.destinations.empty());
 }
 
+TEST_F(DirectoryTest, TellsALaterWatcherOfAnInterruption) {
+  cluster.publish_stream(5, 1);
+  cluster.set_viewer_count(2, 0, 1);
+  cluster.run_for(1s);
+  cluster.end_interrupted_session();
+  cluster.run_for(1s);
+  cluster.set_viewer_count(3, 0, 1);
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.get_node(2).is_interrupted);
+  EXPECT_TRUE(cluster.get_node(3).is_interrupted);
+}
+
 TEST_F(DirectoryTest, MovesDestinationsToANewSession) {
   cluster.publish_stream(5, 1);
   cluster.set_viewer_count(2, 0, 1);

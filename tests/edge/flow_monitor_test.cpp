@@ -1,7 +1,6 @@
 // What a viewer is told while it gets no frames.
 
 #include "edge/virtual_worker.h"
-#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -149,15 +148,12 @@ TEST_F(FlowMonitorTest, LostConnectionIsIdleAndEndsWithOneUnknownGap) {
   EXPECT_THAT(viewer.events, ElementsAre("1:unknown failover", "ended", "2:0"));
 }
 
-TEST_F(FlowMonitorTest, KnownIssueReportsAnInterruptionWhoseWatermarksAreAllLost) {
+TEST_F(FlowMonitorTest, ReportsAnInterruptionWhoseWatermarksAreAllLost) {
   start_session();
-  // The record of a lost connection equals that of the publisher's own end.
   worker.advance_time(10s);
-  worker.deliver_state(1, StreamState::ended, 1);
+  worker.deliver_state(1, StreamState::ended, 1, /*is_interrupted=*/true);
   worker.advance_time(1s);
-  ASSERT_THAT(viewer.events, testing::Contains("ended"));
-  expect_known_issue(
-      [&] { EXPECT_THAT(viewer.events, ElementsAre("1:unknown failover", "ended")); });
+  EXPECT_THAT(viewer.events, ElementsAre("1:unknown failover", "ended"));
 }
 
 TEST_F(FlowMonitorTest, SessionOfAStalledIngestNodeEndsWithAnUnknownGap) {

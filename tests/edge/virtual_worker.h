@@ -106,8 +106,14 @@ struct VirtualWorker {
     advance_time({});
   }
 
-  void deliver_state(uint64_t generation, StreamState state, uint64_t end_sequence = 0) {
-    get_stream().set_state({name.get_id(), {generation}, state, {end_sequence}}, now);
+  void deliver_state(uint64_t generation, StreamState state, uint64_t end_sequence = 0,
+                     bool is_interrupted = false) {
+    get_stream().set_state({.stream = name.get_id(),
+                            .epoch = {generation},
+                            .state = state,
+                            .end_sequence = {end_sequence},
+                            .is_interrupted = is_interrupted},
+                           now);
     advance_time({});
   }
 

@@ -302,6 +302,20 @@ TEST_F(ClaimTest, KeepsTheEndSequenceThatOneRegistrarReceivedAcrossACellRestart)
   }
 }
 
+TEST_F(ClaimTest, EndedRecordSaysWhetherThePublisherHasEndedTheSession) {
+  for (const bool ends_stream : {false, true}) {
+    ticket_ = cluster_.obtain_ticket(first_edge, stream);
+    cluster_.close_publisher(establish_session(first_edge, 0), ends_stream);
+    cluster_.run_for(20s);
+    cluster_.restart_node(registrar_a);
+    const StreamRecord record =
+        cluster_.get_sessions(registrar_a).find_record(*StreamName::parse(stream)).value();
+    EXPECT_EQ(record.state, StreamState::ended);
+    EXPECT_EQ(record.is_interrupted, !ends_stream);
+    ASSERT_TRUE(cluster_.run_until_ready());
+  }
+}
+
 TEST_F(ClaimTest, KeepsASessionThatOnlyOneRegistrarHasLost) {
   const PublisherId publisher = establish_session(first_edge, 0);
   cluster_.disconnect_node(first_edge, {registrar_c});

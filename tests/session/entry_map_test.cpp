@@ -8,8 +8,9 @@ namespace zephyr {
 namespace {
 
 auto tie_entry_fields(const RegistrarEntry& entry) {
-  return std::tie(entry.name, entry.record, entry.record.stop_generation, entry.reserved_generation,
-                  entry.ban, entry.start_time_s, entry.acceptance, entry.ticket_generation,
+  return std::tie(entry.name, entry.record, entry.record.stop_generation,
+                  entry.record.is_interrupted, entry.reserved_generation, entry.ban,
+                  entry.start_time_s, entry.acceptance, entry.ticket_generation,
                   entry.last_start_nonce, entry.last_request_time, entry.contention_time,
                   entry.ticket_time, entry.previous_epoch, entry.epoch_change_time,
                   entry.is_previous_epoch_stopped, entry.confirming_recovery, entry.key);
@@ -32,7 +33,8 @@ TEST(PackedEntryTest, KeepsEveryField) {
          static_cast<StreamState>(random() % 4),
          {static_cast<SiteId>(random() % 255), static_cast<NodeIndex>(random() % 128)},
          {draw_value()},
-         draw_value()},
+         draw_value(),
+         random() % 2 == 0},
         draw_value(),
         {draw_value(), draw_value()},
         draw_value(),

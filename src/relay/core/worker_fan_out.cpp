@@ -93,6 +93,7 @@ void WorkerFanOut::deliver_state(const StreamName& name, const StreamRecord& rec
     StreamStateChanged state{name.get_id(), record.epoch, record.state, record.end_sequence};
     state.is_current = stream->state.value_or(state).is_current;
     state.stop_generation = record.stop_generation;
+    state.is_interrupted = record.is_interrupted;
     stream->state = state;
     if (state.stop_generation > 0) {
       stream->first_generation = state.stop_generation + 1;
