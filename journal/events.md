@@ -84,7 +84,7 @@ An edge that is cut off with spooled segments and one that has died send nothing
 
 At the end of an upgrade from 0.3.1, the audit read a broadcast's start before the events of its predecessor, in two of three runs. The order relies on a quorum having each fact, but a voter of 0.3.1 keeps none.
 The log begins when the last member is upgraded, and two near members then logged without the distant one, which alone had the earlier facts.
-For 1 s after its recovery a member now logs only with every peer's answer. If that peer fails or is slower than that, the order can still be wrong.
+For 1 s after its recovery a member now logs only with every peer's answer. If that peer is cut off or slower than that, the order [can still be wrong](bugs/bug-events-from-before-an-upgrade-were-out-of-order.md).
 
 ## A second phase
 

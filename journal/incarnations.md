@@ -107,7 +107,7 @@ although the removed member still runs. That seed passed before this rule.
 | **Only a cell of three whose members all vote grows first** | Chosen. With four members or more, a newcomer and one lost disk are no quorum, so direct replacements are safe there. It costs one more step for each change. |
 
 That alone left 5 of 100 other seeds failing: the planner replaced a running member while another was recovering from its lost disk. It now waits for that one. Seeds 1 to 120 pass; before both rules, 11 of seeds 7 to 106 failed.
-If the replaced member is down, a further lost disk is a second fault, and the cell resets.
+If the replaced member is down, a further lost disk is a second fault. The cold start [now asks that member](bugs/bug-cell-reset-although-the-replaced-member-had-its-entries.md) when it returns, which needed no change of the other messages after all.
 
 ## Names of an added region
 
