@@ -29,6 +29,10 @@ constexpr double shed_move_ratio = 0.25;
 /// since it starts with its history and a requested keyframe.
 constexpr double new_destination_load_factor = 2;
 
+/// Late streams also move to a path without room, where the largest audiences then get through.
+/// Only this share does at each review, because a delay of all hosts usually ends sooner.
+constexpr double min_late_move_probability = 0.05;
+
 /// Path change counts from this value up share one histogram bucket.
 constexpr uint32_t max_counted_path_changes = 4096;
 
@@ -184,7 +188,9 @@ StreamPlacer::TreeCondition StreamPlacer::inspect_tree(const Review& review) {
     if (review.destinations.contains(entry.site)) {
       const auto& best = graph_.get_best_paths(entry.site).get_vertex(entry.site);
       if (totals.delay > config_.max_path_delay && best.delay <= config_.max_path_delay) {
-        condition.late_destinations.insert(entry.site);
+        if (may_leave_late_path(review, entry.site)) {
+          condition.late_destinations.insert(entry.site);
+        }
       } else if (is_displaced(totals, best)) {
         condition.displaced_destinations.insert(entry.site);
       }
@@ -225,7 +231,12 @@ bool StreamPlacer::must_leave_link(const Review& review, SiteId parent, size_t i
   if (edge->is_avoided() &&
       alternates.paths.front()->totals.cost < sum_path(graph_, current_path).cost) {
     // The part of the load that repairs losses does not move with the streams.
-    probability = alternates.total_spare_bps / (load_bps * (1 - edge->state.loss_ratio) + 1);
+    double demand_bps = load_bps * (1 - edge->state.loss_ratio);
+    // A delay of the hosts queues many links at once, whose streams compete for the same room.
+    if (edge->get_queue_delay() > max_responsive_queue_delay) {
+      demand_bps = std::max(demand_bps, graph_.get_displaced_load_bps());
+    }
+    probability = alternates.total_spare_bps / (demand_bps + 1);
   } else if (is_overloaded && alternates.total_spare_bps >= get_rate_bps(review.state)) {
     const double excess_bps = std::max(-edge->spare_bps, 0.0);
     probability = excess_bps / load_bps *
@@ -304,10 +315,18 @@ TreeBuilder StreamPlacer::repair_tree(const Review& review) {
 void StreamPlacer::override_late_paths(const Review& review, TreeBuilder& builder) const {
   for (const SiteId site : review.destinations) {
     if (sum_path(graph_, builder.get_path(site)).delay > config_.max_path_delay &&
-        graph_.get_best_paths(site).get_vertex(site).delay <= config_.max_path_delay) {
+        graph_.get_best_paths(site).get_vertex(site).delay <= config_.max_path_delay &&
+        may_leave_late_path(review, site)) {
       builder.override_along(get_best_path(site));
     }
   }
+}
+
+bool StreamPlacer::may_leave_late_path(const Review& review, SiteId destination) const {
+  const double demand_bps = graph_.get_displaced_load_bps() + get_rate_bps(review.state) + 1;
+  return draw_number(review, leave_draw) <
+         std::max(get_spare_bps(get_best_path(destination)) / demand_bps,
+                  min_late_move_probability);
 }
 
 void StreamPlacer::commit_tree(const Review& review, RouteTree tree) {

@@ -81,6 +81,8 @@ class StreamPlacer {
   Alternates find_direct_alternates(const Review& review, RouteSpan subtree);
   const SitePath* select_alternate(const Review& review, const Alternates& alternates);
   void override_late_paths(const Review& review, TreeBuilder& builder) const;
+  /// Draws whether the stream takes the best path to `destination` in this review.
+  [[nodiscard]] bool may_leave_late_path(const Review& review, SiteId destination) const;
 
   void record_frame(Placement::State& state, size_t frame_bytes, TimePoint now);
   void commit_tree(const Review& review, RouteTree tree);

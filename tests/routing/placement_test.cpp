@@ -254,6 +254,37 @@ TEST(PlacementTest, UsesTheRestOfALinksCapacityOnceTheAlternateIsFull) {
   }
 }
 
+/// 230 streams fill the first two of three paths from site 0 to site 4, and half of the last.
+/// Returns the highest utilization while the links through `delayed_sites` have a queue.
+double measure_peak_during_queues(Duration last_link_delay, const std::vector<int>& delayed_sites) {
+  RouterNetwork network({1, 1, 1, 1, 1}, {{0, 1, 20ms, 100},
+                                          {1, 4, 20ms, 100},
+                                          {0, 2, 30ms, 100},
+                                          {2, 4, 30ms, 100},
+                                          {0, 3, last_link_delay, 100},
+                                          {3, 4, last_link_delay, 100}});
+  for (int index = 0; index < 23; ++index) {
+    network.add_streams(10, to_node(0), {to_site(4)}, 1e6);
+    network.run_for(300ms);
+  }
+  network.run_for(15s);
+  network.take_peak_utilization();
+  for (const int site : delayed_sites) {
+    network.get_direction(0, site).delay += 90ms;
+    network.get_direction(site, 4).delay += 90ms;
+  }
+  network.run_for(800ms);
+  return network.take_peak_utilization();
+}
+
+TEST(PlacementTest, StreamsOfSeveralQueuedLinksDoNotOverloadTheirAlternate) {
+  EXPECT_LT(measure_peak_during_queues(40ms, {1, 2}), 1);
+}
+
+TEST(PlacementTest, LateStreamsDoNotOverloadTheBestPathDuringADelayOfAllLinks) {
+  EXPECT_LT(measure_peak_during_queues(150ms, {1, 2, 3}), 1);
+}
+
 TEST(PlacementTest, ShedsSmallAudiencesOfAllSourcesFirstAndRestoresThem) {
   RouterNetwork network({1, 1, 1, 1}, {{0, 1, 50ms, 500}, {2, 0}, {3, 0}});
   network.add_streams(300, to_node(3), {to_site(1)}, 1e6, 1000);
