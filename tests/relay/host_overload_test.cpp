@@ -97,14 +97,18 @@ publishers = [{group = "thin", count = 200, bitrate_kbps = 40, fps = 10, ramp_s 
 viewers = [{group = "thin", count = 600, start_s = 0.5, ramp_s = 0.5}]
 )";
 
-Scenario create_recording_scenario(uint64_t seed) {
+Scenario create_recording_scenario(uint64_t seed, uint32_t node_count) {
   Scenario scenario = parse_scenario(recording_scenario, "recording");
+  for (ScenarioSite& site : scenario.sites) {
+    site.node_count = node_count;
+  }
   scenario.seed = seed;
   return scenario;
 }
 
 struct SaturatedHosts {
-  explicit SaturatedHosts(uint64_t seed = 1) : scenario(create_recording_scenario(seed)) {
+  explicit SaturatedHosts(uint64_t seed = 1, uint32_t node_count = 3)
+      : scenario(create_recording_scenario(seed, node_count)) {
     workload.run_until(end_time);
     for (const NodeId node : scenario.list_nodes()) {
       workload.get_simulation().set_host_network(node, host);
@@ -145,6 +149,19 @@ TEST_F(SaturatedHostTest, RecoversWithoutLoweringTheCapacitiesOfLinks) {
   measure_frame_rate(5s);
   EXPECT_GT(measure_frame_rate(4s), 0.97 * normal_rate);
   EXPECT_EQ(workload.sum_metric("routing_capacity_reductions_total"), 0);
+}
+
+TEST(SaturatedHostSeedsTest, KnownIssueSitesOfOneNodeKeepTheirClients) {
+  int move_count = 0;
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    SaturatedHosts hosts(seed, /*node_count=*/1);
+    hosts.workload.set_event_observer([&](const CoreEvent& event) {
+      const auto* change = std::get_if<ConnectivityChanged>(&event);
+      move_count += change != nullptr && change->is_isolated ? 1 : 0;
+    });
+    hosts.saturate_hosts(hosts.normal_load_bps);
+  }
+  expect_known_issue([&] { EXPECT_EQ(move_count, 0); });
 }
 
 // The first seconds depend on when the backlog of segments leaves, so all seeds must recover.

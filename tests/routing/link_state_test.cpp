@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "routing/advertisement.h"
 #include "routing/router_network.h"
 #include "wire/common_codec.h"
@@ -233,6 +234,32 @@ TEST(LinkStateTest, IgnoresMalformedMessages) {
   router.handle_message(to_node(1), Service::link_state, Bytes(9, 0xff), network.now);
   router.handle_message(to_node(0, 1), Service::site, Bytes(9, 0xff), network.now);
   EXPECT_EQ(router.get_routes().get_graph().get_version(), graph_version);
+}
+
+/// Returns whether site 1 takes the directory's entries from site 0, whose links have a long queue.
+bool is_delayed_root_avoided(ProtocolVersion version_of_site_3) {
+  RouterNetwork network({1, 1, 1, 1}, {{0, 1}, {0, 2}, {1, 2}, {1, 3}, {2, 3}});
+  // A node keeps its version until it restarts.
+  network.kill_node(to_node(3));
+  network.start_node(to_node(3));
+  network.get_router(to_node(3))
+      .set_local_status({.protocol_version = version_of_site_3}, network.now);
+  network.modify_channel_report = [](NodeId node, NodeId peer, ChannelReport& report) {
+    if (node == to_node(0) || peer == to_node(0)) {
+      report.base_round_trip = report.min_round_trip;
+      report.queue_delay = 2400ms;
+      report.round_trip = report.base_round_trip + report.queue_delay;
+      report.delay = report.round_trip / 2;
+    }
+  };
+  network.run_for(5s);
+  return network.get_router(to_node(1)).is_avoided_by_directory(to_node(0));
+}
+
+TEST(LinkStateTest, KnownIssueAvoidsADelayedDirectoryRootDuringAnUpgrade) {
+  ASSERT_TRUE(is_delayed_root_avoided(ProtocolVersion::current));
+  const bool is_avoided = is_delayed_root_avoided(ProtocolVersion::release_0_4);
+  expect_known_issue([&] { EXPECT_TRUE(is_avoided); });
 }
 
 }  // namespace
