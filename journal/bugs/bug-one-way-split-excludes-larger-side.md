@@ -14,3 +14,5 @@ it only shortens the race, and also lets a node that has stopped receiving elect
 It now cuts the paths from two of the five nodes later than the others, which keeps them in the rival's advertisement. No fixed schedule is stable either: a grid of 220 start times and lags
 had the race for 3 of 12 simulator seeds. With the seed, the start and a lag of 175 to 275 ms drawn together, 9 of 600 schedules had it, at lags of 214 to 272 ms.
 The test searches up to 1,000 schedules, and fails if none has the race.
+
+Seed 5000564, one of 2,600 later ones, had the same split and the same symptom.
