@@ -26,6 +26,9 @@ Simulated phones without the catch-up, one seed. "After" includes other changes 
 | Loss | 900 | 15, then 2 | 86, then 25 | 31, then 0 | 4.0, then 1.8 |
 | Capacity | 624 | 154, then 24 | 237, then 130 | 153, then 8 | 10.7, then 5.4 |
 
+[Leaving a collapsed link](bugs/bug-streams-stay-on-collapsed-link.md) and [blaming the right host](bugs/bug-host-capacity-moves-whole-site.md) later lowered the totals to 44 cells for frames,
+146 for the picture (67 of them capacity) and 6 over 2 s; the longest is 2.3 s.
+
 The earlier maxima are the ends of the runs. The longest stall of a picture on real relays in network namespaces, with library clients at a round trip of 100 ms:
 
 | Fault | Before, one run, s | After, worse of two, s |
@@ -44,7 +47,7 @@ longest stall of 964 ms against 829.
 ## What failed
 
 - **Hosts that share one network.** A queue that grows faster than time passes looks one-way, and the neighbors' advertisements are stuck in it. Up to 11 of 12 nodes found their own site
-  at fault. With a queue inside the site, only a neighbor's advertisement is now evidence. Sites of one node have no such check, and did all move their clients in that simulation.
+  at fault. With a queue inside the site, only a neighbor's advertisement is now evidence. Sites of one node have no such check, and all move their clients in `KnownIssueSitesOfOneNodeKeepTheirClients`.
 - **The mean loss of a link** made one lossy node of six move its clients. It now counts only if it is near the node's own.
 - **A frozen base delay and a step in the cost of a loss** [made healthy sites unavailable](bugs/bug-route-change-disables-site.md).
 - **A second successor** for the loss of an owner together with its first. Owners behind a queue then caused 1.91 to 2.0 times the normal packets, where the limit is 1.9. It was dropped:
@@ -53,4 +56,5 @@ longest stall of 964 ms against 829.
 ## What remains
 
 A host's queue delays its own measurement and then the notice to move, so a stall lasts about twice the queue plus the move: over 1 s from about 300 ms. Only the client could be sooner.
-Lost capacity is found on one link after the other, and requested keyframes wait on a degraded link. Neither is a physical limit.
+Lost capacity is found on one link after the other. A site's advertisements also pass its own fault: a transit site's outgoing queue delays the news of it, and a site of several nodes
+that loses its incoming capacity waits for its neighbors' advertisements. The receiving ends could advertise both, so none of this is a physical limit.

@@ -89,5 +89,5 @@ On 1,000 real relays, the next run had 33,300 to 35,400 channels and at most 120
 ## What remains
 
 - With a third of the capacity to spare, recovery can take 8 s. Nodes leave and rejoin their site, each move duplicates streams for 2 s, and relays still pass through the advertiser.
-- If an owner and its successor fail together, viewers at other nodes lose the frames until the site has noticed. The broadcast covered that. The same holds for an owner of release 0.3.1, which replicates nothing.
+- If an owner and [all three successors](bugs/bug-owner-and-successor-lose-frames.md) fail together, viewers at other nodes lose the frames until the site has noticed. The broadcast covered that. The same holds for an owner of release 0.3.1, which replicates nothing.
 - A stalled host still gets all its traffic until its site declares it slow. Nothing slows the senders.
