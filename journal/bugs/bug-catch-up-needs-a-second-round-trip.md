@@ -12,8 +12,11 @@ interrupt each other's reassembly.
 **Fix.** If the stream's registrar is 60 ms or more away, the request travels in the node's first watch, as for a fast start. A near registrar soon names the ingest node, and the request follows then if that is as far.
 The first version asked only for the registrar's distance, which says nothing of the publisher's if the name has no region.
 
-Of 30 viewers in five runs, 29 had their picture within 0.98 s, and one after 1.19 s, which we did not trace.
+Of 30 viewers in five runs, 29 had their picture within 0.98 s, and one after 1.19 s.
+
+A later wait of 1.24 s, one in 102, had three parts. That viewer had got no frame for 110 ms before the failure. Its last frame was then over 400 ms old when the next edge answered, so it subscribed there only at the silence timeout, 110 ms after the others.
+Its catch-up also paused for 100 ms, presumably for a lost packet. The age of that frame is now taken at the start of the silence. RESULT
 
 **Cost.** Such a failover fetches the group even if a keyframe is about to come.
 
-**Tests.** `RequestsReferenceFramesWithItsFirstWatch`, `SpeculativeRequestIsAnsweredOnlyFarFromTheIngestNode`.
+**Tests.** `RequestsReferenceFramesWithItsFirstWatch`, `SubscribesAtTheProbedEdgeIfALossHasPrecededTheSilence`, `SpeculativeRequestIsAnsweredOnlyFarFromTheIngestNode`.

@@ -401,6 +401,20 @@ def test_hevc_and_opus_replay_as_published(start_cluster, start_process, wait_un
     check_playback(f"{node['http_url']}/replay/{STREAM}/index.m3u8", source, duration_s=3)
 
 
+def test_shutdown_after_lost_last_messages_is_a_gap_of_unknown_length(start_relay, short_stream):
+    relay = start_relay()
+    # To the edge, this is a stream whose last picture is lost before the shutdown.
+    video_start = b"\x47\x41\x00"
+    starts = range(0, len(short_stream), 188)
+    end = max(start for start in starts if short_stream.startswith(video_start, start))
+    with urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=40) as viewer:
+        stream_id = format_stream_id(relay.create_token(STREAM))
+        with SrtPublisher(relay.get_address("SRT"), stream_id) as publisher:
+            publisher.send_stream(short_stream[:end], SHORT_STREAM_S)
+        viewer.read(FLV_HEADER_BYTES)
+        assert any(b"onGap" in tag.body and b"first" not in tag.body for tag in read_tags(viewer))
+
+
 def test_timeout_of_a_publisher_is_a_gap_of_unknown_length(start_relay, start_publisher):
     relay = start_relay()
     with urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=40) as viewer:

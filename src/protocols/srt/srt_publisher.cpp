@@ -63,7 +63,9 @@ void SrtPublisher::start_ingest(const StreamAddress& address) {
       worker_, address.name, address.token,
       {.confirm_start = std::bind_front(&SrtPublisher::accept_caller, this),
        .close = std::bind_front(&SrtPublisher::handle_session_closed, this),
-       .get_connection_time = get_connection_time});
+       .get_connection_time = get_connection_time,
+       // The shutdown message names no last packet.
+       .has_unconfirmed_end = true});
   if (ingest) {
     ingest_ = std::move(*ingest);
   } else {
