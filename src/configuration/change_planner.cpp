@@ -274,6 +274,41 @@ std::vector<NodeId> select_first_members(const Configuration& next, const CellSp
   return members;
 }
 
+/// The added cell `index` with a running node in place of a first member that has stopped before
+/// the others could start. Only once: that member may have voted with another, which must stay.
+std::optional<CellSpec> replace_stopped_first_member(const Configuration& current, size_t index,
+                                                     const CellMap& cells, const NetworkView& view,
+                                                     const std::set<NodeId>& unsettled_nodes) {
+  const CellSpec& cell = current.topology.cells[index];
+  const CellSpec& target = current.target.cells[index];
+  if (cell.phase != CellPhase::importing || cell.version != target.version ||
+      cell.members.size() < 3 || cells.has_quorum(cell, view)) {
+    return std::nullopt;
+  }
+  CellSpec next = cell;
+  const size_t stopped_count = std::erase_if(next.members, [&](NodeId member) {
+    return !view.find_node_status(member) && !unsettled_nodes.contains(member);
+  });
+  const auto has_current_version = [&](NodeId node) {
+    return view.find_node_status(node).value_or(NodeStatus{}).configuration_version ==
+           current.topology.version;
+  };
+  const std::vector<NodeId> candidates = select_first_members(current, target, view);
+  const auto successor = std::ranges::find_if(candidates, [&](NodeId node) {
+    return std::ranges::count(next.members, node.site, &NodeId::site) == 0;
+  });
+  if (stopped_count != 1 || successor == candidates.end()) {
+    return std::nullopt;
+  }
+  next.members.push_back(*successor);
+  ++next.version;
+  if (!std::ranges::all_of(next.members, has_current_version) ||
+      find_busy_catalog_node(current.topology, cell, next, view)) {
+    return std::nullopt;
+  }
+  return next;
+}
+
 /// Applies the parts of `next.target` that need no further step. With `is_announced`, every member
 /// of a catalog of two sites has applied the announcement.
 Result<Configuration> begin_change(Configuration next, bool is_forced, bool is_announced,
@@ -489,8 +524,14 @@ std::optional<Configuration> plan_next_step(const Configuration& current, const 
     return next;
   }
   for (size_t index = 0; index < current.topology.cells.size(); ++index) {
-    CellStep step = plan_cell_step(current, index, cells, view);
     CellSpec& cell = next.topology.cells[index];
+    if (const std::optional<CellSpec> replacement =
+            replace_stopped_first_member(current, index, cells, view, unsettled_nodes)) {
+      cell = *replacement;
+      set_recovering_members(next, cell.region, cell.members);
+      continue;
+    }
+    CellStep step = plan_cell_step(current, index, cells, view);
     // The first members of a cell complete its start, also while their successors are absent.
     const bool has_started =
         cell.phase != CellPhase::active && std::ranges::all_of(cell.members, [&](NodeId member) {

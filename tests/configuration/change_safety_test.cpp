@@ -260,6 +260,23 @@ TEST_F(ChangeSafetyTest, KeepsARunningNodeWhileAnotherCopiesRecords) {
   EXPECT_TRUE(has_site(3));
 }
 
+TEST_F(ChangeSafetyTest, AddedCellReplacesOneFirstMemberThatStopsBeforeItsStart) {
+  add_site(file_, 7, "north");
+  ASSERT_EQ(commit_file(), "");
+  const std::vector<NodeId> members = current_.topology.cells.back().members;
+  ASSERT_EQ(members.size(), 3);
+  has_stalled_recovery_ = true;
+  stopped_nodes_ = {members[2]};
+  EXPECT_FALSE(plan_next_step(current_, *this, /*have_leases_expired=*/true, stopped_nodes_));
+  commit_steps();
+  const CellSpec cell = current_.topology.cells.back();
+  EXPECT_THAT(cell.members, UnorderedElementsAre(members[0], members[1], get_first_node(7)));
+  EXPECT_EQ(cell.phase, CellPhase::importing);
+  stopped_nodes_.insert(members[1]);
+  commit_steps();
+  EXPECT_EQ(current_.topology.cells.back(), cell);
+}
+
 TEST_F(ChangeSafetyTest, RemovedNodeThatReachesNoPeerDoesNotAdviseForce) {
   remove_site(current_.target, 0);
   for (CellSpec& cell : current_.topology.cells) {
