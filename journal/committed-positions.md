@@ -87,6 +87,9 @@ In each case two executions look the same to the node that must answer.
 | --- | --- | --- |
 | One of two sites is cut off and removed with `--force` | The other site has failed, or it has replaced this one and acknowledged more. No message arrives in either. A lease would end both alike, and with it the replay after a site's failure. | Answers, as the durability promise demands for the first. Without `--force` the second cannot occur: refusing the change while a site is absent left the time in which it still seems reachable, so the change waits until both have stored its announcement. |
 | One member of three is down, and another restarts | The restarted disk is intact, or it is a snapshot from before a commit that only it and the absent member had. The third member saw that commit in neither. 0.3.1 answered both, the second wrongly. | Refuses without the partial option. For a long absence, the two could promise each other to count no vote of the third, so that either has every commit. That is not built: if one of them then fails, the other and the returned third commit nothing. |
+| One of two sites does not reach the registrar's | That site has failed, or it runs and commits further positions. | Serves its own positions, with a header. A 503 would end the replay after a site's failure, and further positions of its own would fork the order. |
+| The registrar of two sites loses its disk after a partition | It had served further positions alone, or none. Only that disk had them. | Continues from the other member's order. Serving only the positions of both would stop every new broadcast's playlist while the other site is down. |
+| A node is down during a deletion | Its spool or its recovered recordings have media of the broadcast, or it has none. An edge writes those while it reaches no catalog, so no other node knows. | Names it as pending. Replay has ended by then. |
 | A store of 0.3.0 was renumbered before the upgrade | Store 5 became store 3; or store 5 was removed with a segment, and store 3 has one that it could not register. That index marks no segments, and a disk does not have its node's id. | Refuses without the partial option. Two tests build both histories. |
 | A salvaged segment after a break, without salt and catalog | A short damaged record precedes an intact one, or a long one has these bytes in its payload. | States it as missing, and serves it only with the partial option. |
 | A playlist before any member of the shard is upgraded, or at an f418d12 edge | A hole in the recording is permanent, or an upload will fill it. Only stored state tells a later listing which one an earlier listing assumed: no member can store it, and that release reads none. | Orders it as that release does. Refusing, or stopping at each hole, would end HLS during each upgrade. |

@@ -14,7 +14,7 @@
 | Require a read quorum of verified members | Built. It also covers a running member that has missed the commit. But one member's outage and another's restart, with any node lost for good, then ended replay: two seeds of `RandomLossSequenceTest` failed. |
 | Let all nodes witness the catalog's commit count | Not built. It detects nothing if the witnesses are absent or restored too. |
 
-Two cases stay open: that running member, and a declaration, which must allow an absent region.
+Two cases stay open: that running member, until it [has caught up](bug-lagging-member-never-caught-up.md), and a declaration, which must allow an absent region.
 
 **Cost.** After a restart of all members at once, any absent node stops the listings of their shard, until it is removed or `zephyr recover` is run.
 

@@ -145,6 +145,17 @@ TEST_F(DeletionTest, AbsentNodeIsPendingAndErasesItsMediaWhenItReturns) {
   EXPECT_THAT(get_spool().recovered_segments, ElementsAre(Key(ids[0])));
 }
 
+TEST_F(DeletionTest, KnownIssuePendingEdgeServesNoDeletedSegment) {
+  const SegmentId id = record_broadcast(1);
+  ASSERT_TRUE(cluster->fetch_segment(0, name, id));
+  cluster->set_isolated(0, true);
+  ASSERT_THAT(delete_broadcast(1), SizeIs(1));
+  const bool is_served = cluster->fetch_segment(0, name, id).has_value();
+  expect_known_issue([&] { EXPECT_FALSE(is_served); });
+  cluster->run_for(30s);
+  EXPECT_FALSE(cluster->fetch_segment(0, name, id));
+}
+
 TEST_F(DeletionTest, NodeWithAnOutdatedTopologyConfirmsNoErasure) {
   record_broadcast(1);
   cluster->get_node(2).topology = cluster->topology;

@@ -624,6 +624,21 @@ TEST_F(TwoSiteSealTest, PartitionRewritesNoPosition) {
   EXPECT_THAT(list_indexes(1), ElementsAre(0, 2, 1));
 }
 
+TEST_F(TwoSiteSealTest, KnownIssuePositionsOfAPartitionOutlastTheRegistrarsDisk) {
+  cluster.run_for(1s);
+  cluster.set_isolated(0, true);
+  const SegmentId served_id = cluster.upload_segment(0, name, 1, 100);
+  cluster.run_for(5s);
+  ASSERT_EQ(cluster.request_listing(0, {.name = name}).timeline.back().info.id, served_id);
+  ASSERT_FALSE(cluster.acknowledged_ids.contains(served_id));
+  cluster.wipe_node(0);
+  cluster.set_isolated(0, false);
+  cluster.run_for(5s);
+  const SegmentsListed listing = cluster.request_listing(0, {.name = name});
+  ASSERT_FALSE(listing.timeline.empty());
+  expect_known_issue([&] { EXPECT_EQ(listing.timeline.back().info.id, served_id); });
+}
+
 TEST_F(TwoSiteSealTest, SurvivorHasTheTimesOfABroadcastDuringAPartition) {
   const StreamName later_name = make_stream_name("r0.later");
   cluster.run_for(1s);

@@ -344,6 +344,14 @@ TEST(HlsPlaylistTest, AudioAndDurationsCoverTheSpacingInEitherEntry) {
   }
 }
 
+// hls.js needs the spacing in the entry before the discontinuity.
+TEST(HlsPlaylistTest, KnownIssueBrowserBehindAProxyGetsTheSpacingOfABrowser) {
+  const auto timeline = list_broadcasts(Codec::h264, {Codec::aac, Codec::aac});
+  const ParsedPlaylist direct(format_finished_playlist(timeline, "Mozilla/5.0").value());
+  const ParsedPlaylist proxied(format_finished_playlist(timeline, "Amazon CloudFront").value());
+  expect_known_issue([&] { EXPECT_EQ(proxied.entries.at(0), direct.entries.at(0)); });
+}
+
 TEST(HlsPlaylistTest, RefusesInvalidFormat) {
   for (const char* text : {"", "mp4,10,", "flv,10,,", "mp4,11,,", "mp4,10,x,",
                            "mp4,10,1-000000000000000a-0.0.0,", "ts,10,,1-000000000000000a-0.x.0"}) {
