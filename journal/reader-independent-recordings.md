@@ -35,7 +35,7 @@ The registrars say whether it runs, and a listing only reports that, so `is_fini
 | **End it at the monitor's seal, with `recording.completed`** | **Chosen.** No reader is involved, and an outage of up to 40 s leaves no trace. A crashed publisher's playlist ends 32 s later than before. |
 
 A resumption after that seal reopens the order with one late entry, at which the ended playlists stay ended. A playlist that is opened between the resumption and that entry states its position in the URL.
-It cannot end before that entry, since nothing committed would keep it ended. The monitor's seal states the last id, so that it does not also close the resumed broadcast; the first version lacked that.
+It ends before that entry only if [the order has the seal of that resumption](bugs/bug-ended-playlist-continues.md). The monitor's seal states the last id, so that it does not also close the resumed broadcast; the first version lacked that.
 
 A seal with an end time is the ingest node's, and final. Those that listings of 0.4.0 have committed have none, so they need no migration.
 

@@ -8,6 +8,9 @@
 
 **Fix.** Such a playlist waits until the broadcast is reopened, or has its ingest node's seal or a successor.
 
-**Cost.** If the publisher never returns, that playlist does not end. The original URL does.
+That left it open for ever if the publisher never returned, since a second seal without a further entry changed nothing. The monitor's seal now has the number of the resumption that it ends, and the order adopts it. The playlist's URL and each late position state the number of their time, so the playlist ends at a higher one and admits no position after it.
+Reading the number from the seal itself was not built: a seal is no Paxos value, so a position could be served before it and be behind it afterwards.
 
-**Test.** `HlsListingTest.ResumptionContinuesOnlyThePlaylistsThatHaveNotEnded`.
+**Cost.** One more commit of the order after such a seal.
+
+**Tests.** `HlsListingTest.ResumptionContinuesOnlyThePlaylistsThatHaveNotEnded` and `UrlOfAResumingBroadcastEndsAtTheSealOfThatResumption`, `ReaderIndependenceTest.SealEndsAPlaylistWhoseResumptionHasStoredNoSegment`.

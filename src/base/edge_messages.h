@@ -307,6 +307,8 @@ struct TimelineEntry {
   /// It arrived after a later segment had a position, or is the first one after the positions of
   /// its broadcast were closed.
   bool is_late = false;
+  /// Of a late entry: the `BroadcastInfo::sealed_resumption` of the last closed broadcast then.
+  uint32_t sealed_resumption = 0;
   SegmentInfo info;
 };
 
@@ -322,6 +324,8 @@ struct BroadcastInfo {
   bool is_awaiting_seal = false;
   /// It runs again, but has no position yet after its closed ones.
   bool is_resuming = false;
+  /// Of the last closed broadcast: the number of its last resumption that has been sealed.
+  uint32_t sealed_resumption = 0;
 
   /// Its next position is late.
   [[nodiscard]] bool is_closed() const { return is_finished ? !is_awaiting_seal : is_resuming; }

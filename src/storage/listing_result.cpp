@@ -101,6 +101,9 @@ class ResultBuilder {
       if (generation < std::min(end, record_.order.next_id.generation)) {
         info.is_resuming = generation == listing_.hints.live_generation;
         info.is_finished = !info.is_resuming;
+        if (generation + 1 == record_.order.next_id.generation) {
+          info.sealed_resumption = record_.order.sealed_resumption;
+        }
       } else if (generation < end && follows_finished_broadcasts &&
                  listing_.hints.ended_generations.contains(generation)) {
         info.is_finished = info.is_awaiting_seal = true;

@@ -59,7 +59,7 @@ ServedPlaylist serve_playlist(const StreamName& name, SegmentsListed listing,
   ServedPlaylist playlist{pinned_format.value_or(select_hls_format(recording, {}).value()),
                           generations};
   playlist.format.sorted_end = order.sorted_end;
-  playlist.format.resumption_position = order.resumption_position;
+  playlist.format.resumption = order.resumption;
   playlist.has_ended = !order.is_running;
   std::istringstream lines(format_hls_playlist(
       recording, {playlist.format, {.ends_in_gap = true}, pinned_format || order.is_running}));
@@ -118,6 +118,40 @@ class OutageRun : SimulationListener {
       entries.push_back(entry);
     }
     return entries;
+  }
+
+  /// Each session follows the seal of the previous one. The second and the third store no segment.
+  void expect_each_seal_to_end_its_playlists() {
+    std::vector<ServedPlaylist> playlists;
+    for (uint32_t attempt = 1; attempt <= 4; ++attempt) {
+      const auto send_segments = [&] {
+        for (int count = 0; count < 4; ++count) {
+          send_second(/*is_live_lost=*/false);
+        }
+      };
+      open_session(attempt);
+      if (attempt == 1) {
+        send_segments();
+      }
+      playlists.push_back(serve_playlist(name_, request_listing(), {}));
+      if (attempt == 4) {
+        send_segments();
+        // A player's reload reopens the broadcast.
+        request_listing();
+      }
+      is_session_open_ = false;
+      simulation_.submit_command(edge_, ClosePublisher{publisher_, /*ends_stream=*/false});
+      pass_time(20s);
+      EXPECT_FALSE(serve_playlist(name_, request_listing(), {}, playlists.back().format).has_ended)
+          << "attempt " << attempt;
+      pass_time(30s);
+      const SegmentsListed listing = request_listing();
+      for (size_t index = 0; index < playlists.size(); ++index) {
+        const ServedPlaylist reloaded = serve_playlist(name_, listing, {}, playlists[index].format);
+        EXPECT_TRUE(reloaded.has_ended) << "attempt " << attempt << ", playlist " << index;
+        EXPECT_EQ(reloaded.entries.size(), index == 3 ? 8 : 4) << "playlist " << index;
+      }
+    }
   }
 
  private:
@@ -359,6 +393,12 @@ TEST_P(ReaderIndependenceTest, RetentionChangesNoRemainingEntryOfAReloadedPlayli
                 /*retention_age=*/GetParam() % 2 == 0 ? 30s : 70s);
   run.run_broadcasts(4);
   EXPECT_GT(run.get_trimmed_entry_count(), 0);
+}
+
+TEST_P(ReaderIndependenceTest, SealEndsAPlaylistWhoseResumptionHasStoredNoSegment) {
+  spdlog::set_level(spdlog::level::off);
+  OutageRun run(GetParam(), /*has_readers=*/GetParam() % 2 == 0);
+  run.expect_each_seal_to_end_its_playlists();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReaderIndependenceTest, testing::Range<uint64_t>(1, 13));

@@ -150,11 +150,12 @@ std::string encode_hls_format(const HlsFormat& format) {
     }
   }
   // Release 0.4.0, which would list another order, refuses these fields.
-  if (format.sorted_end != 0 || format.resumption_position) {
+  if (format.sorted_end != 0 || format.resumption) {
     text += fmt::format(",{}", format.sorted_end);
   }
-  if (format.resumption_position) {
-    text += fmt::format(",{}", *format.resumption_position);
+  if (format.resumption) {
+    text +=
+        fmt::format(",{},{}", format.resumption->position, format.resumption->sealed_resumption);
   }
   return text;
 }
@@ -162,7 +163,7 @@ std::string encode_hls_format(const HlsFormat& format) {
 std::optional<HlsFormat> parse_hls_format(StreamId stream, std::string_view text) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(text), ',');
   int64_t target_s = 0;
-  if (fields.size() < 4 || fields.size() > 6 ||
+  if (fields.size() < 4 || fields.size() == 6 || fields.size() > 7 ||
       (fields[0] != "ts" && fields[0] != "mp4" && fields[0] != "stored") ||
       !absl::SimpleAtoi(fields[1], &target_s)) {
     return std::nullopt;
@@ -178,8 +179,11 @@ std::optional<HlsFormat> parse_hls_format(StreamId stream, std::string_view text
     is_valid &= field.empty() || format.first_sources[track];
   }
   is_valid &= fields.size() <= 4 || absl::SimpleAtoi(fields[4], &format.sorted_end);
-  is_valid &=
-      fields.size() <= 5 || absl::SimpleAtoi(fields[5], &format.resumption_position.emplace());
+  if (fields.size() == 7) {
+    AwaitedResumption& resumption = format.resumption.emplace();
+    is_valid &= absl::SimpleAtoi(fields[5], &resumption.position) &&
+                absl::SimpleAtoi(fields[6], &resumption.sealed_resumption);
+  }
   return is_valid ? std::optional(format) : std::nullopt;
 }
 

@@ -17,8 +17,7 @@ struct HlsFormat {
   bool lists_stored_segments = false;
   /// See `replay_order.h`.
   uint64_t sorted_end = 0;
-  /// Set if a closed broadcast was resuming: the next position, whose late entry is no end.
-  std::optional<uint64_t> resumption_position;
+  std::optional<AwaitedResumption> resumption;
 
   /// Returns the audio codecs that `player` can play in this format.
   [[nodiscard]] AudioSelection select_audio(const HlsPlayer& player) const;

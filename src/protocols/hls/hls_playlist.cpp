@@ -257,7 +257,7 @@ std::string format_hls_playlist(HlsRecording recording, const HlsPlaylistOptions
   if (options.is_reloaded) {
     recording.timeline =
         recording.timeline.first(select_reloaded_entries(recording.timeline, recording.generations,
-                                                         options.format.resumption_position)
+                                                         options.format.resumption)
                                      .count);
   }
   PlaylistWriter writer(recording, options);

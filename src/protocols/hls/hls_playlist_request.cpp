@@ -37,7 +37,7 @@ struct PlaylistInput {
   std::optional<HlsFormat> format;
   /// See `HlsFormat`.
   uint64_t sorted_end = 0;
-  std::optional<uint64_t> resumption_position;
+  std::optional<AwaitedResumption> resumption;
   bool allows_partial = false;
   bool has_older_pin = false;
   bool has_lost_segment = false;
@@ -73,7 +73,7 @@ HttpResponse create_playlist_response(const PlaylistInput& input) {
     return make_error_response(HttpStatus::unprocessable_entity, format.error());
   }
   format->sorted_end = input.sorted_end;
-  format->resumption_position = input.resumption_position;
+  format->resumption = input.resumption;
   const HlsPlaylistOptions options{*format,     input.player,         input.format.has_value(),
                                    input.grant, input.allows_partial, input.has_older_pin};
   const auto text = std::make_shared<const std::string>(format_hls_playlist(recording, options));
@@ -310,7 +310,7 @@ class PlaylistRequest final : public HlsRequest {
                       .selection_query = selection_.format_query(),
                       .format = format_,
                       .sorted_end = order.sorted_end,
-                      .resumption_position = order.resumption_position,
+                      .resumption = order.resumption,
                       .allows_partial = allows_partial_,
                       .has_older_pin = find_parameter("pin").has_value(),
                       .has_lost_segment = lost_segment_count_ > 0,

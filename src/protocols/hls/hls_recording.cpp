@@ -46,14 +46,18 @@ bool has_media(const TimelineEntry& entry) {
 
 ReloadedEntries select_reloaded_entries(std::span<const TimelineEntry> timeline,
                                         const GenerationRange& generations,
-                                        std::optional<uint64_t> resumption_position) {
-  ReloadedEntries selection{.awaits_resumption = resumption_position.has_value()};
+                                        const std::optional<AwaitedResumption>& resumption) {
+  ReloadedEntries selection{.awaits_resumption = resumption.has_value()};
   bool is_after_end = false;
   SegmentId highest_id;
   for (size_t index = 0; index < timeline.size(); ++index) {
     const TimelineEntry& entry = timeline[index];
     const SegmentId& id = entry.info.id;
-    if (selection.awaits_resumption && entry.position >= resumption_position) {
+    const bool follows_opening = resumption && entry.position >= resumption->position;
+    if (follows_opening && entry.sealed_resumption > resumption->sealed_resumption) {
+      selection.awaits_resumption = false;
+    }
+    if (selection.awaits_resumption && follows_opening) {
       // Entries that fill gaps precede the one that reopens the broadcast.
       selection.awaits_resumption = entry.is_late && id <= highest_id;
     } else if (entry.is_late ||

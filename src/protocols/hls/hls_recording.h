@@ -34,6 +34,16 @@ struct HlsRecording {
   bool counts_trimmed_entries = false;
 };
 
+/// A closed broadcast that was resuming when a playlist was opened.
+struct AwaitedResumption {
+  /// The next position. Its late entry is no end, unless the resumption was sealed before it.
+  uint64_t position = 0;
+  /// See `BroadcastInfo`.
+  uint32_t sealed_resumption = 0;
+
+  bool operator==(const AwaitedResumption&) const = default;
+};
+
 /// The part of a timeline that a reloaded playlist has.
 struct ReloadedEntries {
   size_t count = 0;
@@ -42,10 +52,10 @@ struct ReloadedEntries {
 };
 
 /// A late entry follows an end that players may have seen, so only a later broadcast of
-/// `generations` continues the playlist beyond it. See `HlsFormat::resumption_position`.
+/// `generations` continues the playlist beyond it.
 ReloadedEntries select_reloaded_entries(std::span<const TimelineEntry> timeline,
                                         const GenerationRange& generations,
-                                        std::optional<uint64_t> resumption_position);
+                                        const std::optional<AwaitedResumption>& resumption);
 
 /// False for a segment that is lost or deleted.
 bool has_media(const TimelineEntry& entry);

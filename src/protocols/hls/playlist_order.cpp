@@ -37,21 +37,24 @@ PlaylistOrder order_playlist(SegmentsListed& listing, const ReplayCursors& curso
   PlaylistOrder order;
   if (pinned_format) {
     order.sorted_end = pinned_format->sorted_end;
-    order.resumption_position = pinned_format->resumption_position;
+    order.resumption = pinned_format->resumption;
     const auto is_selected = [&](const TimelineEntry& entry) {
       return generations.contains(entry.info.id.generation);
     };
-    order.lacks_positions = listing.is_order_stale &&
-                            (std::ranges::none_of(listing.timeline, is_selected) ||
-                             std::max(order.sorted_end, order.resumption_position.value_or(0)) >
-                                 listing.timeline.back().position + 1);
+    order.lacks_positions =
+        listing.is_order_stale &&
+        (std::ranges::none_of(listing.timeline, is_selected) ||
+         std::max(order.sorted_end, order.resumption ? order.resumption->position : 0) >
+             listing.timeline.back().position + 1);
   } else if (awaits_unlisted_broadcast(listing, generations) ||
              has_selected_broadcast(listing, generations,
                                     std::not_fn(&BroadcastInfo::is_finished))) {
     order.sorted_end = std::max(find_sorted_end(listing.timeline), cursors.back().first_sorted_end);
-    if (has_selected_broadcast(listing, generations, &BroadcastInfo::is_resuming) &&
-        !listing.timeline.empty()) {
-      order.resumption_position = listing.timeline.back().position + 1;
+    for (const BroadcastInfo& broadcast : listing.broadcasts) {
+      if (broadcast.is_resuming && generations.contains(broadcast.generation) &&
+          !listing.timeline.empty()) {
+        order.resumption = {listing.timeline.back().position + 1, broadcast.sealed_resumption};
+      }
     }
   } else {
     sort_recording(listing);
@@ -59,12 +62,12 @@ PlaylistOrder order_playlist(SegmentsListed& listing, const ReplayCursors& curso
   }
   sort_timeline(listing.timeline, order.sorted_end, listing.trim_point);
   const std::span<const TimelineEntry> timeline = listing.timeline;
-  const ReloadedEntries entries =
-      select_reloaded_entries(timeline, generations, order.resumption_position);
+  const ReloadedEntries entries = select_reloaded_entries(timeline, generations, order.resumption);
   const auto can_add_entries = [&](const BroadcastInfo& broadcast) {
     if (broadcast.is_closed()) {
-      // A session that has lapsed can be followed by another, so only a final state ends the wait.
+      // A session that has lapsed can be followed by another, so only a seal ends the wait.
       return entries.awaits_resumption && broadcast.end_time == 0s &&
+             broadcast.sealed_resumption <= order.resumption->sealed_resumption &&
              broadcast.generation == listing.broadcasts.back().generation;
     }
     // A broadcast that was reopened after the end of this playlist does not continue it.

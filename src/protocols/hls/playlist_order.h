@@ -8,7 +8,7 @@ namespace zephyr {
 /// How one playlist uses the positions of a listing. See `HlsFormat` and `HlsRecording`.
 struct PlaylistOrder {
   uint64_t sorted_end = UINT64_MAX;
-  std::optional<uint64_t> resumption_position;
+  std::optional<AwaitedResumption> resumption;
   bool is_running = false;
   bool is_last_part_closed = false;
   /// The playlist was opened with positions that the listing's stale order lacks.

@@ -30,6 +30,7 @@ void encode_broadcast(uint64_t generation, const Broadcast& broadcast,
   if (broadcast.sealed_id != SegmentId()) {
     encode_key(broadcast.sealed_id, output->mutable_sealed_id());
   }
+  output->set_sealed_resumption(broadcast.sealed_resumption);
 }
 
 Broadcast decode_broadcast(StreamId stream, const catalog_pb::Broadcast& broadcast) {
@@ -42,7 +43,8 @@ Broadcast decode_broadcast(StreamId stream, const catalog_pb::Broadcast& broadca
           .is_sealed = broadcast.is_sealed(),
           .is_deleted = broadcast.is_deleted(),
           .last_id = decode_point(stream, broadcast.last_id()),
-          .sealed_id = decode_point(stream, broadcast.sealed_id())};
+          .sealed_id = decode_point(stream, broadcast.sealed_id()),
+          .sealed_resumption = broadcast.sealed_resumption()};
 }
 
 }  // namespace
@@ -68,22 +70,27 @@ void encode_order(const SegmentOrder& order, catalog_pb::Order* output) {
       encoded.set_gap_duration_us(run.gap_duration->count());
     }
     encoded.set_is_late(run.is_late);
+    encoded.set_sealed_resumption(run.sealed_resumption);
   }
   encode_key(order.next_id, output->mutable_next_id());
   encode_key(order.trim_point, output->mutable_trim_point());
+  output->set_sealed_resumption(order.sealed_resumption);
 }
 
 SegmentOrder decode_order(StreamId stream, const catalog_pb::Order& order) {
   SegmentOrder decoded{.first_position = order.first_position(),
                        .trim_cursor = order.trim_cursor(),
                        .next_id = decode_point(stream, order.next_id()),
-                       .trim_point = decode_point(stream, order.trim_point())};
+                       .trim_point = decode_point(stream, order.trim_point()),
+                       .sealed_resumption = order.sealed_resumption()};
   for (const catalog_pb::Order::Run& run : order.runs()) {
     if (run.count() == 0) {
       continue;
     }
-    decoded.runs.push_back(
-        {.first = decode_key(stream, run.first()), .count = run.count(), .is_late = run.is_late()});
+    decoded.runs.push_back({.first = decode_key(stream, run.first()),
+                            .count = run.count(),
+                            .is_late = run.is_late(),
+                            .sealed_resumption = run.sealed_resumption()});
     if (run.has_gap_duration_us()) {
       decoded.runs.back().gap_duration = decode_duration(run.gap_duration_us());
     }

@@ -60,6 +60,7 @@ void Broadcast::merge_broadcast(const Broadcast& other) {
   is_deleted |= other.is_deleted;
   last_id = std::max(last_id, other.last_id);
   sealed_id = std::max(sealed_id, other.sealed_id);
+  sealed_resumption = std::max(sealed_resumption, other.sealed_resumption);
 }
 
 void CatalogHead::merge_head(const CatalogHead& other) {

@@ -68,6 +68,8 @@ struct Broadcast {
   SegmentId last_id;
   /// `last_id` at the monitor's latest seal. Empty if it was written beside release 0.4.0.
   SegmentId sealed_id;
+  /// The `resumption` of the end event at that seal, which also rises without a further entry.
+  uint32_t sealed_resumption = 0;
 
   /// Sealed, and not resumed with further entries since.
   [[nodiscard]] bool has_current_seal() const {
@@ -88,6 +90,8 @@ struct SegmentOrder {
     /// Set if the entries were gaps when they got their positions.
     std::optional<Duration> gap_duration;
     bool is_late = false;
+    /// Of a late run: that of the order when the run was appended.
+    uint32_t sealed_resumption = 0;
 
     [[nodiscard]] SegmentId get_id(uint32_t offset) const {
       return {first.stream, first.generation, first.start_nonce, first.index + offset};
@@ -104,6 +108,8 @@ struct SegmentOrder {
   SegmentId next_id;
   /// No entry below this id gains a position. It rises before the record's trim point.
   SegmentId trim_point;
+  /// That of the last closed broadcast. Its rise ends the playlists that await a resumption.
+  uint32_t sealed_resumption = 0;
 
   bool operator==(const SegmentOrder&) const = default;
 };

@@ -89,10 +89,12 @@ Run create_run(const SegmentId& id, const CatalogEntry& entry, bool is_late) {
 void append_entry(OrderExtension& extension, const SegmentId& id, const CatalogEntry& entry,
                   bool is_late) {
   extension.added_ids.push_back(id);
-  const Run run = create_run(id, entry, is_late);
+  Run run = create_run(id, entry, is_late);
+  run.sealed_resumption = is_late ? extension.order.sealed_resumption : 0;
   std::vector<Run>& runs = extension.order.runs;
   if (!runs.empty() && runs.back().get_id(runs.back().count) == id &&
-      runs.back().gap_duration == run.gap_duration && runs.back().is_late == is_late) {
+      runs.back().gap_duration == run.gap_duration && runs.back().is_late == is_late &&
+      runs.back().sealed_resumption == run.sealed_resumption) {
     ++runs.back().count;
   } else {
     runs.push_back(run);
@@ -162,6 +164,7 @@ class OrderExtender {
 
   OrderExtension extend_order() && {
     add_ended_gaps();
+    apply_resumption_seal();
     if (try_reopen_broadcast()) {
       return std::move(extension_);
     }
@@ -175,6 +178,7 @@ class OrderExtender {
         break;
       }
       next_id = get_first_id(stream_, generation + 1);
+      extension_.order.sealed_resumption = broadcast->second.sealed_resumption;
       append_late_entries();
     }
     return std::move(extension_);
@@ -258,6 +262,16 @@ class OrderExtender {
     }
   }
 
+  /// A resumption of the last closed broadcast can be sealed without having reopened it.
+  void apply_resumption_seal() {
+    SegmentOrder& order = extension_.order;
+    const auto closed = record_.broadcasts.find(order.next_id.generation - 1);
+    if (closed != record_.broadcasts.end() &&
+        order.next_id == get_first_id(stream_, order.next_id.generation)) {
+      order.sealed_resumption = std::max(order.sealed_resumption, closed->second.sealed_resumption);
+    }
+  }
+
   /// Returns true if the last closed broadcast runs again.
   bool try_reopen_broadcast() {
     const uint64_t generation = hints_.live_generation;
@@ -321,6 +335,7 @@ TimelineEntry describe_position(const CatalogRecord& record, const Run& run, con
   TimelineEntry described{
       .position = position,
       .is_late = run.is_late,
+      .sealed_resumption = run.sealed_resumption,
       .info = run.gap_duration ? SegmentInfo{id, *run.gap_duration} : describe_entry(id, entry)};
   if (record.is_trimmed(id)) {
     described.state = SegmentState::deleted;

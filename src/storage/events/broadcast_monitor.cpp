@@ -277,6 +277,8 @@ void BroadcastMonitor::seal_recording(const CheckedRecording& recording, TimePoi
       delta.broadcasts[recording.generation].is_sealed = true;
       if (!has_node_before_release_0_5(context_)) {
         delta.broadcasts[recording.generation].sealed_id = broadcast->second.last_id;
+        delta.broadcasts[recording.generation].sealed_resumption =
+            recording.pending.end().resumption();
       }
       commit_seals(context_, recording.name, delta, handle_seal, time);
     }

@@ -523,6 +523,20 @@ TEST_F(HlsListingTest, ResumptionContinuesOnlyThePlaylistsThatHaveNotEnded) {
               AllOf(HasSubstr("-4.m4s"), Not(HasSubstr("#EXT-X-DISCONTINUITY\n"))));
 }
 
+TEST_F(HlsListingTest, UrlOfAResumingBroadcastEndsAtTheSealOfThatResumption) {
+  SegmentsListed listing = create_listing(make_timeline(3), /*is_running=*/true);
+  listing.broadcasts[0] = {.generation = 1, .is_resuming = true, .sealed_resumption = 2};
+  core_.set_listing(listing);
+  const std::string query = request_redirect();
+  listing.is_finished = true;
+  listing.broadcasts[0] = {.generation = 1, .is_finished = true, .sealed_resumption = 2};
+  core_.set_listing(listing);
+  EXPECT_THAT(read_body(query), AllOf(HasSubstr("#EXTINF"), Not(HasSubstr("ENDLIST"))));
+  listing.broadcasts[0].sealed_resumption = 3;
+  core_.set_listing(listing);
+  EXPECT_THAT(read_body(query), HasSubstr("ENDLIST"));
+}
+
 TEST_F(HlsListingTest, NextBroadcastRemovesNoEntryOfAnEndedPlaylist) {
   core_.set_listing(create_listing(make_timeline(3), /*is_running=*/true));
   const std::string query = request_redirect();
