@@ -2,14 +2,17 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "base/publisher_timeline.h"
 
 namespace zephyr {
 namespace {
 
 /// The decode order of x264's B-pyramid, in which picture 13 can be a keyframe.
-constexpr std::array pyramid_order{0,  4,  2,  1,  3,  8,  6,  5,  7,  12, 10, 9,  11,
-                                   13, 17, 15, 14, 16, 21, 19, 18, 20, 25, 23, 22, 24};
+constexpr std::array pyramid_order{0,  4,  2,  1,  3,  8,  6,  5,  7,  12, 10, 9,
+                                   11, 13, 17, 15, 14, 16, 21, 19, 18, 20, 25, 23,
+                                   22, 24, 29, 27, 26, 28, 33, 31, 30, 32};
 
 /// Returns what a `PublisherTimeline` releases if the times step by `step` at picture `step_index`,
 /// and the decode times show that step only after `delay`.
@@ -78,6 +81,33 @@ TEST(SegmentTimelineTest, KeepsTheTimesAroundAPauseForAnyBoundariesOfTheSegment)
             << "pause at picture " << pause_index << ", frames " << start << " to " << end;
       }
     }
+  }
+}
+
+TEST(SegmentTimelineTest, KeepsTheTimesOfAnyVariableFrameRate) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 2000; ++round) {
+    std::vector<Duration> times{0s};
+    for (Duration interval = 33ms; times.size() < pyramid_order.size() + 2;) {
+      if (random() % 4 == 0) {
+        interval = random() % 3 == 0 ? 1ms * static_cast<int>(1 + random() % 3000) : 33ms;
+      }
+      times.push_back(times.back() + interval);
+    }
+    // Without a delay of the decode times, B-frames have negative composition offsets.
+    const size_t delay_count = 2 * (round % 2);
+    std::vector<MediaFrame> frames;
+    for (size_t index = 0; index < pyramid_order.size(); ++index) {
+      const Duration time = times[index + 2 - delay_count];
+      frames.push_back(
+          {.decode_time = time, .composition_offset = times[pyramid_order[index] + 2] - time});
+    }
+    const size_t start = random() % 2 * 13;
+    const size_t end = start + 1 + random() % (frames.size() - start);
+    std::vector<MediaFrame> segment(frames.begin() + start, frames.begin() + end);
+    const std::vector<Duration> expected_times = list_presentation_times(segment);
+    remove_presentation_jumps(segment);
+    ASSERT_EQ(list_presentation_times(segment), expected_times) << "round " << round;
   }
 }
 

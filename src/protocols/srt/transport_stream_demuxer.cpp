@@ -20,7 +20,7 @@ constexpr size_t max_pes_packet_bytes = max_frame_payload_bytes + 512;
 /// The longest unit that an ADTS header can declare, and a byte of the next header.
 constexpr size_t max_audio_unit_bytes = 8 << 10;
 
-/// After this much audio without a video packet, the video is paused, and its last frame complete.
+/// After this much audio without a video packet, the video is paused.
 constexpr Duration min_video_pause = 300ms;
 /// Exceeds the interval between two packets of one frame.
 constexpr Duration min_video_idle_time = 100ms;
@@ -270,10 +270,8 @@ Result<void> TransportStreamDemuxer::append_payload(Track track, const Transport
     }
   }
   stream.ends_with_stuffing = packet.has_stuffing;
-  if (track == Track::video && std::exchange(audio_duration_since_video_, {}) >= min_video_pause &&
-      !packet.is_start && stream.packet.empty()) {
-    // The pause has emitted the frame without its end.
-    builder_.interrupt_video();
+  if (track == Track::video) {
+    audio_duration_since_video_ = {};
   }
   if (packet.is_start || track == Track::video) {
     stream.arrival_time = arrival_time_;
@@ -341,7 +339,7 @@ Result<void> TransportStreamDemuxer::complete_packet(Track track) {
   }
   packet.clear();
   if (result && track == Track::audio && audio_duration_since_video_ >= min_video_pause &&
-      get_declared_pes_size(get_stream(Track::video).packet) == 0) {
+      get_stream(Track::video).may_be_complete()) {
     return complete_packet(Track::video);
   }
   return result;

@@ -235,20 +235,10 @@ Bytes mux_picture_before_audio(size_t frame_size) {
   return *mux_transport_stream(frames);
 }
 
-TEST(TransportStreamTest, CompletesPictureOfAnySizeWhileOnlyAudioContinues) {
-  for (size_t frame_size = 1000; frame_size < 1000 + packet_size; ++frame_size) {
-    const std::vector<MediaFrame> frames = demux_frames(mux_picture_before_audio(frame_size));
-    EXPECT_EQ(std::ranges::count(frames, Track::video, &MediaFrame::track), 1) << frame_size;
-  }
-}
-
-TEST(TransportStreamTest, ReportsLossIfPictureContinuesAfterAPauseOfTheVideo) {
+TEST(TransportStreamTest, EmitsNoPictureThatLongAudioPacketsInterrupt) {
   Bytes stream = mux_picture_before_audio(20 * packet_size);
-  // Moves the picture's end behind the audio.
-  std::rotate(stream.begin() + 14 * packet_size, stream.begin() + 25 * packet_size, stream.end());
-  BufferingDemuxer demuxer;
-  ASSERT_TRUE(demuxer.parse_data(stream, {}));
-  EXPECT_GT(demuxer.take_lost_frame_count(), 0);
+  stream.erase(stream.begin() + 14 * packet_size, stream.begin() + 25 * packet_size);
+  EXPECT_EQ(std::ranges::count(demux_frames(stream), Track::video, &MediaFrame::track), 0);
 }
 
 TEST(TransportStreamTest, ReportsLossAndDistrustsFlushesIfFrameContinuesAfterOne) {
