@@ -88,10 +88,11 @@ void ShardRecovery::reload_topology(TimePoint now) {
     Shard& shard = shards_[id] = inherited.value_or(Shard());
     shard.members = members;
     shard.is_new_member = marker_.has_value();
-    shard.is_region_new =
-        marker_ && !previous_regions.empty() && !previous_regions.contains(id.region);
-    shard.is_first_member =
-        shard.is_region_new && !is_restored_ && is_cell_starting(context_, id.region);
+    // An emptied node whose file is older than the region misses the cell's start.
+    shard.is_region_new = marker_ && !previous_regions.empty() &&
+                          !previous_regions.contains(id.region) &&
+                          is_cell_starting(context_, id.region);
+    shard.is_first_member = shard.is_region_new && !is_restored_;
     for (const auto& [previous_id, previous] : previous_shards) {
       if (previous_id.region == id.region && previous_id.contains(id.first_stream) &&
           previous_id.contains(id.last_stream)) {
@@ -512,9 +513,11 @@ uint64_t ShardRecovery::get_unrecovered_cell_mask() const {
 
 bool ShardRecovery::lacks_records() const {
   return std::ranges::any_of(shards_ | std::views::values, [this](const Shard& shard) {
-    // A declaration lets empty disks recover from each other.
+    // A declaration lets empty disks recover from each other. One that has had no shard has a
+    // marker.
+    const bool has_had_history = (has_earlier_state_ || marker_) && !shard.is_new_member;
     return !shard.is_intact &&
-           (!shard.is_recovered || (shard.is_loss_declared && !has_earlier_state_ && !marker_));
+           (!shard.is_recovered || (shard.is_loss_declared && !has_had_history));
   });
 }
 

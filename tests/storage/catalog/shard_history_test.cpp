@@ -89,10 +89,23 @@ class ChangedShardTest : public testing::Test {
     }
   }
 
-  void add_region() {
-    cluster.topology.cells.push_back({.region = "added", .is_hash_target = false});
-    set_members(2, {2, 3, 4});
+  void add_region(const std::vector<size_t>& members = {2, 3, 4}) {
+    cluster.topology.cells.push_back(
+        {.region = "added", .is_hash_target = false, .phase = CellPhase::importing});
+    set_members(2, members);
+    cluster.topology.cells.back().phase = CellPhase::active;
+    cluster.announce_change();
     cluster.run_for(5s);
+  }
+
+  /// The node has no shard in `first_topology`, and then receives the current one.
+  void start_with_empty_disks(size_t site, const Topology& first_topology) {
+    StorageCluster::Node& node = cluster.get_node(site);
+    node.topology = first_topology;
+    cluster.wipe_node(site);
+    cluster.run_for(10ms);
+    node.topology.reset();
+    cluster.announce_change();
   }
 
   /// All members of the second shard restart with `config`.
@@ -157,6 +170,34 @@ TEST_F(ChangedShardTest, AddedRegionAwaitsTheAbsentNodeAfterTheRestoreOfAnotherS
 
 TEST_F(ChangedShardTest, AddedRegionAwaitsTheAbsentNodeAfterBlockSnapshotsOfAnotherShard) {
   expect_added_region_to_await_the_absent_node({});
+}
+
+TEST_F(ChangedShardTest, EmptiedMemberWithAFileFromBeforeItsRegionVouchesForNothing) {
+  const Topology first_topology = cluster.topology;
+  add_region({7, 8, 9});
+  cluster.kill_node(7);
+  record_segment(added_name);
+  cluster.kill_node(9);
+  start_with_empty_disks(8, first_topology);
+  cluster.get_node(7).has_declared_loss = true;
+  cluster.start_node(7);
+  cluster.run_for(5s);
+  EXPECT_FALSE(cluster.list_segments(1, added_name));
+}
+
+TEST_F(ChangedShardTest, EmptiedMembersWithAFileFromBeforeTheirMoveLackTheRecords) {
+  const Topology first_topology = cluster.topology;
+  set_members(1, {7, 8, 9});
+  cluster.run_for(5s);
+  cluster.kill_node(7);
+  cluster.kill_node(9);
+  cluster.get_node(8).has_declared_loss = true;
+  start_with_empty_disks(8, first_topology);
+  cluster.start_node(9);
+  start_with_empty_disks(9, first_topology);
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.get_node(8).storage->is_recovered());
+  EXPECT_TRUE(cluster.get_node(8).storage->get_status().lacks_catalog_records);
 }
 
 /// Site 2 is down, so the catalog widens the added cell of two with that site.
