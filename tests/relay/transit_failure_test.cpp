@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -80,6 +81,11 @@ TEST(OwnerFailureTest, LosesNoFrameIfAnOwnerAndItsSuccessorFail) {
           << int{failed_node_count} << " nodes, seed " << seed;
     }
   }
+}
+
+TEST(OwnerFailureTest, KnownIssueLosesNoFrameIfAnOwnerAndAllItsSuccessorsFail) {
+  const uint64_t missed_count = count_frames_missed_at_node_failure(5);
+  expect_known_issue([&] { EXPECT_EQ(missed_count, 0); });
 }
 
 /// Returns false if the streams have left the slow link before its capacity was estimated.
