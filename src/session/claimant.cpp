@@ -83,6 +83,7 @@ void Claimant::claim_stream(const ClaimStream& command, TimePoint now) {
     request->stage = Stage::claiming;
     request->is_resume_only = command.is_resume_only;
     request->has_closed_earlier_attempts = command.options.has_closed_earlier_attempts;
+    request->has_unconfirmed_end = command.options.has_unconfirmed_end;
     request->start_time_s = context_.get_time_s(now);
     request->epoch = {ticket->generation, ticket->start_nonce, command.attempt,
                       create_connection_id(command.name, ticket->start_nonce, context_.random())};
@@ -222,6 +223,8 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
     output.mutable_claim()->set_phase(static_cast<session_proto::Phase>(request.target_level));
     output.mutable_claim()->set_end_sequence(request.end_sequence.value);
     output.mutable_claim()->set_was_accepted(request.was_accepted);
+    output.mutable_claim()->set_has_unconfirmed_end(
+        request.has_unconfirmed_end && request.target_level == session_proto::PHASE_ENDED);
     output.mutable_claim()->set_is_resume_only(request.is_resume_only &&
                                                request.stage == Stage::claiming);
     output.mutable_claim()->set_has_other_vote(output.claim().is_resume_only() &&

@@ -100,6 +100,7 @@ class Claimant {
     /// See `ClaimStream`.
     bool is_resume_only = false;
     bool has_closed_earlier_attempts = false;
+    bool has_unconfirmed_end = false;
     /// The members that have answered `REFUSAL_UNKNOWN_BROADCAST` or `REFUSAL_UNRESERVED_TICKET`,
     /// and wait for another one's vote.
     std::bitset<max_cell_size> abstaining_members;

@@ -14,6 +14,7 @@ Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFl
                    entry.record.state == StreamState::live) {
                  orphans_.add_orphan(entry.key, now);
                }
+               add_stored_end(entry);
                if (entry.ban.generation > 0) {
                  ban_backup_.add_ban(entry.key);
                }

@@ -138,6 +138,9 @@ class Registrar {
   /// For `state`, see `SessionListener::handle_broadcast_fact`.
   void report_acceptance(const RegistrarEntry& entry, const Epoch& epoch, NodeId ingest_node,
                          StreamState state);
+  void add_stored_end(const RegistrarEntry& entry);
+  /// Repeats the facts of `last_stored_ends_`, which a power loss may have kept from the log.
+  void report_stored_ends();
   /// Reports those of `revoked_votes_` whose revocations no longer delay a successor.
   void report_revoked_votes();
   /// Answers every request of `key` that has waited for a disk.
@@ -238,6 +241,9 @@ class Registrar {
   /// Has every entry whose session has not ended and has no holder.
   OrphanTracker orphans_;
   BanBackup ban_backup_{context_, std::bind_front(&Registrar::handle_sync, this)};
+  /// By start time: the last accepted broadcasts that had ended before the boot. Empty after the
+  /// recovery.
+  absl::btree_set<std::pair<uint64_t, EntryKey>> last_stored_ends_;
   EntryTable table_;
   LeaseTable leases_;
   EntryDeleter deleter_;

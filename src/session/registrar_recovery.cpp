@@ -265,7 +265,9 @@ void Registrar::finish_recovery(TimePoint now) {
     cold_start_.value().open_incarnation(recovery_.value());
     // A vote is on the disks before the acceptance, but its event only some time after.
     orphans_.mark_reports_lost();
+    report_stored_ends();
   }
+  last_stored_ends_.clear();
   table_.start_counter(survey_.get_witnessed_counter(cell_.region, context_.view.get_local_node(),
                                                      context_.boot_id));
   table_.set_merged_cell_version(cell_.version);

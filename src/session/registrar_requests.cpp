@@ -6,6 +6,15 @@
 #include "session/registrar.h"
 
 namespace zephyr {
+namespace {
+
+/// A start that precedes the last one on a disk by this much is taken for logged.
+constexpr uint64_t max_logging_delay_s = 60;
+/// Below the retention of the event log, which must still have the id of a start that it has
+/// logged.
+constexpr uint64_t max_repeated_start_age_s = uint64_t{24} * 3600;
+
+}  // namespace
 
 session_proto::RefusalReason Registrar::get_supersession_reason(const Epoch& higher_epoch) {
   return is_stop_epoch(higher_epoch) ? session_proto::REFUSAL_STOPPED
@@ -176,10 +185,14 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
       if (has_ended && epoch > entry.record.epoch) {
         context_.listener.handle_broadcast_fact(entry.name, {epoch, StreamState::ended});
       }
-      merge_record(entry,
-                   {epoch, has_ended ? StreamState::ended : StreamState::live, ingest_node,
-                    end_sequence, /*stop_generation=*/0, /*is_interrupted=*/!has_ended},
-                   now);
+      merge_record(
+          entry,
+          {epoch, has_ended ? StreamState::ended : StreamState::live, ingest_node, end_sequence,
+           /*stop_generation=*/0, /*is_interrupted=*/!has_ended || claim.has_unconfirmed_end()},
+          now);
+    }
+    if (has_ended && claim.was_accepted()) {
+      merge_acceptance(entry, epoch, session_proto::ACCEPTANCE_ENDED);
     }
     if (!claim.was_accepted() && epoch == entry.record.epoch &&
         entry.record.state == StreamState::claimed) {
@@ -245,6 +258,27 @@ void Registrar::report_acceptance(const RegistrarEntry& entry, const Epoch& epoc
   }
   if (epoch <= entry.record.epoch && entry.record.state == StreamState::ended) {
     context_.listener.handle_broadcast_fact(entry.name, entry.record);
+  }
+}
+
+void Registrar::add_stored_end(const RegistrarEntry& entry) {
+  if (entry.acceptance == session_proto::ACCEPTANCE_ENDED) {
+    last_stored_ends_.emplace(entry.start_time_s, entry.key);
+    while (last_stored_ends_.begin()->first + max_logging_delay_s <
+           last_stored_ends_.rbegin()->first) {
+      last_stored_ends_.erase(last_stored_ends_.begin());
+    }
+  }
+}
+
+void Registrar::report_stored_ends() {
+  for (const auto& [start_time_s, key] : last_stored_ends_) {
+    if (const RegistrarEntry* entry = table_.find_entry(key);
+        entry != nullptr && entry->acceptance == session_proto::ACCEPTANCE_ENDED &&
+        time_s_ < start_time_s + max_repeated_start_age_s) {
+      report_acceptance(*entry, entry->record.epoch, entry->record.ingest_node,
+                        StreamState::claimed);
+    }
   }
 }
 

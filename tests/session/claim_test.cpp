@@ -316,6 +316,18 @@ TEST_F(ClaimTest, EndedRecordSaysWhetherThePublisherHasEndedTheSession) {
   }
 }
 
+TEST_F(ClaimTest, UnconfirmedEndCountsAsAnInterruption) {
+  const PublisherId publisher = cluster_.claim_stream(
+      first_edge, stream, ticket_, 0, /*is_resume_only=*/false, {.has_unconfirmed_end = true});
+  ASSERT_TRUE(cluster_.run_until_accepted(publisher));
+  cluster_.close_publisher(publisher, /*ends_stream=*/true);
+  cluster_.run_for(1s);
+  const StreamRecord record =
+      cluster_.get_sessions(registrar_a).find_record(*StreamName::parse(stream)).value();
+  EXPECT_EQ(record.state, StreamState::ended);
+  EXPECT_TRUE(record.is_interrupted);
+}
+
 TEST_F(ClaimTest, KeepsASessionThatOnlyOneRegistrarHasLost) {
   const PublisherId publisher = establish_session(first_edge, 0);
   cluster_.disconnect_node(first_edge, {registrar_c});

@@ -458,10 +458,11 @@ PublisherId SessionCluster::request_ticket(size_t node, std::string_view name) {
 }
 
 PublisherId SessionCluster::claim_stream(size_t node, std::string_view name, Bytes ticket,
-                                         uint32_t attempt, bool is_resume_only) {
+                                         uint32_t attempt, bool is_resume_only,
+                                         const PublishOptions& options) {
   const PublisherId publisher = add_publisher(node, name);
   get_sessions(node).claim_stream(
-      {publisher, get_history(publisher).name, std::move(ticket), attempt, {}, is_resume_only},
+      {publisher, get_history(publisher).name, std::move(ticket), attempt, options, is_resume_only},
       nodes_[node]->clock);
   return publisher;
 }

@@ -87,7 +87,7 @@ class SessionCluster {
 
   PublisherId request_ticket(size_t node, std::string_view name);
   PublisherId claim_stream(size_t node, std::string_view name, Bytes ticket, uint32_t attempt,
-                           bool is_resume_only = false);
+                           bool is_resume_only = false, const PublishOptions& options = {});
   /// The client leaves the lower attempts of `ticket` without telling their edges, and says so in
   /// its claim. Their leases may then overlap the higher attempts of `ticket`, but no other epoch.
   PublisherId claim_after_closing(size_t node, std::string_view name, Bytes ticket,

@@ -302,6 +302,22 @@ TEST_F(BroadcastEventTest, PowerLossOfAllNodesAfterAnAcceptanceLosesNoEvent) {
   expect_all_events();
 }
 
+TEST_F(BroadcastEventTest, PowerLossOfAllNodesAfterAnUnloggedEndLosesNoEvent) {
+  run_broadcast("logged");
+  simulation_.run_for(1s);
+  for (const NodeId member : members) {
+    simulation_.pause_storage(member, 2s);
+  }
+  run_broadcast("unlogged");
+  ASSERT_FALSE(receiver_.histories.contains("unlogged"));
+  for (const NodeId node : scenario_.list_nodes()) {
+    restart_node(node, DiskState::kept);
+  }
+  simulation_.run_for(20s);
+  ASSERT_THAT(expected_, testing::SizeIs(2));
+  expect_all_events();
+}
+
 TEST_F(BroadcastEventTest, RestartOfTheCellPresumesNoClaimThatItsEdgeReleases) {
   const PublisherId publisher = send_claim("a");
   for (const NodeId member : members) {
