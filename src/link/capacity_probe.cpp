@@ -12,8 +12,8 @@ constexpr Duration cautious_growth_delay = 17ms;
 /// From the end of a queue to padding without a fast train, which jitter or a slow interface can
 /// prevent. On a link that is still slow, the growth of the estimate causes a queue before that.
 constexpr Duration probe_pause = 10s;
-/// The same for a link that withholds no traffic, and whose jitter hides no train. Its padding can
-/// only cost its streams frames, but its estimate does not grow without a load.
+/// The same for a link that withholds no traffic. Its padding can only cost its streams frames, but
+/// its estimate does not grow without a load.
 constexpr Duration idle_probe_pause = 60s;
 /// The padding starts at this share of the base rate, which fits below the shed target's headroom.
 constexpr double initial_padding_ratio = 0.05;
@@ -60,8 +60,7 @@ void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint no
   const bool has_paused =
       now >= (conditions.is_withholding_traffic
                   ? queue_time_ + probe_pause
-                  : std::max(queue_time_, degradation_time_) +
-                        (train_.has_high_jitter() ? probe_pause : idle_probe_pause));
+                  : std::max(queue_time_, degradation_time_) + idle_probe_pause);
   const bool is_enabled =
       conditions.is_needed && (conditions.is_withholding_traffic || has_paused ||
                                (has_measured_queue_ && !are_trains_unreliable_));

@@ -41,10 +41,6 @@ Duration PacketTrain::get_duration() const {
   return std::max(min_train_duration, from_seconds(train_jitter_factor * jitter_s_.get_mean()));
 }
 
-bool PacketTrain::has_high_jitter() const {
-  return get_duration() > min_train_duration;
-}
-
 size_t PacketTrain::get_due_bytes() const {
   return is_enabled_ && phase_ >= 1 && !unacknowledged_train_
              ? static_cast<size_t>(std::ceil(train_bps_ * to_seconds(get_duration()) / 8))

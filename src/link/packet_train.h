@@ -23,9 +23,6 @@ class PacketTrain {
   /// A train's transmission time at the estimated capacity. Jitter would hide a shorter one.
   [[nodiscard]] Duration get_duration() const;
 
-  /// The jitter of the link lengthens the trains, and can still hide their rate.
-  [[nodiscard]] bool has_high_jitter() const;
-
   /// The wire bytes of the train that is due, or 0.
   [[nodiscard]] size_t get_due_bytes() const;
   /// `end_sequence` follows the train's last datagram.
