@@ -27,7 +27,7 @@ constexpr Duration max_queue_peak_age = 250ms;
 constexpr int max_peak_ratio = 3;
 /// A queue that delivers under this share overflows. However short it is, its datagrams then take
 /// at least the second time, with their retransmissions.
-constexpr double max_overflow_delivery_ratio = 0.85;
+constexpr double max_host_overflow_delivery_ratio = 0.85;
 constexpr Duration overflow_wait = 100ms;
 constexpr Duration dormancy_delay = 3s;
 
@@ -46,7 +46,7 @@ double get_load_bps(const ChannelMeasurements& measurements) {
 DelayPeak estimate_queue_wait(const ChannelMeasurements& measurements) {
   const DeliveryMeter::Rates& rates = measurements.delivery;
   const bool overflows =
-      rates.is_queued && rates.delivered_bps < max_overflow_delivery_ratio * rates.sent_bps;
+      rates.is_queued && rates.delivered_bps < max_host_overflow_delivery_ratio * rates.sent_bps;
   return {std::max(measurements.queue_peak.delay, overflows ? overflow_wait : 0us),
           measurements.queue_peak.end_time};
 }
