@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "storage/events/event_service.h"
 #include "storage/listing_fixture.h"
 #include "topology/cell_map.h"
@@ -161,6 +162,21 @@ TEST_F(ChangedShardTest, AddedRegionHasItsRecordingsBesideAnAbsentNode) {
   restart_nodes_in_turn();
   cluster.kill_node(absent_site);
   add_region();
+  EXPECT_TRUE(cluster.check_replay(1, added_name));
+}
+
+TEST_F(ChangedShardTest, KnownIssueAddedRegionHasItsRecordingsBeforeItsNodeStarts) {
+  constexpr size_t added_site = 8;
+  cluster.kill_node(added_site);
+  record_segment(added_name);
+  cluster.kill_node(absent_site);
+  cluster.kill_node(6);
+  cluster.start_node(6);
+  cluster.topology.sites.at(added_site).region = "added";
+  add_region();
+  expect_known_issue([&] { EXPECT_TRUE(cluster.check_replay(1, added_name)); });
+  cluster.start_node(added_site);
+  cluster.run_for(5s);
   EXPECT_TRUE(cluster.check_replay(1, added_name));
 }
 
