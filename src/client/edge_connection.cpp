@@ -293,7 +293,9 @@ void EdgeConnection::handle_activity(TimePoint now) {
     last_outage_end_ = now;
   }
   health_.last_receive_time = last_receive_time_ = now;
-  heartbeat_deadline_ = never;
+  const bool is_between_heartbeats =
+      heartbeat_deadline_ != never && now <= last_heartbeat_time_ + max_heartbeat_interval;
+  heartbeat_deadline_ = is_between_heartbeats ? now + heartbeat_timeout : never;
   unanswered_ping_time_.reset();
   suspicion_.reset();
 }
@@ -305,12 +307,7 @@ void EdgeConnection::handle_frame_drop(const MessageTraits& traits, TimePoint no
 }
 
 void EdgeConnection::handle_bytes(ByteSpan bytes, TimePoint now) {
-  const bool is_between_heartbeats =
-      heartbeat_deadline_ != never && now <= last_heartbeat_time_ + max_heartbeat_interval;
   handle_activity(now);
-  if (is_between_heartbeats) {
-    heartbeat_deadline_ = now + heartbeat_timeout;
-  }
   while (!bytes.empty() && !has_failed_) {
     const Result<std::optional<NativeMessage>> message = reader_.read_message(bytes);
     if (!message) {
@@ -387,7 +384,10 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
   } else if (message.has_edge_status()) {
     edge_status_ = message.edge_status();
     store_ticket(edge_status_.resumption_ticket());
-    if (std::exchange(last_heartbeat_time_, now) >= now - max_heartbeat_interval && uplink_) {
+    const bool is_regular =
+        std::exchange(last_heartbeat_time_, now) >= now - max_heartbeat_interval;
+    // One short interval also occurs between a ping and a single picture.
+    if (std::exchange(was_heartbeat_regular_, is_regular) && is_regular && uplink_) {
       heartbeat_deadline_ = now + heartbeat_timeout;
     }
   }

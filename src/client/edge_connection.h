@@ -186,6 +186,8 @@ class EdgeConnection final : private ByteStreamListener {
   std::optional<Duration> handshake_duration_;
   /// Media has arrived since the last pong.
   bool is_media_flowing_ = false;
+  /// The last heartbeat has followed its predecessor within the usual interval.
+  bool was_heartbeat_regular_ = false;
   /// A channel was opened since the last tick, although it may be closed again.
   bool has_new_channel_ = false;
   /// `widen_tcp_window` waits for the handshake.

@@ -231,6 +231,11 @@ TEST_F(DistantPublisherTest, AnotherMessageAfterTheLastHeartbeatDelaysNoClaim) {
   EXPECT_LE(measure_claim_delay_ms(), 320);
 }
 
+TEST_F(DistantPublisherTest, DatagramAfterTheLastHeartbeatDelaysNoClaim) {
+  edges["a"].listener->handle_activity(now);
+  EXPECT_LE(measure_claim_delay_ms(), 320);
+}
+
 TEST_F(DistantPublisherTest, PaddingLeavesTheInitialWindowOpenForTheClaim) {
   measure_claim_delay_ms();
   EXPECT_THAT(edges["b"].read_bytes, testing::AllOf(testing::Gt(9000), testing::Lt(9 * 1200)));
