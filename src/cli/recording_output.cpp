@@ -13,12 +13,8 @@ void RecordingOutput::write_segment(const Segment& segment) {
   if (std::exchange(epoch_, epoch) != epoch) {
     timeline_ = TimelineNormalizer(max_recorded_pause);
   }
-  std::vector<MediaFrame> frames = segment.frames;
-  for (MediaFrame& media : frames) {
+  for (MediaFrame media : segment.frames) {
     timeline_.normalize_frame(media, TimePoint());
-  }
-  remove_presentation_jumps(frames);
-  for (MediaFrame& media : frames) {
     output_->write_frame({.epoch = epoch, .media = std::move(media)});
   }
 }

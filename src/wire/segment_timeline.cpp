@@ -18,8 +18,6 @@ constexpr Duration default_frame_duration = 20ms;
 constexpr Duration max_frame_duration = 400ms;
 /// Keeps sums of timestamps from overflowing.
 constexpr Duration max_start_time{int64_t{1} << 52};
-/// A pyramid of 16 B-frames.
-constexpr int max_reordered_frame_count = 18;
 /// In place of the audio's keyframe position, which nothing reads. Every release stores that byte.
 constexpr KeyframePosition mixed_audio_marker{3};
 
@@ -62,6 +60,8 @@ std::optional<Duration> find_median_interval(std::span<const MediaFrame> frames,
 /// Of the video frame that follows `frames`; `Duration::max()` if a pause precedes it. At a low
 /// frame rate, B-frames alone give the last frame a composition offset of seconds.
 Duration estimate_next_decode_time(std::span<const MediaFrame> frames) {
+  // A pyramid of 16 B-frames.
+  constexpr int max_reordered_frame_count = 18;
   Duration last_offset{};
   Duration end_time = Duration::min();
   for (const MediaFrame& frame : frames) {
@@ -93,73 +93,6 @@ void delay_early_decode_times(std::vector<MediaFrame>& frames) {
     }
     next_decode_time = frame.decode_time;
   }
-}
-
-Duration compute_presentation_time(const MediaFrame* frame) {
-  return frame->decode_time + frame->composition_offset;
-}
-
-/// Returns the frames of `video` that can be reordered with the one at `index`.
-std::span<MediaFrame* const> get_reordering_span(std::span<MediaFrame* const> video, size_t index) {
-  const size_t start = index - std::min<size_t>(index, max_reordered_frame_count);
-  return video.subspan(start,
-                       std::min(video.size(), index + max_reordered_frame_count + 1) - start);
-}
-
-/// True if the frame at `index` is presented far from the decode times of its reordering span.
-bool has_presentation_jump(std::span<MediaFrame* const> video, size_t index, Duration interval) {
-  const auto span = get_reordering_span(video, index);
-  const Duration time = compute_presentation_time(video[index]);
-  return std::chrono::abs(video[index]->composition_offset) >
-             std::max<Duration>(1s, max_reordered_frame_count * interval) &&
-         (time < span.front()->decode_time || time > span.back()->decode_time);
-}
-
-/// An encoder takes its decode times from the sorted presentation times. So if no picture is
-/// presented at the decode time of the frame at `index`, one has a wrong time or is elsewhere.
-bool is_decode_time_unused(std::span<MediaFrame* const> video, size_t index, Duration tolerance) {
-  return std::ranges::none_of(get_reordering_span(video, index), [&](const MediaFrame* frame) {
-    return std::chrono::abs(compute_presentation_time(frame) - video[index]->decode_time) <=
-           tolerance;
-  });
-}
-
-/// Returns the jump in the presentation times of `jumped_frames`, the first of which is at `index`,
-/// or nothing unless the other times of `video` prove one.
-std::optional<Duration> measure_presentation_jump(std::span<MediaFrame* const> video, size_t index,
-                                                  std::span<MediaFrame* const> jumped_frames,
-                                                  Duration tolerance) {
-  const size_t end = std::min(video.size(), index + max_reordered_frame_count + 1);
-  const Duration offset = std::chrono::abs(video[index]->composition_offset);
-  constexpr size_t max_pyramid_depth = 4;
-  std::vector<Duration> unused_times;
-  for (size_t next = index - std::min<size_t>(index, max_reordered_frame_count); next < end;
-       ++next) {
-    const Duration time = video[next]->decode_time;
-    if (next > index && 2 * (time - video[next - 1]->decode_time) > offset) {
-      return std::nullopt;
-    }
-    // The first decode times of a segment belong to pictures of the previous one.
-    if ((index == 0 || time > compute_presentation_time(video.front())) &&
-        is_decode_time_unused(video, next, tolerance)) {
-      unused_times.push_back(time);
-    }
-  }
-  // With negative composition offsets, the last ones can belong to pictures of the next segment.
-  if (unused_times.empty() || unused_times.front() < video[index]->decode_time ||
-      video.size() < max_pyramid_depth ||
-      unused_times.back() >= video[video.size() - max_pyramid_depth]->decode_time) {
-    return std::nullopt;
-  }
-  const auto [first_time, last_time] =
-      std::ranges::minmax(jumped_frames | std::views::transform(compute_presentation_time));
-  if (index > 0) {
-    return first_time - unused_times.front();
-  }
-  // Unused times prove nothing here, so the whole reordering span must precede the picture.
-  return end > max_reordered_frame_count && unused_times.size() > jumped_frames.size()
-             ? std::optional(last_time - unused_times.back())
-             : std::nullopt;
 }
 
 /// Of what an initialization segment takes from `keyframe` beside its record; 0 for nothing.
@@ -210,34 +143,6 @@ TrackInfo compute_track_info(std::span<const MediaFrame> frames, Track track) {
 
 }  // namespace
 
-void remove_presentation_jumps(std::span<MediaFrame> frames) {
-  std::vector<MediaFrame*> video;
-  for (MediaFrame& frame : frames) {
-    if (frame.track == Track::video) {
-      video.push_back(&frame);
-    }
-  }
-  const Duration interval = find_median_interval(frames, Track::video).value_or(0s);
-  for (size_t index = 0; index < video.size(); ++index) {
-    if (!has_presentation_jump(video, index, interval)) {
-      continue;
-    }
-    const size_t end = std::min(video.size(), index + max_reordered_frame_count + 1);
-    std::vector<MediaFrame*> jumped_frames;
-    for (size_t next = index; next < end; ++next) {
-      if (has_presentation_jump(video, next, interval)) {
-        jumped_frames.push_back(video[next]);
-      }
-    }
-    if (const auto jump = measure_presentation_jump(video, index, jumped_frames, interval / 2)) {
-      for (MediaFrame* frame : jumped_frames) {
-        frame->composition_offset = std::max<Duration>(frame->composition_offset - *jump, 0s);
-      }
-    }
-    index = end - 1;
-  }
-}
-
 std::vector<MediaFrame> normalize_segment_frames(std::vector<MediaFrame> frames) {
   TimelineNormalizer timeline(max_recorded_pause);
   std::shared_ptr<const CodecConfiguration> configuration;
@@ -249,7 +154,6 @@ std::vector<MediaFrame> normalize_segment_frames(std::vector<MediaFrame> frames)
       frame.configuration = configuration;
     }
   }
-  remove_presentation_jumps(frames);
   delay_early_decode_times(frames);
   return frames;
 }

@@ -19,11 +19,6 @@ inline constexpr Duration max_decode_time_regression = 500ms;
 /// effect on each. Frames before the first configuration keep a null one.
 std::vector<MediaFrame> normalize_segment_frames(std::vector<MediaFrame> frames);
 
-/// Removes a jump from the presentation times of the B-frames' references that precede it in decode
-/// order, which keep it if it outlasts the hold of `PublisherTimeline`. `frames` are those of one
-/// segment, with normalized decode times. The jump stays if they end before those pictures are due.
-void remove_presentation_jumps(std::span<MediaFrame> frames);
-
 /// Returns the middle frame of `track` in normalized `frames`, or null. Its configuration stands
 /// for the segment, even if the configuration changes near a segment boundary.
 const MediaFrame* find_middle_frame(std::span<const MediaFrame> frames, Track track);

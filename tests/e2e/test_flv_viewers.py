@@ -7,6 +7,7 @@ import time
 import urllib.request
 
 import pytest
+from known_issue import check_promise, expect_known_issue
 from media_tools import FFMPEG, encode_file
 from paced_publishers import (
     AUDIO,
@@ -91,6 +92,7 @@ def test_timestamp_jump_is_removed_from_presentation_times_of_b_frames(
     assert max(tag.time_ms + int.from_bytes(tag.body[2:5], "big") for tag in frames) < 5000
 
 
+@expect_known_issue("a variable frame rate has similar timestamps")
 def test_replay_removes_timestamp_jump_that_outlasts_the_hold(
     zephyr_binary, start_relay, wait_until, tmp_path
 ):
@@ -111,7 +113,8 @@ def test_replay_removes_timestamp_jump_that_outlasts_the_hold(
         return len(frames) == 50 and frames
 
     frames = wait_until(replay_all_frames)
-    assert max(tag.time_ms + int.from_bytes(tag.body[2:5], "big") for tag in frames) < 5000
+    last_time_ms = max(tag.time_ms + int.from_bytes(tag.body[2:5], "big") for tag in frames)
+    check_promise(last_time_ms < 5000, f"a picture is presented at {last_time_ms} ms")
 
 
 @pytest.mark.parametrize("is_pipe", [False, True])
