@@ -36,6 +36,12 @@ Three waits were needless:
 
 **Cost.** A distant publisher leaves an edge that pauses for 250 to 350 ms, as a near one always did.
 
+**UDP.** Independent testing found that the change had missed the default transport, where any datagram still cancelled the wait for a heartbeat. With a round trip of 240 ms, viewers stalled for 1.12 to 1.16 s, and now for 0.90 to 0.95 s.
+A series needs three heartbeats now, so that a ping and a single picture start none.
+
+**Open.** The stall is about 300 ms plus 2.5 round trips: the probe, the claim, and the first frame's way. At 350 ms it is 1.23 s (`intercontinental_publisher_stalls_viewers`, expected to fail).
+Over TCP at 240 ms, two of twelve streams stalled for a further round trip after their acceptance. We suspect the upload of their backlog, which can fill the window ahead of the first audio frame.
+
 **Not built.** Frames that follow the claim before its acceptance would save one more round trip, but an edge would have to buffer the media of an unaccepted client, which it refuses today.
 
-**Tests.** `DistantPublisherTest`; three of its cases fail without the change.
+**Tests.** `DistantPublisherTest`.

@@ -11,11 +11,15 @@ which case it is, or for 250 ms. It also corrects the lower renditions, for 18 f
 
 **Cost.** The held frames spend that time of their deadline, also before a real pause of a copied file, so a distant viewer can get them as a gap.
 
-**Recordings.** A reader has the later frames. An encoder takes its decode times from the sorted presentation times, so a decode time at which no picture is presented belongs to one that has kept the jump,
-unless the decode times make the same step. `remove_presentation_jumps` moves those pictures there, for HLS, MP4 and `zephyr replay`, also in stored recordings. It sees one segment, so a picture that is due only in the next one keeps the jump;
-HLS presents that one at its segment's end. Sending a correction to the recorder was not built, since a library publisher's live frames must equal its upload.
+**Recordings: tried and reverted.** A reader has the later frames. x264 takes its decode times from the sorted presentation times, so a decode time at which no picture is presented belongs to one that has kept the jump.
+Moving those pictures there repaired the replay, except near the boundaries of a segment. But independent testing twice showed that it changed correct recordings, which is worse than two misplaced pictures:
 
-**Still open** for live viewers. The jump stays if the reordering spans over 250 ms, since a longer hold would expire the frames before every real pause. [`PublisherTimeline`](../publisher-timeline.md) has since
+- With a variable frame rate and two intervals of 0.6 to 0.8 s before a keyframe, the replay presented that keyframe early, and the MP4 download moved 250 of 345 pictures.
+- A stricter rule (`experiments/replay-presentation-jumps.patch`, with its tests) passed that case and a million random frame rates. It still moved pictures of a variable frame rate whose publisher had dropped B-frames, since those leave unused decode times too.
+
+No release had either. Sending a correction to the recorder was not built, since a library publisher's live frames must equal its upload.
+
+**Still open.** The jump stays if the reordering spans over 250 ms, since a longer hold would expire the frames before every real pause. [`PublisherTimeline`](../publisher-timeline.md) has since
 replaced the filter, and serves the client library too.
 
-**Test.** `test_timestamp_jump_is_removed_from_presentation_times_of_b_frames`, `test_publish_command_removes_timestamp_jump_from_b_frames`, `ReorderedJumpFilterTest`, `SegmentTimelineTest`, `test_replay_removes_timestamp_jump_that_outlasts_the_hold`.
+**Test.** `test_timestamp_jump_is_removed_from_presentation_times_of_b_frames`, `test_publish_command_removes_timestamp_jump_from_b_frames`, `ReorderedJumpFilterTest`, and the expected failure `test_replay_removes_timestamp_jump_that_outlasts_the_hold`.
