@@ -61,7 +61,7 @@ The audit once saw a listing omit an acknowledged segment during a rollback, at 
 ## Long orders
 
 Beyond 3,000 runs an order does not fit in a message, and its further positions were computed at each listing, so they could change. Such a playlist is now refused without the partial option.
-That took a broadcast every 86 s for 72 h, and [fragments](bugs/bug-long-order-refused-running-playlists.md) have since raised it to one every 8 s.
+That takes a broadcast every 86 s for 72 h. Sending a longer order in fragments [failed](bugs/bug-long-order-refused-running-playlists.md), and pages of runs are not built.
 
 ## Salvage
 

@@ -8,6 +8,6 @@
 
 **Fix.** Nothing waits for an order at its limit, and a backlog shares one listing. Finished playlists and downloads need no positions. Letting a failed listing fail all of its extents made it worse: their commits then waited in the queue of retries.
 
-**Cost.** None. Its running playlists [were fixed later](bug-long-order-refused-running-playlists.md).
+**Cost.** None. **Open:** a running playlist of such a name [needs `partial=1`](bug-long-order-refused-running-playlists.md).
 
-**Test.** `LongOrderTest.PositionsBeyondTheLimitOfRunsNeedThePartialOptionButAreAcknowledged`, `HlsListingTest.FinishedPlaylistNeedsNoCommittedOrder`.
+**Test.** `LongOrderTest.TwoSitesAcknowledgeBeyondTheLimitOfRuns`, `HlsListingTest.FinishedPlaylistNeedsNoCommittedOrder`.

@@ -53,15 +53,6 @@ uint32_t get_request_kind(const pb::Request& request) {
          static_cast<uint32_t>(request.catalog().kind_case());
 }
 
-Bytes encode_rpc_payload(ByteSpan header, ByteSpan attachment) {
-  Bytes payload;
-  payload.reserve(sizeof(uint64_t) + header.size() + attachment.size());
-  ByteWriter writer(payload);
-  writer.write_length_prefixed(header);
-  writer.write_bytes(attachment);
-  return payload;
-}
-
 }  // namespace
 
 RpcEndpoint::RpcEndpoint(BootId boot_id, const NetworkView& view, const PeerTracker& peers,
@@ -141,23 +132,10 @@ void RpcEndpoint::send_status(const Caller& caller, pb::Status status, TimePoint
 }
 
 void RpcEndpoint::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
-  handle_payload(source, payload, /*is_assembled=*/false, now);
-}
-
-void RpcEndpoint::handle_payload(NodeId source, ByteSpan payload, bool is_assembled,
-                                 TimePoint now) {
   ByteReader reader(payload);
   auto envelope = parse_message<pb::Envelope>(reader.read_length_prefixed());
-  if (!envelope || envelope->version() != protocol_version ||
-      (is_assembled && envelope->has_fragment())) {
+  if (!envelope || envelope->version() != protocol_version) {
     ++invalid_message_count_;
-    return;
-  }
-  if (envelope->has_fragment()) {
-    if (const std::optional<Bytes> message =
-            fragments_.add_fragment(source, envelope->fragment(), reader.get_remaining(), now)) {
-      handle_payload(source, *message, /*is_assembled=*/true, now);
-    }
     return;
   }
   const auto id = static_cast<CallId>(envelope->call_id());
@@ -220,9 +198,6 @@ void RpcEndpoint::handle_departures(const HolderSet& nodes, TimePoint now) {
 }
 
 void RpcEndpoint::collect_metrics(MetricsSink& sink) const {
-  sink.add_counter("storage_dropped_fragments_total",
-                   "Fragments of long storage messages that were invalid or exceeded the buffer.",
-                   fragments_.get_dropped_count());
   sink.add_gauge("storage_calls", "Storage calls that await a response.", calls_.size());
   sink.add_counter("storage_call_retries_total", "Storage requests sent again.", retry_count_);
   sink.add_counter("storage_dropped_requests_total",
@@ -464,32 +439,17 @@ void RpcEndpoint::finish_call(CallId id, const Reply& reply, TimePoint now) {
 void RpcEndpoint::send_envelope(NodeId destination, const pb::Envelope& envelope,
                                 ByteSpan attachment, TimePoint now) {
   const Bytes header = serialize_message(envelope);
-  Bytes payload = encode_rpc_payload(header, attachment);
+  Bytes payload;
+  payload.reserve(sizeof(uint64_t) + header.size() + attachment.size());
+  ByteWriter writer(payload);
+  writer.write_length_prefixed(header);
+  writer.write_bytes(attachment);
   const bool is_bulk = !attachment.empty() || header.size() > max_control_message_bytes;
-  const SendOptions options{
-      .traffic_class = is_bulk ? TrafficClass::storage : TrafficClass::control,
-      .lifetime = get_retry_interval(destination, true) + (is_bulk ? max_transfer_backoff : 0s)};
-  if (payload.size() <= max_message_bytes) {
-    sender_.send_message(destination, Service::storage, std::move(payload), options, now);
-  } else if (view_.supports_protocol_version(destination, ProtocolVersion::release_0_5)) {
-    send_fragments(destination, payload, options, now);
-  }
-}
-
-void RpcEndpoint::send_fragments(NodeId destination, ByteSpan payload, const SendOptions& options,
-                                 TimePoint now) {
-  constexpr size_t size_bytes = FragmentAssembler::max_fragment_bytes;
-  pb::Envelope envelope;
-  envelope.set_version(protocol_version);
-  pb::Fragment& fragment = *envelope.mutable_fragment();
-  fragment.set_message_id(++last_message_id_);
-  fragment.set_count((payload.size() + size_bytes - 1) / size_bytes);
-  for (; !payload.empty(); fragment.set_index(fragment.index() + 1)) {
-    const ByteSpan bytes = payload.first(std::min(size_bytes, payload.size()));
-    payload = payload.subspan(bytes.size());
-    sender_.send_message(destination, Service::storage,
-                         encode_rpc_payload(serialize_message(envelope), bytes), options, now);
-  }
+  sender_.send_message(
+      destination, Service::storage, std::move(payload),
+      {.traffic_class = is_bulk ? TrafficClass::storage : TrafficClass::control,
+       .lifetime = get_retry_interval(destination, true) + (is_bulk ? max_transfer_backoff : 0s)},
+      now);
 }
 
 Duration RpcEndpoint::get_retry_interval(const Call& call) const {

@@ -6,7 +6,6 @@
 
 #include "base/message_sender.h"
 #include "base/metrics.h"
-#include "storage/fragment_assembler.h"
 #include "storage/peer_tracker.h"
 #include "storage/request_table.h"
 #include "storage/timer_queue.h"
@@ -140,7 +139,6 @@ class RpcEndpoint {
   [[nodiscard]] bool is_path_uncongested(const Call& call, TimePoint now) const;
   void schedule_fill(Window& window, TimePoint now);
   void fill_window(Window& window, TimePoint now);
-  void handle_payload(NodeId source, ByteSpan payload, bool is_assembled, TimePoint now);
   void handle_request(NodeId source, const pb::Envelope& envelope, const SharedBytes& attachment,
                       TimePoint now);
   [[nodiscard]] bool is_unreachable(const Call& call, TimePoint now) const;
@@ -152,8 +150,6 @@ class RpcEndpoint {
   void finish_call(CallId id, const Reply& reply, TimePoint now);
   void send_envelope(NodeId destination, const pb::Envelope& envelope, ByteSpan attachment,
                      TimePoint now);
-  void send_fragments(NodeId destination, ByteSpan payload, const SendOptions& options,
-                      TimePoint now);
   [[nodiscard]] Duration get_retry_interval(const Call& call) const;
   [[nodiscard]] Duration get_retry_interval(NodeId destination, bool is_transfer) const;
 
@@ -165,9 +161,6 @@ class RpcEndpoint {
   RequestHandler handler_;
   /// Starts at a value derived from the boot id, so a reply to an earlier boot matches no call.
   uint64_t next_call_id_;
-  /// Of the last message that was sent in fragments; it starts likewise.
-  uint64_t last_message_id_ = next_call_id_;
-  FragmentAssembler fragments_{timers_};
   std::map<CallId, Call> calls_;
   /// No window is ever erased.
   std::map<TransferPath, std::map<NodeId, Window>> windows_;

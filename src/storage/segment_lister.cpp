@@ -13,20 +13,8 @@ constexpr size_t max_lookups_per_stream = 4;
 constexpr size_t max_order_attempt_count = 8;
 /// A listing states a loss only if two probes in a row have found it, or after this many.
 constexpr size_t max_probe_attempt_count = 4;
-/// Each commit sends the whole order. The running playlists of a stream with more runs are partial.
-constexpr size_t max_committed_run_count = 32'768;
-/// Release 0.4.0 reads no `pb::Fragment`, so the order must fit in one message.
-constexpr size_t max_unfragmented_run_count = 3000;
-
-size_t get_run_limit(const StorageContext& context) {
-  return has_node_before_release_0_5(context) ? max_unfragmented_run_count
-                                              : max_committed_run_count;
-}
-
-bool exceeds_run_limit(const StorageContext& context, const SegmentOrder& order) {
-  return order.runs.size() > max_unfragmented_run_count &&
-         order.runs.size() > get_run_limit(context);
-}
+/// The order must fit in a message. The running playlists of a stream with more are partial.
+constexpr size_t max_committed_run_count = 3000;
 
 /// The committed segments that no store has listed, although one of their holders has answered.
 std::vector<SegmentId> list_absent_ids(const ListingState& listing) {
@@ -436,7 +424,7 @@ void SegmentLister::commit_order(const ListingPtr& listing, TimePoint now) {
     }
     return;
   }
-  if (exceeds_run_limit(context_, extension.order) ||
+  if (extension.order.runs.size() > max_committed_run_count ||
       listing->order_attempt_count++ >= max_order_attempt_count) {
     finish_without_commit(*listing, now);
     return;
@@ -557,12 +545,12 @@ void SegmentLister::finish_without_commit(Listing& listing, TimePoint now) {
   if (!listing.is_provisional) {
     event.is_order_provisional = true;
     event.unavailability =
-        exceeds_run_limit(context_, record.order)
+        record.order.runs.size() > max_committed_run_count
             ? Error{fmt::format(
                   "stream {} has over {} broadcasts and gaps, whose order the catalog "
                   "cannot commit for a running playlist; add partial=1, or delete its "
                   "earlier recordings with last_generation=",
-                  name.get_text(), get_run_limit(context_))}
+                  name.get_text(), max_committed_run_count)}
             : Error{fmt::format("the catalog of stream {} could not commit the order of its "
                                 "segments; retry later",
                                 name.get_text()),

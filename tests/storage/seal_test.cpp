@@ -1,6 +1,5 @@
 #include "known_issue.h"
 #include "storage/catalog/segment_order.h"
-#include "storage/catalog/shard_map.h"
 #include "storage/catalog/test_records.h"
 #include "storage/listing_fixture.h"
 #include "wire/replay_order.h"
@@ -697,86 +696,21 @@ TEST(TwoSitePositionTest, SurvivorHasThePositionOfEachAcknowledgedSegment) {
   }
 }
 
-/// Gives `name` an ended broadcast of `count` gaps, each of which is a run of positions because its
-/// duration differs from that of the previous one.
-void add_ended_broadcast(StorageCluster& cluster, const StreamName& name, uint32_t count) {
-  storage::CatalogRecord record;
-  for (uint32_t index = 0; index < count; ++index) {
-    record.entries[{name.get_id(), 1, 7, index}].duration = 2s + 1ms * (index % 2);
-  }
-  record.broadcasts[1] = {.end_time = 1s, .is_sealed = true};
-  const storage::ShardMap shards(cluster.topology);
-  for (const NodeId member : shards.get_members(name)) {
-    cluster.get_node(std::to_underlying(member.site))
-        .catalog.run_transaction([&](storage::WriteBuffer& buffer) {
-          storage::RecordStore(buffer, 0s).merge_record(storage::get_record_key(name), record);
-        });
-  }
-}
-
-/// The parameter is the number of sites.
-class LongOrderTest : public testing::TestWithParam<size_t> {
- protected:
-  void start_broadcast(uint32_t earlier_count) {
-    add_ended_broadcast(cluster, name, earlier_count);
-    ASSERT_TRUE(cluster.get_node(0).storage->start_recording({}, name, {2, 1}, {}));
-    add_segment();
-  }
-
-  /// Ends the open segment, if there is one.
-  void add_segment() {
-    cluster.get_node(0).storage->record_frame({.media = make_keyframe(2s * frame_count++, 50, 0)},
-                                              cluster.now);
-    cluster.run_for(2s);
-  }
-
-  void expect_need_for_partial_option(const std::string& message) {
-    add_segment();
-    cluster.run_for(5s);
-    EXPECT_FALSE(cluster.outcomes[SegmentOutcome::acknowledged].empty());
-    const SegmentsListed listing = cluster.request_listing(1, {.name = name});
-    EXPECT_FALSE(listing.segments.value().empty());
-    EXPECT_TRUE(listing.is_order_provisional);
-    EXPECT_THAT(listing.unavailability.value().message, testing::HasSubstr(message));
-  }
-
-  StorageCluster cluster{{}, /*region_count=*/GetParam(), /*sites_per_region=*/1};
+TEST(LongOrderTest, PositionsBeyondTheLimitOfRunsNeedThePartialOption) {
+  StorageCluster cluster;
   const StreamName name = make_stream_name("r0.show");
-  int frame_count = 0;
-};
-
-TEST_P(LongOrderTest, RunningBroadcastGetsCommittedPositions) {
-  // The order exceeds `max_message_bytes`.
-  constexpr uint32_t earlier_count = 13'000;
-  start_broadcast(earlier_count);
-  for (size_t segment_count = 1; segment_count <= 2; ++segment_count) {
-    add_segment();
-    const SegmentsListed listing = cluster.request_listing(1, {.name = name});
-    EXPECT_FALSE(listing.unavailability);
-    EXPECT_EQ(listing.timeline.size(), earlier_count + segment_count);
+  // Each entry follows a gap.
+  for (uint32_t index = 0; index <= 3000; index += 2) {
+    cluster.upload_segment(0, name, index, 100);
+    cluster.run_for(5ms);
   }
-  cluster.wipe_node(1);
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
   cluster.run_for(5s);
-  cluster.kill_node(0);
   const SegmentsListed listing = cluster.request_listing(1, {.name = name});
-  EXPECT_FALSE(listing.is_order_provisional);
-  EXPECT_GE(listing.timeline.size(), earlier_count + 2);
+  EXPECT_EQ(listing.segments.value().size(), 1501);
+  EXPECT_TRUE(listing.is_order_provisional);
+  EXPECT_THAT(listing.unavailability.value().message, testing::HasSubstr("over 3000 broadcasts"));
 }
-
-TEST_P(LongOrderTest, PositionsBeyondTheLimitOfRunsNeedThePartialOptionButAreAcknowledged) {
-  start_broadcast(32'768);
-  expect_need_for_partial_option("over 32768 broadcasts");
-}
-
-TEST_P(LongOrderTest, OrderFitsIntoOneMessageBesideRelease040) {
-  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
-    cluster.get_node(site).protocol_version = ProtocolVersion::release_0_4;
-  }
-  start_broadcast(3000);
-  expect_need_for_partial_option("over 3000 broadcasts");
-}
-
-INSTANTIATE_TEST_SUITE_P(SiteCounts, LongOrderTest, testing::Values(2, 3));
 
 TEST(TrimOrderTest, CursorDoesNotDependOnWhetherTheEntriesHavePositions) {
   using namespace storage;
@@ -793,6 +727,22 @@ TEST(TrimOrderTest, CursorDoesNotDependOnWhetherTheEntriesHavePositions) {
   record.order = extend_order(stream, record, {}).order;
   ASSERT_FALSE(record.order.runs.empty());
   EXPECT_EQ(unlisted_cursor, trim_order(record, trim_point).trim_cursor);
+}
+
+TEST(LongOrderTest, TwoSitesAcknowledgeBeyondTheLimitOfRuns) {
+  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/1);
+  const StreamName name = make_stream_name("r0.show");
+  for (uint32_t index = 0; index <= 3000; index += 2) {
+    cluster.upload_segment(0, name, index, 100);
+    cluster.run_for(5ms);
+  }
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.request_listing(0, {.name = name}).is_order_provisional);
+  const SegmentId id = cluster.upload_segment(0, name, 1, 100);
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.outcomes[SegmentOutcome::acknowledged].back(), id.index);
 }
 
 TEST_F(TwoSiteSealTest, LossOfTheSoleRegistrarReopensNoBroadcast) {

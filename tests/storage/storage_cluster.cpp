@@ -24,7 +24,6 @@ std::optional<NodeStatus> StorageCluster::Node::find_node_status(NodeId node) co
   return NodeStatus{.boot_id = peer.boot_id,
                     .is_registrar_recovered = true,
                     .is_store_writable = peer.disk.is_writable(),
-                    .protocol_version = peer.protocol_version,
                     .has_declared_loss = peer.has_declared_loss};
 }
 

@@ -66,8 +66,6 @@ class StorageCluster {
     /// What the local registrar reports for every stream.
     std::optional<uint64_t> live_generation;
     bool has_declared_loss = false;
-    /// What the other nodes see.
-    ProtocolVersion protocol_version = ProtocolVersion::current;
     bool is_isolated = false;
     /// Only nodes with the same index reach each other.
     size_t partition_index = 0;
