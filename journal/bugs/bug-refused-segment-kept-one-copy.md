@@ -10,6 +10,8 @@
 
 **Cost.** Both holders count the segment as unrepairable, and it has three copies once another region has room.
 
+**Open.** Independent testing found that a store which fills up during the repair becomes unwritable, and is then not asked, so nothing is refused and no copy is made. Counting 30 s without a writable store as a refusal was built, and made that copy. It also gave a second copy to a test of listings that needs a sole one, and came too late to check the other fault tests that fill a region, so it was withdrawn.
+
 **No fix is possible** if no such store exists. A second copy would exceed a limit that the operator has set, or displace newer recordings.
 
-**Tests.** `RepairTest.CopiesToAnotherSiteOfItsRegionIfNoOtherRegionHasRoom`; `KnownIssueRestoresTheSecondCopyIfNoStoreHasRoomForIt`, expected to fail.
+**Tests.** `RepairTest.CopiesToAnotherSiteOfItsRegionIfNoOtherRegionHasRoom`; `KnownIssueRestoresTheSecondCopyIfNoStoreHasRoomForIt` and `KnownIssueCopiesWithinItsRegionIfTheOtherRegionsStayUnwritable`, expected to fail.

@@ -436,6 +436,26 @@ TEST_F(RepairTest, CopiesToAnotherSiteOfItsRegionIfNoOtherRegionHasRoom) {
   EXPECT_EQ(cluster->count_regions(ids[0]), 2);
 }
 
+TEST_F(RepairTest, KnownIssueCopiesWithinItsRegionIfTheOtherRegionsStayUnwritable) {
+  start_cluster();
+  const size_t remote_site = record_segments(0, 3);
+  cluster->run_for(20s);
+  for (size_t site = 3; site < 9; ++site) {
+    cluster->get_node(site).disk.set_full(true);
+  }
+  cluster->get_node(remote_site).disk.restore_snapshot({});
+  restart_node(remote_site, {});
+  cluster->announce_change();
+  cluster->run_for(20s);
+  EXPECT_EQ(count_copies(), 3);
+  cluster->run_for(100s);
+  expect_known_issue([&] { EXPECT_EQ(count_copies(), 6); });
+  EXPECT_EQ(cluster->count_regions(ids[0]), 1);
+  cluster->set_full(8, false);
+  cluster->run_for(5s);
+  EXPECT_EQ(cluster->count_regions(ids[0]), 2);
+}
+
 TEST_F(RepairTest, KnownIssueRestoresTheSecondCopyIfNoStoreHasRoomForIt) {
   start_cluster();
   cluster->get_node(record_segments(0, 1)).disk.restore_snapshot({});
