@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "known_issue.h"
 #include "protocols/hls/hls_playlist.h"
 #include "protocols/hls/playlist_order.h"
 #include "simulator/random_source.h"
@@ -152,6 +153,30 @@ class OutageRun : SimulationListener {
         EXPECT_EQ(reloaded.entries.size(), index == 3 ? 8 : 4) << "playlist " << index;
       }
     }
+  }
+
+  auto list_current_entries() { return serve_playlist(name_, request_listing(), {}).entries; }
+
+  /// The same sessions, but nobody lists the stream between the last one's start and its end.
+  ServedPlaylist reload_after_unlisted_resumption() {
+    ServedPlaylist playlist;
+    for (uint32_t attempt = 1; attempt <= 4; ++attempt) {
+      open_session(attempt);
+      for (int count = 0; attempt == 1 && count < 4; ++count) {
+        send_second(/*is_live_lost=*/false);
+      }
+      playlist = serve_playlist(name_, request_listing(), {});
+      for (int count = 0; attempt == 4 && count < 4; ++count) {
+        send_second(/*is_live_lost=*/false);
+      }
+      is_session_open_ = false;
+      simulation_.submit_command(edge_, ClosePublisher{publisher_, /*ends_stream=*/false});
+      pass_time(20s);
+      request_listing();
+      pass_time(30s);
+      request_listing();
+    }
+    return serve_playlist(name_, request_listing(), {}, playlist.format);
   }
 
  private:
@@ -399,6 +424,15 @@ TEST_P(ReaderIndependenceTest, SealEndsAPlaylistWhoseResumptionHasStoredNoSegmen
   spdlog::set_level(spdlog::level::off);
   OutageRun run(GetParam(), /*has_readers=*/GetParam() % 2 == 0);
   run.expect_each_seal_to_end_its_playlists();
+}
+
+TEST(UnlistedResumptionTest, KnownIssuePlaylistHasTheWholeResumption) {
+  spdlog::set_level(spdlog::level::off);
+  OutageRun run(/*seed=*/1, /*has_readers=*/false);
+  const ServedPlaylist playlist = run.reload_after_unlisted_resumption();
+  EXPECT_TRUE(playlist.has_ended);
+  EXPECT_EQ(run.list_current_entries().size(), 8);
+  expect_known_issue([&] { EXPECT_EQ(playlist.entries.size(), 8); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReaderIndependenceTest, testing::Range<uint64_t>(1, 13));
