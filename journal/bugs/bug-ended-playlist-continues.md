@@ -13,6 +13,6 @@ Reading the number from the seal itself was not built: a seal is no Paxos value,
 
 **Cost.** One more commit of the order after such a seal.
 
-**Open.** After two resumptions without a segment, a playlist that nobody reloaded during the next one ended after its first segment. The test of the fix above showed that; it did not occur without those two resumptions, and was not traced. `KnownIssuePlaylistHasTheWholeResumption` shows it.
+**Open.** After two resumptions without a segment, a playlist that nobody reloaded during the next one ended after its first segment. The test of the fix above showed that; it did not occur without those two resumptions, and was not traced. `KnownIssuePlaylistHasTheWholeResumption` shows it, also on the code before that fix.
 
 **Tests.** `HlsListingTest.ResumptionContinuesOnlyThePlaylistsThatHaveNotEnded` and `UrlOfAResumingBroadcastEndsAtTheSealOfThatResumption`, `ReaderIndependenceTest.SealEndsAPlaylistWhoseResumptionHasStoredNoSegment`.

@@ -22,4 +22,4 @@ No release had either. Sending a correction to the recorder was not built, since
 **Still open.** The jump stays if the reordering spans over 250 ms, since a longer hold would expire the frames before every real pause. [`PublisherTimeline`](../publisher-timeline.md) has since
 replaced the filter, and serves the client library too.
 
-**Test.** `test_timestamp_jump_is_removed_from_presentation_times_of_b_frames`, `test_publish_command_removes_timestamp_jump_from_b_frames`, `ReorderedJumpFilterTest`, and the expected failure `test_replay_removes_timestamp_jump_that_outlasts_the_hold`.
+**Test.** `test_timestamp_jump_is_removed_from_presentation_times_of_b_frames`, `test_publish_command_removes_timestamp_jump_from_b_frames`, `PublisherTimelineTest`, and the expected failure `test_replay_removes_timestamp_jump_that_outlasts_the_hold`.
