@@ -13,6 +13,7 @@ Each was written down before its cluster started. 32 cores hold about 100 relays
 4. In both of those runs one client machine lost 40 to 70% of its time, and its tunnel saturated. Do two seeds keep every promise if the same clients have 30 machines instead of 15 (8, 9)?
 5. Seed 1 did. The load generator was late in the run of seed 2, which makes it inconclusive. Does a second seed keep every promise (10 to 12)? Only then: which promises do 1,000 relays keep?
 6. About 10,000 lines of fixes followed, among them a new path assessment, shedding and client failover. Do two seeds keep every promise at 300 relays with them, and is anything worse (13, 14)? Only if they do: which promises do 1,000 relays keep?
+7. Seed 2 did, and seed 1 did not. Which promises does the final code keep at 300 relays, and where does its time go (15, 16)?
 
 ## All runs
 
