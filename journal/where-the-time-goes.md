@@ -3,7 +3,7 @@
 The main job is the [scale scenario](../docs/testing/scenarios.md#the-scale-scenario): 1,000 relays in 90 sites, 250,000 streams and a million viewers, through four events.
 We had meant to try 1,000 relays only after 300 had passed, which [they had not](hundred-machines.md). We ran the full size anyway, to see where its time goes.
 
-[The runs for release 0.5.0](scale-runs-0.5.0.md#where-the-time-goes) have a newer table, of 300 relays.
+[The runs for release 0.5.0](scale-runs-0.5.0.md#where-the-time-goes) have the current table, of 300 relays with the final code. This entry's figures precede release 0.4.0.
 
 **It runs, but does not keep every promise.** Two seeds were 99.67 and 99.91% on time, and 98.98 and 99.69% decodable. They kept `order` and `durability`, and broke `deadline`, `stall`
 and the reconnect bound of `single_publisher`. No frame of a superseded session is among the listed violations.
