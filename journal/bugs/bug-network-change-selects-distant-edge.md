@@ -13,7 +13,7 @@ A failed probe of the best rank ends them. Without that rule, independent testin
 A restart before the first probe is still missed. Waiting for 3 s of answers instead left clients at the distant edge in four of four runs; we did not find out why.
 The probes also continue after a return, since clients otherwise stayed at a middle edge that had answered before the nearest.
 
-**A false remainder.** In later runs of the tester's script, 2 to 6 of 8 clients ended at the middle edge. Its emulated link kept one order for the packets of all edges, so those of the near edge waited behind those of the distant ones,
+**A false remainder.** In later runs of the independent reproduction, 2 to 6 of 8 clients ended at the middle edge. Its emulated link kept one order for the packets of all edges, so those of the near edge waited behind those of the distant ones,
 and the clients rightly measured no gain. With one order for each edge, 0 of 24 did, against 8 of 24. The repository's script has no such order: it passed 42 of 42 runs, and 54 of 54 viewers returned after random outages of 0.1 to 5 s, over UDP and TCP.
 
 **Cost.** After an edge's real failure, its clients that have moved 50 ms further make up to six more attempts there. A publisher's return is another session. Each return doubles the wait before the next, from 2 s to 64 s.
